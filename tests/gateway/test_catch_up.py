@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Sequence
 from unittest.mock import AsyncMock
 
-import pytest
 from msgspec.structs import replace
 
 from micmesh.events import Event, Frame, Saved
@@ -33,7 +32,11 @@ def test_late_frames_that_come_singly_cause_no_wait() -> None:
     assert waits([LATE, ON_TIME, ON_TIME] * 100) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X56: only late frames count as unread")
 def test_the_gateway_waits_after_a_burst_of_saved_too() -> None:
     burst: list[Event] = [Saved("aspen", "1", seq, "", (1, 2)) for seq in range(600)]
     assert waits([*burst, ON_TIME, ON_TIME]) == [600]
+
+
+def test_a_seconds_saved_of_sixteen_talkers_causes_no_wait() -> None:
+    second: list[Event] = [*[Saved("aspen", "1", 0, "", (1, 2))] * 250, *[ON_TIME] * 250]
+    assert waits(second * 10) == []

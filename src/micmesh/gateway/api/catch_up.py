@@ -1,7 +1,7 @@
 """Keeps `late` true for a client that reads history first.
 
 The buffers between a gateway and a client hold hundreds of frames, so a frame that leaves on time could wait behind
-them. After each burst of late frames the gateway sends a ping, which a client answers once it has read that far.
+them. After a burst of late frames or other events it sends a ping, which a client answers once it has read that far.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ from aiohttp import web
 from micmesh.events import Event, Frame
 
 _FEW_FRAMES = 32  # a client reads so many in a moment
+_NOTICE_FRAMES = 1 / 8  # any other event counts for so much, so that a crowded room's usual `saved` make no burst
 _PONG_WITHIN_S = 2.0
 _PING = b"caught up?"
 
@@ -19,7 +20,7 @@ _PING = b"caught up?"
 class CatchUp:
     def __init__(self, socket: web.WebSocketResponse) -> None:
         self._socket = socket
-        self._unread = 0  # late frames since the last pong
+        self._unread = 0.0  # frames' worth since the last pong
         self._is_deaf = False  # it does not answer pings
         self._pong = asyncio.Event()
 
@@ -29,10 +30,10 @@ class CatchUp:
 
     async def before(self, sent: Event) -> bool:
         """Takes an event as it would leave now. Returns whether it has waited, so that `late` must be judged again."""
-        if self._is_deaf or not isinstance(sent, Frame):
+        if self._is_deaf:
             return False
-        if sent.late:
-            self._unread += 1
+        if not isinstance(sent, Frame) or sent.late:
+            self._unread += 1 if isinstance(sent, Frame) else _NOTICE_FRAMES
             return False
         if self._unread < _FEW_FRAMES:
             self._unread = max(self._unread - 1, 0)  # late frames that come singly never add up to a burst
