@@ -371,3 +371,24 @@ NATS rises and falls, between 63 and 137 MB after its first five minutes, and di
 - A standby that was started beside `micmesh host` took over when the host's gateway was killed, and gave way when that was back. A mute was then confirmed. It is of no use, since that proxy knows one gateway.
 
 **Not tried:** over 60 nodes or 30 talkers with real sound or as real processes, so the tracker's time in such rooms; the hour with the fixes since d13e6eb; two nodes with one key, beyond [the earlier trial](#the-product-as-its-guides-tell).
+
+## The doors, a second time
+By someone who wrote none of these fixes. On virtual time, unless it says otherwise.
+
+**What broke**, and is mended:
+- Frames that were [stored early after a stop](bugs/S70-early-frames-after-a-stop.md) were not erased.
+- Y10's fix [lost a new talker's words](bugs/S71-first-words-behind-a-hole.md) at a second restart, in 3 of the first 5 rooms. The same rooms, and 9 more, now lose nothing.
+- X51's fix let [one operator fill every room's archive](bugs/S72-codes-filled-every-archive.md), on real servers.
+- A stolen gateway's [malformed segment, term or epoch](bugs/S73-a-thiefs-archive-stopped-its-successor.md) stopped its successors.
+- The line for mutes outlived a revocation if it was pinged, and confirmed a mute that had been undone.
+- A planted bug in `protocol/dating.py` survived: S11's tests had stopped testing anything when room time got its head start.
+
+**What held.**
+- In 22 stubbed rooms, one or two mutes or closes fell into an outage of the gateway. Archive and proxy came back in either order, some gateways died again, and some rooms were split.
+  Once the tombstones were written, nothing from a pause was in any segment, original, keeper's log or journal, or in the memory of the node that was asked.
+- Malformed originals and a malformed announcement in the archive did no harm.
+- In Chromium over TLS: the room's page, a mute, an unmute, a mute over the line, an attendee's captions, and the lists of meetings and people.
+- By reading only: the line's role, room and origin, and that it cannot unmute; `Admission.history`; `dating.py`; the signatures of revocations; and the cut after 0.4 s, which costs a client of
+  one stream's plain PCM its last moments before the mute.
+
+**Not tried:** any of this with real nodes, floods, WebRTC over TLS, and segments that are well formed but have absurd values. X20, X52, X54 and S50 to S60 were only read.

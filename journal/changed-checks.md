@@ -235,3 +235,12 @@ Each was compared with the case that first showed its bug. No test that was alre
 | `VirtualClient.miss` | Justified | By reading. An `end` is excused only if a gateway that the client does not follow has published it, which is narrower than before. A `saved` is taken only for a frame that the client has, and is still checked. It comes sooner than the live API would bring it. |
 | `Trial._is_finished` | Justified | By reading. It waits for the gateway that the client follows, within the same limit, and still requires that saving is not behind. It does not show that the other gateway closes; nor did the old form. |
 | `mutes_after_a_turn` in `tests/dsp/test_guard.py` | As strict | The sound is as far over the usual level as before, and now louder than the turn too. The test fails if the change that it came with is undone. Its old input, which was no louder than the turn, is now F2's expected failure with the opposite assertion: it had approved of that bug. |
+
+## The doors' changed tests
+| Change | Verdict | Why |
+|---|---|---|
+| S11's tests in `test_calendar.py` | Were empty; now as strict | Since room time has a head start, the thief's time was 30 days from its recording's, and the tests passed without the fix. They now check that the two fit. Three of the five cases fail without the fix. |
+| D8's test has a new name and one more case | Stricter | It catches its planted bug. |
+| `test_audio_that_has_left_every_nodes_memory_comes_from_their_disks` patches 40 for 20 in its last 3 s | As strict | By reading. The assertions are the same, the outage is played as before, and the value is still under the real 94. |
+| Two tests ask for `/live` in place of `/status`, or as well | As strict | By reading. Only `/live` still goes through the router, which they test. |
+| `listening` moved to `tests/ports.py` | No change | By reading. |

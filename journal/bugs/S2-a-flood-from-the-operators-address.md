@@ -9,6 +9,7 @@ another proxy. It also happens to an address that the proxy has never admitted, 
 
 **Fix.** A room's page holds a WebSocket that has been admitted already (`proxy/mute_line.py`). If a mute or a close has no answer within 0.25 s, the mute goes over that,
 and waits for no stranger. Any program may hold one. For new connections, every other turn in a queue goes to the newest, which thus passes a volley (`web/turns.py`).
+At first, pings kept such a line open after its token was revoked, though it could mute nothing, and it confirmed a mute that an unmute had overtaken. Both are mended.
 
 What is left cannot be mended for an ordinary TLS client that has yet to connect. Take 400 greetings from one address, of which one is the operator's. Until it is answered,
 each is as any other: the token comes only after the handshake. So the proxy sees the same whichever it is, and whatever order it takes, in one such history the operator's is last.

@@ -7,8 +7,8 @@ the token and the old code both let their holders in, and nothing said so. That 
 
 **Cause.** Only the proxy's folder knows of either order.
 
-**Fix.** The proxy notes both in every room's archive, signed, and reads them back when it starts (`proxy/revocations.py`). A token waits up to 1 s for that. A meeting whose code
-has been replaced before gets a new one. While the archive is away, a restored proxy cannot be told from one that has only restarted, whose tokens must work: it serves them until the archive is back.
+**Fix.** The proxy notes revocations in every room's archive, signed, and reads them back when it starts (`proxy/revocations.py`). A token waits up to 1 s for that. A meeting whose code
+has been replaced since, by the register, gets a new one ([S72](S72-codes-filled-every-archive.md)). While the archive is away, a restored proxy cannot be told from one that has only restarted, whose tokens must work: it serves them until the archive is back.
 
 **Test.** `tests/proxy/test_lasting_access.py::test_a_revoked_token_stays_revoked_when_the_proxys_folder_is_restored` and
 `test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder`.

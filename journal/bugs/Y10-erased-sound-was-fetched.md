@@ -10,6 +10,7 @@ while the archive was away, and through the proxy if it restarted a second time.
 **Fix.** A gateway takes fetched sound from an erased span as the node's word that it lacks that slot. Until the archive or the proxy has spoken to it, all that was said
 over 5 s before its start is a hole: its talkers go on in linked streams, and that sound is owed. The proxy goes on telling a gateway of an erasure, before each client,
 until that gateway has caught up with the archive. Younger sound counts as live, as it does for a gateway that stayed up and was cut off from both.
+This fix at first lost the words of a talker who had begun in the outage: [S71](S71-first-words-behind-a-hole.md).
 
 **Test.** `tests/gateway/test_owed_sound.py::test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_archive_is_away_too` and its two neighbours,
 `tests/proxy/test_pauses.py::test_a_deleted_meeting_is_withheld_by_each_gateway_that_starts_while_the_archive_is_away`.

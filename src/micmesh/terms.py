@@ -2,6 +2,7 @@
 
 TICKS_PER_S = 1024
 TICK = 1 << 10  # the rest is random
+_LAST_BELIEVED = 3 * 2**51  # in the year 2174, which leaves room for later ones below 2**53
 
 
 def term_of(stream: str) -> int:
@@ -13,3 +14,8 @@ def term_of(stream: str) -> int:
 def began_at(term: int) -> float:
     """About when that gateway began to lead, in Unix time."""
     return term / TICK / TICKS_PER_S
+
+
+def believed(term: int) -> int:
+    """Of a term or an epoch in the archive. 0 if it is a stolen gateway's, and too high for any other to pass."""
+    return term if term < _LAST_BELIEVED else 0

@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from micmesh.archive.exchange import Record, Request
+from micmesh.archive.exchange import Original, Record, Request
 from micmesh.archive.history import History, Page, read_summary_at
 from micmesh.archive.summary import Summary
 from micmesh.archive.writer import Writer
@@ -166,6 +166,16 @@ class ScriptedRoom:
         late = [event for _, event in recovered] + [event for _, event in self._unstored if not _is_prompt(event)]
         self._unstored, self._unrecovered = [], self._unrecovered[len(recovered) :]
         self._publish([*late, *(event for _, event in saves)])
+
+    def store_early(self, stream: str, slots: int) -> None:
+        """A stream that only the archive learns of, and that is never saved."""
+        self._next_seq[stream], early = 0, list[Record]()
+        for _ in range(slots):
+            self.now += SLOT_S
+            early.append((self.now, self._next_frame(stream, degraded=False)))
+        del self._next_seq[stream]
+        originals = tuple(Original(stream, seq, b"coded") for seq in range(slots))
+        at_once(self._writer.exchange(Request(self._term, early=tuple(early), originals=originals)))
 
     def delete(self, tombstones: list[Tombstone]) -> None:
         self.archive.delete(self.name, tombstones)

@@ -1,17 +1,24 @@
 """Archive servers that come back with less than they confirmed. Each story also passes all of the explorer's checks."""
 
 import math
+import zlib
+from unittest.mock import patch
 
 import pytest
 
-from micmesh.events import Frame, plan_id_of
+from micmesh.archive.replica import Rules
+from micmesh.archive.segment import Contents, Segment
+from micmesh.events import Frame, Groups, plan_id_of
+from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.lab.fuzz.gateways import ROOM
 from micmesh.lab.fuzz.schedule import Schedule, ScheduledFault
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
 from micmesh.lab.fuzz.trial import Trial
 from micmesh.lab.scenario import Fault
 from micmesh.lab.simulator.world import STARTED_AT
 from tests.gateway.stories import fault_at, frames_of, trial
+from tests.gateway.test_failover import assert_all_is_saved
 from tests.gateway.test_split_rooms import repeated_s
 
 STAYS, LEAVES = ScriptedTalker(-math.inf, math.inf, 1.5), ScriptedTalker(-math.inf, 2, math.inf)
@@ -99,3 +106,18 @@ def test_a_new_room_can_be_saved_while_one_server_is_dead() -> None:
     played = trial()
     played.archive.set_paused(0, True)
     frames_of(played)
+
+
+@pytest.mark.parametrize("left", ["malformed segment", "term", "epoch"])
+def test_nothing_that_a_stolen_gateway_has_left_in_the_archive_stops_its_successor(left: str) -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(3)
+        room.strike(do="kill", target="gateway", for_s=1, disk="empty")
+        union, plan = room._room.archive.memory.open("stubbed"), Groups("stubbed", 2**53 - 1, {})
+        at_once(union.publish(Rules(term=(2**53 - 1) * (left == "term"))))
+        with patch.object(zlib, "compress", (lambda *_: b"?") if left == "malformed segment" else zlib.compress):
+            segment = Segment.of(Contents(((room.now, plan),) * (left != "term")), [room.now])
+        at_once(union.store(segment))
+        room.run(6)
+        assert room.recovery_s(room.now - 2) < 1
+        assert_all_is_saved(room)

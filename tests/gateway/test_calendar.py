@@ -118,9 +118,11 @@ def replay_after_a_blackout(room: StubbedRoom, send: Send, old: Progress) -> lis
     room.strike(do="kill", target="any", count=6, for_s=100)
     room.run(101)
     before, thief = len(room.frames), room.node(0)._time
-    thief._begin_time_base(thief._stepped_s, (old.room_s or 0) - 6)
+    thief._begin_time_base(thief._stepped_s, (old.room_s or 0) - thief._head_start_s - 6)
     thief._master = TimeMaster(thief._link, Claim(0, 0, old.time_base), None, None, thief._stepped_s)
     room.run(5.9)
+    victim = room.node(1)._time
+    assert victim.room_s(victim._stepped_s) == pytest.approx(old.room_s, abs=1), "the recording fits room time"
     for _ in range(3):
         thief._link.emit(send)
         room.run(0.02)

@@ -248,6 +248,31 @@ def test_sound_that_may_have_been_erased_in_an_outage_is_fetched_once_the_archiv
         assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
 
 
+@pytest.mark.parametrize(("leaves_s", "dies_after_s"), [(math.inf, 8), (15, 8), (math.inf, 0)])
+def test_a_talker_who_began_in_an_outage_is_not_forgotten_by_a_gateway_that_dies_while_the_archive_is_away(
+    leaves_s: float, dies_after_s: float
+) -> None:
+    """It dies so long after it has put their first words off."""
+    with StubbedRoom(nodes=4, talkers=0) as room:
+        room.cast.append(ScriptedTalker(6, leaves_s, math.inf))
+        room.run(4)
+        room.strike(do="kill", target="gateway", for_s=20)
+        room.run(19)
+        room.strike(do="kill", target="archive", count=3, for_s=20)
+        room.run(1.1)
+        await_a_leader(room)
+        while not any(it.hole and it.stop_slot for it in leader_of(room)._streams.playouts):
+            room.run(0.01)
+        room.run(dies_after_s + 0.1)
+        room.strike(do="kill", target="gateway", for_s=1, disk="empty")
+        room.run(50 - room.world.now_s)
+        past_s = [it for it in heard_s(room) if it < 24]
+        assert past_s and past_s[0] < 8 and past_s[-1] > min(leaves_s, 23) - 0.5 and not holes_s(past_s)
+        assert all(later - earlier > SLOT_S / 2 for earlier, later in pairwise(past_s) if later < 19), "each comes once"
+        assert {it.earlier for it in links(room)} <= set(streams(room))
+        assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
+
+
 def listen_and_lose_the_gateway(room: StubbedRoom, for_s: float) -> None:
     """It goes at 4 s, and is just back when this returns."""
     order(room, ListeningState(1, "m", STARTED_AT - 5))

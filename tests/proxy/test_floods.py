@@ -271,6 +271,48 @@ def test_a_mute_over_a_line_that_is_held_waits_for_no_greeting_from_its_own_addr
     assert '"who": "Ada", "did": "mute", "status": 200' in (tmp_path / "access.jsonl").read_text()
 
 
+def test_pings_do_not_keep_a_line_open_once_its_token_is_revoked() -> None:
+    async def story() -> None:
+        operator = token("operate")
+        async with (
+            venue(ScriptedRoom(), SECRET) as access,
+            aiohttp.ClientSession(access.url) as session,
+            session.ws_connect(f"/v1/rooms/aspen/mute?token={operator}", autoping=False) as line,
+        ):
+            await line.ping()
+            while (await line.receive()).type is not aiohttp.WSMsgType.PONG:
+                pass
+            await Client(access.url, SECRET).request("DELETE", "tokens", str(tokens.id_in(operator)))
+            with suppress(ConnectionError):
+                while not line.closed:
+                    await line.ping(b"?")
+                    with suppress(TimeoutError):
+                        while not line.closed:
+                            await line.receive(0.1)
+
+    asyncio.run(asyncio.wait_for(story(), 30))
+
+
+def test_a_line_confirms_no_mute_that_an_unmute_has_overtaken() -> None:
+    async def story() -> object:
+        room = ScriptedRoom()
+        room.deaf_nodes = {0}
+        async with (
+            venue(room) as access,
+            aiohttp.ClientSession(access.url) as session,
+            session.ws_connect("/v1/rooms/aspen/mute") as line,
+        ):
+            await line.send_str("mute")
+            while room.listening.state.stop is None:
+                await asyncio.sleep(0.01)
+            await Client(access.url).request("POST", "rooms", "aspen", "meetings", "current", "unmute")
+            while not (answer := await line.receive_json()):
+                pass
+            return answer.get("confirmed")
+
+    assert not asyncio.run(asyncio.wait_for(story(), 60))
+
+
 def test_a_line_that_is_held_mutes_nothing_once_its_token_is_revoked() -> None:
     async def story() -> None:
         operator = token("operate")

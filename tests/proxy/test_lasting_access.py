@@ -13,7 +13,7 @@ from micmesh.client import Client
 from micmesh.web.access import Access
 from tests.archive.servers import TOKEN, Servers
 from tests.gateway.scripted_room import ScriptedRoom, venue
-from tests.proxy.test_access import SECRET, status
+from tests.proxy.test_access import SECRET, status, token
 
 _MEETINGS = "rooms", "fir", "meetings"
 _TIME_TO_WRITE_S = 3
@@ -76,6 +76,21 @@ def test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder(serv
 
     leaked, now = asyncio.run(story())
     assert now != leaked
+
+
+def test_replacing_a_code_again_and_again_fills_no_archive(servers: Servers, tmp_path: Path) -> None:
+    """All that a server knows of a room must fit into one message, or nothing more can be erased there."""
+
+    async def story() -> None:
+        async with door(ScriptedRoom("fir"), tmp_path, servers) as access:
+            operator, archivist = Client(access.url, token("operate", "fir")), Archivist(servers.urls, TOKEN, 30)
+            await operator.request("POST", *_MEETINGS, body={"title": "Board", "retention_days": 30})
+            for _ in range(20):
+                await operator.request("POST", *_MEETINGS, "current", "invitation")
+            await asyncio.sleep(_TIME_TO_WRITE_S)
+            assert len(await archivist.revocations("fir", [])) + len(await archivist.register("fir")) <= 1
+
+    asyncio.run(story())
 
 
 def test_a_change_that_was_made_while_the_disk_was_full_gets_its_line_in_the_access_log(tmp_path: Path) -> None:

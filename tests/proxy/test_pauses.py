@@ -81,6 +81,27 @@ def test_a_missed_stop_is_erased_though_the_proxy_dies_as_the_room_listens_again
     venue.play(story)
 
 
+@pytest.mark.parametrize("stop", ["mute", "close"])
+@pytest.mark.parametrize("is_confirmed", [True, False])
+def test_what_is_stored_early_after_a_stop_is_erased_though_it_is_never_saved(
+    venue: VirtualVenue, stop: str, is_confirmed: bool
+) -> None:
+    """By a gateway that the proxy does not reach, and whose keepers take nothing."""
+
+    async def story() -> None:
+        await begin(venue)
+        venue.gateway_answers = is_confirmed
+        await venue.switch(stop)
+        await asyncio.sleep(2)
+        venue.room.now = venue.clock("gateway")
+        venue.room.store_early("702", 8)
+        assert venue.on_disk == {"701", "702"}
+        await asyncio.sleep(10)
+        assert venue.on_disk == {"701"} and "701" in venue.whole
+
+    venue.play(story)
+
+
 @pytest.mark.parametrize("revision", [2**50, 2**52 - 1, 2**52, 2**53 - 1])
 @pytest.mark.parametrize("where", ["report", "register", "stop in the archive"])
 def test_no_revision_that_a_stolen_gateway_names_keeps_its_successor_from_being_muted(

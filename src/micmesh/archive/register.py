@@ -21,6 +21,7 @@ class Entry(Struct, array_like=True, frozen=True):
     retention_days: Annotated[float, Meta(ge=0, le=36_500)] | None = None
     deleted_until: _UnixTime = 0.0  # its close, when it was deleted or expired
     is_gone: bool = False  # and no more of that sound is watched for, or in doubt
+    codes: Annotated[int, Meta(ge=0, lt=2**52)] = 0  # how often its attendees' code has been replaced
 
     def __lt__(self, other: "Entry") -> bool:
         return astuple(self)[:5] < astuple(other)[:5]
@@ -33,7 +34,8 @@ def newest(entries: Iterable[Entry]) -> tuple[Entry, ...]:
         last = found.get(entry.meeting, entry)
         until, is_gone = max((it.deleted_until, it.is_gone) for it in (last, entry))
         days = last.retention_days if entry.retention_days is None else entry.retention_days
-        found[entry.meeting] = replace(entry, retention_days=days, deleted_until=until, is_gone=is_gone)
+        codes = max(last.codes, entry.codes)
+        found[entry.meeting] = replace(entry, retention_days=days, deleted_until=until, is_gone=is_gone, codes=codes)
     return tuple(sorted(found.values())[-REGISTERED:])
 
 

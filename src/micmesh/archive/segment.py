@@ -19,6 +19,7 @@ from msgspec import Struct
 from msgspec.structs import astuple, replace
 
 from micmesh.archive.summary import FRAME_S, Record, Summary
+from micmesh.common import MALFORMED
 from micmesh.events import Frame, Gap, Saved
 from micmesh.tombstones import Tombstone, gaps_for
 
@@ -126,12 +127,19 @@ class Segment:
         return self.body[:_CRC_BYTES] == _checksum(self.label, self.body[_CRC_BYTES:])
 
     def contents(self) -> Contents:
+        """A stolen gateway can store anything with a right checksum. What is malformed has nothing for a reader."""
+        try:
+            return self._decoded()
+        except (zlib.error, *MALFORMED):
+            return Contents(())
+
+    def _decoded(self) -> Contents:
         return _decode(zlib.decompress(self.body[_CRC_BYTES:]))
 
     def redacted(self, tombstones: Sequence[Tombstone]) -> "Segment":
         if not (near := [it for it in tombstones if self.label.is_near(it)]):
             return self
-        contents = self.contents()
+        contents = self._decoded()  # or an erasure would pass over what it cannot read
         if (records := redacted(contents.records, near)) == contents.records:
             return self
         label, rest = self.label, Contents(records, contents.summary, _of_frames(contents.originals, records))
@@ -170,7 +178,7 @@ def filed(records: Sequence[Record]) -> Iterator[tuple[float, Record]]:
     """Each record with the time by which it is filed. A `saved` is filed with its frame."""
     captured_at = {(it.stream, it.seq): it.captured_at for _, it in records if isinstance(it, Frame)}
     for at, event in records:
-        yield captured_at[event.stream, event.seq] if isinstance(event, Frame | Saved) else at, (at, event)
+        yield captured_at.get((event.stream, event.seq), at) if isinstance(event, Frame | Saved) else at, (at, event)
 
 
 def redacted(records: Sequence[Record], tombstones: Sequence[Tombstone]) -> tuple[Record, ...]:

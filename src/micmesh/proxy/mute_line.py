@@ -24,13 +24,15 @@ class MuteLine:
         return [web.get("/v1/rooms/{room}/mute", self._serve)]
 
     async def _serve(self, request: web.Request) -> web.StreamResponse:
-        socket = await accept_websocket(request)
+        socket = await accept_websocket(request, autoping=False)  # or pings would keep `receive` from returning
         with suppress(ConnectionError):
             while not socket.closed:
                 is_ordered = False
                 with suppress(TimeoutError):
                     message = await socket.receive(_HEARTBEAT_S)
                     is_ordered = message.type is WSMsgType.TEXT and message.data == "mute"
+                    if message.type is WSMsgType.PING:
+                        await socket.pong(message.data)
                 try:
                     self._admission.require_current(request[ATTEMPT].grant)
                 except RefusalError as refusal:
@@ -48,4 +50,4 @@ class MuteLine:
             self._admission.answered(attempt, refusal.status)
             return {"error": str(refusal)}
         self._admission.answered(attempt, 200)
-        return {"confirmed": self._meeting_api.describe(meeting)["confirmed"]}
+        return {"confirmed": meeting.state != "open" and self._meeting_api.describe(meeting)["confirmed"]}

@@ -1,4 +1,4 @@
-"""Keeps revoked tokens and replaced codes in the archive too, so that a restored folder brings none of them back."""
+"""Keeps revoked tokens in the archive too, so that a restored folder brings none of them back."""
 
 import asyncio
 import hmac
@@ -9,7 +9,6 @@ from contextlib import suppress
 from micmesh import vital
 from micmesh.archive.stores import Servers
 from micmesh.common import InputError
-from micmesh.proxy.meetings import Meetings, new_code
 from micmesh.proxy.token_api import TokenApi
 
 _EVERY_S = 0.25
@@ -20,12 +19,9 @@ _READ_WITHIN_S = 1.0  # of the start. After that a token is served, since it may
 class Revocations:
     """Each room's archive has them all. They are signed, so that a stolen gateway can add none."""
 
-    def __init__(
-        self, rooms: Collection[str], archive: Servers, meetings: Meetings, tokens: TokenApi, secret: str | None
-    ) -> None:
+    def __init__(self, rooms: Collection[str], archive: Servers, tokens: TokenApi, secret: str | None) -> None:
         self._rooms = rooms
         self._archive = archive
-        self._meetings = meetings
         self._tokens = tokens
         self._key = hmac.digest((secret or "").encode(), b"revocations", "sha256")
         self._unread = set(rooms)
@@ -35,15 +31,9 @@ class Revocations:
         while self._unread and time.monotonic() < self._started_at_s + _READ_WITHIN_S:
             await asyncio.sleep(_EVERY_S / 10)
 
-    def revoke_code(self, code: str) -> None:
-        self._tokens.revoked.add(self._sign(code))
-
     async def run(self) -> None:
         async with vital.alongside(*map(self._keep_exchanging, self._rooms)):
             while True:
-                for meeting in filter(None, map(self._meetings.current, self._rooms)):
-                    if self._sign(meeting.code) in self._tokens.revoked:
-                        meeting.code = new_code()
                 await self._tokens.save_what_is_unsaved()
                 await asyncio.sleep(_EVERY_S)
 
