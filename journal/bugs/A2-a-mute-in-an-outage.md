@@ -9,18 +9,21 @@ time alone. In a muted room a gateway also gave up after 6 s, and opened no stre
 
 **Fix.** `ListeningState.earlier` names the room's last 16 spans, also those of the meetings before, unless the last was deleted. Nodes erase only what lies between them, and a stream that is behind goes on in
 each, but never into the open meeting from an earlier one. After a stop the gateway fetches for as long as it gets anywhere, and opens the streams of talkers who began in its absence.
-An earlier meeting's frames are published as any late ones are: a token and the captions begin at the latest opening, and outputs play nothing old.
+An earlier meeting's frames are published as any late ones are: a token and the captions begin at the latest opening, and outputs play nothing old ([R70](R70-one-streams-pcm-had-an-earlier-meeting.md) was a hole in that).
 Nodes that hear of an opening late, or within 3 s of a close, have been [blind](X21-nobody-is-found-in-a-jam.md) since then, so whoever they find next goes back to it.
 A gateway that had missed over 16 mutes used to fetch none of the spans. It now fetches those that are named.
 
-**Open:** spans before the last 16 of one outage are taken for muted. A longer list would not fit the one datagram that carries a mute, and nodes of earlier versions would refuse it.
-Left to try: send the older spans apart from the order, and have nodes withhold what they cannot place until those have come.
+`ListeningState.older` names 160 more in brief, cut inwards to eighths of a second. With 170 mutes in one outage, two talkers had every span and nothing of a mute.
+A gateway opened a stream for every span at once, which made 272 for 16 talkers and 16 mutes. It now fetches two of a talker's spans at a time.
+
+**Open:** spans before the last 176 of one outage, which is one in every 15 s of the 45 minutes that nodes keep, are taken for muted. The packed list was an attempt to fit them all into the one datagram that carries a mute,
+and no packing holds any number. Left to try: send the older spans apart from the order, and have nodes withhold what they cannot place until those have come.
 
 **Test.** `tests/gateway/test_owed_sound.py::test_mutes_while_the_gateway_is_away_cost_none_of_the_speech_around_them`,
 `::test_a_gateway_that_comes_back_to_a_muted_room_fetches_all_that_was_said_however_long_that_takes`,
 `::test_a_meeting_that_ends_while_the_gateway_is_away_is_whole_though_the_next_has_begun` and the two after it, and
-`tests/proxy/test_meetings.py::test_an_unmute_names_the_spans_before_it`. The expected failure is
-`tests/gateway/test_owed_sound.py::test_a_gateway_that_missed_twenty_mutes_fetches_the_speech_between_the_first_of_them`.
+`tests/proxy/test_meetings.py::test_an_unmute_names_the_spans_before_it`, with `tests/gateway/test_owed_sound.py::test_a_gateway_that_missed_twenty_mutes_fetches_the_speech_between_the_first_of_them` and the two after it.
+The expected failure is `tests/gateway/test_owed_sound.py::test_an_order_names_every_span_that_the_nodes_may_have_after_two_hundred_mutes`.
 
-**Cost.** The order and a meeting's file gain a field, of 19 bytes a span on the air. Frames from before a mute or a close can reach clients long after it. The
+**Cost.** The order and a meeting's file gain a field, of 19 bytes a span on the air, and about 3 for an older one, which loses up to 0.125 s at each end. Frames from before a mute or a close can reach clients long after it. The
 last 0.2 s before a missed mute are left out. If two meetings both close in one outage, a talker's streams in them are linked, as the nodes knew of no break.

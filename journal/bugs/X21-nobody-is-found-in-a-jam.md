@@ -14,11 +14,14 @@ In place of sketches nodes send their level. If one is clearly louder than every
 In two simulated rooms with speech and a jam of 18 s, the talker who began in it had their first word, and no needless stream was made.
 In two more, the jam came before four of five talkers were found. Seven such streams were made, and some had the same speech from two nodes.
 
-**Open:** a talker who is new, speaks only while the room is blind, and is not found as that ends, has no stream if the gateway is away or restarts meanwhile, if no level gets through, or if a known talker is
-as loud all the while. Their words are then only in the streams of others. Left to try: nodes sketch the blind time afterwards, for a second tracker.
+After a jam nodes tell their levels again, to each gateway that comes before they have been acted on. In a simulated room with speech, a gateway that restarted in the jam made the same two streams as one that did not.
+[R71](R71-a-nameless-stream-outlived-an-erasure.md) and [R72](R72-a-lone-node-stayed-blind.md) came with this fix.
+
+**Open:** a talker who is new, speaks only while the room is blind, and is not found as that ends, has no stream if a known talker is as loud all the while, if the gateway restarts and the nodes near them have rebooted too,
+or if it dies just as it opens that stream. Their words are then only in the streams of others. One talker may also get two such streams, or one beside their own. Left to try: nodes sketch the blind time afterwards, for a second tracker.
 
 **Test.** `tests/gateway/test_blind_rooms.py`, which plays real jams, and `tests/gateway/test_owed_sound.py::test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_rebooted`.
-The expected failure is `tests/gateway/test_blind_rooms.py::test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_the_gateway_restarts`.
+The expected failure is `tests/gateway/test_blind_rooms.py::test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud`.
 
 **Cost.** One more field in the heartbeat, and one in a batch of sketches. Such a stream begins 1.5 s later, and then catches up through degraded frames, which may hold only the voices of others.
-A long noise in a jam may get a stream, and one talker two. No link joins those to anybody, so erasing a talker leaves them, unless they are named too. Nodes write their audio to disk once the room has been blind for 20 s.
+A long noise in a jam may get a stream, and one talker two. No link joins those to anybody. After a jam each node sends 4 bytes for each of its seconds, three times. Nodes write their audio to disk once the room has been blind for 20 s.

@@ -19,6 +19,8 @@ from tests.gateway.test_outages import spooled
 from tests.gateway.test_owed_sound import heard_s, holes_s, times_by_talker
 from tests.protocol.bare_link import BareLink
 
+_REFRESH = stubs._ScriptedFinder.refresh
+
 
 @pytest.fixture(autouse=True)
 def needs_sketches() -> Iterator[None]:
@@ -111,6 +113,17 @@ def test_a_talker_who_begins_well_after_a_jam_does_not_go_back_to_it() -> None:
         assert max(map(min, times_by_talker(room))) > 38
 
 
+@pytest.mark.parametrize(("nodes", "at_s"), [(1, 10), (3, 75)])
+def test_the_stream_of_a_lone_nodes_talker_does_not_go_back_over_all_that_time(nodes: int, at_s: float) -> None:
+    with StubbedRoom(nodes=nodes, talkers=0) as room, patch.object(stubs._ScriptedFinder, "refresh", _REFRESH):
+        room.cast.append(ScriptedTalker(at_s, math.inf, math.inf))
+        room.run(3)
+        if nodes > 1:
+            room.strike(do="kill", target="any", count=nodes - 1)
+        room.run(at_s + 3)
+        assert at_s - 2 < heard_s(room)[0] < at_s + 1
+
+
 def test_a_blind_spell_of_an_earlier_time_base_is_forgotten() -> None:
     blindness = Blindness(PlanFollower(BareLink(0)), 0.0)
     for now_s in (0.0, 5.0):
@@ -149,11 +162,31 @@ def test_a_known_talker_who_speaks_in_a_jam_gets_no_second_stream() -> None:
         assert len(times_by_talker(room)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: only the gateway's memory has the nodes' levels")
-def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_the_gateway_restarts() -> None:
+@pytest.mark.parametrize(("after_s", "for_s"), [(2, 1), (2, 60), (8, 1), (14, 1), (30, 1)])
+def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_the_gateway_restarts(after_s: int, for_s: int) -> None:
     with StubbedRoom(talkers=1) as room:
         speak_only_in_a_jam(room, is_served=False)
+        room.run(after_s)
+        room.strike(do="kill", target="gateway", for_s=for_s)
+        room.run(49 + for_s)
+        assert len(times_by_talker(room)) == 2
+        _, later = sorted(times_by_talker(room), key=min)
+        assert 7 < min(later) < 10 and 14 < max(later) < 17 and not holes_s(later)
+
+
+def test_a_known_talker_who_speaks_in_a_jam_gets_no_second_stream_though_the_gateway_restarts() -> None:
+    with StubbedRoom(talkers=1) as room:
+        speak_only_in_a_jam(room, is_served=True)
+        room.strike(do="kill", target="gateway", for_s=10)
+        room.run(50)
+        assert len(times_by_talker(room)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: a level does not say whose voice it is")
+def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud() -> None:
+    with StubbedRoom(talkers=1) as room:
         room.run(2)
-        room.strike(do="kill", target="gateway", for_s=1)
+        with patch.object(room.node(room.frames[-1][0].reference)._member.floor, "excess_db", return_value=25.0):
+            speak_only_in_a_jam(room, is_served=False)
         room.run(50)
         assert len(times_by_talker(room)) == 2

@@ -18,7 +18,7 @@ from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.events import Event, Frame, labels
 from micmesh.gateway.api import live
-from micmesh.web.access import TOO_SLOW, Access
+from micmesh.web.access import HISTORY_FROM, TOO_SLOW, Access
 from micmesh.web.server import accept_websocket, http_protocol
 from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected, venue
@@ -57,6 +57,23 @@ def test_a_frame_is_marked_late_for_the_client_that_gets_it_late_and_for_no_othe
             await prompt.aclose()
         assert (first.late, again.late, newest.late) == (False, True, False)
         assert again.digest == first.digest and again.is_intact()
+
+    uvloop.run(story())
+
+
+def test_one_streams_pcm_has_no_sound_that_is_published_late_from_before_a_clients_time() -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(1)
+        async with room.serving(access := free_access()), aiohttp.ClientSession(access.url) as session:
+            opened_at = room.now + 1
+            socket = await session.ws_connect("/v1/rooms/aspen/streams/1/pcm", headers={HISTORY_FROM: str(opened_at)})
+            await until_connected(room)
+            room.advance(40)
+            room.close()
+            allowed = [it.pcm for it in frames(room.history) if it.captured_at >= opened_at]
+            assert 10 < len(allowed) < 30 and [message.data async for message in socket] == allowed
 
     uvloop.run(story())
 

@@ -6,6 +6,7 @@ from itertools import pairwise
 from typing import Any
 from unittest.mock import patch
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -23,7 +24,8 @@ from micmesh.lab.fuzz.stubs import LEVEL_A_SECOND, ScriptedTalker, ZigzagMicroph
 from micmesh.lab.fuzz.trial import play
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.sender.erasure import Eraser
-from micmesh.protocol.messages import Frontier, ListeningState
+from micmesh.protocol.messages import Frontier, Listening, ListeningState
+from micmesh.protocol.parts import PART_BYTES
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.stitching import Stitcher
 from micmesh.tombstones import Tombstone
@@ -474,11 +476,43 @@ def test_a_gateway_that_missed_more_mutes_than_an_order_names_fetches_all_the_sp
         assert not any(stop - 0.1 < it < stop + 1 for it in heard_s(room) for stop in range(6, 45, 2))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A2: an order names only the last 16 spans")
 def test_a_gateway_that_missed_twenty_mutes_fetches_the_speech_between_the_first_of_them() -> None:
     with StubbedRoom(talkers=1) as room:
         miss_twenty_mutes(room)
         assert any(7 < it < 8 for it in heard_s(room))
+        assert all(sum(start < it < start + 1 for it in heard_s(room)) > 8 for start in range(7, 46, 2))
+
+
+def test_only_a_few_of_a_talkers_spans_between_mutes_are_fetched_at_once() -> None:
+    with StubbedRoom(talkers=1) as room:
+        listen_and_lose_the_gateway(room, for_s=24)
+        order(room, muted_often(13, 2))
+        for _ in range(40):
+            room.run(0.1)
+            assert not room.gateway.leads or len(leader_of(room)._streams.playouts) < 6
+
+
+def muted_often(times: int, every_s: float) -> ListeningState:
+    """The last half of each turn is muted."""
+    state = ListeningState(2**50, "8 digits", STARTED_AT, opened_at=STARTED_AT)
+    for turn in range(1, times + 1):
+        state = replace(state, stop=STARTED_AT + (turn - 0.5) * every_s).resumed(STARTED_AT + turn * every_s)
+    return state
+
+
+@pytest.mark.parametrize("every_s", [0.3, 1.7, 15.3, 33.1, 70.3])
+def test_the_older_spans_take_in_nothing_of_a_mute_and_leave_the_order_in_one_datagram(every_s: float) -> None:
+    state = muted_often(200, every_s)
+    for start, stop in state.past_spans:
+        began = STARTED_AT + round((start - STARTED_AT) / every_s) * every_s
+        assert began - 1e-6 < start < began + 0.13 and -0.13 < stop - began - every_s / 2 < 1e-6
+    mute = Listening(replace(state, stop=state.start), state.start, bytes(4), tuple(range(250)), 2**55)
+    assert len(msgspec.msgpack.encode(mute)) <= PART_BYTES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A2: an order names only the last 176 spans")
+def test_an_order_names_every_span_that_the_nodes_may_have_after_two_hundred_mutes() -> None:
+    assert len(muted_often(200, 10).past_spans) == 200
 
 
 def miss_twenty_mutes(room: StubbedRoom) -> None:

@@ -178,9 +178,9 @@ def test_a_reference_whose_microphone_dies_in_mid_speech_is_replaced_at_once(roo
     assert plans.newest and plans.newest.published[0].reference != dead
 
 
-@pytest.mark.parametrize("has_the_gateway", [True, False])
+@pytest.mark.parametrize(("has_the_gateway", "has_heard_the_rest"), [(True, True), (False, True), (True, False)])
 def test_a_few_nodes_that_have_outlived_the_rest_find_a_talker_if_they_have_the_gateway(
-    room: ToyRoom, has_the_gateway: bool
+    room: ToyRoom, has_the_gateway: bool, has_heard_the_rest: bool
 ) -> None:
     """All but seven nodes fall silent at 1 s. A talker speaks at 2 s, and again at 34 s."""
     link, nodes, again = BareLink(ME), len(room.sound), round(32 / SLOT_S)
@@ -194,13 +194,17 @@ def test_a_few_nodes_that_have_outlived_the_rest_find_a_talker_if_they_have_the_
         sound = room.sound[:, slot % again * BLOCK :][:, :BLOCK]
         sketches = sketch(sound.astype(np.float32)) if is_spoken else quiet
         for node in range(20, 20 + 2 * nodes) if slot < 16 else ():
-            coordinator.receive(Heard(node, Sketches(slot, (quiet[node % nodes],), ME, 0, 0), now_s))
+            if has_heard_the_rest:
+                coordinator.receive(Heard(node, Sketches(slot, (quiet[node % nodes],), ME, 0, 0), now_s))
+            else:  # only its tracker knows of them, as from a snapshot
+                coordinator._finder.add(node, slot, quiet[node % nodes])
         for node in few:
             coordinator.receive(Heard(node, Sketches(slot, (sketches[node],), ME, 0, 0), now_s))
         while coordinator.step(now_s) <= now_s:
             pass
         assert plans.newest and not (plans.newest.groups and slot < again - 40)
     assert plans.newest and bool(plans.newest.groups) == has_the_gateway
+    assert all(group.born_slot < 30 for group in plans.newest.published)
 
 
 def test_a_coordinator_that_sends_tracks_only_once_its_signal_has_left() -> None:

@@ -12,6 +12,7 @@ from micmesh.archive.summary import Summary
 from micmesh.events import Frame
 from micmesh.gateway.failover.calendar import correction_s
 from micmesh.protocol.messages import ListeningState, Progress
+from micmesh.protocol.plan import GATEWAY_ID, next_serial
 from micmesh.proxy.erasures import Erasure
 from micmesh.proxy.meetings import Meeting, Meetings
 from micmesh.web.access import RefusalError
@@ -707,6 +708,23 @@ def test_a_link_by_the_voice_never_widens_an_erasure(venue: VirtualVenue, linked
 
     def sum_of(stream: str) -> int:
         return sum(isinstance(it, Frame) and it.stream == stream for page in venue.room.pages for it in page.events)
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("erase", [False, True])
+def test_a_nameless_stream_from_a_jam_is_withheld_when_a_talker_is_erased(venue: VirtualVenue, erase: bool) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        for stream in ("701", nameless := str(next_serial(0, GATEWAY_ID, 7)), "702"):
+            await venue.speak(stream)
+        await venue.erase(meeting, "701")
+        await asyncio.sleep(4)
+        assert nameless in venue.withheld & venue.on_disk and "from a jam" in venue.troubles
+        assert await venue.settle(meeting, erase=erase) == 200
+        await asyncio.sleep(4)
+        assert venue.on_disk - {nameless} == {"702"} and (nameless in venue.on_disk) != erase and not venue.troubles
 
     venue.play(story)
 

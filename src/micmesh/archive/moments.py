@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from micmesh.archive.summary import FRAME_S
 from micmesh.events import RATE_HZ, Frame, SameTalker, Talkers, plan_id_of
+from micmesh.protocol.plan import GATEWAY_ID, author_of
 from micmesh.tombstones import Tombstone
 
 Moment: TypeAlias = tuple[float, float]  # its start and its stop, in Unix time
@@ -22,6 +23,11 @@ _BEFORE_S, _AFTER_S = 0.5, 0.5
 _JOINED_WITHIN_S = 0.5
 _SAME_TIME_S = 0.03  # `captured_at` jitters, so a shorter gap is none
 _SAVING_LAGS_S = 5.0  # one stream may be saved so far behind another
+
+
+def is_nameless(stream: str) -> bool:
+    """A gateway made it for speech in a jam, and nobody has judged its voice."""
+    return plan_id_of(stream) > 0 and author_of(plan_id_of(stream)) == GATEWAY_ID
 
 
 class Moments:
@@ -50,7 +56,7 @@ class Speech(Struct):
     moments: list[Moment]
     own_s: float  # for how long the talker speaks within them
     others_s: float  # and everyone else, added up
-    linked: list[str] = []  # other streams that were taken for theirs by the voice, which can be wrong
+    linked: list[str] = []  # other streams that were taken for theirs by the voice, which can be wrong, or are nameless
 
 
 class SpeechFinder:
@@ -71,12 +77,13 @@ class SpeechFinder:
         """The archive may have more streams of theirs than these, as from a gateway that was cut off.
 
         Those that go on from them under one plan id are theirs. Those that only a link gives to them may not be.
+        One that no plan named may be anybody's.
         """
         plan_ids, voices = set(map(plan_id_of, streams)), set(map(talkers.of, streams))
         theirs = [it for it in self._frames if plan_id_of(it) in plan_ids]
         erased = [(it.start, it.stop) for it in tombstones if it.stream and plan_id_of(it.stream) in plan_ids]
         voices |= set(map(talkers.of, theirs))
-        linked = [it for it in self._frames if it not in theirs and talkers.of(it) in voices]
+        linked = [it for it in self._frames if it not in theirs and (talkers.of(it) in voices or is_nameless(it))]
         return replace(self.speech_of(theirs, start, stop, talkers.takeovers, erased), linked=linked)
 
     def speech_of(

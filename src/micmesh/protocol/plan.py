@@ -21,6 +21,10 @@ def counter_of(serial: int) -> int:
     return serial >> (_AUTHOR_BITS + _BOOT_BITS)
 
 
+def author_of(serial: int) -> int:
+    return (serial >> _BOOT_BITS) % (1 << _AUTHOR_BITS)
+
+
 def next_serial(after: int, author: int, boot: int) -> int:
     """A number above `after` that no other node can make, nor this one in another life."""
     count = counter_of(after) + 1

@@ -14,7 +14,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from micmesh import vital
-from micmesh.archive.moments import Moments
+from micmesh.archive.moments import Moments, is_nameless
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
 from micmesh.archive.summary import FRAME_S
@@ -210,7 +210,8 @@ class Eraser:
         while first := next((it for it in meeting.dated_erasures if it.is_voice), None):
             await self._require_saved(meeting.room, first.stop)
             if first.is_guess:
-                await self._doubt(meeting, first, "may be an erased talker's, by its voice")
+                why = "since it is from a jam" if is_nameless(str(first.stream)) else "by its voice"
+                await self._doubt(meeting, first, f"may be an erased talker's, {why}")
                 continue
             voice = [it for it in meeting.erasures if replace(it, stream=first.stream) == first]
             streams = [str(it.stream) for it in voice]

@@ -82,7 +82,7 @@ class PlaceFinder:
         self._slot, sketched = until_slot, self._take(range(until_slot - WINDOW_SLOTS, until_slot))
         if not self._columns:
             return
-        is_cut_off = are_too_few(np.isfinite(sketched.peaks_db).any(axis=0).sum(), min(self._width, self.most_nodes))
+        is_cut_off = are_too_few(np.isfinite(sketched.peaks_db).any(axis=0).sum(), self.awaited_nodes)
         self._set_aside_the_faulty(sketched)
         window = self._levels.window(sketched, REFRESH_SLOTS)
         self.tracker.two_people = two_people
@@ -112,6 +112,11 @@ class PlaceFinder:
         """Drops the other confirmed tracks."""
         self.tracker.tracks = [it for it in self.tracker.tracks if it.serial is None or it.serial in serials]
         self.places = {serial: place for serial, place in self.places.items() if serial in serials}
+
+    @property
+    def awaited_nodes(self) -> float:
+        """Also those that it knows of only from a snapshot."""
+        return min(self._width, self.most_nodes)
 
     def coherence(self) -> tuple[tuple[int, ...], Floats]:
         """The nodes, and the coherence of each with each over the last minute or so."""

@@ -79,7 +79,7 @@ class LiveApi:
         live = sorted(self._recent.live)
         if stream not in live:
             raise RefusalError(404, f"no stream {stream!r} is live; the live ones are {', '.join(live) or 'none'}")
-        return await self._send(request, self._stream_audio(stream))
+        return await self._send(request, self._stream_audio(stream, _history_from(request)(stream)))
 
     async def _node_pcm(self, request: web.Request) -> web.StreamResponse:
         require_room(request, self._room)
@@ -99,10 +99,11 @@ class LiveApi:
             async for run in runs:
                 yield [it for it in run if not (isinstance(it, Frame) and it.captured_at < history_from(it.stream))]
 
-    async def _stream_audio(self, stream: str) -> Messages:
+    async def _stream_audio(self, stream: str, history_from: float) -> Messages:
+        """A stream that is being published late may be of an earlier meeting."""
         async for run in self._recent.follow(self._recent.position_at(math.inf)):
             own = [event for _, event in run if isinstance(event, Frame | End) and event.stream == stream]
-            yield [event.pcm for event in own if isinstance(event, Frame)]
+            yield [event.pcm for event in own if isinstance(event, Frame) and event.captured_at >= history_from]
             if own and isinstance(own[-1], End):
                 return
 

@@ -1,22 +1,28 @@
 """Speech in a jam by somebody whom no group serves. Nodes then send no sketches, but say how loud the room is.
 
 If that talker is not found as the jam ends, their speech gets a stream of its own from the node that heard it best.
+Afterwards nodes tell their levels again, for a gateway that has missed them.
 """
 
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Sketches
+from micmesh.protocol.messages import Levels, Sketches
+from micmesh.protocol.messages.groups import WAS_REFERENCE
 from micmesh.protocol.plan import Plan
 from micmesh.protocol.send_schedule import BATCH_SLOTS
+from micmesh.protocol.timing import SPOOL_S
 
 _SPEECH_DB = 10  # over a node's noise floor
 _NEARER_DB = 4  # than the best of the references
 _LEAST_BATCHES = 3  # fewer are a clatter
 _TOLD_SLOTS = round(1 / SLOT_S)  # by then every node has told of a batch
+_RETOLD_SLOTS = round(2.5 / SLOT_S)  # and has told of it again, and begun on its next page
 _MARGIN_SLOTS = round(2 / SLOT_S)  # a jam drops some of what nodes tell
 _PAUSE_SLOTS = round(3 / SLOT_S)
+_KEPT_BATCHES = round(SPOOL_S / SLOT_S / BATCH_SLOTS)
 _NEAR_NODES = 2
 _MOST_SPEECHES = 64
 
@@ -33,12 +39,22 @@ class Strangers:
     def __init__(self) -> None:
         self._levels_db: dict[int, dict[int, int]] = {}  # by batch, then node
         self._last_db: dict[int, int] = {}  # of the last batch that was judged
-        self._speeches: list[Speech] = []
+        self._retold: dict[int, dict[int, int]] = {}  # likewise, as `Levels` has them
+        self._told_by_slot = 0
+        self._loudest: dict[int, int] = {}  # by batch: the node that heard a stranger
+        self._judged: dict[int, None] = {}  # the last batches, each of which is judged only once
 
     def receive(self, heard: Heard, now_slot: int) -> None:
-        told = heard.message
-        if isinstance(told, Sketches) and told.level_db is not None and 0 <= now_slot - told.first_slot <= _TOLD_SLOTS:
-            self._levels_db.setdefault(told.first_slot // BATCH_SLOTS, {})[heard.sender] = told.level_db
+        match heard.message:
+            case Sketches(first_slot, level_db=int(level_db)) if 0 <= now_slot - first_slot <= _TOLD_SLOTS:
+                self._levels_db.setdefault(first_slot // BATCH_SLOTS, {})[heard.sender] = level_db
+            case Levels(first_batch, levels):
+                for batch, level in enumerate(levels, first_batch):
+                    if level and 0 <= now_slot // BATCH_SLOTS - batch < _KEPT_BATCHES:
+                        told = self._retold.setdefault(batch, {})
+                        if len(told) == 1 and heard.sender not in told:
+                            self._told_by_slot = now_slot + _RETOLD_SLOTS
+                        told[heard.sender] = level
 
     def judge(self, plan: Plan, now_slot: int) -> None:
         """Each node's batches begin at a slot of its own, so the references' are taken with their neighbours."""
@@ -46,21 +62,37 @@ class Strangers:
         for batch in sorted(it for it in self._levels_db if abs(now_slot - (it + 1) * BATCH_SLOTS) > _TOLD_SLOTS):
             levels_db = self._levels_db.pop(batch)
             around, self._last_db = (self._last_db, levels_db, self._levels_db.get(batch + 1, {})), levels_db
-            node = max(levels_db, key=levels_db.__getitem__)
-            served_db = max((told.get(it, 0) for told in around for it in references), default=0)
-            if levels_db[node] >= max(_SPEECH_DB, served_db + _NEARER_DB):
-                self._note(node, batch * BATCH_SLOTS)
+            self._note(batch, levels_db, (told.get(it, 0) for told in around for it in references))
 
-    def take(self, plan: Plan) -> list[Speech]:
+    def take(self, plan: Plan, now_slot: int) -> list[Speech]:
         """For when all who were found after the jam have their groups, which go back to its start."""
-        speeches, self._speeches = self._speeches, []
+        if now_slot < self._told_by_slot:
+            return []
+        self._judge_the_retold()
+        loudest, self._loudest, speeches = self._loudest, {}, list[Speech]()
+        for batch, node in sorted(loudest.items()):
+            slot, speech = batch * BATCH_SLOTS, next((it for it in reversed(speeches) if it.node == node), None)
+            if speech is None or (slot > speech.stop_slot + _PAUSE_SLOTS and len(speeches) < _MOST_SPEECHES):
+                speeches.append(speech := Speech(node, max(slot - _MARGIN_SLOTS, 0), slot))
+            speech.stop_slot, speech.batches = slot + BATCH_SLOTS + _MARGIN_SLOTS, speech.batches + 1
         return [it for it in speeches if it.batches >= _LEAST_BATCHES and not _is_served(it, plan)]
 
-    def _note(self, node: int, slot: int) -> None:
-        speech = next((it for it in reversed(self._speeches) if it.node == node), None)
-        if speech is None or (slot > speech.stop_slot + _PAUSE_SLOTS and len(self._speeches) < _MOST_SPEECHES):
-            self._speeches.append(speech := Speech(node, max(slot - _MARGIN_SLOTS, 0), slot))
-        speech.stop_slot, speech.batches = slot + BATCH_SLOTS + _MARGIN_SLOTS, speech.batches + 1
+    def _judge_the_retold(self) -> None:
+        """Only where two nodes tell, so that no single one can make up a jam."""
+        retold, self._retold = self._retold, {}
+        for batch, told in retold.items():
+            if len(told) > 1 and batch not in self._judged:
+                around = (level for near in (-1, 0, 1) for level in retold.get(batch + near, {}).values())
+                levels_db = {node: level & ~WAS_REFERENCE for node, level in told.items()}
+                self._note(batch, levels_db, (it - WAS_REFERENCE for it in around if it & WAS_REFERENCE))
+
+    def _note(self, batch: int, levels_db: Mapping[int, int], served_db: Iterable[int]) -> None:
+        node = max(levels_db, key=levels_db.__getitem__)
+        if levels_db[node] >= max(_SPEECH_DB, max(served_db, default=0) + _NEARER_DB):
+            self._loudest[batch] = node
+        self._judged[batch] = None
+        if len(self._judged) > _KEPT_BATCHES:
+            del self._judged[next(iter(self._judged))]
 
 
 def _is_served(speech: Speech, plan: Plan) -> bool:

@@ -67,6 +67,7 @@ class _ScriptedFinder:
     def __init__(
         self, cast: Sequence[ScriptedTalker], true_s: Callable[[], float], new_serial: Callable[[], int]
     ) -> None:
+        self.awaited_nodes = 0
         self.places: Mapping[int, Place] = {}
         self.faulty, self.desk, self.holder = frozenset[int](), None, None
         self.news = TrackNews(0)

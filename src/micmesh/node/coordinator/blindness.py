@@ -25,9 +25,12 @@ _PAUSE_A_SLOT, _LONGEST_PAUSE_SLOTS = 3, round(30 / SLOT_S)  # whoever is heard 
 
 
 class Blindness:
-    def __init__(self, plans: PlanFollower, now_s: float) -> None:
+    def __init__(self, plans: PlanFollower, now_s: float, is_alone: bool = False) -> None:
+        """`is_alone`: the room has no other node."""
+        self._is_alone = is_alone
         self._waits_since_s = now_s  # with the gateway, and with sketches from some
         self.from_slot = plans.blind_from  # None once all who may have spoken in it have their streams
+        self.awaited_nodes = 0.0  # by the tracker
         self._plans = plans
         self._sketched_at_s: dict[int, float] = {}
         self._covered_until: dict[int, int] = {}  # by node: the slot up to which an orphan's stream has its sound
@@ -41,12 +44,13 @@ class Blindness:
 
     def lacks_sketches(self, now_s: float) -> bool:
         sketching = self._sketching(now_s)
-        return sketching < 2 or are_too_few(sketching, len(self._sketched_at_s))
+        least = 1 if self._is_alone or now_s - self._waits_since_s >= _AWAITED_S else 2
+        return sketching < least or are_too_few(sketching, max(len(self._sketched_at_s), self.awaited_nodes))
 
     def most_nodes(self, now_s: float) -> float:
         """A few nodes that have the gateway wait only so long for the rest, or they would never find anyone again."""
         has_the_gateway = now_s - (self._plans.gateway_heard_at_s or -math.inf) < LEASE_S
-        if not has_the_gateway or self._sketching(now_s) < 2:
+        if not has_the_gateway or not self._sketching(now_s):
             self._waits_since_s = now_s
         if now_s - self._waits_since_s < _AWAITED_S:
             return math.inf

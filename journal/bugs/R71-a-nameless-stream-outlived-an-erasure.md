@@ -1,0 +1,13 @@
+# R71: An erased talker's speech from a jam stayed in a nameless stream
+
+State: fixed
+
+**How it showed.** By reading, and then in a test. After a talker's erasure, a stream that the gateway had made [for speech in a jam](X21-nobody-is-found-in-a-jam.md) could still be heard, though it might be theirs.
+
+**Cause.** Nobody judges such a stream's voice, so no link ever names it.
+
+**Fix.** An erasure withholds every such stream of its span, unless staff have named it. It is in doubt, and a person decides. One that reaches the archive only after the search is not seen, but by then the nodes are told to erase its sound.
+
+**Test.** `tests/proxy/test_destroying.py::test_a_nameless_stream_from_a_jam_is_withheld_when_a_talker_is_erased`.
+
+**Cost.** Other people's speech from a jam is withheld too, until that is settled.
