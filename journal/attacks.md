@@ -392,3 +392,20 @@ By someone who wrote none of these fixes. On virtual time, unless it says otherw
   one stream's plain PCM its last moments before the mute.
 
 **Not tried:** any of this with real nodes, floods, WebRTC over TLS, and segments that are well formed but have absurd values. X20, X52, X54 and S50 to S60 were only read.
+## Speech that is owed: jams, mutes and earlier meetings
+
+All on virtual time or with a scripted gateway. Nothing here ran as real nodes.
+
+**What broke.**
+- One stream's PCM gave an earlier meeting's late frames to any `audio` token: [R70](bugs/R70-one-streams-pcm-had-an-earlier-meeting.md).
+- Erasing a talker left the nameless streams from jams: [R71](bugs/R71-a-nameless-stream-outlived-an-erasure.md).
+- A lone node was blind for good: [R72](bugs/R72-a-lone-node-stayed-blind.md). A coordinator that was elected among a few did not know that it was blind, which R51 had called a cost.
+- A gateway that had missed 16 mutes of 16 talkers opened 272 streams at once: [A2](bugs/A2-a-mute-in-an-outage.md).
+
+**What held.**
+- Quiet, muted and closed rooms did not go blind in 50 s, and had no audio on any disk. Nor had two nodes that were left of four. A stubbed room of seven that was split for 50 s kept one id for its talker.
+- By reading: `/live`, the captions and the outputs give nothing of an earlier meeting, and no nameless stream is made while the room is not blind.
+
+**Left as it is.** One talker can have two nameless streams, which is part of [X21](bugs/X21-nobody-is-found-in-a-jam.md). Most of the nodes that answer a takeover can set its clock on by `earliest_s`; only a minority is promised to be harmless.
+
+**Not tried:** a deleted meeting's late frames with a real proxy, nameless streams in the captions, long splits with the real tracker, and an upgrade across the new start of room time. The proofs of H2 and R31 were only read: each was a real attempt, and each leaves something to try.
