@@ -67,7 +67,9 @@ def check_saved_order(room: Evidence) -> Iterator[Breach]:
                 skipped[stream].update(range(event["first"], event["last"] + 1))
             elif stream in due or not is_fresh:
                 before = (seq for seq in range(due.get(stream, 0), event["seq"]) if seq not in skipped[stream])
-                if passed := sum(not _may_be_erased(room, (stream, seq)) for seq in before):
+                told = range(event["seq"] - event.get("skips", 0), event["seq"])
+                untold = (seq for seq in before if seq not in told or (stream, seq) in room.kept)
+                if passed := sum(not _may_be_erased(room, (stream, seq)) for seq in untold):
                     yield Breach("saved_order", f"{reader} got `saved` of {name(event)}, but not of {passed} before it")
                 due[stream] = max(due.get(stream, 0), event["seq"] + 1)
 

@@ -171,6 +171,17 @@ def test_a_planted_breach_is_named(kind: str) -> None:
     assert kind in judge(room)
 
 
+@pytest.mark.parametrize(("skips", "is_archived"), [(0, False), (1, False), (1, True)])
+def test_a_saved_may_pass_over_only_frames_that_it_counts_and_the_archive_lacks(skips: int, is_archived: bool) -> None:
+    drop(kind="saved")(room := honest_room())
+    for events in room.readers.values():
+        for saved in pick(events, "saved", range(SEQ + 1, SEQ + 2)):
+            saved["skips"] = skips
+    if not is_archived:
+        drop("archive")(room)
+    assert ("saved_order" in judge(room)) == (is_archived or not skips)
+
+
 def test_every_kind_of_breach_is_planted() -> None:
     source = "".join(path.read_text() for path in Path(strict.__file__).parent.glob("*.py"))
     assert {*re.findall(r'Breach\(\s*"(\w+)"', source)} <= PLANTS.keys()
