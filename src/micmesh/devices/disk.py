@@ -1,15 +1,19 @@
-"""A folder as a station's disk. A thread does the writing, since one sync can take longer than a slot."""
+"""A folder as a station's disk. One thread writes and another syncs, since either can take longer than a slot."""
 
 import os
 import threading
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
-from queue import SimpleQueue
+from queue import Queue, SimpleQueue
+from typing import BinaryIO
 
 from micmesh import durable, vital
 from micmesh.protocol.station import Append, Remove, Synced
+
+_Job = Append | Remove | threading.Event
+_MOST_UNSYNCED = 128  # appends, each with an open file
 
 
 class FolderDisk:
@@ -18,7 +22,9 @@ class FolderDisk:
         folder.mkdir(parents=True, exist_ok=True)
         self._folder = folder
         self._on_synced = on_synced
-        self._jobs: SimpleQueue[Append | Remove] = SimpleQueue()
+        self._jobs: SimpleQueue[_Job] = SimpleQueue()
+        self._written: Queue[tuple[Append, BinaryIO | None]] = Queue(_MOST_UNSYNCED)
+        self._awaited: threading.Event | None = None
         self._results: deque[list[Synced]] = deque()
         self._wake_reader, self._wake_writer = os.pipe()
         os.set_blocking(self._wake_reader, False)
@@ -34,6 +40,12 @@ class FolderDisk:
     def remove(self, file: str) -> None:
         self._submit(Remove(file))
 
+    def await_writes(self, most_s: float) -> None:
+        if self._awaited is None or self._awaited.is_set():
+            self._submit(awaited := threading.Event())
+            self._awaited = awaited
+            awaited.wait(most_s)
+
     def fileno(self) -> int:
         return self._wake_reader
 
@@ -46,44 +58,58 @@ class FolderDisk:
             finished += self._results.popleft()
         return finished
 
-    def _submit(self, job: Append | Remove) -> None:
+    def _submit(self, job: _Job) -> None:
         if self._writer is None:
-            self._writer = vital.start_thread("disk", self._work)
+            self._writer = vital.start_thread("disk", self._write_all)
+            vital.start_thread("sync", self._sync_all)
         self._jobs.put(job)
 
-    def _work(self) -> None:
-        """Appends that pile up during one sync share the next."""
-        waiting: list[Append] = []
+    def _write_all(self) -> None:
+        """A write does not wait for the sync before it."""
         while True:
-            job = self._jobs.get()
-            if isinstance(job, Append):
-                waiting.append(job)
-            if waiting and (isinstance(job, Remove) or self._jobs.empty()):
-                self._commit(waiting)
-                waiting = []
-            if isinstance(job, Remove):
-                self._listed.discard(job.file)
-                with suppress(OSError):
-                    (self._folder / job.file).unlink()
-                    durable.sync(self._folder)  # or a power cut could bring erased sound back
+            match job := self._jobs.get():
+                case Append():
+                    self._written.put((job, self._write(job)))
+                case Remove():
+                    self._written.join()
+                    self._listed.discard(job.file)
+                    with suppress(OSError):
+                        (self._folder / job.file).unlink()
+                        durable.sync(self._folder)  # or a power cut could bring erased sound back
+                case _:
+                    job.set()
 
-    def _commit(self, appends: list[Append]) -> None:
-        pieces: defaultdict[str, list[bytes]] = defaultdict(list)
-        for append in appends:
-            pieces[append.file].append(append.data)
-        written = {file: self._write(file, b"".join(data)) for file, data in pieces.items()}
-        for append in appends:
-            if written[append.file] and self._on_synced is not None:
-                self._on_synced(append.data)
-        self._results.append([Synced(append.token, written[append.file]) for append in appends])
-        os.write(self._wake_writer, b"!")
+    def _write(self, append: Append) -> BinaryIO | None:
+        """The file stays open until it is synced, so that no error of its writing goes unreported."""
+        with suppress(OSError), ExitStack() as unless_written:
+            stream = unless_written.enter_context((self._folder / append.file).open("ab"))
+            stream.write(append.data)
+            stream.flush()
+            unless_written.pop_all()
+            return stream
+        return None
 
-    def _write(self, file: str, data: bytes) -> bool:
+    def _sync_all(self) -> None:
+        """Appends that pile up during one sync share the next."""
+        while True:
+            written = [self._written.get(), *(self._written.get() for _ in range(self._written.qsize()))]
+            oldest = {append.file: stream for append, stream in reversed(written) if stream}
+            synced = {file for file, stream in oldest.items() if self._sync(file, stream)}
+            results = []
+            for append, stream in written:
+                results.append(Synced(append.token, stream is not None and append.file in synced))
+                if results[-1].ok and self._on_synced is not None:
+                    self._on_synced(append.data)
+                if stream:
+                    with suppress(OSError):
+                        stream.close()
+                self._written.task_done()
+            self._results.append(results)
+            os.write(self._wake_writer, b"!")
+
+    def _sync(self, file: str, stream: BinaryIO) -> bool:
         try:
-            with (self._folder / file).open("ab") as stream:
-                stream.write(data)
-                stream.flush()
-                os.fsync(stream.fileno())
+            os.fsync(stream.fileno())
             if file not in self._listed:
                 durable.sync(self._folder)
                 self._listed.add(file)

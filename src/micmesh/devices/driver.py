@@ -2,13 +2,14 @@
 
 import math
 import select
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 from micmesh.devices.protocols import Devices
 from micmesh.protocol.station import Append, Effect, Input, Note, Overslept, Remove, Send, Station, Tune
 
 LONGEST_SLEEP_S = 1.0
 _OVERSLEPT_S = 0.003
+_WRITTEN_WITHIN_S = 0.002  # half of what a frame has in hand for its way to a client
 
 
 class Driver:
@@ -40,6 +41,12 @@ class Driver:
         rest_s = wake_at_s - devices.clock.now_s()
         self._due_s = wake_at_s if rest_s > 0 else math.inf
         return max(0.0, rest_s)
+
+    def write_ahead(self, effects: Sequence[Effect]) -> None:
+        """For appends that should be written before the caller goes on."""
+        self._perform(effects)
+        if any(isinstance(effect, Append) for effect in effects):
+            self._devices.disk.await_writes(_WRITTEN_WITHIN_S)
 
     def _perform(self, effects: Iterable[Effect]) -> None:
         devices = self._devices

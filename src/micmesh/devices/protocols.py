@@ -35,7 +35,7 @@ class Radio(Protocol):
 
 
 class Disk(Protocol):
-    """Only `load` blocks. Appends and removals take effect in the order in which they were asked for."""
+    """Only `load` and `await_writes` block. Appends and removals take effect in the order in which they were asked for."""
 
     def load(self) -> dict[str, bytes]:
         """Every file, by name: what a station boots from."""
@@ -43,6 +43,9 @@ class Disk(Protocol):
     def append(self, append: Append) -> None: ...
 
     def remove(self, file: str) -> None: ...
+
+    def await_writes(self, most_s: float) -> None:
+        """Until the appends would outlive the process, though not a power cut. A stuck disk is waited for once."""
 
     def fileno(self) -> int:
         """Readable when `finished` has something."""
