@@ -1,6 +1,7 @@
 """The promises that need the truth: time, lateness, single microphones, lost frames and the 1 dB promise."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
@@ -20,6 +21,7 @@ _STAMP_S = 0.010  # how wrong `captured_at` may be
 _DELIVERY_S = 0.100  # from `emitted_at` to the first of the clients, on a busy machine
 _MATCH_DB = 10  # a node's signal against that node's recording
 _SLEWS = (-1e-3, -5e-4, 0, 5e-4, 1e-3)  # at which a node that has just booted may be steering its clock
+_WITHIN_A_SEAM = range(-12, 13, 4)  # samples from where its neighbours put a frame; `match_db` tries 2 to either side
 
 
 def check_continuity(stream: list[Placed], truth: Truth) -> Iterator[Breach]:
@@ -69,7 +71,8 @@ def check_single_microphones(stream: list[Placed], truth: Truth) -> Iterator[Bre
         plain = len(frame.contributors) == 1 and (frame.degraded or any(frame.pcm))
         if not plain or not _in_the_run(placed, truth) or placed.match_db(truth) >= _MATCH_DB:
             continue
-        if (match_db := max(placed.match_db(truth, stretch) for stretch in _SLEWS)) < _MATCH_DB:
+        places = [placed] if placed.sure else [replace(placed, start=placed.start + it) for it in _WITHIN_A_SEAM]
+        if (match_db := max(it.match_db(truth, stretch) for it in places for stretch in _SLEWS)) < _MATCH_DB:
             promise = "order_degraded" if frame.degraded else "labels_single_node"
             yield Breach(promise, f"{_at(placed)} matches node {frame.reference} by {match_db:.1f} dB")
 

@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 from scipy import signal
 
+from audit.hearing import check_single_microphones
 from audit.placing import _find, place
 from audit.privacy import Orders
 from audit.record import Frame, Reading, Record
@@ -270,6 +271,17 @@ def test_a_stream_of_one_frame_is_placed_by_its_sound_and_not_by_its_stamp() -> 
     frame = honest_frame(5)
     (placed,) = place([replace(frame, captured_at=frame.captured_at + 0.005)], TRUTH, 0.0)
     assert placed.start == pytest.approx(frame.captured_at * RATE_HZ, abs=1)
+
+
+@pytest.mark.parametrize(("node", "shift", "is_right"), [(1, 4, True), (1, -13, True), (1, 18, False), (2, 4, False)])
+def test_a_stand_in_that_only_its_neighbours_place_may_be_off_by_less_than_a_seam(
+    node: int, shift: int, is_right: bool
+) -> None:
+    """Its node's clock is not theirs."""
+    record = record_with({PLAIN: {"nodes": (1,), "reference": 1, "audio": cut(MICS[node], PLAIN, shift)}})
+    placed = place(record.live[0].frames, TRUTH, 0.0)[PLAIN]
+    placed.start, placed.sure = FIRST + PLAIN * SAMPLES, False
+    assert (not [*check_single_microphones([placed], TRUTH)]) == is_right
 
 
 def test_a_held_note_is_not_found_at_the_edge_of_the_search() -> None:
