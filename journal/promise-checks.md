@@ -200,8 +200,8 @@ Heads rested 125 times in the first two parts, and never in the large room. All 
 | P50: resuming misses nothing | 1 of 9 | The `saved` of P25's 4 frames | X57 |
 | P4: a saved frame is on two nodes | 2 of 10 | 168 frames were first called saved on a node that had lost them 0.55 to 3.7 s before. The archive has them. | [A11](bugs/A11-wiped-keepers-and-booted-leaders.md) |
 | P40: a late frame is marked | 1 of 10 | 5 frames reached a client that had just resumed after up to 0.49 s | [X56](bugs/X56-a-frame-behind-a-burst-of-saved.md), new |
-| P11: a degraded frame is its node's recording | 1 of 10 | 1 frame, in a jam, matched by only 9.4 dB | Not traced. It is like [L11](bugs/L11-breaches-that-were-not-traced.md)'s fifth case. |
-| P43: a takeover keeps the talker | 1 of 10 | 2 successors carry another talker, in the room of jams | Not traced |
+| P11: a degraded frame is its node's recording | 1 of 10 | 1 frame, in a jam, matched by only 9.4 dB | [X70](bugs/X70-a-stand-in-placed-by-its-neighbours.md), new: a false alarm |
+| P43: a takeover keeps the talker | 1 of 10 | 2 successors carry another talker, in the room of jams | [X4](bugs/X4-the-best-microphone-coordinates.md): their predecessors' fallbacks |
 | P20: a fault costs no right answer | 1 of 10 | P11's frame, P43's successors and P50's `saved` | As above |
 | P15: a talker's streams are linked | 2 of 9 | 5 talkers. Three after every node rebooted while the gateway was away, and two in the room whose nodes reboot in jams. | [H2](bugs/H2-A12-a-link-was-never-told.md); not traced further |
 | P13: never 1 dB below the best microphone | 8 of 10 | 239 of 15,698 frames in the audits, and 1 of 6,615 in the large room | [A7](bugs/A7-the-1-db-promise-is-missed.md) |

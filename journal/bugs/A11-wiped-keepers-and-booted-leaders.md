@@ -3,20 +3,24 @@
 State: partly fixed
 
 **How it showed.** In four rooms, 11 frames were called saved on a node whose disk had gone over 0.5 s before. In five, a rebooted node led with an
-empty plan for some 20 ms. No client lost anything.
+empty plan for some 20 ms. No client lost anything. In [seed 860001](../promise-checks.md#seed-860001-at-57b24ba), 165 frames of an earlier gateway were first called saved on nodes that had been wiped 2.1 to 3.7 s before.
 
 **Cause.** A `saved` named the keepers as they were when the archive was asked, however long it took to answer. And a node that has just booted waits
-no longer to stand than one that remembers the plan.
+no longer to stand than one that remembers the plan. As for the 165, the live API dropped a rescued frame's `saved` that came out of turn, and seconds later found the archive's older one.
 
 **Fix.** Keepers are counted again when the archive answers, and a frame that has lost its copies is copied again first. A `saved` names only keepers
 that have vouched for their disks in the last 0.4 s, where before any would do that had not been given up, which took up to 1.1 s. No system can close the
 rest: a keeper that is wiped just after its last word looks like one that is not, and `saved` must some day be said. The archive has such a frame all the same.
 
+A rescued frame's `saved` now goes out as soon as it is in turn, and replaces the archive's. While a frame is being saved again, the archive's is given to nobody.
+`on` is still as of the saving, so it is older in a `saved` that has waited for its turn behind a hole ([X57](X57-live-frames-with-no-copy.md)), or that only the archive has. Left to try: save such frames once more when the hole is given up.
+
 While no coordinator is heard, a node that has the last plan repeats it (`LastPlan`), from 0.7 s of silence on. Nobody stands before 1 s, so a node that has
 just booted has that plan by then. No election takes longer.
 
 **Test.** `tests/gateway/test_saving.py::test_no_frame_is_called_saved_on_a_keeper_that_was_wiped_while_the_archive_took_its_time`,
-`::test_no_frame_is_called_saved_on_a_keeper_that_was_wiped_just_before_the_archive_came_back`, whose shortest case is an expected failure, and
+`::test_no_frame_is_called_saved_on_a_keeper_that_was_wiped_just_before_the_archive_came_back`, whose shortest case is an expected failure,
+`tests/gateway/test_saved_behind_a_hole.py::test_frames_that_are_saved_again_are_not_called_saved_on_the_keepers_that_the_archive_names`, the expected failure after it, and
 `tests/gateway/test_outages.py::test_a_node_that_has_just_booted_does_not_lead_with_an_older_epoch_than_its_neighbour_has`.
 
 **Cost.** Such a frame is stored twice. A live `saved` may name other nodes than history's does, and comes a quarter of a second later if reports were lost.

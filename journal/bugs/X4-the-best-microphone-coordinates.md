@@ -4,6 +4,8 @@ State: partly fixed
 
 **How it showed.** In [the check of seed 850001](../promise-checks.md), 35 of 417 seconds of fallback were over 6 dB below the best living microphone, and the worst 12.7 dB.
 Twelve of the audit's rooms under the aimed and the random faults (seeds 755000 to 755011, on virtual time) had 26 of 599. Each was traced, with what the gateway knew as it chose.
+In seed 860001, before these fixes, such fallbacks made two successors seem to carry another talker (P43), though by their filtered frames both kept theirs. One's predecessor had 117 fallbacks from a node 9.5 dB below the best,
+as the second stream of its talker (6). The other's predecessor opened with 29 from a stand-in that was 7.9 dB down, and was a neighbour's best microphone (5).
 
 **Cause.** There were seven.
 1. The best microphone's node coordinated, and so was in no group.

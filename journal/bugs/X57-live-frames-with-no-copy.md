@@ -1,16 +1,27 @@
 # X57: A gateway that dies takes along the live frames that have no copy yet
 
-State: open
+State: partly fixed
 
 **How it showed.** In [seed 860001](../promise-checks.md#seed-860001-at-57b24ba), 17 live frames never reached the archive (P24). Other streams have all their moments.
-Eleven left in the last 0.22 s before their gateway was killed. Six left 1.2 to 1.3 s before it was wiped, in a jam, as the archive went away, and four of those also break P25.
+Six left in the last 0.02 s before a kill that kept the disk, and five in the last 0.22 s before a wipe. Six left 1.2 to 1.3 s before a wipe, in a jam, as the archive went away, and four of those also break P25.
 Later frames of those streams got their `saved` after 78 to 94 s, as the room closed (P29), and with no word of the hole (P28).
 
-**Cause.** [B13](B13-A3-live-frames-in-a-jam.md)'s fix stores a frame early, after 0.35 s and only if the archive is there. Until then a frame that no keeper has heard has one copy.
+**Cause.** (1) A frame went to the journal only after it had left, and behind the sync before it. (2) A hole waited a minute for keepers, and each takeover began that minute anew.
+(3) A `gap` goes only to a client that lacks the frames. (4) [B13](B13-A3-live-frames-in-a-jam.md)'s fix stores a frame early only if the archive is there. Until then a frame that no keeper has heard has one copy.
 
-**Fix.** None has been built. A frame that nobody can copy must be either withheld, which breaks P10, or sent without a copy. A journal that is synced before a frame leaves would save
-the six whose gateway kept its disk, at the cost of that delay. The wait for `saved` is left to shorten.
+**Fix.** (1) The gateway writes a frame to its journal before it publishes it, and a write waits for no sync. So a kill takes nothing that had left, unless the write took over 2 ms.
+(2) For a client that has the frames, a hole waits only until every node has been heard for 10 s with nothing to offer. (3) The next `saved` counts the frames that it `skips`.
+A `gap` would have made clients resume from before frames that they have.
 
-**Test.** `tests/gateway/test_saving.py::test_a_gateway_that_loses_its_disk_in_a_jam_takes_no_more_along_while_the_archive_is_away`, an expected failure.
+**What no system can close.** Take a frame that is due while the radio carries nothing to the keepers and the archive is away. In one history the gateway lives, and P10 demands that the frame leaves now.
+In the other it is wiped a moment later, and P24 demands that the frame has not left. Nothing tells the two apart when the frame is due. The same holds for a power cut during a slow sync, and for a kill during a stuck write.
+Nor can the frame be made again: its digest covers a head's output, or the gateway's choice and splice, which went with it. So it is a `gap` in history (P7) with no `saved` (P50), and its moment is fetched into a linked stream.
+The `saved` behind it must then pass over it (P28), or never come (P27).
 
-**Cost.** None.
+Likewise a node that is away may be dead, or cut off with the only copy. P29 wants the later `saved` within 30 s in the first case, and P28 wants them to wait in the second. They wait the minute, from the last takeover.
+
+**Test.** `tests/gateway/test_writing_ahead.py` and `tests/gateway/test_saved_behind_a_hole.py`, where the node that never returns is an expected failure. So is
+`tests/gateway/test_saving.py::test_a_gateway_that_loses_its_disk_in_a_jam_takes_no_more_along_while_the_archive_is_away`.
+
+**Cost.** Each frame leaves 0.4 ms later, and up to 2 ms on a slow disk; that is the write alone, on a busy machine. A station that writes has one more thread. Protocol: `skips`, which older clients ignore.
+If a former gateway brings such frames in its journal after the 10 s, their `saved` come out of order, and not to a client that has resumed past them.

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from dataclasses import dataclass, field
+from unittest.mock import patch
 
 import pytest
 
@@ -10,6 +11,10 @@ from micmesh.archive.exchange import Request
 from micmesh.archive.writer import Writer
 from micmesh.events import Frame, Gap, Saved, labels
 from micmesh.gateway.api import feed
+from micmesh.gateway.api.cursor import Cursor
+from micmesh.gateway.api.recent import Recent
+from micmesh.gateway.replication.rescue import Rescue
+from micmesh.gateway.versions import Unsaved
 from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from tests.gateway.scripted_room import ScriptedRoom
@@ -118,3 +123,34 @@ def test_frames_that_are_saved_again_are_not_called_saved_on_the_keepers_that_th
         assert saves(received, "1") == [*range(40, 46)] and {it.on for it in told} == {NEW_KEEPERS}
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A11: `on` is as of the saving, and not of the telling")
+def test_a_saved_that_has_waited_for_its_turn_names_no_keeper_that_was_wiped_meanwhile() -> None:
+    def save_all_but_one(rescue: Rescue, frame: Unsaved, now_s: float) -> None:
+        if frame.record.key != (stream, late):
+            save_once(rescue, frame, now_s)
+
+    save_once = Rescue._save_once
+    with StubbedRoom(nodes=10, talkers=1, loss=0) as room:
+        room.run(2)
+        room.strike(do="kill", target="archive", count=3, for_s=2)
+        room.run(1.5)
+        stream, late = room.frames[-10][0].stream, room.frames[-10][0].seq
+        room.strike(do="kill", target="gateway", for_s=1)
+        with patch.object(Rescue, "_save_once", save_all_but_one):
+            room.run(4)
+            (behind,) = (
+                it for it, _ in room.notices if isinstance(it, Saved) and it.stream == stream and it.seq == late + 1
+            )
+            room.strike(do="kill", target=behind.on[0], disk="empty")
+            room.run(2)
+        room.run(3)
+    (cursor := Cursor.resuming({"from": f"{stream}:{late + 2}", "saved": f"{stream}:{late}"})).open(
+        recent := Recent("")
+    )
+    for notice, at in room.notices:
+        recent.extend([notice], at)
+        cursor.show(notice, at, in_turn=True)
+    _, told = (it for it in cursor.take() if isinstance(it, Saved) and it.stream == stream)
+    assert behind.on[0] not in told.on
