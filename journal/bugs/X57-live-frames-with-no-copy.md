@@ -13,6 +13,8 @@ Later frames of those streams got their `saved` after 78 to 94 s, as the room cl
 (2) For a client that has the frames, a hole waits only until every node has been heard for 10 s with nothing to offer. (3) The next `saved` counts the frames that it `skips`.
 A `gap` would have made clients resume from before frames that they have.
 
+In a stubbed room that was wiped three times in jams, the last such `saved` came 16 s after the last fault, where before it came as the room closed, after 49 s.
+
 **What no system can close.** Take a frame that is due while the radio carries nothing to the keepers and the archive is away. In one history the gateway lives, and P10 demands that the frame leaves now.
 In the other it is wiped a moment later, and P24 demands that the frame has not left. Nothing tells the two apart when the frame is due. The same holds for a power cut during a slow sync, and for a kill during a stuck write.
 Nor can the frame be made again: its digest covers a head's output, or the gateway's choice and splice, which went with it. So it is a `gap` in history (P7) with no `saved` (P50), and its moment is fetched into a linked stream.
