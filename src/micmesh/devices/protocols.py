@@ -35,7 +35,7 @@ class Radio(Protocol):
 
 
 class Disk(Protocol):
-    """Only `load` and `await_writes` block. Appends and removals take effect in the order in which they were asked for."""
+    """Only `load` and `await_writes` block. Appends and removals take effect in the order of the calls."""
 
     def load(self) -> dict[str, bytes]:
         """Every file, by name: what a station boots from."""
