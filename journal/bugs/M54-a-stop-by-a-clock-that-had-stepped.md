@@ -8,6 +8,7 @@ State: fixed
 
 **Fix.** Only a new term can have another clock. So a stop that was reckoned erases no span in which such a term has sound, until a gateway has answered.
 If that answer shows a step of over a second, the stop counts as presumed. What follows it is withheld, and in doubt.
+That left the room's next span of listening unguarded: [M70](M70-an-unseen-step-dates-sound-into-the-next-meeting.md).
 
 **Test.** `tests/proxy/test_old_folders.py::test_a_stop_does_not_take_what_was_said_before_it_by_a_clock_that_had_stepped_unseen`.
 

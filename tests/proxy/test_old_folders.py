@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from micmesh import vital
+from micmesh.archive.register import Entry
 from micmesh.events import Event, Frame, Gap
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
@@ -481,5 +482,82 @@ def test_a_restored_meeting_whose_hours_and_retention_are_long_over_expires(venu
         await venue.start_the_proxy(backup)
         await asyncio.sleep(30)
         assert "701" not in venue.whole - venue.withheld
+
+    venue.play(story)
+
+
+async def stop_after_an_unseen_step(venue: VirtualVenue, step_s: float, order: str = "close") -> tuple[str, str]:
+    """Returns the meeting, and the stream that was heard in it after the step."""
+    await venue.start_the_proxy()
+    meeting = await venue.open()
+    venue.gateway_answers, venue.ahead_s["gateway"] = False, step_s
+    venue.room.recent.opened_at = venue.clock("gateway")  # it begins a new term
+    await venue.speak(stream := f"701-{np.base_repr(next_term(0, 1, venue.clock('gateway')), 36).lower()}")
+    await venue.switch(order)
+    return meeting, stream
+
+
+@pytest.mark.parametrize("step_s", [8, DAY_S])
+@pytest.mark.parametrize("then", ["it expires", "the proxy restarts", "it is deleted before the gateway answers"])
+def test_a_meeting_takes_none_of_the_last_ones_sound_that_an_unseen_step_has_dated_into_it(
+    venue: VirtualVenue, step_s: float, then: str
+) -> None:
+    async def story() -> None:
+        _, stream = await stop_after_an_unseen_step(venue, step_s)
+        following = await venue.open(days=0)
+        await asyncio.sleep(10)
+        if then == "the proxy restarts":
+            await venue.switch("mute")
+            await venue.start_the_proxy()
+        elif then != "it expires":
+            await venue.switch("close")
+            await venue.delete(following)
+        venue.gateway_answers = True
+        await asyncio.sleep(3)
+        await venue.switch("close")
+        await asyncio.sleep(15)
+        assert venue.whole == venue.withheld == {stream} and venue.troubles
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("step_s", [0, DAY_S])
+def test_a_deletion_is_not_called_done_if_an_unseen_step_has_dated_sound_after_the_close(
+    venue: VirtualVenue, step_s: float
+) -> None:
+    async def story() -> None:
+        meeting, _ = await stop_after_an_unseen_step(venue, step_s)
+        assert (await venue.delete(meeting) == 200) == (not venue.on_disk)
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("proxy_restarts", [False, True])
+def test_what_was_said_in_a_missed_mute_is_withheld_if_an_unseen_step_has_dated_it_after_the_unmute(
+    venue: VirtualVenue, proxy_restarts: bool
+) -> None:
+    async def story() -> None:
+        _, before = await stop_after_an_unseen_step(venue, DAY_S, "mute")
+        await venue.speak(muted := before.replace("701", "702"))
+        await venue.switch("unmute")
+        await (venue.start_the_proxy() if proxy_restarts else asyncio.sleep(3))
+        venue.gateway_answers = True
+        await asyncio.sleep(15)
+        assert before in venue.whole and muted in venue.withheld and venue.troubles
+
+    venue.play(story)
+
+
+def test_one_rooms_register_orders_nothing_in_another_room(venue: VirtualVenue) -> None:
+    """A stolen gateway can write its own room's."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.hold("701")
+        venue.meetings.check("birch", [Entry(1, meeting, 1, 2, deleted_until=2**35)])
+        venue.meetings.clocks["birch"].follow(venue.clock("gateway"), venue.elapsed_s)
+        venue.meetings.follow_the_register("birch")
+        await asyncio.sleep(5)
+        assert venue.whole == {"701"} and not venue.withheld
 
     venue.play(story)

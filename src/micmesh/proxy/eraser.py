@@ -137,6 +137,8 @@ class Eraser:
 
     async def require_seen(self, meeting: Meeting) -> None:
         """Raises InputError if the gateway may have sound that no tombstone names, or a restore could forget that."""
+        if meeting.deleted and meeting.closed_at:
+            await self._require_a_known_clock(meeting.room, meeting.closed_at, math.inf)
         if meeting.watched and meeting.room in self._gateways:
             await self._note(meeting.room)
             report = await self._report(meeting.room)
@@ -171,11 +173,8 @@ class Eraser:
         def due() -> list[Erasure]:
             return [it for it in meeting.dated_erasures if not it.is_voice and it not in self._entombed[meeting.id]]
 
-        followed_at = self._meetings.clocks[meeting.room].followed_at or math.inf
-        for missed in [it for it in due() if it.is_missed and it.start > followed_at]:
-            heard = await self._archive.heard(meeting.room, missed.start, missed.stop)
-            if any(began_at(term_of(it)) > followed_at - _TERM_DATED_WITHIN_S for it in heard):
-                raise InputError("a new gateway has saved sound by a clock that the proxy has yet to read")
+        for missed in [it for it in due() if it.is_missed]:
+            await self._require_a_known_clock(meeting.room, missed.start, missed.stop)
         for guess in [it for it in due() if it.is_guess and it.start < it.stop]:
             await self._doubt(meeting, guess, "is from after a mute that the proxy only presumed")
         while met := next(((it, near) for it in self._meetings.unsure(meeting) if (near := it.met(due()))), None):
@@ -192,6 +191,13 @@ class Eraser:
         empty = {it for it in due() if it.start >= it.stop}  # a tombstone of one moment would still take a frame
         meeting.erasures = [it for it in meeting.erasures if it not in empty]
         return [it for it in due() if not it.is_guess]
+
+    async def _require_a_known_clock(self, room: str, start: float, stop: float) -> None:
+        """Of the sound in a span whose start is only reckoned. Only a new term can have another clock."""
+        if start > (followed_at := self._meetings.clocks[room].followed_at or math.inf):
+            heard = await self._archive.heard(room, start, stop)
+            if any(began_at(term_of(it)) > followed_at - _TERM_DATED_WITHIN_S for it in heard):
+                raise InputError("a new gateway has saved sound by a clock that the proxy has yet to read")
 
     async def _doubt(self, meeting: Meeting, guess: Erasure, why: str) -> None:
         """A guess becomes a doubt if there is sound that it would take."""
