@@ -1,6 +1,7 @@
 """What a command has done stays done if the power goes a moment later: only what was synced is on the disk."""
 
 import asyncio
+import errno
 import os
 import shutil
 import stat
@@ -51,14 +52,31 @@ def platter(monkeypatch: pytest.MonkeyPatch) -> Platter:
     return platter
 
 
-def test_an_export_is_on_the_disk_before_anyone_could_delete_its_meeting(platter: Platter, tmp_path: Path) -> None:
+def export_to(out: Path) -> None:
     async def saved() -> AsyncIterator[tuple[Frame, Saved]]:
         for frame in frames_of("1", voice(2)):
             yield frame, Saved("aspen", frame.stream, frame.seq, frame.digest, (1, 2))
 
-    asyncio.run(export("aspen", Span(STARTED_AT, STARTED_AT + 3), saved(), tmp_path / "out", {}, Talkers()))
-    files = {it.name: it.read_bytes() for it in (tmp_path / "out").iterdir()}
-    assert "mixdown.flac" in files and {name: platter.read(tmp_path, "out", name) for name in files} == files
+    asyncio.run(export("aspen", Span(STARTED_AT, STARTED_AT + 3), saved(), out, {}, Talkers()))
+
+
+@pytest.mark.parametrize("folders", [["out"], ["exports", "june", "out"]])
+def test_an_export_is_on_the_disk_before_anyone_could_delete_its_meeting(
+    folders: list[str], platter: Platter, tmp_path: Path
+) -> None:
+    export_to(out := tmp_path.joinpath(*folders))
+    files = {it.name: it.read_bytes() for it in out.iterdir()}
+    assert "mixdown.flac" in files and {name: platter.read(tmp_path, *folders, name) for name in files} == files
+
+
+def test_an_export_can_go_to_a_file_system_that_syncs_no_folders(tmp_path: Path) -> None:
+    def fsync(descriptor: int) -> None:
+        if stat.S_ISDIR(os.fstat(descriptor).st_mode):
+            raise OSError(errno.EINVAL, "Invalid argument")
+
+    with patch.object(os, "fsync", fsync):
+        export_to(tmp_path / "out")
+    assert (tmp_path / "out/mixdown.flac").exists()
 
 
 def test_a_downloaded_export_is_on_the_disk_when_the_command_ends(platter: Platter, tmp_path: Path) -> None:

@@ -1,5 +1,6 @@
 """Writes that a power cut cannot take back. Each blocks, and raises OSError."""
 
+import errno
 import os
 from pathlib import Path
 
@@ -9,6 +10,9 @@ def sync(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
+    except OSError as error:
+        if error.errno != errno.EINVAL or not path.is_dir():  # some network file systems sync no folders
+            raise
     finally:
         os.close(descriptor)
 

@@ -125,6 +125,15 @@ def test_a_talker_goes_on_under_a_new_id_if_earlier_frames_do_not_come(ends: boo
     assert frames[20:] == [("7-b", seq) for seq in range(count)]
 
 
+@pytest.mark.parametrize("count", [0, 5])
+def test_frames_that_wait_are_given_in_order_once_their_talkers_last_stream_has_ended(count: int) -> None:
+    """No frame follows, since the meeting is over. A stream that was taken over has no `end` of its own."""
+    second = SameTalker("aspen", "7-c", "7-b", takeover=True, from_seq=10)
+    events: list[Event] = [*said("7-a", range(20)), takeover("7-b", 25), *said("7-b", range(25, 35), 25), second]
+    events += [*said("7-c", range(35, 40), 35)[:count], End("aspen", "7-c", count - 1)]
+    assert given(events, 30 + count)[20:] == [("7-b", seq) for seq in range(10 + count)]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="C1: a talker waits for earlier frames for only 10 s")
 def test_a_talker_keeps_their_id_however_late_the_earlier_frames_come() -> None:
     events: list[Event] = [*said("7-a", range(20)), takeover("7-b", 25), *said("7-b", range(25, 200), 25)]

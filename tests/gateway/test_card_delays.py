@@ -6,7 +6,7 @@ import pytest
 
 from micmesh.gateway.card_delays import CardDelayMemory
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import CardDelays, ListeningState, Sketches, TimeRequest, inbox_topic
+from micmesh.protocol.messages import CardDelays, ListeningState, Sketches, TimeRequest, Topic
 from micmesh.protocol.plan import GATEWAY_ID
 from tests.protocol.bare_link import BareLink
 
@@ -23,6 +23,20 @@ def test_a_node_that_asks_the_time_again_is_told_its_delay_for_a_while(meeting: 
     for node in 3, 4:
         memory.receive(Heard(node, TimeRequest(1), 2))
     memory.step(2)
-    assert link.said() == [(inbox_topic(3), CardDelays({3: 40}))] * is_told
+    assert link.said() == [(Topic.HEARTBEATS, CardDelays({3: 40}))] * is_told
     memory.step(5)
     assert not link.said()
+
+
+def test_a_room_that_asks_the_time_through_a_full_queue_is_not_flooded_with_answers() -> None:
+    """Sixty nodes ask once a second, which is all that they allow themselves on a narrow channel."""
+    link = BareLink(GATEWAY_ID)
+    memory = CardDelayMemory(link, MagicMock(state=ListeningState(1, "budget")))
+    memory.step(0)
+    for node in range(60):
+        memory.receive(Heard(node, Sketches(0, (), None, 0, 0, True, 40), 0))
+        memory.receive(Heard(node, TimeRequest(1), 1))
+    for now_s in range(100, 200):
+        memory.step(now_s / 100)
+    assert 5 < len(said := link.said()) <= 10
+    assert said[-1][1] == CardDelays(dict.fromkeys(range(60), 40))

@@ -122,6 +122,18 @@ def test_a_master_whose_clock_has_stood_still_does_not_take_the_room_back(for_s:
     assert_agreed(room)
 
 
+@pytest.mark.parametrize("behind_s", [0.33, 0.35, 0.37, 0.5, 0.69, 0.7, 0.72])
+def test_a_master_and_its_stand_in_become_one_however_far_apart_they_are(behind_s: float) -> None:
+    """The radio's delay makes each seem to the other further behind than it is."""
+    room = ClockRoom(763001, radio=Radio(delay_ms=20))
+    room.run_to(10)
+    room.lives[0].paused_until_s = 14
+    room.run_to(14 - 1e-3)
+    room.lives[0].jump_s = -behind_s
+    room.run_to(20)
+    assert len(room.masters()) == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="U50: a brief halt looks like a queue")
 def test_a_master_whose_clock_has_stood_still_for_a_moment_is_soon_in_step() -> None:
     assert_agreed(halted_master(0.3))
@@ -276,6 +288,19 @@ def test_a_gateway_whose_own_clock_is_set_finds_room_time_again(jump_s: float) -
     room.lives[GATEWAY_ID].jump_s = jump_s
     room.run_to(40)
     assert_agreed(room)
+
+
+def test_a_gateway_whose_own_clock_is_set_ahead_takes_no_node_with_it() -> None:
+    """To it the master seems to have been silent for long, so it answers those who ask the time."""
+    room = ClockRoom(763003)
+    room.run_to(12)
+    room.lives[GATEWAY_ID].jump_s = 100
+    while room.now_s < 12.5:
+        for node in NODES:
+            room.lives[node].keeper._bootstrap.verify()
+        room.run_to(room.now_s + 0.05)
+    room.run_to(16)
+    assert_in_step(room, 11, NODES, within_s=150e-6)
 
 
 def test_a_recording_of_an_older_room_is_not_taken_for_room_time() -> None:

@@ -1,6 +1,7 @@
 """Holds a takeover's new stream back for a while, until the frames before it have come."""
 
 import math
+from collections.abc import Iterator
 
 from micmesh.events import End, Event, Frame, Gap, SameTalker
 
@@ -24,7 +25,8 @@ class Latecomers:
             return [event]
         self._now = max(self._now, event.emitted_at) if isinstance(event, Frame) else self._now
         self._held.setdefault(event.stream, []).append(event)
-        events: list[Event] = []
+        overdue = [it.earlier for it in self._links_before(event.stream)] if isinstance(event, End) else []
+        events: list[Event] = [it for stream in overdue[::-1] if stream in self._held for it in self._release(stream)]
         while stream := next((it for it in self._held if not self._waits(it)), None):
             events += self._release(stream)
         return events
@@ -33,21 +35,27 @@ class Latecomers:
         return [event for stream in [*self._held] for event in self._release(stream)]
 
     def _waits(self, stream: str) -> bool:
-        """One that has ended does not, since no later frame might come to show that its time is up."""
+        """Not if it or its successor has ended, since no later frame might come to show that its time is up."""
         first, last = self._held[stream][0], self._held[stream][-1]
         has_time = isinstance(first, Frame) and self._now < first.emitted_at + _AWAITED_S and not isinstance(last, End)
         return has_time and self._lacks_frames_before(stream)
 
     def _lacks_frames_before(self, stream: str) -> bool:
         """Of a stream that the reader has met. The search goes on through those of which nothing has come."""
-        lacks, seen = False, set[str]()
+        lacks = False
+        for link in self._links_before(stream):
+            if link.earlier in self._next_seq:
+                return lacks or self._next_seq[link.earlier] < (link.from_seq or 0)
+            lacks |= bool(link.from_seq)
+        return False
+
+    def _links_before(self, stream: str) -> Iterator[SameTalker]:
+        """The latest first."""
+        seen = set[str]()
         while (link := self._takeovers.get(stream)) and stream not in seen:
             seen.add(stream)
-            stream, from_seq = link.earlier, link.from_seq or 0
-            if stream in self._next_seq:
-                return lacks or self._next_seq[stream] < from_seq
-            lacks |= from_seq > 0
-        return False
+            stream = link.earlier
+            yield link
 
     def _release(self, stream: str) -> list[Frame | Gap | End]:
         events = self._held.pop(stream)

@@ -7,7 +7,7 @@ import math
 
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import CardDelays, Sketches, TimeRequest, inbox_topic
+from micmesh.protocol.messages import CardDelays, Sketches, TimeRequest, Topic
 
 _TELL_EVERY_S = 0.1
 _TELL_FOR_S = 2.0
@@ -38,6 +38,6 @@ class CardDelayMemory:
         if self._untold_at_s and now_s >= self._due_s:
             self._due_s = now_s + _TELL_EVERY_S
             self._untold_at_s = {node: at_s for node, at_s in self._untold_at_s.items() if now_s - at_s < _TELL_FOR_S}
-            for node in self._untold_at_s:
-                self._link.send(inbox_topic(node), CardDelays({node: self._delays_ms[node]}))
+            if delays_ms := {node: self._delays_ms[node] for node in sorted(self._untold_at_s)}:
+                self._link.send(Topic.HEARTBEATS, CardDelays(delays_ms))  # one for all: a whole room may be asking
         return self._due_s if self._untold_at_s else math.inf
