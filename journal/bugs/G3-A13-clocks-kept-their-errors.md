@@ -14,7 +14,8 @@ A node that joins a running room waits up to 4 s for a round trip that leaves un
 So it could only stay out of the room, perhaps for good. Also, a young follower can learn a wrong drift from a draining queue, and be some milliseconds out for 10 to 30 s.
 Letting young clocks follow every small move of the beacons was built, and did not help (310 s apart, against 303).
 
-**Test.** `tests/protocol/test_timekeeper.py::test_a_gateway_that_was_cut_off_for_half_an_hour_finds_room_time_again`, and the four after it. The expected failure is
-`::test_nodes_that_boot_in_a_long_spell_of_slow_radio_are_never_out`
+**Test.** `tests/protocol/test_timekeeper.py::test_a_gateway_that_was_cut_off_for_half_an_hour_finds_room_time_again`, and the four after it. The expected failures are
+`::test_nodes_that_boot_in_a_long_spell_of_slow_radio_are_never_out`, and the one before it: a second after a brief spell, one node of four has no room time yet.
 
 **Cost.** A station in doubt asks four times a second at first, and then every 2 s. One that gives up its time is away for about half a second. A node may join up to 4 s later; in those rooms, nodes had room time for 0.1% less.
+With 25% loss or 10 ms of jitter, the slowest of 15 nodes that rebooted had it after 4.5 s, where that was 1 s.

@@ -8,6 +8,7 @@ State: fixed
 
 **Fix.** A node keeps its delay on its disk with the meeting's id, and recalls it only in that meeting. The gateway, which hears every node's delay, keeps them for the meeting too, and tells a node
 as soon as it asks the time, which is before it can give any sound. No stream outlasts a meeting, so a wrong delay need not either. Frames are then as near their time as before the cut.
+One datagram serves all who ask: at first each had its own, and 60 nodes that waited out a queue drew 600 a second into it.
 If the gateway's memory goes with every disk, so does room time, and the room is surveyed as at its start ([G10](G10-missed-card-delays.md)).
 
 **Test.** `tests/lab/test_sound.py::test_late_cards_are_still_allowed_for_after_a_power_cut`, `tests/node/test_card_delay.py` and `tests/gateway/test_card_delays.py`

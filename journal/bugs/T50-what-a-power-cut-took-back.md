@@ -8,7 +8,7 @@ could still be lost, and emptied that note at every start. No real power was cut
 
 **Cause.** Those files, or their folders, were never synced.
 
-**Fix.** `micmesh.durable` syncs each before the job counts as done.
+**Fix.** `micmesh.durable` syncs each before the job counts as done, with any folders that an export had to make. A file system that syncs no folders is borne with: at first it had the finished export thrown away.
 
 **Test.** `tests/test_power_cuts.py`.
 

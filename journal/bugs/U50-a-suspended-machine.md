@@ -9,10 +9,13 @@ sound from before the halt as that of the halt.
 
 **Fix.** A node whose kernel says that the machine has slept begins again, as after a reboot, before its next step. For a halt that the kernel does not know of, as a virtual machine's: of two masters that are over 0.7 s apart,
 the one that is ahead prevails, and a node whose clock proves to have stood still so long forgets the blocks in its memory.
+At first two masters that were about 0.7 s apart each took the other for behind, by the radio's delay, and the room stayed split. Now one yields to another that is 0.35 s ahead. And a gateway whose clock was set ahead
+cost the nodes that were asking their room time, so a gateway's answer never prevails by being ahead.
 **Open:** such a halt of the master that ends before any node stands in, which takes 0.8 to 4 s. To the others its beacons look as if they queued, so they coast for some 20 s, and then follow it back. No real machine was suspended.
 
 **Test.** `tests/devices/test_suspension.py`, `tests/protocol/test_timekeeper.py::test_a_master_whose_clock_has_stood_still_does_not_take_the_room_back`,
+`::test_a_master_and_its_stand_in_become_one_however_far_apart_they_are`, `::test_a_gateway_whose_own_clock_is_set_ahead_takes_no_node_with_it`,
 `tests/node/test_capture_gaps.py::test_sound_from_before_the_nodes_clock_stood_still_is_not_given_as_that_of_the_halt`.
 The expected failure is `tests/protocol/test_timekeeper.py::test_a_master_whose_clock_has_stood_still_for_a_moment_is_soon_in_step`.
 
-**Cost.** A suspension costs a node what a reboot does. A stand-in whose clock leaps ahead by 0.7 to 20 s now takes the room with it.
+**Cost.** A suspension costs a node what a reboot does. A stand-in whose clock leaps ahead by 0.35 to 20 s now takes the room with it.

@@ -12,8 +12,9 @@ By reading, an error of over 32 ms would also choose the wrong slot, and skip or
 
 **Fix.** If the time base is older than the stream's last frame, and the two fit, that frame keeps its date (`calendar.placed`). Its slot comes from the journal, or else from the nominal rate, and not
 from the young clock. After the outage of 200 s, frames are now out by at most 3 ms, with the gateway's disk or without, where it was 17; after 700 s, with its disk, too.
-By reading, a gateway with no journal still takes the wrong slot once room time has drifted 32 ms from Unix time, which at 25 ppm takes an outage of 20 minutes: that is Y14's question.
+With no journal the nominal rate at first chose the wrong slot: after 25 minutes, two rooms were 128 ms out for minutes on end (84 and 111 before any fix). So after 160 s, in which drift can come to half a slot,
+such a stream waits until the gateway knows its rate, as in [Y14](Y14-sound-from-before-any-gateway-is-misdated.md), and its talker is live meanwhile. One of those rooms was run again, and is within 1 ms.
 
-**Test.** `tests/gateway/test_owed_sound.py::test_a_successor_is_dated_truly_though_the_nodes_have_rebooted_in_turn_in_a_long_outage`. It is slow.
+**Test.** `tests/gateway/test_owed_sound.py::test_a_successor_is_dated_truly_though_the_nodes_have_rebooted_in_turn_in_a_long_outage`, and the one after it. They are slow.
 
-**Cost.** None.
+**Cost.** With no journal and no announcement, the sound of an outage of over 160 s begins to come 25 s later, and half a second of it may come twice, at a plain link.

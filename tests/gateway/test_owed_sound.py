@@ -110,20 +110,38 @@ def has_its_sound(fallback: Frame) -> bool:
     return bool(abs((fallback.waveform - level(fallback.reference, true_s)).mean()) < 0.01 * LEVEL_A_SECOND)
 
 
+def reboot_in_turn_in_an_outage(room: StubbedRoom, nodes: int, for_s: float, disk: str) -> None:
+    """Room time lives on, and the announcement does not. The gateway is away from 10 s, and has been back for 8 s."""
+    room.run(10)
+    room.strike(do="kill", target="gateway", for_s=for_s, disk=disk)
+    room.run(for_s - 20)
+    for half in (0, 1):
+        for node in range(half, nodes, 2):
+            room.strike(do="kill", target=node, for_s=2)
+        room.run(8)
+    room.run(12)
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("disk", ["kept", "empty"])
 def test_a_successor_is_dated_truly_though_the_nodes_have_rebooted_in_turn_in_a_long_outage(disk: str) -> None:
-    """Room time lives on, and the announcement does not."""
     with StubbedRoom(talkers=1, seed=2) as room:
-        room.run(10)
-        room.strike(do="kill", target="gateway", for_s=200, disk=disk)
-        room.run(180)
-        for half in (0, 1):
-            for node in range(half, 6, 2):
-                room.strike(do="kill", target=node, for_s=2)
-            room.run(8)
-        room.run(12)
-        assert has_its_sound(next(it for it, _ in room.frames if it.captured_at - STARTED_AT > 11 and not it.lost))
+        reboot_in_turn_in_an_outage(room, 6, 200, disk)
+        room.run(25 * (disk == "empty"))  # in which its clock learns the rate
+        past = (it for it, _ in room.frames if 11 < it.captured_at - STARTED_AT < 200 and not it.lost)
+        assert has_its_sound(next(past))
+
+
+@pytest.mark.slow
+def test_a_gateway_with_no_journal_dates_an_outage_in_which_room_time_has_drifted_by_a_slot() -> None:
+    with StubbedRoom(nodes=4, talkers=1, seed=763020) as room:
+        reboot_in_turn_in_an_outage(room, 4, 500, "empty")
+        live_until_s = heard_s(room)[-1]
+        room.run(25)
+        past = [it for it, _ in room.frames if 11 < it.captured_at - STARTED_AT < 60]
+        assert len(past) == pytest.approx(49 / SLOT_S, abs=1) and all(map(has_its_sound, past[:10]))
+        assert not holes_s([it for it in heard_s(room) if it < 60])
+        assert live_until_s > 517, "the talker is live while the past waits"
 
 
 def reboot_every_node_in_an_outage(room: StubbedRoom, **fault: Any) -> None:

@@ -9,6 +9,7 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from micmesh.commands.stations import log_note
 from micmesh.common import JsonLines
@@ -18,6 +19,7 @@ from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S
 from micmesh.dsp.speaker.embedding import DIMENSIONS
 from micmesh.dsp.tracking.sketch import SKETCH_BYTES, sketch
 from micmesh.node.coordinator.coordinator import Coordinator
+from micmesh.node.coordinator.membership import Membership
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Heartbeat, Outdated, Sketches, SnapshotRequest, Topic, VoiceReport, inbox_topic
 from micmesh.protocol.plan import Group, Plan
@@ -163,6 +165,18 @@ def test_a_reference_whose_card_stops_is_replaced_unless_the_whole_room_is_silen
     for slot in range(70, 73):
         hear(coordinator, room, slot, range(20) if is_muted else [stopped])
     assert (plans.newest.published[0].reference == stopped) == is_muted
+
+
+def test_in_a_jam_a_node_that_gives_only_its_level_has_sound_and_one_that_gives_nothing_has_none() -> None:
+    """Node 1 is the first to hear that sketches are to be shed, and node 2's card stops after all have."""
+    members, sketched = Membership(0), Sketches(0, (b"",), ME, 0, 0, True)
+    level = replace(sketched, sketches=(), level_db=10)
+    for node, report in [*((node, sketched) for node in range(6)), (1, level), (1, level)]:
+        members.note(Heard(node, report, 0))
+    assert not members.soundless
+    for node, report in [*((node, level) for node in range(6)), *[(2, replace(level, level_db=None))] * 2]:
+        members.note(Heard(node, report, 1))
+    assert members.soundless == {2}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="U52: a dead microphone is found only by its sketches")

@@ -460,6 +460,13 @@ def test_nodes_that_boot_in_a_brief_spell_of_slow_radio_wait_and_are_never_out()
     assert worst_error_s(room, NODES[4:]) < 2e-3
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="G3: a node that has waited needs 2 s to be sure")
+def test_nodes_that_boot_in_a_brief_spell_of_slow_radio_have_the_right_time_a_second_after_it() -> None:
+    (room := booted_while_the_radio_was_slow(13)).run_to(14)
+    assert all(life.keeper.locked for life in room.lives.values())
+    assert max(abs(ahead_s(room, node)) for node in NODES[4:]) < 2e-3
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="G3: a slow radio that lasts passes for a node's own path"
 )

@@ -12,6 +12,11 @@ _SENDER_SILENCE_S = 0.42  # six signals
 _SOUNDLESS_BATCHES = 2
 
 
+def _has_sound(report: Sketches) -> bool:
+    """In a jam a node sends only its level."""
+    return bool(report.sketches) or report.level_db is not None
+
+
 class Membership:
     def __init__(self, now_s: float) -> None:
         self._opened_at_s = now_s
@@ -24,7 +29,7 @@ class Membership:
     def note(self, heard: Heard) -> None:
         if isinstance(message := heard.message, Sketches):
             self.reports[heard.sender] = message
-            is_alone = not message.sketches and self._most_have_sound(heard.at_s)
+            is_alone = not _has_sound(message) and self._most_have_sound(heard.at_s)
             self._empty_batches[heard.sender] = self._empty_batches[heard.sender] + 1 if is_alone else 0
         elif isinstance(message, Signal):
             self._empty_batches[heard.sender] = 0
@@ -56,7 +61,7 @@ class Membership:
 
     def _most_have_sound(self, now_s: float) -> bool:
         alive = self.alive(now_s) & self.reports.keys()
-        return 2 * sum(bool(self.reports[node].sketches) for node in alive) >= len(alive) > 0
+        return 2 * sum(_has_sound(self.reports[node]) for node in alive) >= len(alive) > 0
 
     def _was_sending(self, node: int) -> bool:
         return node in self._signalled_at_s and self._heard_at_s[node] - self._signalled_at_s[node] < SLOT_S
