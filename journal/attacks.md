@@ -409,3 +409,21 @@ All on virtual time or with a scripted gateway. Nothing here ran as real nodes.
 **Left as it is.** One talker can have two nameless streams, which is part of [X21](bugs/X21-nobody-is-found-in-a-jam.md). Most of the nodes that answer a takeover can set its clock on by `earliest_s`; only a minority is promised to be harmless.
 
 **Not tried:** a deleted meeting's late frames with a real proxy, nameless streams in the captions, long splits with the real tracker, and an upgrade across the new start of room time. The proofs of H2 and R31 were only read: each was a real attempt, and each leaves something to try.
+
+## Clocks, cards and readers, a second time
+
+**What broke.** Each is mended, and has a test.
+- A master and its stand-in that were about 0.7 s apart both stayed masters. Of 40 rooms of timekeepers under random halts, leaps and partitions, 3 were still split after a minute; now none is, and the slowest takes 54 s: [U50](bugs/U50-a-suspended-machine.md).
+- A gateway whose clock was set ahead made up to 7 of 8 nodes give up their room time, if they were asking just then (U50).
+- After an outage of 25 minutes, a gateway with no journal dated its sound 128 ms wrongly: [X12](bugs/X12-a-successor-dated-by-a-fresh-clock.md).
+- The gateway answered 60 late cards that were waiting for room time with 600 datagrams a second: [G6](bugs/G6-card-delays-and-power-cuts.md).
+- In a jam, a node that gave only its level passed for one whose card had stopped: [U51](bugs/U51-a-card-that-stops.md).
+- After two takeovers and an `end`, `Client.frames` withheld a talker's frames until the room's next: [C1](bugs/C1-A5-K7-late-frames-at-a-takeover.md).
+- An export's new parent folders were not synced, and a file system that syncs no folders had the export thrown away: [T50](bugs/T50-what-a-power-cut-took-back.md).
+
+**What held.**
+- `LiveSound`, in real processes, settled within 4.6 s and lost no sound in 30 s, as at d13e6eb. The sources were `ffmpeg -re` on four kinds of input, and pipes with bursts of 64 to 500 ms. Four of them also ran beside twelve busy processes on three cores.
+- By reading, a wrong card delay lasts no longer for the gateway's memory than for the node's own: a reboot between meetings clears it. A stolen node could move room time ahead before, by a new time base.
+- By reading, the proofs in C2, C10 and X2 are sound for the queries that they name, and so are those in G2 and G10.
+
+**Only read:** T10, X11, E7, H5, G8, `Follower._mend`, and the attempts in U52 and U53. **Not tried:** a whole venue that starts on a busy machine, and whole rooms that reboot on a lossy radio, where a node now takes up to 4.5 s to have room time.

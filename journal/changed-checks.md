@@ -252,3 +252,12 @@ Each was compared with the case that first showed its bug. No test that was alre
 | The oracle of a talker's own microphone takes their usual reference, not their last | As strict | By reading. The limits are the same, and the oracle still comes from filtered frames, not from those that are judged. |
 | A12's expected failure was replaced | Justified | By reading. The assertion is the same, and the old form rested on one datagram. |
 | The test of a keeper that makes up frames has no radio loss | Justified, but weaker than need be | The stubbed head drew a delay of 93 ms for one frame, and both its copies fell into a burst of loss. Over 100 seeds, 7 of 6,807 frames fell back with rankings every 0.5 s, and 8 of 6,806 with the old 2 s, so the system is no worse. The takeover itself now meets no loss either. |
+
+## A second reading of the checks of clocks and of chains
+| Change | Verdict | Why |
+|---|---|---|
+| G3's expected failure was replaced | Was weaker; now as strict | The new test is stricter on errors, but gives the nodes 3 s to have room time, and not 1 s. One of four takes 2 s. The old demand is an expected failure again, beside it. |
+| The tests of E11, Z1, H5, G6, G8, G11 and E7 | As strict | By reading. Each lost its mark of expected failure, and kept or gained cases. E11's limit fell from 25 ms to 10. |
+| F1 in `micmesh check` | Justified | By reading, `chains.py` has each clause of the measure: a second of filtered frames, both talkers, and fallbacks within 6 dB of the best living node in the nearest 2 s of turns. It is stricter in one way: a stream whose own filtered frames are another's always answers for both. |
+| X3: `landing_s` | Justified | The excused span grows by the time that the kill took, and the test fails a frame from after that. The time includes wiping the victim's disk, so it is a little longer than it need be. |
+| X12's test runs 25 s longer where the disk is empty | Changed with its fix; needs a second reader | That sound now waits for the clock's rate. The frame that is checked must now be of the outage, and its limit is the same. |
