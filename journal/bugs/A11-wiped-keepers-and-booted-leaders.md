@@ -13,7 +13,9 @@ that have vouched for their disks in the last 0.4 s, where before any would do t
 rest: a keeper that is wiped just after its last word looks like one that is not, and `saved` must some day be said. The archive has such a frame all the same.
 
 A rescued frame's `saved` now goes out as soon as it is in turn, and replaces the archive's. While a frame is being saved again, the archive's is given to nobody.
-`on` is still as of the saving, so it is older in a `saved` that has waited for its turn behind a hole ([X57](X57-live-frames-with-no-copy.md)), or that only the archive has. Left to try: save such frames once more when the hole is given up.
+`on` is still as of the saving, so it is older in a `saved` that has waited for its turn behind a hole ([X57](X57-live-frames-with-no-copy.md)), or that only the archive has.
+Saving a frame behind a hole once more, whenever one of its two keepers goes, was built and undone. It mended the label, but each such saving counts as a rescue, and a hole is given up only when rescues have ceased.
+While keepers were wiped every 4 s, the hole's sound was fetched after 37 s, and not 7. Left to try: the same, without counting as a rescue in `Leader._is_rescuing` and `Recent.recovered_at`.
 
 While no coordinator is heard, a node that has the last plan repeats it (`LastPlan`), from 0.7 s of silence on. Nobody stands before 1 s, so a node that has
 just booted has that plan by then. No election takes longer.

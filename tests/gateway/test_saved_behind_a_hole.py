@@ -13,6 +13,7 @@ from micmesh.events import Frame, Gap, Saved, labels
 from micmesh.gateway.api import feed
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.recent import Recent
+from micmesh.gateway.core import Gateway, Outbox
 from micmesh.gateway.replication.rescue import Rescue
 from micmesh.gateway.versions import Unsaved
 from micmesh.lab.emulation.memory_archive import at_once
@@ -131,26 +132,26 @@ def test_a_saved_that_has_waited_for_its_turn_names_no_keeper_that_was_wiped_mea
         if frame.record.key != (stream, late):
             save_once(rescue, frame, now_s)
 
-    save_once = Rescue._save_once
+    def collect(core: Gateway, now_s: float) -> Outbox:
+        recent.extend((outbox := really_collect(core, now_s)).events, now_s)
+        for event in outbox.events:
+            cursor.show(event, now_s, in_turn=True)
+        return outbox
+
+    save_once, really_collect, recent = Rescue._save_once, Gateway.collect, Recent("stubbed")
     with StubbedRoom(nodes=10, talkers=1, loss=0) as room:
         room.run(2)
         room.strike(do="kill", target="archive", count=3, for_s=2)
         room.run(1.5)
         stream, late = room.frames[-10][0].stream, room.frames[-10][0].seq
+        (cursor := Cursor.resuming({"from": f"{stream}:{late + 2}", "saved": f"{stream}:{late}"})).open(recent)
         room.strike(do="kill", target="gateway", for_s=1)
-        with patch.object(Rescue, "_save_once", save_all_but_one):
-            room.run(4)
-            (behind,) = (
-                it for it, _ in room.notices if isinstance(it, Saved) and it.stream == stream and it.seq == late + 1
-            )
-            room.strike(do="kill", target=behind.on[0], disk="empty")
-            room.run(2)
-        room.run(3)
-    (cursor := Cursor.resuming({"from": f"{stream}:{late + 2}", "saved": f"{stream}:{late}"})).open(
-        recent := Recent("")
-    )
-    for notice, at in room.notices:
-        recent.extend([notice], at)
-        cursor.show(notice, at, in_turn=True)
-    _, told = (it for it in cursor.take() if isinstance(it, Saved) and it.stream == stream)
+        with patch.object(Gateway, "collect", collect):
+            with patch.object(Rescue, "_save_once", save_all_but_one):
+                room.run(4)
+                behind = {(it.stream, it.seq): it for it, _ in room.notices if isinstance(it, Saved)}[stream, late + 1]
+                room.strike(do="kill", target=behind.on[0], disk="empty")
+                room.run(2)
+            room.run(3)
+    told = {(it.stream, it.seq): it for it in cursor.take() if isinstance(it, Saved)}[stream, late + 1]
     assert behind.on[0] not in told.on
