@@ -412,7 +412,7 @@ All on virtual time or with a scripted gateway. Nothing here ran as real nodes.
 
 ## Clocks, cards and readers, a second time
 
-**What broke.** Each is mended, and has a test.
+**What broke.** Each is mended and has a test, but X12 has a remainder.
 - A master and its stand-in that were about 0.7 s apart both stayed masters. Of 40 rooms of timekeepers under random halts, leaps and partitions, 3 were still split after a minute; now none is, and the slowest takes 54 s: [U50](bugs/U50-a-suspended-machine.md).
 - A gateway whose clock was set ahead made up to 7 of 8 nodes give up their room time, if they were asking just then (U50).
 - After an outage of 25 minutes, a gateway with no journal dated its sound 128 ms wrongly: [X12](bugs/X12-a-successor-dated-by-a-fresh-clock.md).
@@ -423,7 +423,8 @@ All on virtual time or with a scripted gateway. Nothing here ran as real nodes.
 
 **What held.**
 - `LiveSound`, in real processes, settled within 4.6 s and lost no sound in 30 s, as at d13e6eb. The sources were `ffmpeg -re` on four kinds of input, and pipes with bursts of 64 to 500 ms. Four of them also ran beside twelve busy processes on three cores.
+- In three stubbed rooms with 25% loss, a reboot of every node lost no more speech than at d13e6eb, though a node may now take 4.5 s to have room time.
 - By reading, a wrong card delay lasts no longer for the gateway's memory than for the node's own: a reboot between meetings clears it. A stolen node could move room time ahead before, by a new time base.
 - By reading, the proofs in C2, C10 and X2 are sound for the queries that they name, and so are those in G2 and G10.
 
-**Only read:** T10, X11, E7, H5, G8, `Follower._mend`, and the attempts in U52 and U53. **Not tried:** a whole venue that starts on a busy machine, and whole rooms that reboot on a lossy radio, where a node now takes up to 4.5 s to have room time.
+**Only read:** T10, X11, E7, H5, G8, `Follower._mend`, and the attempts in U52 and U53. **Not tried:** a whole venue that starts on a busy machine.

@@ -1,6 +1,6 @@
 # X12: A successor's first frames are misdated if the announcement has gone
 
-State: fixed
+State: partly fixed
 
 **How it showed.** In [the check of seed 850002](../promise-checks.md), a gateway was away for 43 s, and the nodes rebooted, one half at a time. The first 4 s of three successors, 191 frames, had a
 `captured_at` that was 10.0 to 11.1 ms late, where the audit allows 10. The error shrank steadily towards the present. On virtual time, three rooms under such faults were out by 1 to 3 ms, and by
@@ -13,8 +13,11 @@ By reading, an error of over 32 ms would also choose the wrong slot, and skip or
 **Fix.** If the time base is older than the stream's last frame, and the two fit, that frame keeps its date (`calendar.placed`). Its slot comes from the journal, or else from the nominal rate, and not
 from the young clock. After the outage of 200 s, frames are now out by at most 3 ms, with the gateway's disk or without, where it was 17; after 700 s, with its disk, too.
 With no journal the nominal rate at first chose the wrong slot: after 25 minutes, two rooms were 128 ms out for minutes on end (84 and 111 before any fix). So after 160 s, in which drift can come to half a slot,
-such a stream waits until the gateway knows its rate, as in [Y14](Y14-sound-from-before-any-gateway-is-misdated.md), and its talker is live meanwhile. One of those rooms was run again, and is within 1 ms.
+the past waits until the gateway knows its rate, as in [Y14](Y14-sound-from-before-any-gateway-is-misdated.md), and its talker is live meanwhile. One of those rooms was run again, and is within 2 ms.
+To put off the whole takeover was tried first, and fetched the outage twice after a restart.
+**Open:** if that gateway restarts within those 25 s, its successor goes by the first guess, and no sound is lost. Left to try: the announcement could say that owed sound is undated, which Y14's would need too.
 
-**Test.** `tests/gateway/test_owed_sound.py::test_a_successor_is_dated_truly_though_the_nodes_have_rebooted_in_turn_in_a_long_outage`, and the one after it. They are slow.
+**Test.** `tests/gateway/test_owed_sound.py::test_a_successor_is_dated_truly_though_the_nodes_have_rebooted_in_turn_in_a_long_outage`, and the two after it. They are slow.
+The expected failure is `::test_a_past_that_waits_to_be_dated_is_dated_truly_though_its_gateway_restarts_meanwhile`.
 
-**Cost.** With no journal and no announcement, the sound of an outage of over 160 s begins to come 25 s later, and half a second of it may come twice, at a plain link.
+**Cost.** With no journal and no announcement, the sound of an outage of over 160 s begins to come 25 s later, and up to a second of it may come twice, at a plain link.

@@ -144,6 +144,27 @@ def test_a_gateway_with_no_journal_dates_an_outage_in_which_room_time_has_drifte
         assert live_until_s > 517, "the talker is live while the past waits"
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("fault", [{"target": "gateway"}, {"target": "any", "count": 4}])
+def test_a_past_that_waits_to_be_dated_comes_once_though_there_is_a_restart_meanwhile(fault: dict[str, Any]) -> None:
+    with StubbedRoom(nodes=4, talkers=1, seed=763020) as room:
+        reboot_in_turn_in_an_outage(room, 4, 200, "empty")
+        room.strike(do="kill", for_s=1, **fault)
+        room.run(55)
+        past_s = [it for it in heard_s(room) if it < 215]
+        assert not holes_s(past_s) and sum(11 < it < 200 for it in past_s) == pytest.approx(189 / SLOT_S, abs=2)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X12: a successor goes by its predecessor's first guess")
+def test_a_past_that_waits_to_be_dated_is_dated_truly_though_its_gateway_restarts_meanwhile() -> None:
+    with StubbedRoom(nodes=4, talkers=1, seed=763020) as room:
+        reboot_in_turn_in_an_outage(room, 4, 500, "empty")
+        room.strike(do="kill", target="gateway", for_s=1)
+        room.run(30)
+        assert has_its_sound(next(it for it, _ in room.frames if 11 < it.captured_at - STARTED_AT < 60))
+
+
 def reboot_every_node_in_an_outage(room: StubbedRoom, **fault: Any) -> None:
     """The gateway is away from 4 s to 29 s, and the nodes from 24 s to 26 s."""
     room.run(4)
