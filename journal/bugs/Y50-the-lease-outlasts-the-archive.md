@@ -1,15 +1,18 @@
 # Y50: Frames that are published as the archive fails may have one copy
 
-State: open
+State: fixed
 
 **How it showed.** A gateway had one node, and so published on the archive's lease. Two servers were paused, and 1.1 s later it was wiped. The frames of the 0.8 s after the
 pause never reached the archive. Five of them had left over 1 s before the wipe, so no checker excuses them. None had been called saved.
 
 **Cause.** [C7](C7-A6-frames-wait-for-the-lease.md)'s fix. A lease lasts for up to a second after the last answer, whoever gave it. Before, all the frames of such a fault were withheld.
 
-**Fix.** None has been built, since it was found last. It is the archive's form of the second after a gateway loses its keepers. Left to try: while only the archive renews
-the lease, publish no frame until the ones before it are stored, which would leave one slot exposed. To leave none, each frame must wait for the archive's answer.
+**Fix.** While only the archive renews the lease, each frame is stored before it leaves (`Outlet`), and neither a frontier nor an `end` passes one that waits. So C7's fix exposes no frame that was not exposed before it.
+The first attempt held plain frames too. The explorer showed that one then leaves late and not degraded if the archive stalls, and it cannot be changed once it may be stored. So those frames are all fallbacks.
 
-**Test.** `tests/gateway/test_lease.py::test_frames_that_an_unheard_gateway_publishes_as_the_archive_fails_outlive_its_disk`, an expected failure.
+**Test.** `tests/gateway/test_lease.py::test_frames_that_an_unheard_gateway_publishes_as_the_archive_fails_outlive_its_disk` and
+`::test_a_frame_that_waits_for_a_slow_archive_is_degraded_and_comes_before_its_streams_end`.
 
-**Cost.** None so far.
+**Cost.** From a second after two keepers last heard the gateway, its frames are degraded, as they were before C7's fix, but on time. In six stubbed rooms whose gateway was unheard for 6 s, with 2% loss,
+993 of 1,126 frames were degraded, where 298 had been. 364 were late, where 282 had been, all behind lost slots. With one node left, 42 were late, and 47 before.
+Each frame waits for the archive, whose answer takes 5 ms there. A real one that takes over 60 ms makes them late. That was not measured.

@@ -15,9 +15,10 @@ from micmesh.lab.fuzz.promises import ON_TIME_S
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
 from micmesh.lab.simulator.world import STARTED_AT
-from tests.gateway.test_failover import assert_all_is_saved, assert_seamless, leader_of, links, streams
+from tests.gateway.test_failover import assert_all_is_saved, assert_seamless, links, streams
 from tests.gateway.test_owed_sound import heard_s, holes_s
 from tests.gateway.test_split_rooms import assert_takeovers_repeat_at_most_a_second, repeated_s, takeovers
+from tests.gateway.test_storing_early import no_keeper_takes_a_frame
 
 UNHEARD: dict[str, Any] = {"do": "partition", "target": "gateway", "one_way": True}
 ONE_NODE_LEFT: dict[str, Any] = {"target": "any", "count": 7}
@@ -28,42 +29,31 @@ def worst_delay_s(room: StubbedRoom, since: float) -> float:
     return max(at - frame.captured_at for frame, at in room.frames if frame.captured_at > since)
 
 
-def await_the_archive(room: StubbedRoom) -> None:
-    """A frame from the last 50 ms of a gateway that loses its disk may have no copy anywhere."""
-    until = room.now + 0.5
-    while not all(frame.is_stored for frame in leader_of(room).writer.unsaved()):
-        assert room.now < until
-        room.run(0.001)
-
-
 @contextmanager
 def waits_for_the_lease(room: StubbedRoom) -> Iterator[list[float]]:
-    """For how long each frame waited, once it had been chosen and the one before it had gone."""
-    waits_s, chosen_at = list[float](), dict[tuple[str, int], float]()
-    push, take = StreamPlayout._push, StreamPlayout.take
+    """For how long each frame waited to reach the client, once it had been chosen and the one before it had."""
+    waits_s, chosen_at, first = list[float](), dict[tuple[str, int], float](), len(room.frames)
+    push, got_at = StreamPlayout._push, {frame.stream: at for frame, at in room.frames}
 
     def pushing(playout: StreamPlayout, version: Any) -> bool:
-        chosen_at.setdefault((playout.stream, version.slot), room.now)
+        chosen_at.setdefault((playout.stream, playout._next.seq), room.now)
         return push(playout, version)
 
-    def taking(playout: StreamPlayout, now_s: float) -> Any:
-        before_s = playout.published_at_s
-        if version := take(playout, now_s):
-            waits_s.append(now_s - max(before_s, chosen_at[playout.stream, version.slot]))
-        return version
-
-    with patch.object(StreamPlayout, "_push", pushing), patch.object(StreamPlayout, "take", taking):
+    with patch.object(StreamPlayout, "_push", pushing):
         yield waits_s
+    for frame, at in room.frames[first:]:
+        waits_s.append(at - max(got_at.get(frame.stream, 0), chosen_at.get((frame.stream, frame.seq), 0)))
+        got_at[frame.stream] = at
 
 
 @pytest.mark.parametrize("fault", [UNHEARD, ONE_NODE_LEFT, {"do": "radio", "kbps": 300}])
 def test_no_frame_is_withheld_while_the_gateway_hears_a_microphone_and_the_archive(fault: dict[str, Any]) -> None:
-    with StubbedRoom(nodes=8, talkers=1) as room, waits_for_the_lease(room) as waits_s:
+    with StubbedRoom(nodes=8, talkers=1) as room:
         room.run(4)
         struck_at = room.now
-        waits_s.clear()
-        room.strike(for_s=8, **fault)
-        room.run(12)
+        with waits_for_the_lease(room) as waits_s:
+            room.strike(for_s=8, **fault)
+            room.run(12)
         assert max(waits_s) < ON_TIME_S
         assert fault is UNHEARD or worst_delay_s(room, struck_at) < 4
         assert_all_is_saved(room)
@@ -88,7 +78,6 @@ def test_a_successor_goes_on_from_the_announcement_that_only_the_archive_has(dis
         room.strike(for_s=5, **UNHEARD)
         room.run(5)
         assert room.frames[-1][1] > room.now - 0.1
-        await_the_archive(room)
         room.strike(do="kill", target="gateway", for_s=0.2, disk=disk)
         room.run(4)
         assert_seamless(room)
@@ -130,7 +119,6 @@ def test_a_stream_that_ends_while_no_node_hears_the_gateway_is_not_taken_over() 
         room.strike(for_s=6, **UNHEARD)
         room.run(6)
         (end,) = (it for it, _ in room.notices if isinstance(it, End))
-        await_the_archive(room)
         room.strike(do="kill", target="gateway", for_s=0.2, disk="empty")
         assert_all_is_saved(room)
         room.run(3)
@@ -193,15 +181,28 @@ def test_no_frame_waits_for_an_archive_that_came_back_while_no_node_heard_the_ga
         assert room.frames[-1][1] > room.now - 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Y50: the lease outlasts the archive")
-def test_frames_that_an_unheard_gateway_publishes_as_the_archive_fails_outlive_its_disk() -> None:
-    with StubbedRoom(talkers=1, loss=0) as room:
+@pytest.mark.parametrize("fault", [UNHEARD, ONE_NODE_LEFT])
+def test_frames_that_an_unheard_gateway_publishes_as_the_archive_fails_outlive_its_disk(fault: dict[str, Any]) -> None:
+    with StubbedRoom(nodes=8, talkers=1, loss=0) as room:
         room.run(2)
-        room.strike(for_s=5, **UNHEARD)
+        room.strike(for_s=5, **fault)
         room.run(2.5)
         room.strike(for_s=2.5, **NO_ARCHIVE)
         room.run(2.5)
         room.strike(do="kill", target="gateway", for_s=0.5, disk="empty")
         live = {frame.digest for frame, at in room.frames if at < room.now - 1}
-        room.run(6)
+        with no_keeper_takes_a_frame():
+            room.run(6)
         assert live <= {it.digest for it in room.archived() if isinstance(it, Frame)}
+
+
+def test_a_frame_that_waits_for_a_slow_archive_is_degraded_and_comes_before_its_streams_end() -> None:
+    with StubbedRoom(talkers=0, loss=0) as room:
+        room.cast.extend([ScriptedTalker(-9, 99, 99), ScriptedTalker(-9, 3, 99)])
+        room.run(1)
+        room.strike(for_s=6, **UNHEARD)
+        with patch("micmesh.lab.emulation.memory_archive._MEAN_ANSWER_S", 0.1):
+            room.run(6)
+        assert all(frame.degraded or at - frame.captured_at < ON_TIME_S for frame, at in room.frames)
+        ((end, ended_at),) = ((it, at) for it, at in room.notices if isinstance(it, End))
+        assert [it.seq for it, at in room.frames if it.stream == end.stream and at <= ended_at][-1] == end.seq
