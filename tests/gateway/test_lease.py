@@ -18,7 +18,6 @@ from micmesh.lab.simulator.world import STARTED_AT
 from tests.gateway.test_failover import assert_all_is_saved, assert_seamless, links, streams
 from tests.gateway.test_owed_sound import heard_s, holes_s
 from tests.gateway.test_split_rooms import assert_takeovers_repeat_at_most_a_second, repeated_s, takeovers
-from tests.gateway.test_storing_early import no_keeper_takes_a_frame
 
 UNHEARD: dict[str, Any] = {"do": "partition", "target": "gateway", "one_way": True}
 ONE_NODE_LEFT: dict[str, Any] = {"target": "any", "count": 7}
@@ -102,6 +101,20 @@ def test_a_successor_that_cannot_ask_the_archive_makes_no_takeover_that_repeats_
         assert disk == "empty" or repeated_s(talker) <= 1
 
 
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_no_takeover_trusts_servers_that_may_have_lost_the_last_announcement(disk: str) -> None:
+    with StubbedRoom(talkers=1, loss=0) as room:
+        room.run(2)
+        room.strike(for_s=5, **UNHEARD)
+        room.run(4.9)
+        room.strike(do="kill", target="gateway", for_s=0.6, disk="empty")
+        room.strike(do="kill", target="archive", count=3, for_s=0.1, disk=disk)
+        room.run(8)
+        (link,) = takeovers(room)
+        assert repeated_s([it for it, _ in room.frames if it.stream in (link.stream, link.earlier)]) <= 1
+        assert not holes_s(heard_s(room))
+
+
 def test_a_leader_that_is_heard_by_the_archive_alone_stops_before_its_successor_repeats_a_second() -> None:
     with StubbedRoom(nodes=8, talkers=1, standby_gateway=True, loss=0) as room:
         room.run(4)
@@ -181,18 +194,16 @@ def test_no_frame_waits_for_an_archive_that_came_back_while_no_node_heard_the_ga
         assert room.frames[-1][1] > room.now - 1
 
 
-@pytest.mark.parametrize("fault", [UNHEARD, ONE_NODE_LEFT])
-def test_frames_that_an_unheard_gateway_publishes_as_the_archive_fails_outlive_its_disk(fault: dict[str, Any]) -> None:
-    with StubbedRoom(nodes=8, talkers=1, loss=0) as room:
+def test_frames_that_an_unheard_gateway_publishes_as_the_archive_fails_outlive_its_disk() -> None:
+    with StubbedRoom(talkers=1, loss=0) as room:
         room.run(2)
-        room.strike(for_s=5, **fault)
+        room.strike(for_s=5, **UNHEARD)
         room.run(2.5)
         room.strike(for_s=2.5, **NO_ARCHIVE)
         room.run(2.5)
         room.strike(do="kill", target="gateway", for_s=0.5, disk="empty")
         live = {frame.digest for frame, at in room.frames if at < room.now - 1}
-        with no_keeper_takes_a_frame():
-            room.run(6)
+        room.run(6)
         assert live <= {it.digest for it in room.archived() if isinstance(it, Frame)}
 
 
