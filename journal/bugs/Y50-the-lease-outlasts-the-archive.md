@@ -7,7 +7,7 @@ pause never reached the archive. Five of them had left over 1 s before the wipe,
 
 **Cause.** [C7](C7-A6-frames-wait-for-the-lease.md)'s fix. A lease lasts for up to a second after the last answer, whoever gave it. Before, all the frames of such a fault were withheld.
 
-**Fix.** While only the archive renews the lease, each frame is stored before it leaves (`Outlet`), and neither a frontier nor an `end` passes one that waits. So C7's fix exposes no frame that was not exposed before it.
+**Fix.** While only the archive renews the lease, each frame is stored before it leaves, and neither a frontier nor an `end` passes one that waits. So C7's fix exposes no frame that was not exposed before it.
 The first attempt held plain frames too. The explorer showed that one then leaves late and not degraded if the archive stalls, and it cannot be changed once it may be stored. So those frames are all fallbacks.
 
 **Test.** `tests/gateway/test_lease.py::test_frames_that_an_unheard_gateway_publishes_as_the_archive_fails_outlive_its_disk` and
