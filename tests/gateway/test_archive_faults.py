@@ -88,16 +88,19 @@ def test_two_gateways_that_both_insist_do_not_outbid_each_other() -> None:
     assert min(it.emitted_at for it in frames_of(trial(*restart, ScheduledFault(2.55, "rival")), 3)) - STARTED_AT < 9
 
 
-def test_a_gateway_whose_successor_died_before_reaching_the_archive_learns_from_the_keepers_and_starts_anew() -> None:
+@pytest.mark.parametrize(("frozen_at_s", "plain_links"), [(1.5, 2), (4, 0)])
+def test_a_gateway_whose_successor_died_before_reaching_the_archive_learns_from_the_keepers_and_starts_anew(
+    frozen_at_s: float, plain_links: int
+) -> None:
     faults = (
-        fault_at(1, "pause", "archive", 5, count=3),
-        fault_at(1.5, "pause", "gateway", 4),
-        ScheduledFault(4.5, Fault(at_s=4.5, do="kill", target="gateway")),
+        fault_at(1, "pause", "archive", frozen_at_s + 3.5, count=3),
+        fault_at(frozen_at_s, "pause", "gateway", 4),
+        ScheduledFault(frozen_at_s + 3, Fault(at_s=frozen_at_s + 3, do="kill", target="gateway")),
     )
     played = Trial(Schedule(1, faults, 6, standby_gateway=True))
     frames_of(played)
-    # Two takeovers for each talker. The leader froze before it missed the archive, so the first are in doubt.
-    assert [link.takeover for link in played.promises.links] == [True, True, False, False, True, True]
+    # Two takeovers for each talker. If the leader froze before it missed the archive, the first are in doubt.
+    assert [link.takeover for link in played.promises.links] == [True, True, *[False] * plain_links, True, True]
     for plan_id in {plan_id_of(stream) for stream in played.promises.heard}:
         assert repeated_s([it for it in played.promises.told.values() if plan_id_of(it.stream) == plan_id]) <= 2
 
