@@ -72,12 +72,8 @@ class Lease:
         """Nobody has answered for a long while, so that asking often would only waste the air."""
         return now_s > self._ends_at_s + LEASE_S and bool(self.confirmed)
 
-    def is_kept(self, now_s: float) -> bool:
-        """It would hold without the archive."""
-        return now_s <= self.kept.progress.at + LEASE_S
-
     def rests_on_the_archive(self, now_s: float) -> bool:
-        return self.confirmed > self.kept.number and not self.is_kept(now_s)
+        return self.confirmed > self.kept.number and now_s > self.kept.progress.at + LEASE_S
 
     def for_the_archive(self, newest: ReplicaSet, held: Announced, is_in_a_minority: bool) -> Announced | None:
         """That announcement, if the keepers have missed the one before, or most nodes are out of reach.
