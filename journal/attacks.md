@@ -428,3 +428,20 @@ All on virtual time or with a scripted gateway. Nothing here ran as real nodes.
 - By reading, the proofs in C2, C10 and X2 are sound for the queries that they name, and so are those in G2 and G10.
 
 **Only read:** T10, X11, E7, H5, G8, `Follower._mend`, and the attempts in U52 and U53. **Not tried:** a whole venue that starts on a busy machine.
+**Only read:** T10, X11, E7, H5, G8, `Follower._mend`, and the attempts in U52 and U53. **Not tried:** a whole venue that starts on a busy machine, and whole rooms that reboot on a lossy radio, where a node now takes up to 4.5 s to have room time.
+
+## Fallbacks and load
+By someone who wrote none of these fixes. In stubbed rooms on virtual time, unless it says otherwise.
+
+**What broke.**
+- X4's fix let a long jam, or one node that seldom answers, [hold a stream back without end](bugs/V70-a-stream-waited-for-its-best-microphone.md). That is mended but for a jam's first 6 s.
+- It also brought G1 back when a gateway heard a plan before its ranking. Mended.
+- L12's 5,152 kbps came again on the same seed, by the cause that had been read from the code. Mended. That room and one more of the audit's now have 3,437 late frames for 3,718, and 3 seconds over 6 dB down for 4.
+- L2 was not fixed for the workload of its first test. L11 and L14 were called fixed with no cause found. All three are now partly fixed.
+
+**With real processes:** 10 nodes and 2 talkers, on three cores of a busy machine.
+- A talker's best node was made to coordinate, and each refresh of its tracker to last 40 ms, as in a full room. In six pairs of runs, of about 3,000 frames a stream in all, that talker had 42 late frames and 575 degraded, against 26 and 263 at d13e6eb.
+  The other talker had 11 and 454, against 2 and 459. Single runs had from 3 to 252 degraded, so this hints at a cost and does not show one. A seventh pair is left out, since the coordinator did not become the reference.
+- C8 held in one run. Three nodes, among them both heads, took 90 ms longer to filter a slot. Both streams moved to a fourth, and were no longer degraded about 19 s after the first frame.
+
+**Not tried:** a real room of 40 nodes, a machine that is overloaded as a whole, and any attack on V50, V51, or G1 beyond its own tests.

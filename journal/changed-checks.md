@@ -261,3 +261,9 @@ Each was compared with the case that first showed its bug. No test that was alre
 | F1 in `micmesh check` | Justified | By reading, `chains.py` has each clause of the measure: a second of filtered frames, both talkers, and fallbacks within 6 dB of the best living node in the nearest 2 s of turns. It is stricter in one way: a stream whose own filtered frames are another's always answers for both. |
 | X3: `landing_s` | Justified | The excused span grows by the time that the kill took, and the test fails a frame from after that. The time includes wiping the victim's disk, so it is a little longer than it need be. |
 | X12's test runs 25 s longer where the disk is empty | Changed with its fix; needs a second reader | That sound now waits for the clock's rate. The frame that is checked must now be of the outage, and its limit is the same. |
+
+## A second reading of the tests of fallbacks and load
+| Change | Verdict | Why |
+|---|---|---|
+| `test_a_node_cannot_make_up_what_the_last_gateway_left_with_it` had the loss taken off its radio | Was weaker; replaced, with its loss | The first form was wrong: it failed whenever the radio cost one frame in the only second that it judges, which was on 1 of 61 seeds both at d13e6eb and since. On its own seed the head sent that frame twice, and two bursts dropped both copies. The loss, seed, times and limits are as at first. One frame may now be a punctual fallback, if the channel shows that it dropped every copy of at least two. |
+| L2's expected failure became a test of late senders | Was weaker; now as strict | The new test is sound, and fails at all three losses without the fix. But the first workload, in which the radio itself is slow, still fails. It is an expected failure again, unchanged. |

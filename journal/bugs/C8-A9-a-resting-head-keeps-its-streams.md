@@ -16,4 +16,4 @@ all nodes shared overloaded processors, and [X5](X5-too-many-streams-in-an-echoi
 `tests/node/test_overload.py::test_a_starved_head_rests_for_longer_each_time_but_always_tries_again`.
 
 **Cost.** Protocol: `Overloaded` has one more field, and may have no level. A new head must learn the room, and only a try shows whether a node has time, which takes some 5 s for each pair.
-On one machine that is overloaded as a whole, two heads keep trying where they used to rest. Neither was measured with real processes.
+On one machine that is overloaded as a whole, two heads keep trying where they used to rest. That was not measured with real processes; [a move was](../attacks.md#fallbacks-and-load).

@@ -6,16 +6,16 @@ State: partly fixed
 
 **Cause.** (1) While the gateway catches up, the nodes send little and repairs take the rest. When full rates returned, `RepairBudget` needed about a second to learn of it.
 (2) When a room splits, the coordinator's side fills its 24 seats again within half a second, while the senders on the other side go on by the old plan. Both peaks over 4,000 in a storm of 60 nodes were of that kind: 4,570 and 4,114 kbps.
-(3) One room of 16 nodes offered 5,152 kbps, 3,715 of them backfill, as its gateway fetched seconds in which five nodes had been off. By reading, `Backfill.fetch` then asks several nodes for each slot, and counts one answer.
+(3) One room of 16 nodes offered 5,152 kbps, 3,715 of them backfill, as its gateway fetched seconds in which five nodes had been off. `Backfill.fetch` then asks several nodes for each slot, and counted one answer, as it did at d13e6eb.
 The calm room was not kept, and five tidy rooms stayed under 3,500. Nothing caps live traffic until a queue shows.
 
 **Fix.** For (1), repairs get only their least share for 0.8 s whenever the congestion level falls, and a rise of live traffic is believed at once. The worst second of a stubbed room of 60 nodes, after a gateway's restart, fell from 3,860 to 3,617 kbps.
+For (3), it counts every answer that it asks for. That room's worst second is now 3,625 kbps.
 
 **Open:** (2). A node that had heard neither coordinator nor gateway for 0.45 s was made to go to level 3 by itself. That peak then fell to 3,685 kbps. It was not kept: a member reads its datagrams only every 0.2 s, so one lost heartbeat could
 stop its signal in a healthy room, and the other side's new coordinator still brought the senders back to 34. Left to try: let a coordinator that has just lost many nodes leave their seats empty for 2 s.
-(3) is open too, and has no test. Left to try: count every answer that was asked for.
 
-**Test.** `tests/gateway/test_repair_budget.py::test_catching_up_fits_the_channel_in_the_second_in_which_full_rates_return`. The expected failure is
+**Test.** `tests/gateway/test_repair_budget.py::test_catching_up_fits_the_channel_in_the_second_in_which_full_rates_return`, and the one after it. The expected failure is
 `tests/protocol/test_rate_control.py::test_a_room_that_has_just_split_has_no_more_senders_than_fit_the_channel`.
 
-**Cost.** That room took a second longer to catch up, and had 871 late frames for 810.
+**Cost.** That room took a second longer to catch up, and had 871 late frames for 810. Sound that several nodes lack is fetched more slowly; that was not measured.

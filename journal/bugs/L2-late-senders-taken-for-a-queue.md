@@ -1,6 +1,6 @@
 # L2: A room stayed at congestion level 5 after an overload
 
-State: fixed
+State: partly fixed
 
 **How it showed.** A real room stayed there for 380 s, with every frame degraded. That failed `tests/field/test_venue.py::test_piped_sound_becomes_saved_frames`. The log line `congestion` also wrote its number over the field `level`.
 
@@ -9,8 +9,10 @@ State: fixed
 **Fix.** A delay that has stood within 10 ms for 12 s is no longer counted, until it grows with the load. A full queue stands too, but drops signals: a first try, which looked only at the moment's loss, took a real jam of 450 kbps for late senders.
 A lossy radio drops signals as well, so while they come late the coordinator has one repeated, twice a second. No clock can spoil that round trip. If it takes under 45 ms nothing queues, and loss does not count. The log's field is `congestion_level`.
 
-**Test.** In `tests/protocol/test_rate_control.py`: `test_senders_that_stay_late_on_a_clear_channel_do_not_keep_the_room_degraded`, the one after it, and `test_a_whole_room_finds_by_round_trips_that_its_lossy_radio_has_no_queue`.
+**Open:** a radio whose own delay is over 45 ms, and which loses 8% or more, is taken for the full queue that it looks like, since its round trips are slow too. A stubbed room with 60 ms and 15% was at level 5 after 70 s.
+Left to try: take a delay and a loss that are the same at two levels for the radio's own.
+
+**Test.** The expected failure is `test_a_radio_that_is_both_slow_and_lossy_does_not_keep_the_room_degraded`. It and these are in `tests/protocol/test_rate_control.py`: `test_senders_that_stay_late_on_a_clear_channel_do_not_keep_the_room_degraded`, the one after it, and `test_a_whole_room_finds_by_round_trips_that_its_lossy_radio_has_no_queue`.
 `tests/node/test_coordinator.py::test_the_log_line_of_a_change_of_congestion_keeps_its_own_level`.
 
 **Cost.** Up to 6 kbps while signals come late, with messages that older nodes answer too. A full queue that holds steady and drops no signal would be mistaken for late senders.
-A radio whose own delay is over 45 ms, and which loses over a tenth, is treated as the full queue that it looks like.

@@ -16,12 +16,13 @@ as the second stream of its talker (6). The other's predecessor opened with 29 f
 6. Another stream had the best node, mostly a second stream of the same talker ([X5](X5-too-many-streams-in-an-echoing-room.md)).
 7. After every node's reboot in a jam, the coordinator knew no place, and kept whichever nodes it had heard first.
 
-**Fix.** (1) Such a coordinator is the reference, but no head, and tracks only after its signal has left. (2) It asks for the best node, unless it has heard one within 3 dB. (3) Four slow answers show a jam, and then, or if it
-answers other requests, a node is asked 32 times. (4) Steadiness does not count while the room has no sketches. (5) Unless keepers tell of a move, it returns to the reference after 2 s.
+**Fix.** (1) Such a coordinator is the reference, but no head, and tracks only after its signal has left. (2) It asks for the best node, unless it has heard one within 3 dB. (3) Four slow answers show a jam, and then
+a node is asked 32 times. (4) Steadiness does not count while the room has no sketches. (5) Unless keepers tell of a move, it returns to the reference after 2 s.
 (6) A run of late fallbacks goes by the ranking of its time. (7) It goes by the order of the nodes that it inherited.
 With an earlier form of (3) and (6), and without (5) and (7), those rooms had 9 of 606 seconds, and 34 over 3 dB where they had 79. With all of them, and others' fixes since, seven of the rooms had 8 of 378, where they had had 25 of 315; in six of those 8 the tracker did not rank the best node first.
 
-A frame whose best signal the radio has dropped can be on time or the best, but not both. It goes out on time.
+A frame whose best signal the radio has dropped can be on time or the best, but not both. On a clear channel it goes out on time. In a jam it waits, but only in the jam's first 6 s: (2) and (3) had made [streams wait without end](V70-a-stream-waited-for-its-best-microphone.md).
+(6) had taken a ranking from before an outage for that of the plan after it, which brought [G1](G1-A10-where-the-talker-was.md) back for 4 s of sound. A ranking now counts only with a plan of its own time.
 
 **Open:** a node is in one group only, and a head's own degraded frames and single misses stay on the stream's reference, since a change is a splice. In 5 of the 9 the worst frame was a head's own. In three the tracker's ranking
 was wrong, or of another place, and in one the better nodes had just been struck. Left to try: let a head pass through a node that it borrows.
@@ -31,4 +32,4 @@ was wrong, or of another place, and in one the better nodes had just been struck
 
 **Cost.** Protocol: `Rankings.near`, which older stations ignore; rankings go twice a second, for up to 12 kbps more. In those rooms 25.0% of frames were late, against 25.5%; in the seven, 25.7% against 22.6%, which includes sound that is now fetched after jams. In a jam of 250 kbps they wait a second longer, on average.
 In five calm pairs of 14 nodes, in which a talker's first best node was made to coordinate, (1) changed the gain by -0.7 to +2.6 dB, and +0.7 in the mean.
-A coordinator that sends repeats a lost signal late while it tracks, which was not measured with real processes.
+A coordinator that sends repeats a lost signal late while it tracks, which may cost its talker more degraded frames: [runs of real processes](../attacks.md#fallbacks-and-load) were too noisy to tell.

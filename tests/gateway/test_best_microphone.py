@@ -11,7 +11,7 @@ from micmesh.events import plan_id_of
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Frame
+from micmesh.protocol.messages import BackfillFrame, Frame, Message, Signal
 from micmesh.protocol.retransmit import RttEstimator
 from micmesh.protocol.station import Arrival
 
@@ -38,6 +38,40 @@ def test_in_a_jam_the_best_microphone_is_waited_for(kbps: int) -> None:
         room.strike(do="radio", kbps=kbps, for_s=6)
         room.run(11)
         assert poor_share(room, room.now - 11) < 0.05
+
+
+def test_a_long_jam_does_not_hold_a_stream_back_for_its_best_microphone() -> None:
+    """The queue drops most of what one reference sends, and others' signals are at hand."""
+    with StubbedRoom(NODES, TALKERS) as room:
+        room.run(1)
+        room.strike(do="radio", kbps=500, for_s=20)
+        room.run(19)
+        reached = {it.stream: it.captured_at for it, _ in room.frames}
+        assert len(reached) == TALKERS and room.now - min(reached.values()) < 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="V70: for 6 s of a jam, frames wait for a better node")
+def test_a_short_jam_does_not_hold_a_stream_back_for_its_best_microphone() -> None:
+    with StubbedRoom(NODES, TALKERS) as room:
+        room.run(1)
+        room.strike(do="radio", kbps=500, for_s=6)
+        room.run(6)
+        reached = {it.stream: it.captured_at for it, _ in room.frames}
+        assert room.now - min(reached.values()) < 2.5
+
+
+def test_a_node_that_answers_only_now_and_then_does_not_hold_its_stream_back() -> None:
+    def send(topic: int, message: Message) -> None:
+        if not (message.slot % 16 if isinstance(message, BackfillFrame) else isinstance(message, Signal | Frame)):
+            really_send(topic, message)
+
+    with StubbedRoom(NODES, talkers=1) as room:
+        room.run(2)
+        really_send = (link := room.node(room.frames[-1][0].reference).link).send
+        with patch.object(link, "send", send):
+            room.run(8)
+        assert room.now - room.frames[-1][0].captured_at < 1
+        assert max(at - it.captured_at for it, at in room.frames if it.captured_at > room.now - 8) < 1
 
 
 def test_an_outage_is_not_fetched_from_the_node_that_stood_in_just_before_it() -> None:

@@ -1,6 +1,12 @@
 """Repairs take only the air that live traffic leaves."""
 
+from unittest.mock import Mock
+
+from micmesh.gateway.playout.backfill import Backfill
+from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import Signal
 
 _DATAGRAM_BYTES = 1000
 
@@ -23,3 +29,16 @@ def test_catching_up_beside_steady_live_traffic_fits_the_channel() -> None:
 
 def test_catching_up_fits_the_channel_in_the_second_in_which_full_rates_return() -> None:
     assert max(offered_kbps(1000, 2900, ms) for ms in range(5000, 5200, 20)) < 4000
+
+
+def test_asking_many_nodes_at_once_for_sound_that_others_lack_fits_the_channel() -> None:
+    """Five nodes were off. Each of the other eleven would answer whatever it is asked."""
+    link, received, budget, nodes = Mock(), ReceiveBuffer(), RepairBudget(), range(16)
+    backfill, slots = Backfill(link, received, budget), range(1000, 2000)
+    for slot in slots:
+        received.slots[slot].unrecorded.update(nodes[:5])
+    for ms in range(1150):  # it first listens for 150 ms
+        received.receive(Heard(ms % len(nodes), Signal(0, b""), ms / 1000))
+        backfill.fetch(slots, nodes, frozenset(), ms / 1000)
+    answers = sum(len(request.slots) for (_, request), _ in link.send.call_args_list)
+    assert 1000 < answers * received.backfill_bytes / 125 < 4000

@@ -13,6 +13,7 @@ from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.events import Groups, Saved
 from micmesh.gateway.vetting import is_credible
+from micmesh.lab.emulation.channel import Channel, Reception
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import (
     BackfillFrame,
@@ -116,6 +117,26 @@ def test_neither_a_head_nor_the_gateway_takes_a_signal_in_another_nodes_name(thi
             assert (heard is not None) == (name == thief.me)
 
 
+def run_and_find_drowned_slots(room: WatchedRoom, for_s: float) -> set[int]:
+    """Those of the second half whose frame its head sent more than once, while the radio let no copy through."""
+    head = room.plan.groups[0].head
+    assert head is not None
+    link, transmit, arrived = room.node(head).link, Channel.transmit, list[bool]()
+
+    def watch(channel: Channel, sender: int, topic: int, size: int, at_s: float) -> list[Reception]:
+        receptions = transmit(channel, sender, topic, size, at_s)
+        if topic == Topic.FRAMES:
+            arrived.append(any(receiver == GATEWAY_ID for receiver, *_ in receptions))
+        return receptions
+
+    room.run(for_s / 2)
+    with patch.object(link, "send", wraps=link.send) as send, patch.object(Channel, "transmit", watch):
+        room.run(for_s / 2)
+    slots = [message.slot for (topic, message), _ in send.call_args_list if topic == Topic.FRAMES]
+    heard = {slot for slot, has_arrived in zip(slots, arrived, strict=True) if has_arrived}
+    return {slot for slot in slots if slots.count(slot) > 1} - heard
+
+
 def test_a_node_cannot_make_up_what_the_last_gateway_left_with_it(thief: Thief) -> None:
     room, keeper = thief.room, thief.node._keeper
     genuine, gateway = keeper._replica_set, thief.room.gateway.link.keys
@@ -126,9 +147,12 @@ def test_a_node_cannot_make_up_what_the_last_gateway_left_with_it(thief: Thief) 
     for ahead in range(1, 16):
         place = {"seq": last.seq + ahead, "slot": last.slot + ahead, "captured_at": last.captured_at + ahead * SLOT_S}
         keeper._wal.put(replace(last, **place, coded=TONE))
-    room.strike(do="radio", loss=0, for_s=3)  # or one burst of loss spoils the only second that is judged
     room.strike(do="kill", target="gateway", for_s=0.1)
-    room.run(3)
+    drowned = run_and_find_drowned_slots(room, 3)
+    for at, (frame, received_at) in enumerate(room.frames):
+        if frame.degraded and last.slot + round((frame.captured_at - last.captured_at) / SLOT_S) in drowned:
+            room.frames[at] = replace(frame, degraded=False), received_at
+            drowned.clear()  # one is excused at most, and it must still be on time
     assert room.recovery_s(room.now - 1.5) < 0.5 and max(abs(frame.waveform).max() for frame, _ in room.frames) < 0.5
     assert max(abs(it.waveform).max() for it in room.archived() if isinstance(it, events.Frame)) < 0.5
     for replica_set in (genuine, replace(genuine, keepers=(thief.me,))):

@@ -12,6 +12,7 @@ _REGAINED_KBPS_A_SECOND = 1500  # a burst of its own makes a queue too, and must
 _BURST_BYTES = 3000  # a burst queues ahead of live frames: this is 6 ms of the channel
 _MOST_DEBT_S = 1.0  # late frames go to the keepers at once, whatever is left, and no queue holds them for longer
 _UNREPORTED_S = 0.8  # until the nodes have sent a whole batch at new rates, reported it, and it has been measured
+_LULL_S = 4.0  # a queue that comes back sooner has the same cause
 _BYTES_PER_KBIT = 125
 
 
@@ -26,6 +27,7 @@ class RepairBudget:
         self._use = 0.0
         self._bearable_kbps = float(_MOST_KBPS)  # halves while there is a queue, since the channel may have shrunk
         self._first_cut_kbps, self._was_congested = 0.0, False
+        self._congested_from_s = self._congested_at_s = -math.inf
         self._free_at_s = -math.inf
         self._measured_at_s = -math.inf
         self._sent_bytes = 0
@@ -40,6 +42,10 @@ class RepairBudget:
     def is_jammed(self) -> bool:
         """The queue has outlasted every cut, so it is the channel that is narrow, and not a burst of repairs."""
         return self.rtt.is_congested and self._bearable_kbps <= _CONGESTED_KBPS
+
+    def congested_for_s(self, now_s: float) -> float:
+        """For how long there has been a queue, but for lulls. Zero if there is none, nor has lately been."""
+        return now_s - self._congested_from_s if now_s < self._congested_at_s + _LULL_S else 0.0
 
     def spend(self, size: int, now_s: float) -> None:
         """Counts a repair and its answers. A negative size gives back what was set aside and not needed."""
@@ -61,6 +67,10 @@ class RepairBudget:
             self._latest_kbps = nodes_kbps + own_kbps
             self.live_kbps += 0.4 * (self._latest_kbps - self.live_kbps)
             self._adapt(span_s)
+            if self.rtt.is_congested:
+                if not self.congested_for_s(now_s):
+                    self._congested_from_s = now_s
+                self._congested_at_s = now_s
             self._measured_at_s, self._sent_bytes, self._spent_bytes = now_s, sent_bytes, 0
 
     def _adapt(self, span_s: float) -> None:

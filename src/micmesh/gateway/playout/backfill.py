@@ -18,8 +18,8 @@ _SENDER_ANSWERS_S = 0.05
 _SPARE_ANSWERS_S = 0.3
 _SETTLE_S = 0.15  # once hearing is back, the best nodes get this long to show that they are there
 _DROWNED_S = 2.0
-_TRIES_A_NODE = 4
-_TRIES_A_WILLING_NODE, _WILLING_S = 32, 4.0
+_TRIES_A_NODE, _TRIES_IN_A_JAM = 4, 32
+_SHORT_JAM_S = 6.0
 _MOST_PASSED_OVER = 5
 
 
@@ -52,9 +52,12 @@ class Backfill:
         """The best node heard for a slot that is late anyway, or None while a better one is worth waiting for.
 
         In a jam each request adds to the queue, so any of the `good` ones will do, and only the best is asked.
+        Its answers come slower than its talker speaks, so in a long jam the stream goes on with what has been heard.
         """
         heard = self._received.slots[slot]
         if self._budget.is_jammed and heard.signals:
+            if self._budget.congested_for_s(now_s) > _SHORT_JAM_S:
+                return self.best_heard(slot, preferred)
             best = next((it for it in good if it not in heard.unrecorded and self._may_answer(it, now_s)), None)
             if not self.has_any(slot, good) and best is not None and not self._rounds(slot, best, now_s):
                 return None
@@ -129,7 +132,7 @@ class Backfill:
         for node, its_slots in wanted.items():
             self._nacks.send(node, SignalsRequest(tuple(its_slots)), its_slots, now_s)
         answer_bytes = round(self._received.backfill_bytes) + _ENVELOPE_BYTES
-        self._budget.spend(len(wanted) * _ASK_BYTES + len(due) * answer_bytes, now_s)
+        self._budget.spend(len(wanted) * _ASK_BYTES + sum(map(len, wanted.values())) * answer_bytes, now_s)
         next_due_s = min((self._due_at_s(slot, senders) for slot in missing), default=math.inf)
         return max(next_due_s, self._budget.free_at_s)
 
@@ -137,10 +140,9 @@ class Backfill:
         self._nacks.forget(slot)
 
     def _rounds(self, slot: int, node: int, now_s: float) -> int:
-        """How often a node has used up its tries. In a jam, or if it answers others, they were probably only lost."""
-        is_willing = now_s - self._received.answered_at_s.get(node, -math.inf) < _WILLING_S
-        is_willing |= self._budget.rtt.is_congested
-        return self._nacks.attempts(slot, node) // (_TRIES_A_WILLING_NODE if is_willing else _TRIES_A_NODE)
+        """How often a node has used up its tries. In a jam, and just after, they were probably only lost."""
+        tries = _TRIES_IN_A_JAM if self._budget.congested_for_s(now_s) else _TRIES_A_NODE
+        return self._nacks.attempts(slot, node) // tries
 
     def _may_answer(self, node: int, now_s: float) -> bool:
         """A full queue can drop all that one node sends for a second or more."""

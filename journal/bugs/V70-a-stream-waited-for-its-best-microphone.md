@@ -1,0 +1,18 @@
+# V70: A stream waited for its best microphone without end
+
+State: partly fixed
+
+**How it showed.** After the fix of [X4](X4-the-best-microphone-coordinates.md), in stubbed rooms of 10 nodes. (1) In a jam of 500 kbps for 20 s, frames came up to 17 s late, though other nodes' signals were at hand.
+Before that fix they had come 3 to 8 s late at worst. (2) A reference that sent only one slot in 16 put its stream 7.5 s behind within 20 s, against 0.5 s before.
+
+**Cause.** (1) In a jam the best node's answers come slower than its talker speaks, and every frame waited for one. (2) A node that had answered anything lately got 32 tries for each slot.
+
+**Fix.** (1) Once a jam has lasted 6 s, a stream goes on with what has been heard. (2) A node gets 32 tries only while the round trip shows a queue, and for 4 s after. The first rooms are now 5.5 to 6.4 s late at worst, and the second 0.6 s.
+
+**Open:** in those first 6 s a late frame is still withheld for a better microphone. A wait of 1 or 2 s was tried. In a jam of 400 kbps for 6 s, frames were then at most 2.5 to 4.7 s late, and not 6 s,
+but up to 17% of fallbacks were over 6 dB down, and not 2%. Those are saved for good, so the longer wait was kept. Left to try: send less else in a jam, so that the references' signals fit.
+
+**Test.** In `tests/gateway/test_best_microphone.py`: `test_a_long_jam_does_not_hold_a_stream_back_for_its_best_microphone`, `test_a_node_that_answers_only_now_and_then_does_not_hold_its_stream_back`,
+and the expected failure `test_a_short_jam_does_not_hold_a_stream_back_for_its_best_microphone`.
+
+**Cost.** In the long jam 3 to 29% of fallbacks are over 6 dB down, against 6 to 27% before X4's fix. With the endless wait none was.
