@@ -68,3 +68,6 @@ Each cell has the frames' delay at the 99th percentile, one mute over [a line th
 
 **Every mute over a held line took at most 0.32 s.** Both runs exited with 1. Of 6,083 frames 26 were late: 7 under idle connections and 3 under all floods from 200 addresses, and
 15 under steady greetings and 1 under whole bodies from the operator's. The floods took their time from the nodes' own cores, which may be why. That was not traced, and no run had the seven cores that the benchmark wants.
+
+At 8611b4c the benchmark had its seven cores, with TLS, spells of 20 s and floods from one other address. **No frame of 8,089 was late**, and the 99th percentile was at most 191 ms.
+The slowest mute took 0.12 s over a held line, and 0.50 s over a new connection, under all floods at once. That is one run. The floods from the operator's own address were not run again.
