@@ -10,6 +10,8 @@ pause never reached the archive. Five of them had left over 1 s before the wipe,
 **Fix.** While only the archive renews the lease, each frame is stored before it leaves, and neither a frontier nor an `end` passes one that waits. So C7's fix exposes no frame that was not exposed before it.
 The first attempt held plain frames too. The explorer showed that one then leaves late and not degraded if the archive stalls, and it cannot be changed once it may be stored. So those frames are all fallbacks.
 
+Keepers are polled 0.4 s before their lease ends. Polling only afterwards degraded frames every second while none was sent to them, as in an erased span.
+
 **Test.** `tests/gateway/test_lease.py::test_frames_that_an_unheard_gateway_publishes_as_the_archive_fails_outlive_its_disk` and
 `::test_a_frame_that_waits_for_a_slow_archive_is_degraded_and_comes_before_its_streams_end`.
 

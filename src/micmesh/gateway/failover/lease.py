@@ -75,6 +75,10 @@ class Lease:
     def rests_on_the_archive(self, now_s: float) -> bool:
         return self.confirmed > self.kept.number and now_s > self.kept.progress.at + LEASE_S
 
+    def nears_the_archive(self, now_s: float) -> bool:
+        """It rests on that, or soon will. Keepers who are sent no frames answer only if they are polled."""
+        return self.rests_on_the_archive(now_s + _SHORT_S)
+
     def for_the_archive(self, newest: ReplicaSet, held: Announced, is_in_a_minority: bool) -> Announced | None:
         """That announcement, if the keepers have missed the one before, or most nodes are out of reach.
 
