@@ -445,3 +445,24 @@ By someone who wrote none of these fixes. In stubbed rooms on virtual time, unle
 - C8 held in one run. Three nodes, among them both heads, took 90 ms longer to filter a slot. Both streams moved to a fourth, and were no longer degraded about 19 s after the first frame.
 
 **Not tried:** a real room of 40 nodes, a machine that is overloaded as a whole, and any attack on V50, V51, or G1 beyond its own tests.
+## Counted time, and the register
+
+The aim was to make the system destroy a meeting, after dates had been made only to withhold. **It succeeded three times.** All three are fixed, and those fixes have not been attacked by anyone else.
+
+**What broke.**
+- A clock that stepped on unseen, by as little as 8 s, dated one meeting's end into the next, whose expiry took it. A missed mute was served in the same way: [M70](bugs/M70-an-unseen-step-dates-sound-into-the-next-meeting.md).
+- An entry in one room's register deleted another room's meeting: [M71](bugs/M71-a-register-deletes-another-rooms-meeting.md).
+- With one server behind, one wiped, one silent and every date wrong, the count leapt over new sound: [M72](bugs/M72-the-count-leaps-when-a-server-returns.md).
+
+**What held, by reading alone.**
+- The count does not run fast with two gateways, or after a restore of all servers. A stolen gateway can set its own room's count and register, but can also delete that room outright.
+- A meeting that has been set aside (T51) has nothing pending. An order or a save brings it back, and so does its turn.
+- Only the search for speech and `delete` took withheld sound for absent, and both are mended. An erasure takes a frame's original with it, and the stories read those on the disks.
+- Sound of an earlier meeting that is published late falls under that meeting's tombstones, which name times.
+
+**What remains, by reading alone.**
+- Keepers erase what is dated before sound that has expired. New frames get such a date only if the gateway's journal, the nodes and the proxy's folder have all forgotten the room's time, and the archive is away. No such story was played.
+- A gateway or a command of an earlier version still expires by its dates. Upgrade them all.
+- [Q31](bugs/Q31-late-sound-outlives-the-rooms-retention.md)'s proof needed the proxy's date to be wrong too, or its folder would tell the two histories apart. With that it holds, for destroying.
+
+**Not tried:** any of this with real processes; nameless streams from jams; a running mix of versions.

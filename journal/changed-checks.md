@@ -267,3 +267,13 @@ Each was compared with the case that first showed its bug. No test that was alre
 |---|---|---|
 | `test_a_node_cannot_make_up_what_the_last_gateway_left_with_it` had the loss taken off its radio | Was weaker; replaced, with its loss | The first form was wrong: it failed whenever the radio cost one frame in the only second that it judges, which was on 1 of 61 seeds both at d13e6eb and since. On its own seed the head sent that frame twice, and two bursts dropped both copies. The loss, seed, times and limits are as at first. One frame may now be a punctual fallback, if the channel shows that it dropped every copy of at least two. |
 | L2's expected failure became a test of late senders | Was weaker; now as strict | The new test is sound, and fails at all three losses without the fix. But the first workload, in which the radio itself is slow, still fails. It is an expected failure again, unchanged. |
+## A second reading of the tests of counted time
+| Change | Verdict | Why |
+|---|---|---|
+| The tests of expiry after an outage, and of the last version's folder | Justified | They demanded that dates destroy, which is M31. They now demand the withholding and the alarm first, and that the sound is gone in the end. |
+| `test_wrong_clocks.py`: any servers, and a look every 20 s | Stricter | Expiry is demanded 100 s after the retention, where it was an hour. The alarm is demanded in one more case. |
+| Two tests order their expiry with `--yes` | As strict | The assertions are the same, and one no longer waits. Expiry by the count has tests of its own. |
+| `test_an_erased_talker_is_served_to_nobody...` | Justified | It had demanded Q10. It allows two frames of the other talker to be missing, which are those of the erased moment. |
+| Q31's expected failure is a direct test | Justified | It asks the opposite of the test before it, so it shows the conflict, and can never pass with that one. |
+| The oracle of `tests/life` | Stricter on the whole | It reads keepers and originals, hides a talker's moments from the order on, and ends a retention's cover at the next. But a room's expiry may now wait for the operator, who may also lift it, so the stories do not show that it comes by itself. `life.md` lists that. |
+| The four pinned seeds of `test_life.py` | No longer show their bugs | They tell other stories now. Only those bugs' direct tests guard them. |

@@ -8,8 +8,9 @@ frames that keepers then handed over were stored, and kept.
 **Cause.** The fix of [Q15](Q15-retention-of-sound-dated-behind.md) counts the retention of such sound from when it was stored. The archive cannot tell it from new sound that was dated a year behind.
 
 **Fix.** None is possible. Take two rooms that keep sound for a day, and have had no gateway for a year. In one, a keeper that was off hands over sound of a year ago.
-In the other, a gateway that cannot reach the archive boots with last year's date, records and dies, and the keeper hands that over. Every disk and every clock is then the same in both.
+In the other, the proxy and a gateway that cannot reach the archive boot with last year's date, and record. They die, and the keeper hands that over. Every disk and every clock is then the same in both.
 The first demands that the sound go now, and the second that it be kept and read. So it is kept for one retention, since lost sound is worse.
+That rules out destroying it. It could be withheld, but new sound from a gateway whose date is behind would then be unreadable too, which is Q15.
 It now raises the alarm `erasure_held`, `retain` exits with 1 and names it, and `micmesh archive delete` takes it.
 
 **Test.** `tests/archive/test_wrong_clocks.py::test_sound_that_came_late_raises_an_alarm_and_goes_only_by_a_deletion`.

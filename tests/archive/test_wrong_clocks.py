@@ -242,6 +242,33 @@ def test_the_count_does_not_leap_over_what_another_gateway_has_just_stored(away:
     assert cared_for(room).rules.count_s <= count_s + 30
 
 
+@pytest.mark.parametrize("behind_s", [0, YEAR_S], ids=["set on afterwards", "behind meanwhile"])
+def test_the_count_does_not_leap_over_what_was_stored_while_the_only_server_that_had_it_was_silent(
+    behind_s: float,
+) -> None:
+    """One server has been off for two days, another is wiped, and every date is wrong."""
+    room = kept_for_a_day()
+    cared_for(room, 100)
+    room.archive.stop(0)
+    cared_for(room, 2 * DAY_S)
+    room.archive.stop(2)
+    room.archive.servers[1].lose_power("empty")
+    room.now += 1 - behind_s
+    room.archive.start(0)
+    room.archive.start(1)
+    room.now += 1
+    client = room.archive.connect("fir")
+    said = meeting("fir", room.now - 20)
+    assert all(client.exchange(request)[1].stored for request in said.requests)
+    times = {it.captured_at for it in said.history if isinstance(it, Frame)}
+    room.archive.start(2)
+    room.now += YEAR_S
+    for passed_s, frames in (DAY_S - 60, 300), (240, 0):
+        cared_for(room, passed_s)
+        held = room.archive.servers[1].events("fir")
+        assert sum(isinstance(it, Frame) and it.captured_at in times for it in held) == frames
+
+
 def test_a_server_that_was_away_brings_nothing_back_that_expired_under_a_shorter_retention() -> None:
     room = kept_for_a_day()
     room.archive.stop(0)

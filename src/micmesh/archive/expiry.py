@@ -69,4 +69,4 @@ async def sound_before(union: Union, at: float, first_page: int = 0) -> AsyncGen
 
 
 async def _labels(union: Union, page: int) -> list[Label]:
-    return [it for held in (await union.listing(page)).values() for it in held.values() if it]
+    return [union.restamped(it) for held in (await union.listing(page)).values() for it in held.values() if it]
