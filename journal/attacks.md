@@ -454,6 +454,8 @@ The aim was to make the system destroy a meeting, after dates had been made only
 - An entry in one room's register deleted another room's meeting: [M71](bugs/M71-a-register-deletes-another-rooms-meeting.md).
 - With one server behind, one wiped, one silent and every date wrong, the count leapt over new sound: [M72](bugs/M72-the-count-leaps-when-a-server-returns.md).
 
+A story of the slow tests also failed: a retention of a minute withheld new sound, [M73](bugs/M73-a-short-retention-withholds-new-sound.md).
+
 **What held, by reading alone.**
 - The count does not run fast with two gateways, or after a restore of all servers. A stolen gateway can set its own room's count and register, but can also delete that room outright.
 - A meeting that has been set aside (T51) has nothing pending. An order or a save brings it back, and so does its turn.

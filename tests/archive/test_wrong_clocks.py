@@ -92,6 +92,17 @@ def test_sound_that_a_gateway_has_dated_a_year_behind_is_kept_for_the_rooms_rete
         assert frames_on_disk(room) == frames_read(room) == frames
 
 
+def test_a_short_retention_withholds_no_new_sound_that_is_dated_two_minutes_behind() -> None:
+    said, room = meeting("fir"), ScriptedRoom("fir")
+    room.now = said.now + 120
+    at_once(room.archive.open("fir").publish(Rules(retention=Retention(room.now, 60))))
+    client = room.archive.connect("fir")
+    assert all(client.exchange(request)[1].stored for request in said.requests)
+    for passed_s, frames in (50, 300), (20, 0):
+        room.now += passed_s
+        assert frames_read(room) == frames
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q31: the test before asks the opposite of this archive")
 def test_sound_that_keepers_hand_over_a_year_late_expires_by_its_own_date() -> None:
     """A gateway that stores sound of a year ago leaves just what one does whose date is a year behind."""

@@ -28,7 +28,6 @@ PAGES_A_DAY = 86_400 // PAGE_S
 LAST_PAGE = 2**40
 _CRC_BYTES = 4
 _CHECKED_FIELDS = 8  # of a label
-_LATE_S = 300.0
 
 
 class Run(NamedTuple):
@@ -145,9 +144,9 @@ class Segment:
         label, rest = self.label, Contents(records, contents.summary, _of_frames(contents.originals, records))
         return Segment.of(rest, (label.earliest, label.latest), label.name).stored(label.stored_at, label.count_s)
 
-    def stored(self, at: float, count_s: float) -> "Segment":
+    def stored(self, at: float, count_s: float, late_s: float = 0.0) -> "Segment":
         """Sound that comes long after its date may be new, and dated by a wrong clock."""
-        stored_at = at if at > self.label.latest + _LATE_S else 0.0
+        stored_at = at if at > self.label.latest + late_s else 0.0
         return Segment(replace(self.label, stored_at=stored_at, count_s=count_s), self.body)
 
 
