@@ -436,7 +436,7 @@ By someone who wrote none of these fixes. In stubbed rooms on virtual time, unle
 **What broke.**
 - X4's fix let a long jam, or one node that seldom answers, [hold a stream back without end](bugs/V70-a-stream-waited-for-its-best-microphone.md). That is mended but for a jam's first 6 s.
 - It also brought G1 back when a gateway heard a plan before its ranking. Mended.
-- L12's 5,152 kbps came again on the same seed, by the cause that had been read from the code. Mended. That room and one more of the audit's now have 3,437 late frames for 3,718, and 3 seconds over 6 dB down for 4.
+- L12's 5,152 kbps came again on the same seed, by the cause that had been read from the code. Mended. That room and three more of the audit's now have 5,620 late frames for 6,085, and 8 seconds over 6 dB down for 6.
 - L2 was not fixed for the workload of its first test. L11 and L14 were called fixed with no cause found. All three are now partly fixed.
 
 **With real processes:** 10 nodes and 2 talkers, on three cores of a busy machine.
