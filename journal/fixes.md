@@ -44,6 +44,32 @@ So the guard's decisions were replayed on ten other rooms with loudspeakers, wit
 
 28767a6 caps only new heads, and holds a doubt for 6 frames. Its run is on the seeds that showed the fault, so it is not wholly fresh.
 
+## The second batch
+
+[A7](bugs/A7-the-1-db-promise-is-missed.md) has the causes that were traced, in rooms of other seeds and other readers. The same 40 rooms were then played at 1ac415f, which also has that day's other fixes.
+
+| | 0b20f5c | 28767a6 | 1ac415f | Mean change in a room, from 0b20f5c |
+|---|--:|--:|--:|--:|
+| Misses, in all | 294 | 372 | 191 | -2.6 ± 2.1 |
+| By identity | 195 | 284 | 112 | -2.1 ± 1.8 |
+| `snr_checked`, in all | 128,711 | 128,283 | 128,868 | +4 ± 17 |
+| Ghost streams, in all | 22 | 20 | 16 | -0.15 ± 0.13 |
+| Unlinked changes, in all | 9 | 10 | 8 | -0.03 ± 0.13 |
+| Wrong links, in all | 0 | 2 | 1 | +0.03 ± 0.02 |
+| `degraded_share`, mean, % | 0.99 | 1.12 | 1.13 | +0.14 ± 0.08 |
+| `gain_db` | 9.3 | 8.8 | 9.7 | +0.4 ± 0.2 |
+| `leak_db` | -23.6 | -23.1 | -22.6 | +1.9 ± 1.0 |
+| `wer`, % | 31.9 | 31.3 | 29.9 | -1.4 ± 2.0 |
+| `gated_wer`, % | 27.9 | 27.9 | 26.6 | -2.4 ± 1.3 |
+| `kbps_mean` | 2,619 | 2,626 | 2,633 | +28 ± 6 |
+
+**The misses fell to 65% of 0b20f5c's, and not to the half that was wanted.** That is 1 frame in 670, and the fall from 0b20f5c is hardly more than its error. From 28767a6 it is about three errors.
+Two rooms hold 75 of them and were not traced: panel 6136, whose presenter has a double, and workshop 6138, which misses 26 at every commit. The median gains in dB are: keynotes 8.0, panels 2.9, boards 10.1, workshops 9.8, receptions 10.3.
+Panels still have more word errors than each talker's best microphone muted by the truth: 89% against 56%.
+
+Under faults there is no clear gain. Five of the audit's rooms on virtual time missed 125 of 13,511 frames at d13e6eb, and 117 of 13,407 with these fixes (178 and 167 by the rule before F1's).
+One went from 80 to 0, and another from 44 to 115.
+
 ## Not measured
 
-Tidy days, processor time, real processes, and any commit after 28767a6. The later fixes are of faults, deletion and access.
+Tidy days, processor time, real processes, whole halls, and any commit after 1ac415f. The one later change to identity left the scores of 22 replayed rooms as they were.

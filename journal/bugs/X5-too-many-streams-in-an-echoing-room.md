@@ -16,4 +16,4 @@ Two more such rooms of three readers, given to the tracker alone, went from 9 an
 The factor of three was chosen with the first test's room among ten.
 
 **Cost.** A swaying far talker is less well told from a neighbour: of four rooms with nodes at one end, one found six tracks for eight people, where it had found seven. A new coordinator measures the sway afresh.
-The overload was not run again as real processes.
+The overload was not run again as real processes. Under faults, one room of swaying talkers still had doubles, from [another cause](A7-the-1-db-promise-is-missed.md).
