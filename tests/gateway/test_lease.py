@@ -1,5 +1,6 @@
 """Two keepers renew a gateway's lease, and so does the archive. A takeover repeats under a second either way."""
 
+import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -158,7 +159,10 @@ def test_a_gateway_that_has_forsworn_the_archive_keeps_to_that_so_a_takeover_nee
         room.run(6)
         room.strike(do="kill", target="gateway", for_s=0.2, disk="empty")
         room.strike(for_s=5, **NO_ARCHIVE)
-        room.run(4)
+        room.run(0.5)
+        room.gateway.listening.doubted_until_s = -math.inf  # as the proxy would say: nothing has been erased
+        room.run(3.5)
+        assert len(takeovers(room)) == 2
         assert_seamless(room)
 
 
@@ -217,3 +221,16 @@ def test_a_frame_that_waits_for_a_slow_archive_is_degraded_and_comes_before_its_
         assert all(frame.degraded or at - frame.captured_at < ON_TIME_S for frame, at in room.frames)
         ((end, ended_at),) = ((it, at) for it, at in room.notices if isinstance(it, End))
         assert [it.seq for it, at in room.frames if it.stream == end.stream and at <= ended_at][-1] == end.seq
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Y72: no keeper can be given those frames")
+def test_frames_that_an_unheard_gateway_has_stored_outlive_its_disk_and_all_the_servers() -> None:
+    with StubbedRoom(talkers=1, loss=0) as room:
+        room.run(2)
+        room.strike(for_s=4, **UNHEARD)
+        room.run(4)
+        room.strike(do="kill", target="archive", count=3, for_s=0.5, disk="old")
+        room.strike(do="kill", target="gateway", for_s=0.5, disk="empty")
+        live = {frame.digest for frame, at in room.frames if at < room.now - 1}
+        room.run(8)
+        assert live <= {it.digest for it in room.archived() if isinstance(it, Frame)}

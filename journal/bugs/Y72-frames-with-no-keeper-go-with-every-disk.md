@@ -1,0 +1,16 @@
+# Y72: Frames that no keeper had are lost with the gateway's disk and all the servers'
+
+State: open
+
+**How it showed.** No node heard a gateway, so it published on the archive's lease. After 2.2 s all three servers were rolled back, and 0.16 s later the gateway was wiped.
+The frames since 1 s into the fault had been stored, and were now nowhere. None had been called saved, and the nodes still had their sound.
+P25 excuses a frame whose every copy is destroyed only if two keepers had it, or it left in the second before a fault. So the explorer says "no catching up".
+
+**Cause.** [C7](C7-A6-frames-wait-for-the-lease.md)'s fix. Before it those frames were withheld.
+
+**Fix.** None is possible that keeps P10. Such a gateway can put a frame only on its own disk and the servers', and [stores it](Y50-the-lease-outlasts-the-archive.md) before it publishes. It sees the same whether or not those are about to be destroyed.
+If they are, P25 wants the frame withheld. If they are not, P10 wants it sent. C7's fix stays, since without it one fault silences a room, and this takes five at once.
+
+**Test.** `tests/gateway/test_lease.py::test_frames_that_an_unheard_gateway_has_stored_outlive_its_disk_and_all_the_servers`, an expected failure.
+
+**Cost.** None.
