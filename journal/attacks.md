@@ -468,3 +468,21 @@ A story of the slow tests also failed: a retention of a minute withheld new soun
 - [Q31](bugs/Q31-late-sound-outlives-the-rooms-retention.md)'s proof needed the proxy's date to be wrong too, or its folder would tell the two histories apart. With that it holds, for destroying.
 
 **Not tried:** any of this with real processes; nameless streams from jams; a running mix of versions.
+
+## Frames that are stored early, and the archive's lease
+
+**What broke.**
+- Frames that left as the archive failed had one copy: [Y50](bugs/Y50-the-lease-outlasts-the-archive.md), now fixed. The explorer broke the first two forms of that fix, and a third degraded frames in an erased span.
+- A takeover repeated 5 s after the servers had lost the last announcement: [Y70](bugs/Y70-a-takeover-trusts-a-rolled-back-archive.md).
+- Hours of rescued frames stalled a gateway with no keepers: [Y71](bugs/Y71-hours-of-rescued-frames-stall-a-gateway.md).
+- Frames that no keeper could be given are lost with the disks of their gateway and of all three servers: [Y72](bugs/Y72-frames-with-no-keeper-go-with-every-disk.md), which stays open.
+- One of six planted bugs survived its test, which since Y10's fix had no takeover in it. It is caught now.
+
+**What held.**
+- Nearly the final form of Y50's fix, with Y70's and Y71's: 150 brief schedules from 765000, 25 lasting from 765300 and 80 splits from 765400. At 9f0e6d83, 25 more lasting ones from 765330.
+- 302 aimed schedules had an unheard gateway, one node, a jam or a split; then a gateway's kill or pause; and archive faults around that. Four broke a promise. In each, the gateway and all three servers had lost their disks, as in Y72. One was traced.
+- With no proxy to tell a standby of its leader, 76 of 77 splits held. The other, 765462, has Y12's known second takeover.
+- Four real nodes, three real servers and one gateway that no node heard: all 86 frames of 5.5 s were degraded and on time. The servers were then frozen, and the gateway wiped. The archive had all 287 live frames, and
+  export and `verify` passed. A client of 0b20f5c got all 630 frames once, each with its `saved`.
+
+**Not tried:** a whole room with one node for hours, and so its memory and the archive's growth; a slow real archive; the sound of Y50's fallbacks; and stepping over C7's lost slot. The scrubber's way to old early frames was only read.

@@ -277,3 +277,18 @@ Each was compared with the case that first showed its bug. No test that was alre
 | Q31's expected failure is a direct test | Justified | It asks the opposite of the test before it, so it shows the conflict, and can never pass with that one. |
 | The oracle of `tests/life` | Stricter on the whole | It reads keepers and originals, hides a talker's moments from the order on, and ends a retention's cover at the next. But a room's expiry may now wait for the operator, who may also lift it, so the stories do not show that it comes by itself. `life.md` lists that. |
 | The four pinned seeds of `test_life.py` | No longer show their bugs | They tell other stories now. Only those bugs' direct tests guard them. |
+
+## A second reading of the tests of the archive's lease
+| Change | Verdict | Why |
+|---|---|---|
+| C7's expected failure became three tests | As strict together; now stricter | The unheard case lost its 4 s bound, which an expected failure keeps for a lost slot. The wait was measured only until playout gave a frame up, and is now measured to the client. |
+| Four links became four takeovers and two plain links | Justified; the old check is back too | That standby cannot tell a frozen leader from one that goes on with the archive, so this is a cost of C7's fix. A second case freezes the leader 3 s after the archive fails, and still allows only four links. |
+| The simulator tells a standby of its leader, as the proxy does | Justified, but it explores less | Its proxy is never cut off, and its word lapses up to 1 s sooner than the real one's. Three tests run without it. So did 77 drawn splits, once: see [the attacks](attacks.md). |
+| A standby in a minority has 12 s to be live, not 9 | Weaker, and was not listed | It needs 10.6 s. The test is as new as the fix, and only P48's 30 s is promised. |
+| Two tests waited for the archive before they wiped a gateway | Was weaker; now as strict | Y50's fix makes the wait needless, and it is gone. |
+| A takeover after the archive was forsworn | Was empty; now as strict | No takeover came in its 4 s, so nothing was checked. It now requires two, and catches its planted bug. |
+| The unheard gateway that stops has no archive either | Justified | By reading. The assertions are the same, and C7 forbids the old outcome. |
+| "Unsaved" goes by `saved` in `test_safeguards.py`; I9's test; L13's test | As strict | By reading. I9's and L13's each assert more than before. |
+| The virtual client holds an `end` from across a split, and reads history at the close | Justified | By reading. `Cursor` and `Feed` do both. |
+| A resuming client is not owed frames past a takeover's `from_seq` | Justified | By reading. The successor has those moments. |
+| `likely_seed` of the lease's sabotage | No change | It only orders the same 100 seeds. |
