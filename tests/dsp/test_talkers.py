@@ -24,6 +24,7 @@ class Room:
         self.kin: dict[tuple[int, int], float] = {}  # by the track that is heard, and another
         self.merged: dict[int, int] = {}
         self.are_nodes_together = False
+        self.like_ann = 0.0  # how much of her voice every other has
         self.slot = 0
         self._random = np.random.default_rng(0)
 
@@ -44,6 +45,7 @@ class Room:
                 )
             for track, voice in voices.items() if reported else ():
                 vector = np.eye(1, DIMENSIONS, voice)[0] + self._random.normal(0, 0.04, DIMENSIONS)
+                vector[ANN] += self.like_ann * (voice != ANN)
                 unit = (vector / np.linalg.norm(vector)).astype(np.float32)
                 segment = Segment(self.slot - 7, self.slot, 8, step == 0, -6 if voice == NOISE else 6, unit)
                 for _ in range(2):
@@ -266,6 +268,27 @@ def test_one_voice_that_goes_to_and_fro_in_short_turns_keeps_one_stream(room: Ro
     for track in [3, 1] * 8:
         room.talk({track: ANN}, 2)
         assert {*room.streams.values()} == {FIRST, SECOND}
+
+
+def take_turns(like_ann: float, kin: float) -> Room:
+    room = Room()
+    room.like_ann, room.kin = like_ann, {(1, 2): kin, (2, 1): kin}
+    for _ in range(20):
+        room.talk({1: ANN}, 3)
+        room.talk({2: BOB}, 3)
+    return room
+
+
+@pytest.mark.parametrize(("like_ann", "kin"), [(2, -9), (1.5, -3)])
+def test_two_alike_voices_that_take_turns_in_their_own_seats_keep_their_streams(like_ann: float, kin: float) -> None:
+    """Far apart they match by e^5.5, and as neighbours by e^4."""
+    room = take_turns(like_ann, kin)
+    assert (room.streams, list(room.talkers.links)) == ({1: FIRST, 2: SECOND}, [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W70: they are taken for one person who sways")
+def test_two_neighbours_whose_voices_match_as_one_persons_may_keep_their_streams() -> None:
+    assert take_turns(like_ann=2, kin=-3).streams == {1: FIRST, 2: SECOND}
 
 
 def test_two_alike_voices_that_have_spoken_at_once_keep_their_streams_and_doubt_nothing(room: Room) -> None:

@@ -29,7 +29,8 @@ LEAST_MATCHED_S = 1.5  # and in one that counts only if it matches well
 _HANDOVER_SLOTS = 32  # for which two tracks of one walker may both be heard
 _WHOLE_WEIGHT = 2.0  # whole voiceprints are surer than the calibration on turns says
 _REUNION = -2.0  # a log-likelihood ratio that hardly any two real people reach
-_LESS_SURE = -3.0  # if one has said little, or the other still has a seat, since some voices are alike
+_LESS_SURE = -3.0  # some voices are alike: for up to two of little speech, a kept seat, and its being far off
+_ANOTHER_PLACE = -6.0  # the tracker's log odds for a seat that is far off
 _LEAST_FUSED = -4.0  # log odds
 _LONG_AGO = -(2**20)  # a slot
 _PERSON = np.dtype(
@@ -139,7 +140,9 @@ class Hypotheses:
         has_spoken_since = persons["spoke_slot"] > theirs["first_slot"] + _HANDOVER_SLOTS
         ratios[(seconds <= LEAST_MATCHED_S) | (has_spoken_since & np.isin(persons["home"], [*turn.rivals]))] = -np.inf
         ratios[self.rows, speakers] = -np.inf
-        ratios += _LESS_SURE * ((self.homes() != 0) | (seconds <= LEAST_COMPARED_S))
+        homes, far_seats = self.homes(), [track for track, it in turn.kin.items() if it < _ANOTHER_PLACE]
+        reasons = np.sum([seconds <= LEAST_COMPARED_S, homes != 0, np.isin(homes, far_seats)], axis=0)
+        ratios += _LESS_SURE * np.minimum(reasons, 2)
         log_odds = _WHOLE_WEIGHT * (_REUNION + ratios.max(axis=1))
         if len(rows := np.flatnonzero((speakers != VACANT) & (log_odds > _LEAST_FUSED))):
             self._fuse(rows, speakers[rows], ratios[rows].argmax(axis=1), log_odds[rows])
