@@ -486,3 +486,18 @@ A story of the slow tests also failed: a retention of a minute withheld new soun
   export and `verify` passed. A client of 0b20f5c got all 630 frames once, each with its `saved`.
 
 **Not tried:** a whole room with one node for hours, and so its memory and the archive's growth; a slow real archive; the sound of Y50's fallbacks; and stepping over C7's lost slot. The scrubber's way to old early frames was only read.
+## Identity and the 1 dB promise, a second time
+By someone who wrote none of these fixes. `Talkers` and the tracker were run alone, and only X5's room as a whole mesh.
+
+**What broke.**
+- F4's fix [took two people with alike voices for one](bugs/W70-alike-voices-became-one-person.md). That is mended for seats that are far apart, and only in part for neighbours.
+- F4's doubt by voice costs such people much. For the eight closest of 2,560 real pairs, each one's stream is opened for about three quarters of the other's speech, where at d13e6eb it was 4%.
+  Speaking at once for 2 s ends that, but a move or a new coordinator brings it back. It was left, since the doubt is what keeps the 1 dB promise for a double.
+
+**What held.**
+- The twelve closest pairs, once they had spoken at once, got no wrong stream or link, also after a move or with a new coordinator.
+- The closest pair got a stream each when they spoke at once after two minutes of turns in seats far apart.
+- X5: in ten recorded rooms that lose most of their nodes, the tracker found no fewer tracks than talkers. It gave 62 hearings to another's track, and 60 without the allowance for sway.
+- S70, by reading: what the archive shows decides only whether there is an erasure. That always runs from the stop to the present, behind the same checks as before. An unreadable segment can bring a needless one, of the pause alone.
+
+**Not tried:** alike voices in a whole room, and swaying neighbours who were placed to share a track. F2, F6, L1, W50 to W52 and S71 to S73 were only read.

@@ -292,3 +292,10 @@ Each was compared with the case that first showed its bug. No test that was alre
 | The virtual client holds an `end` from across a split, and reads history at the close | Justified | By reading. `Cursor` and `Feed` do both. |
 | A resuming client is not owed frames past a takeover's `from_seq` | Justified | By reading. The successor has those moments. |
 | `likely_seed` of the lease's sabotage | No change | It only orders the same 100 seeds. |
+## Identity's changed tests
+| Change | Verdict | Why |
+|---|---|---|
+| `mutes_after_a_turn` takes a risk, and F6's set-up moved to `in_a_hush` | As strict | By reading. The default, the inputs and the assertions are the same. |
+| The resting stream's test in `test_head.py` has a third case | Stricter | By reading. The first two keep their inputs. |
+| F4's test also asserts two streams | Stricter | Its first assertion is unchanged. |
+| `replay_after_a_blackout` in `test_calendar.py` allows for the head start | Stricter | With the bug planted in `protocol/dating.py`, three of the five cases fail. No assertion was removed. |

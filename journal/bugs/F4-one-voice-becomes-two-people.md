@@ -9,7 +9,7 @@ Once all 16 hypotheses had two persons, no doubt was listed either.
 
 **Fix.** Voiceprints of 1.5 s or more that match by e^5 are joined, unless the tracker has heard their two tracks at once for 2 s. In 10 rooms, 998 in 1,000 pairs of two people stayed under e^1; the made-up voices reach e^3.3.
 And a voice that matches makes a doubt, whatever the hypotheses say. So a double that is not yet joined carries its microphone.
-A first form waited for 3 s, and gave a voice with shorter turns a new stream in one turn of four.
+A first form waited for 3 s, and gave a voice with shorter turns a new stream in one turn of four. It also joined two people who sound alike, so a far seat or little speech needs e^8 again: [W70](W70-alike-voices-became-one-person.md).
 
 **Test.** `tests/dsp/test_talkers.py::test_one_voice_that_goes_to_and_fro_is_not_split_into_two_people`, and the three after it.
 
