@@ -70,6 +70,8 @@ The stories and the oracle changed up to 047defe, and again from 20a2f18 to 374d
 | 374d4b0 | from 74000 and 74700, cut short | 2 seen | M55; own: one starved of its core, which passes alone |
 | **d407df47** | **75000 to 75999; real, 76000 to 76029** | **1; 0** | M56, in seed 75331 |
 | d89eabf6 | 77000 to 77449 | 0 | |
+| with M72 | 100 to 176, and on to 199 once mended | 1 | M73, in seed 176 |
+| 9f136dde | 79000 to 79119 | 0 | |
 
 So the last run of a thousand stories did not all pass: one destroyed 28 frames with no order. That was fixed in cbd76f8c, where its seed passes, and 450 fresh stories have passed since, but not a thousand.
 The stories that hung before 701ada4 were not all traced; Q8 and Q13 explain two.
