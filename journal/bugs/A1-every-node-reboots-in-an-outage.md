@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its check of the promises.
+
 **How it showed.** All that was said since the gateway left was in no stream, though it lay on the nodes' disks: 46 s in one audit.
 
 **Cause.** Room time began anew, and no request could name a slot of the earlier time base. A successor therefore asked for 1 s at most.

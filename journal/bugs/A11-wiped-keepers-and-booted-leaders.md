@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the review of 0b20f5c, in its check of the promises.
+
 **How it showed.** In four rooms, 11 frames were called saved on a node whose disk had gone over 0.5 s before. In five, a rebooted node led with an
 empty plan for some 20 ms. No client lost anything. In [seed 860001](../promise-checks.md#seed-860001-at-57b24ba), 165 frames of an earlier gateway were first called saved on nodes that had been wiped 2.1 to 3.7 s before.
 

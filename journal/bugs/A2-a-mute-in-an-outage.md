@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the review of 0b20f5c, in its check of the promises.
+
 **How it showed.** Two audited rooms lacked 5 and 6 s that nobody had muted.
 
 **Cause.** The order named only the latest span of listening. The gateway refused all older sound, and nodes that had missed a mute erased their whole

@@ -2,6 +2,8 @@
 
 State: open
 
+Found by: the review of 0b20f5c, in its check of the promises.
+
 **How it showed.** In 1 frame of 370 to 730 with no fault, and in 2.4% under the audit's faults.
 
 **Cause.** Part of it cannot be mended. Let two histories give the same microphone signals, with noises n1 and n2 at the reference. The frame is the same in both. The promise in the second keeps it within 1.122 |n2| of

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its check of the promises.
+
 **How it showed.** Talkers went on under plain links after holes of 2 to 16 s. A refetch gave a client 4.4 s again for 5 destroyed frames.
 
 **Cause.** A talker whose stream had ended, as when the plans lost them or room time began anew, went on at the present. So did one who was born out

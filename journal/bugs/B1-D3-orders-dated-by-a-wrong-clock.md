@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its parts on saving and on security.
+
 **How it showed.** With the nodes off, a gateway booted an hour behind. A mute then erased 314 saved frames of two earlier
 meetings, and a deletion erased nothing.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on saving.
+
 **How it showed.** `verify` passed an archive whose oldest frames were lost. `verify` and `scrub` passed a dead server, and
 `scrub` said "repaired" for 11 of 200 damaged disks that it had not repaired. Going through the other commands showed more:
 `delete` and `retain` did not mention a silent server, `list` took one empty server for an empty archive, a segment with no

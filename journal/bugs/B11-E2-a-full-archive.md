@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its parts on saving and on crashes.
+
 **How it showed.** At NATS's limit a server refused tombstones too, so nothing could free it. After a real full disk,
 `micmesh host` saved nothing more, though the disk was freed.
 

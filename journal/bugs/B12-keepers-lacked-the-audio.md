@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on saving.
+
 **How it showed.** With a delay of 40 ms and a dead head, frames that the keepers had not overheard were on two disks only after 1.14 to 1.25 s.
 
 **Cause.** That delay counts as congestion, in which only every fourth transmission has the audio.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on saving, and in its check of the promises.
+
 **How it showed.** In a jam of 450 kbps, 666 of 1,396 frames had no two keepers for over 1 s. If the gateway then lost its disk they never reached the
 archive, and history had `damaged` gaps. Their moments were fetched again, and no saved frame was lost.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on saving.
+
 **How it showed.** With one server read-only, rot on another was not found in half an hour.
 
 **Cause.** The scrub went on from the least place that any server had noted, and that server could not note a later one.

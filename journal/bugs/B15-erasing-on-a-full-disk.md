@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on saving.
+
 **How it showed.** It went on vouching for the other frames of that file, and a reboot lost them.
 
 **Cause.** The old file was removed even if the new one had not been written.

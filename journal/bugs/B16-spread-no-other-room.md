@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on saving.
+
 **How it showed.** After `micmesh host hall`, `micmesh host --hosts ...` removed two of `hall`'s three copies, uncopied.
 
 **Cause.** Only the room that was named was copied, and nothing was if the hosts had been remembered before.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on saving.
+
 **How it showed.** Read alone it had nothing, in 2 of 200 damaged disks.
 
 **Cause.** Only storing a segment wrote that note.

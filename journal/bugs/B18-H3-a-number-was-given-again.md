@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its parts on saving and on talkers.
+
 **How it showed.** After a merge, the next newcomer got the merged talker's number, so `erase ROOM 2 --yes` could take somebody
 else.
 

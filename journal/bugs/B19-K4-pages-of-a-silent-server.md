@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its parts on saving and on the trial patches.
+
 **How it showed.** Server 0 was off during a meeting, server 1 had a new disk, and server 2 was off. Readers got no error and
 no meeting, and erasing one talker then took everyone's frames. The first fix made a room that began with a server dead
 unreadable (K4).

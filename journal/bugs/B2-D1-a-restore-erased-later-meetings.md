@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its parts on saving and on security.
+
 **How it showed.** One node had not confirmed Monday's close. That backup was restored on Tuesday, and Tuesday's 158 frames
 became 0. A meeting that was open in the backup took all later ones when it was deleted.
 

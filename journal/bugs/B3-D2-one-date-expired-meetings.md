@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its parts on saving and on security.
+
 **How it showed.** The proxy or a gateway started once with its date a year ahead. A meeting that was to be kept for 90 days was
 erased within seconds.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on saving.
+
 **How it showed.** The room had `retain --days 30`. A standby, or `archive scrub`, ran a year ahead, and removed fresh sound
 from all three servers. On one machine the servers would have done so themselves.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on saving.
+
 **How it showed.** `archive delete --all` on a machine a year ahead, or such a gateway after an unconfirmed close, left a
 tombstone that reached a year on. New sound was erased as it was stored.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its parts on saving and on the trial patches.
+
 **How it showed.** On a machine five minutes behind, it printed "deleted 100 frames" and deleted none. The first fix failed when
 the room's summary was empty.
 

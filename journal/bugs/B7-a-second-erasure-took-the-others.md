@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on saving.
+
 **How it showed.** A talker was erased twice, and a takeover gave them a new stream while the second order was pending. Another
 talker lost 290 of 535 frames.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on saving.
+
 **How it showed.** The archive was away for 220 s. Eight seconds after its return it lost its last 20 s, and the gateway
 restarted. No node was touched, and 727 saved frames were lost.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on saving.
+
 **How it showed.** With 20 segments lost on every server, `archive export` exited with 0. So did an export through the proxy.
 
 **Cause.** `spans.frames_of` dropped gaps. And the span was cut to the frames that were left, so a lost beginning or end lay

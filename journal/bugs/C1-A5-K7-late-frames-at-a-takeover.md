@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the review of 0b20f5c, in its parts on order and on the trial patches, and in its check of the promises.
+
 **How it showed.** A client was a little behind when its gateway died. `Client.frames` and captions then lacked up to 30 s, with no `gap`.
 
 **Cause.** The gateway holds a successor's frames for only 2 s, and a rescue can take longer. `Stitcher` had counted on past the missing frames,

@@ -2,6 +2,8 @@
 
 State: open
 
+Found by: the review of 0b20f5c, in its part on order.
+
 **How it showed.** The archive was slow to answer, and the gateway died after it had stored a plan. A client that resumed with `from=` alone never got that `groups`.
 
 **Cause.** `PlanPacer` presumes that a plan was told within 0.1 s of being stored.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on order.
+
 **How it showed.** Faults took every copy of a stream, and its announcement. A client that had its first frames never got an `end`.
 
 **Cause.** The cursor ignored a named stream that it knew nothing of.

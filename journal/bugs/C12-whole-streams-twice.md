@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on order.
+
 **How it showed.** `Client.events` repeated up to 2,321 frames after many takeovers.
 
 **Cause.** It counted streams with no frames among the 32 that it names. The gateway took a client that named fewer for one that had forgotten none.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on order.
+
 **How it showed.** A talker who began in an outage lost 40 s if the next gateway died within 1.5 s, and 158 s if the nodes had rebooted first.
 
 **Cause.** A gateway announced that it needed nothing older than the present before it had opened the streams that it had missed. And with no

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on order.
+
 **How it showed.** Two coordinators linked the same two streams in opposite directions, and clients got both links.
 
 **Cause.** The gateway told each link of each plan.

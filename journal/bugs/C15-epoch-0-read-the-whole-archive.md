@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on order.
+
 **How it showed.** A client that had joined while the archive was away resumed, and waited while a month of history was read.
 
 **Cause.** It had had no plan, so the search for its last one went back to the room's first day.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on order.
+
 **How it showed.** A client lost its connection in a quiet room, and never got what was said meanwhile.
 
 **Cause.** It had no frame to name, so it came back as a fresh client.

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the review of 0b20f5c, in its part on order, and in its check of the promises.
+
 **How it showed.** A client came back, missed a stream that had begun and ended meanwhile, and was closed with 1000.
 
 **Cause.** `from=` names only frames, and the gateway guessed the rest. It took a client that named no ended stream for one that forgets them.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on order.
+
 **How it showed.** Eight talkers, a long outage and a restart: two lost 64 s for good. Sixteen talkers, a mute and no archive: one got no frame.
 
 **Cause.** An announcement was cut at 1,060 bytes, or 15 to 24 streams. A stream that did not fit got no lease, and no successor knew of it.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on order.
+
 **How it showed.** `Client.frames` gave a talker a new id, and repeated sound.
 
 **Cause.** The archive files a link by its publication, and frames by their capture. A cursor that was reading history met the frames first.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on order.
+
 **How it showed.** In a split room, with two nodes by the leader and the archive away, a takeover repeated 8.3 s. Lasting seed 710802 repeated over 1
 s after a blackout.
 

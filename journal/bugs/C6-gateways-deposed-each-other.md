@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on order.
+
 **How it showed.** Eight takeovers in a split of 30 s. With that mended, one more still came as the split healed.
 
 **Cause.** The deposed gateway restarted with no announcement, so it skipped its test for a minority. And a standby in a minority gave its few nodes a

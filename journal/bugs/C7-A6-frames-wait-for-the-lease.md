@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the review of 0b20f5c, in its part on order, and in its check of the promises.
+
 **How it showed.** A gateway that heard and was not heard, or had one node left, stopped within 1 s. It had a signal in time for 97% of the frames that then waited.
 
 **Cause.** Only two keepers could renew the lease, which bounds what a takeover repeats.

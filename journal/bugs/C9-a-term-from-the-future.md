@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on order.
+
 **How it showed.** A gateway restarted on a machine that was an hour ahead. After a power cut its successor's epochs were lower, and fresh clients
 were sent all of its frames.
 

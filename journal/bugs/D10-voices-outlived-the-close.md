@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on security.
+
 **How it showed.** A node was cut off at the close, and sent its voiceprint when it came back. Every station kept it, and the
 next meeting's stream was linked to the old talker.
 

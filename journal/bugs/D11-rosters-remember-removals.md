@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on security.
+
 **How it showed.** A gateway came back with an old disk while the nodes were off, and someone approved or revoked a node. That roster was dated
 now, so it replaced the one with the earlier revocation.
 

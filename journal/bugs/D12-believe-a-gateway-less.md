@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on security.
+
 **How it showed.** A report with a stream "x" or a huge time ended the proxy. A gateway could serve HTML where the staff's tokens are kept, and a
 stream "../planted" made an export write outside its folder.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on security.
+
 **How it showed.** With no meeting on record, a token got all history since it was issued. With a backup whose meeting was open, it got every later meeting while the archive was away.
 
 **Cause.** The latest meeting's opening bounds such a token. With no meeting the bound was 0, and an old folder was believed until the register had been read.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on security.
+
 **How it showed.** A meeting was deleted over an hour after its close. Each node still had its last 120 s in memory.
 
 **Cause.** A node ignored tombstones that were over an hour old, but its buffer moves on only while it records.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on security.
+
 **How it showed.** 480 connections waited, and then all sent at once: bodies in chunks of one byte, or TLS greetings. Frames came up to 1.9 s late.
 
 **Cause.** A connection took its turn before its costly bytes came.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on security.
+
 **How it showed.** With a retention of 0 days the archive was empty, yet two minutes later a client got all 507 frames.
 
 **Cause.** `Recent.erase` left expired sound to the trimming of its memory, which runs only when events come.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on security.
+
 **How it showed.** 1,100 idle connections made a mute fail, and the gateway died for lack of files. Paths of 16,000 parts made 59 of 152 frames late.
 
 **Cause.** The gateway's port had none of the proxy's limits.

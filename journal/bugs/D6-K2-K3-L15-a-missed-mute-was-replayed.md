@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its parts on security and on the trial patches.
+
 **How it showed.** When a gateway came back, a desk was sent 190 frames of a mute that it had missed, and an export made
 meanwhile had 194 (D6). A first trial held clients until the gateway knew. It let them in just before a restarted gateway led
 (K3), and answered 503 for a room whose gateway did not lead yet (K2), or took no orders, as behind the audit's second proxy

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on security.
+
 **How it showed.** A gateway was started with its key and no roster. The page said "Muted" while all five nodes recorded.
 
 **Cause.** A mute counted as confirmed when no member had failed to confirm it.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on security.
+
 **How it showed.** The thief became time master and made the count jump by a year while the gateway restarted. The next gateway set its
 calendar a year on, and no frame came again. After a first fix, two stolen nodes still moved it by 40 minutes.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on security.
+
 **How it showed.** A thief recorded an order to listen. After the meeting the nodes rebooted. It told them that old room time
 and replayed the datagram, and all five listened.
 

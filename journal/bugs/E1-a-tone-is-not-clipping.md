@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on crashes.
+
 **How it showed.** After an alarm or a howl, all 12 nodes were called faulty, and most stayed so for 315 s.
 
 **Cause.** A steady tone is flat-topped and has one peak, which is how clipping is known.

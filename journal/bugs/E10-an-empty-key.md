@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on crashes.
+
 **How it showed.** A traceback, and then "is not a key" at each start.
 
 **Cause.** The key's file was created first, and written afterwards.

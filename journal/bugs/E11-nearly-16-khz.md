@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on crashes.
+
 **How it showed.** At 15,625 Hz, samples were dated 2.9 s early after two minutes, with no line in the log.
 
 **Cause.** A node accepted rates that were 3% off. The clock took its own misfit for unevenness, and so believed less and less in any drift.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on crashes.
+
 **How it showed.** It struck 1 of 9 paused nodes.
 
 **Cause.** The node read before the thread that listens had run, and took the pause for the end of the sound.

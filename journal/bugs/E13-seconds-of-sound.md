@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on crashes.
+
 **How it showed.** A recording of 14 s had "15 s of sound".
 
 **Cause.** Both filters counted each frame. libsndfile raises `TypeError` for a name that ends in `.raw`.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on crashes.
+
 **How it showed.** Three nodes and a jam of 5 s: in 3 of 6 seeds the congestion level was still 4 or 5 after 40 s.
 
 **Cause.** At those levels only references send. If that was the coordinator, it heard no signal and never adjusted.

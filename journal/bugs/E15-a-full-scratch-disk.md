@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on crashes.
+
 **How it showed.** It died of SIGBUS, and left the decoded recordings behind.
 
 **Cause.** It mapped a sparse file, whose holes the disk could not fill.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on crashes.
+
 **How it showed.** With the link down for 6 s all nodes exited, and a gateway that restarted meanwhile ended `micmesh host`. After an interface was made anew, no frame came again.
 
 **Cause.** Joining a group without a network was taken for bad input. Memberships and the sender's interface were set only once.

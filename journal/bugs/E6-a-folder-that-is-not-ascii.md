@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on crashes.
+
 **How it showed.** The three servers restarted for ever, and nothing was saved.
 
 **Cause.** Their settings had `\u00fc`, which NATS cannot parse.

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the review of 0b20f5c, in its part on crashes.
+
 **How it showed.** Three talkers' gains fell from 14, 9 and 13 dB to -9, 1 and -5, and it exited with 0.
 
 **Cause.** Copies were looked for only among the channels of one file. The noise that copies share passes for a talker.

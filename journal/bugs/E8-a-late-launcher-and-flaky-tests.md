@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on crashes.
+
 **How it showed.** Beside busy loops, four tests failed now and then. One hung, since its second launcher started after the run was over.
 
 **Cause.** `_learn_start` waited for ever for a machine that had left. A launcher that got in at the last moment wrote a new manifest over its own. One test waited for the wrong log line, and `Client` gave a clip 5 s though it reads the archive. The fourth was [L2](L2-late-senders-taken-for-a-queue.md).

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on crashes.
+
 **How it showed.** `push(pcm.astype(float))` gave no rows and no error.
 
 **Cause.** A sketch's levels end at 31 dB over full scale.

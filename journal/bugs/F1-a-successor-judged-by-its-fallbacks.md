@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on the 1 dB promise.
+
 **How it showed.** In 13 rooms under faults, 735 of 860 misses were in streams that the audit gave to another talker than the rest of their chain. A successor that muted its talker passed, as nobody's.
 
 **Cause.** Each stream was given to the talker in all its sound, and a fallback must carry whoever is speaking.

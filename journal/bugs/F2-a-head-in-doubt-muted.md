@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on the 1 dB promise.
+
 **How it showed.** Runs of muted frames missed the 1 dB promise, most under a head that had not yet heard its talker.
 
 **Cause.** The risk at which a rest opens rose with the sound's level, up to 35%. An opened rest could send an estimate that was as silent. A doubt was dropped

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on the 1 dB promise.
+
 **How it showed.** A talker spoke from a new place during a fault, and went home. The second stream was then silent through all their speech.
 
 **Cause.** It had no voiceprint, so nothing could link or end it.

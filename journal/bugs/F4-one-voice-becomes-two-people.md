@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on the 1 dB promise.
+
 **How it showed.** In twelve scripted turns at two places, one voice ends with two streams, no link and no doubt. Each is silent while the other has the voice. In a keynote, a presenter who walked had two streams for 44 s, and one missed 115 frames.
 
 **Cause.** `Hypotheses.reunite` never joined two persons whose turns interleaved, and asked a likelihood ratio of e^8 for one who still had a seat. Under half of one person's pairs reach that.

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the review of 0b20f5c, in its part on the 1 dB promise.
+
 **How it showed.** Three of 85 misses in calm rooms were passthroughs, 1.2 to 2.5 dB short, each beside a silent or filtered frame.
 
 **Cause.** A cut beside a loud frame rings into it. `fragile_ends` trusts the noise that the head foretells, which is too high when it takes its talker for another. In 17 calm rooms, all three such misses were in a double's opened rest.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on time, and in its check of the promises.
+
 **How it showed.** The gateway was down for 34 s and a talker walked 5 m. Their 23 s before the walk were saved from a node 12 to 20 dB under the
 best. Audits had 25 seconds of 2,264 that were over 6 dB under.
 

@@ -2,6 +2,8 @@
 
 State: open
 
+Found by: the review of 0b20f5c, in its part on time.
+
 **How it showed.** Cards that are 34 to 79 ms late are taken for prompt. A delay that all cards share is never found. Where delays are found they are
 wrong by about 7 ms, so a change of reference can make a stream jump.
 

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the review of 0b20f5c, in its part on time.
+
 **How it showed.** The time master was killed every 3 or 5 s for eight minutes. The rate ended up to 445 ppm slow, where the gateway allows 200, and
 clocks were up to 16 ms apart.
 

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the review of 0b20f5c, in its part on time.
+
 **How it showed.** One card dropped 24 ms: 25 frames were misdated, and two streams jumped. After a pause of 3 s, 1.5 s of sound were numbered 3 s
 early.
 

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the review of 0b20f5c, in its part on time, and in its check of the promises.
+
 **How it showed.** A minute after 45 s of random faults, 15 rooms of 100 had clocks 2 to 4.4 ms apart, and audits had `order_jump` of up to 4.9 ms. A
 gateway that had been cut off for 30 minutes stayed 62 ms ahead.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on time.
+
 **How it showed.** In explorer seed 711623 `captured_at` was 87 ms out. After a restart 400 s late, a new talker was dated 9 to 32 ms wrongly.
 
 **Cause.** Streams were split while the gateway was deaf, and dated by its coasting clock. With no open stream to go by, a clock that was seconds old

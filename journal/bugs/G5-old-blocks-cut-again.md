@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on time.
+
 **How it showed.** A node that alone had some moment was paused for 15 minutes. The owed stream was 88 to 160 ms from its `captured_at`.
 
 **Cause.** When its clock was set again it forgot its blocks' slots, and looked for them through the new clock, which was still slewing.

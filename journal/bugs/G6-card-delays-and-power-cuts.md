@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on time.
+
 **How it showed.** In a room of late cards every node rebooted. For 4 s the same streams were up to 73 ms out, and jumped five times.
 
 **Cause.** Delays were only in memory, and streams go on before the next survey.

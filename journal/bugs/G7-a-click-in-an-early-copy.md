@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on time.
+
 **How it showed.** One frame in 6,193 matched its microphone by only 11.5 dB, and ended in a step of 4% of full scale.
 
 **Cause.** A frame's high-pass looks half a block ahead. For a copy that is sent as soon as it is recorded, that sound was made up by mirroring. Such

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the review of 0b20f5c, in its part on time.
+
 **How it showed.** The desk's node and one other joined a room of prompt cards. The coordinator dropped every track, and the desk could be told to cut
 20 ms early.
 

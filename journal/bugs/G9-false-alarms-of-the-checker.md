@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on time.
+
 **How it showed.** Frames that matched their microphones by 20 to 36 dB were called `order_degraded` or `labels_single_node`.
 
 **Cause.** A filtered neighbour's want of rumble rang into the frame. And a knock just after a quiet frame misled the search for its time.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on talkers.
+
 **How it showed.** With the gateway away for 35 s, one sentence was in the transcript under three names, and live captions had 89 s of lines.
 
 **Cause.** A frame that no head judged is a bare microphone, but captions and `turns.rttm` took it for its stream's talker. Copies were looked for only

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on talkers.
+
 **How it showed.** A proxy that had been down kept two talkers for one person.
 
 **Cause.** The gateway's report had a table by stream, and a stream may have several links.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on talkers.
+
 **How it showed.** A new coordinator linked two neighbours as soon as the tracker joined their tracks.
 
 **Cause.** An inherited stream counted as 5 s heard, even with no voiceprint.

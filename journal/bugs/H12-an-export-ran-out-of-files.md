@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on talkers.
+
 **How it showed.** An export of over 1,000 streams ended in a `LibsndfileError`.
 
 **Cause.** It kept one FLAC file open for each stream.

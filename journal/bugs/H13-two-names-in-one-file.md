@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on talkers.
+
 **How it showed.** Two people whose names differ only in Devanagari vowel signs were added together in one file.
 
 **Cause.** Streams were grouped by the file's name, which drops those signs.

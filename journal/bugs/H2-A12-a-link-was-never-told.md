@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the review of 0b20f5c, in its part on talkers, and in its check of the promises.
+
 **How it showed.** Of 42 links, 19 were told 3 to 23 s late, and 5 never. In the audits, talkers had streams that no link joined.
 
 **Cause.** Links travel in plans, and only a change of the groups made a plan.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on talkers.
+
 **How it showed.** A wrong `same_talker` made Bob's words Ada's. If Ada was erased, before or after it, all of Bob went too.
 
 **Cause.** The proxy applied every link, and the search for speech followed the archive's links.

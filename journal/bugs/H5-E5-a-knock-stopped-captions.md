@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its parts on talkers and on crashes.
+
 **How it showed.** After a tap on a microphone, its talker had no captions for up to five minutes, and their output was 25 dB down.
 
 **Cause.** `PhraseCutter` and `Leveller` took the loudest sound for the talker's level, and forgot it very slowly.

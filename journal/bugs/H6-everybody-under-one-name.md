@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on talkers.
+
 **How it showed.** A new coordinator linked the one stream of an inseparable room to an earlier talker.
 
 **Cause.** It recalled the old talkers, and picked one of them to stand for everybody.

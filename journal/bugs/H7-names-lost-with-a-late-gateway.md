@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on talkers.
+
 **How it showed.** After every node had rebooted, with the gateway 8 s later, nobody was linked to their old stream.
 
 **Cause.** A coordinator asked for the talkers only in its first 8.4 s. It also stopped at the first answer, so a lost datagram lost a talker.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on talkers.
+
 **How it showed.** The words of up to a second came twice at each takeover.
 
 **Cause.** That reader had no stitcher.

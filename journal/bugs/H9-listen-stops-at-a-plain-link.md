@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on talkers.
+
 **How it showed.** After a takeover in doubt, a hole or a split, the talker went on and `listen` had ended.
 
 **Cause.** It took the `end` of a stream for the talker's.

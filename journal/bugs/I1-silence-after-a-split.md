@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on a deployed venue.
+
 **How it showed.** A standby took over on its side of a split, and that side then lost power. When it was back, no client got any more sound,
 and history had 491 of 2,119 saved frames.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on a deployed venue.
+
 **How it showed.** Frames took up to 178 ms through the proxy, where it was 51.
 
 **Cause.** Each TLS connection read the system's authorities again, for 27 ms, in the loop that copies frames.

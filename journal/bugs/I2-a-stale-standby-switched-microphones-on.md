@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on a deployed venue.
+
 **How it showed.** The standby's radio was out during a close. Later the nodes rebooted while the leader and the proxy were
 off. They listened for 26 s, which were saved, sent to clients and never erased.
 

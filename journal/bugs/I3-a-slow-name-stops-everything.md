@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on a deployed venue.
+
 **How it showed.** With the first name server silent no client got in. With one machine's name unanswered, other connections failed too.
 
 **Cause.** Each connection looked its name up afresh, within 0.5 or 1.5 s. Abandoned look-ups filled the event loop's few threads.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on a deployed venue.
+
 **How it showed.** The proxy was with the new leader when the room was muted. The old one saved 15 s of the mute. With one
 node off, all of it stayed in the archive, and a client was sent it.
 

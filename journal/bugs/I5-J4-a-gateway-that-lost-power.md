@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its parts on a deployed venue and on outputs.
+
 **How it showed.** The gateway had long been back and the status looked well, but the page's sound and levels never returned.
 
 **Cause.** A machine that loses power closes nothing, and the proxy only copied bytes.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on a deployed venue.
+
 **How it showed.** The leader's wired link was out, and its radio worked, so the standby never took over. A mute got 503, and
 no node learned of it.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on a deployed venue.
+
 **How it showed.** Each talker's file changed between the two gateways' streams about 135 times in 30 s. With a plain link, it had both added together.
 
 **Cause.** The stitcher took the first frame of each moment, and knew only takeovers.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on a deployed venue.
+
 **How it showed.** It stayed in a closed room with everything saved, and would have hidden a true one.
 
 **Cause.** A frame that is erased before it is saved gets no `saved`, and the monitor counted it for ever.

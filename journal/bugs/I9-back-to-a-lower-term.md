@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on a deployed venue.
+
 **How it showed.** In a split the proxy followed the new leader, lost it, and went back to the old one. Streams that had been taken over got 530 more live frames.
 
 **Cause.** The proxy followed any gateway that led alone for 2 s.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on outputs.
+
 **How it showed.** With an `audio` token and a 1080p canvas, Chromium made the encoder grow by over 100 MB in 10 s.
 
 **Cause.** The answer accepted an offer to send, and aiortc decodes what comes into a queue that nobody reads. A data channel,

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on outputs.
+
 **How it showed.** Half a sentence stayed under the captions until the meeting ended.
 
 **Cause.** Only the recogniser that wrote a draft could finish it.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on outputs.
+
 **How it showed.** After **Raw mic**, the page played that microphone in the next meeting, with no button pressed.
 
 **Cause.** What was being heard outlived its lane, and its socket kept reconnecting. A node's **Listen** likewise outlived its meeting,

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on outputs.
+
 **How it showed.** It lost 9 of 260 lines, from the screen and from **Save**.
 
 **Cause.** It dropped every line that began after the earliest of those sent again, but those are the last 200 to finish.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on outputs.
+
 **How it showed.** Clear frames were up to 1.7 s old after takeovers, and `mix-clear` was silent meanwhile.
 
 **Cause.** The gateway removed `saved=` from a clear client's query, which means that it is unknown, and not that none is lacking.

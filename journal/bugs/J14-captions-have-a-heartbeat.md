@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on outputs.
+
 **How it showed.** Behind a frozen server, the page had noticed nothing after 70 s.
 
 **Cause.** The feed had no heartbeat, and a browser cannot ping.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on outputs.
+
 **How it showed.** A clear listener who came while the gateway was frozen ended the encoder. After a break, outputs played scraps of history, or were silent until the archive was back.
 
 **Cause.** An output followed the room like a recorder: it gave up on a first contact, and resumed where it had stopped. Old frames set its clock back.

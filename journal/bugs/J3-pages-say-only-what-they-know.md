@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on outputs.
+
 **How it showed.** The page lost the proxy and a colleague unmuted. After 12 s it still said both.
 
 **Cause.** No request had a time limit, and a failed one left the last answer on the screen. The pages also showed a meeting's

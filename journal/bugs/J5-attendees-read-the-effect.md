@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on outputs.
+
 **How it showed.** With the gateway away, the technician read "Mute not confirmed" and the people who were speaking read that the room was muted.
 
 **Cause.** The captions' feed carried the order, and not its effect.

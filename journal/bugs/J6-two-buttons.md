@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on outputs.
+
 **How it showed.** The first click was answered within 0.2 s, and the second ended at "Listening".
 
 **Cause.** One button meant both orders.

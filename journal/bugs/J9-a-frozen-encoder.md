@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on outputs.
+
 **How it showed.** All listeners waited, and new ones got 200 and no sound.
 
 **Cause.** An encoder was replaced only if it had exited.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on the trial patches.
+
 **How it showed.** A stranger logged in as the user "critical write error", and the first fix of B11 ended the server.
 
 **Cause.** It looked for those words in the server's log, which quotes what strangers send.

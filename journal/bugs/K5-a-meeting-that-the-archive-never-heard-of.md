@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on the trial patches.
+
 **How it showed.** The first fix for B2 asked the archive whether the folder was old. It had not been told of a meeting that
 began and ended in its absence.
 

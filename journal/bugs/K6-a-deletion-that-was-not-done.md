@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, in its part on the trial patches.
+
 **How it showed.** With the room ten minutes ahead of the servers, the tombstone stopped at the newest saved frame, and 16 of 16
 frames that keepers handed over later stayed. Servers that were behind also held up expiry, with no alarm.
 

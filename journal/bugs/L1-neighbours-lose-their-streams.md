@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the review of 0b20f5c, as a lead; which part of it was not recorded.
+
 **How it showed.** In a hall of 21 by 14 m, with six still talkers, streams ended whenever somebody else began, so each return was late.
 
 **Cause.** Two neighbours who are far from every node came to share one track, and a track feeds one stream. Run offline, 3 of 25 such halls had that. In two, the tracker

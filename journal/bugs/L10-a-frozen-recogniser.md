@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, as a lead from its part on outputs.
+
 **How it showed.** Captions stopped, and `recogniser_failed` stayed false.
 
 **Cause.** The proxy only waited for the recogniser to exit. After a long break, the recogniser asked for history that only the archive had.

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the review of 0b20f5c, as a lead; which part of it was not recorded.
+
 **How it showed.** With no fault: (1) an echoing hall had an `order_degraded`; (2) the checker placed a frame of one node 300 ms late, so after its
 own arrival; (3) a `seminar` had a `labels_single_node`. Under faults: (4) 9 of 13 audit rooms on virtual time had `saved_out_of_order`; (5) in audits
 825003 and 840003 a degraded frame matched its node by only 9.8 and 9.2 dB.

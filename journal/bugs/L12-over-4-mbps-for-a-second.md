@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the review of 0b20f5c, as a lead; which part of it was not recorded.
+
 **How it showed.** In 1 of 100 calm rooms, and 2 of 4 under faults. Their means stayed under 3,000 kbps.
 
 **Cause.** (1) While the gateway catches up, the nodes send little and repairs take the rest. When full rates returned, `RepairBudget` needed about a second to learn of it.

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the review of 0b20f5c, as a lead; which part of it was not recorded.
+
 **How it showed.** No checker asked for speech that reached no stream, or held a plain link to no gap. No scenario could put a gateway and nodes on
 each side of a split. They excuse frames from the second after a fault, where the promise has only the second before.
 

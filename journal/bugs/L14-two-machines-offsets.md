@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: CI, before the review of 0b20f5c, which listed it as a lead.
+
 **How it showed.** Once, in CI, with no figures. It has not failed since.
 
 **Cause.** Which it was cannot be known, since no figures were printed, but the possible ones can. Machine 0 reads its clock between a question and its answer, so the round trips bound the offset whatever the load. So only a comparison of the wall clock with the monotonic one can break it. There were two ways: a step of the host's clock, and a process that was stopped between its two readings. The list of offsets could also be empty, if the second launcher rejoined at the very end ([E8](E8-a-late-launcher-and-flaky-tests.md)).

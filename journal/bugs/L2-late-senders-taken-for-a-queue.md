@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: the review of 0b20f5c, as a lead from its part on crashes.
+
 **How it showed.** A real room stayed there for 380 s, with every frame degraded. That failed `tests/field/test_venue.py::test_piped_sound_becomes_saved_frames`. The log line `congestion` also wrote its number over the field `level`.
 
 **Cause.** Any delay over 45 ms was taken for a queue, and a level was left only once that had gone. Senders that stay 55 ms late, as by a wrong clock or slipped sound, reproduce it for good. That this was the real room's cause is not proved. A time limit alone would not do: each try would meet the same delay, and go back.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, as a lead from its part on saving.
+
 **How it showed.** NATS 2.15.1 took 25 GB in 98 s as it started.
 
 **Cause.** A high bit of one record's sequence number was wrong. NATS then seems to note every number between as deleted.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, as a lead from its part on saving.
+
 **How it showed.** With other rounding, 29 of 556 frames came out with other samples under their old digest, and one such
 frame made an export fail.
 

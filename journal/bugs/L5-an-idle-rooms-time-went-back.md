@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, as a lead from its part on saving.
+
 **How it showed.** By reading: a gateway with a wrong date came to lead before the archive or the proxy answered, and a meeting
 could then be dated over an earlier one, or inside a tombstone.
 

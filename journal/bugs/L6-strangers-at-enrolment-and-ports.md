@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, as a lead from its part on security.
+
 **How it showed.** By reading, and then by the tests. **Approve all** let in whoever waited. The nodes of `host --join` obeyed the first gateway to answer.
 Another user who took a port of `micmesh host` while its server restarted was sent a secret.
 

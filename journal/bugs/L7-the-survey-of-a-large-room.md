@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, as a lead from its part on crashes.
+
 **How it showed.** One step took 0.14 s at 60 nodes, and 3.3 s and 1 GB at 250. A coordinator that is busy for 0.9 s stands down.
 
 **Cause.** Every pair of nodes was compared at once.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, as a lead from its part on a deployed venue.
+
 **How it showed.** `archive_damaged` came in 3 of 10 splits with an erasure, with no disk harmed.
 
 **Cause.** The proxy and both gateways sweep at once. A copy that another had replaced since it was listed read as empty, and

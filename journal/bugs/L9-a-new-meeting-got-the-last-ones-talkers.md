@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: the review of 0b20f5c, as a lead from its part on outputs.
+
 **How it showed.** The new meeting listed the old talkers for 3 s, linked to the closed meeting's streams. They took the
 first numbers and channels, and the same people then got others.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded.
+
 **How it showed.** The archive had been away. An order to erase a talker was carried out as soon as it was back, before the
 keepers had handed over, and took all of that time from every stream.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#destroying-saved-sound) of erasing and expiry.
+
 **How it showed.** A restored meeting's one doubt held the rest of it and all of the next meeting, and `--erase` took both. Under a wrong date,
 repeating `--erase` for one stream deleted the whole meeting.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#destroying-saved-sound) of erasing and expiry.
+
 **How it showed.** One machine was off until 105 meetings had expired by the date. The gateway served the first five. A machine that is off at night
 comes to have that many.
 

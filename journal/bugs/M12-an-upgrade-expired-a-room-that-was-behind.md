@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#destroying-saved-sound) of erasing and expiry.
+
 **How it showed.** A gateway's clock was a year behind under 0b20f5c. The new proxy deleted a meeting that had closed seconds before.
 
 **Cause.** An older file's `closed_at`, which is by the room's clock, stood in for both the proxy's and the servers' clock at the close.

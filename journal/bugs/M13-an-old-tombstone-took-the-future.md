@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#destroying-saved-sound) of erasing and expiry.
+
 **How it showed.** `delete --all` of 0b20f5c could leave a tombstone that reaches a year ahead (B5). On virtual time, a gateway stayed
 within such a one, where all new sound is erased as it is stored.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#destroying-saved-sound) of erasing and expiry.
+
 **How it showed.** After the command was killed, giving it again said "no such audio", and the disks still had the sound. And with a span
 whose end was still on the keepers, it exited with 0, and that end was saved afterwards.
 

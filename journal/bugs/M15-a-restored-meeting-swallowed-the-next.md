@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#destroying-saved-sound) of erasing and expiry.
+
 **How it showed.** A backup of an open meeting was restored while the gateway was away and the proxy's date was behind. The meeting
 then ended in the present, so that its span held the next meeting's sound.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [a second attack on the fixes](../attacks.md#a-second-attack-on-erasures-restores-and-expiry) of erasures, restores and expiry.
+
 **How it showed.** The mesh had joined Bob's stream and Ada's. Their talker was erased with no stream named, so both were only withheld.
 The order was given again, as it was or with Ada's stream named, and Bob's was destroyed.
 

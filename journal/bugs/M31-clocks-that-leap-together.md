@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [a second attack on the fixes](../attacks.md#a-second-attack-on-erasures-restores-and-expiry) of erasures, restores and expiry.
+
 **How it showed.** The proxy and the archive's servers all had an old date, as after a boot with no time server. A meeting was held, to be kept for 30 days.
 Seconds after its close all the clocks were put right, and it was destroyed.
 

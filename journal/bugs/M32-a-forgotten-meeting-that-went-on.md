@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [a second attack on the fixes](../attacks.md#a-second-attack-on-erasures-restores-and-expiry) of erasures, restores and expiry.
+
 **How it showed.** A backup was restored while a later meeting was open. The gateway answered once, and was cut off before it could be told to stop.
 All that was said until it answered again was destroyed, though nobody had muted or closed that meeting. A seeded story lost one frame so, and a script then lost a whole stream.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded.
+
 **How it showed.** The date was mended while the proxy was down. The gateway went on sending gaps for the meeting until it restarted.
 
 **Cause.** Only the proxy's memory had what it must release.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** Seed 71280 of [the stories](../life.md). A meeting with a blind span was deleted while its sound was unsaved. The gateway was replaced, and the proxy then lost the archive. A client got 328 frames.
 
 **Cause.** A span that is watched, since no tombstone can name its streams yet, was told to each gateway's place only once.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** Seed 73017 of [the stories](../life.md), with more faults. After an outage the room's retention withheld a stream, and `delete` said that there was no such audio. A longer retention would have served it again.
 
 **Cause.** The command counted the frames that a reader gets.

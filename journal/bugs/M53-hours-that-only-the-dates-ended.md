@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** Seed 467 of [the stories](../life.md). In an open meeting the power failed, and every clock came back an hour ahead. The meeting closed by itself, the gateway missed that, and the 17 frames that it saved next were erased.
 
 **Cause.** The proxy doubted a meeting's hours only if it had seen the room's clock step against its own.

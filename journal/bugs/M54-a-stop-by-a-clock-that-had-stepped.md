@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** Seed 73021 of [the stories](../life.md). A gateway that was a day behind set its clock right while the proxy could not reach it. The proxy dated a close by the old time, and then erased the 244 frames from before it as missed.
 
 **Cause.** While no gateway answers, the proxy reckons the room's time. If the clock has stepped on meanwhile, sound from before a stop is dated after it.

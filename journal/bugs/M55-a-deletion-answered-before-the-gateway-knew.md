@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** Seed 74047 of [the stories](../life.md). The proxy's folder was restored just after a deletion had been answered, and a client got 28 of its frames from the gateway's memory.
 
 **Cause.** The gateway was told only in the next second, or when a client came.

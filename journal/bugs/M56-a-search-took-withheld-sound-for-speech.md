@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** Seed 75331 of [the stories](../life.md). Every date had been a day behind, so the room's retention withheld a new meeting. One talker was erased, and 28 frames of another's went too.
 
 **Cause.** The search for their moments was given no frames, and takes what the archive lacks for their speech.

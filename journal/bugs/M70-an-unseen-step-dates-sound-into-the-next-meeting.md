@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an independent attack on the fixes](../attacks.md#counted-time-and-the-register) of expiry and restores.
+
 **How it showed.** In attacking M54's fix. A gateway set its clock on by 8 s, or by a day, while the proxy could not reach it. One meeting was closed and the next opened.
 When the second expired, the first one's last sound went with it. In the same way, what was said in a missed mute was dated after the unmute, and served.
 And the first meeting's deletion was answered with 200 while its sound was on the disks.

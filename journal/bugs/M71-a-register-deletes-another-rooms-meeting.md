@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an independent attack on the fixes](../attacks.md#counted-time-and-the-register) of expiry and restores.
+
 **How it showed.** In attacking Q30's fix. A stolen gateway can write its own room's register. An entry there with the id of another room's meeting, marked as deleted, made the proxy erase that meeting.
 
 **Cause.** The proxy looked an entry's meeting up among those of all rooms.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an independent attack on the fixes](../attacks.md#counted-time-and-the-register) of expiry and restores.
+
 **How it showed.** In attacking the count. One server had been off for two days, another was wiped, and the third was silent. A new gateway stored a meeting, to be kept for a day.
 The third came back. With every date wrong, then or afterwards, all 300 frames were destroyed within a minute.
 

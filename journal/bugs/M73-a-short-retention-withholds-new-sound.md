@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: a seeded story of the slow tests, during [an independent attack on the fixes](../attacks.md#counted-time-and-the-register) of expiry.
+
 **How it showed.** Seed 176 of [the stories](../life.md). A room was kept for a minute, and its clock was over a minute behind. 140 new frames could not be read, and there was no alarm. None was destroyed.
 
 **Cause.** A segment's age counted from when it was stored only if that was over five minutes after its date.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** In [the seeded stories](../life.md), a gateway had booted with a date that was behind. `archive delete --all`
 then erased new speech as it was stored: for up to a minute on one machine, and otherwise for as long as the room was behind.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** In [the seeded stories](../life.md), erasing a talker was answered with 503, since saving was behind. A client that asked for
 history got a gap for the talker's own streams, and the other streams of the same moments. Exports, clips and transcripts wait.
 

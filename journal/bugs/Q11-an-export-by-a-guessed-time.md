@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** In the seeded stories, a proxy whose date was behind started while the gateway was out of reach. The export of a
 meeting that was opened then had what the room had said after the last close.
 

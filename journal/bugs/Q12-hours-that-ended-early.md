@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** In the seeded stories, a gateway set the room's clock on during a meeting, so that closed by itself before its hours
 were over. The gateway missed the close, and what it saved afterwards was destroyed.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** One of the seeded stories never ended: it had told the proxy to stop in the middle of a talker's erasure, with the archive full.
 
 **Cause.** The other erasures were entombed in a `finally`, whose failure replaced the cancellation. The sweep took that for a reason to try again.

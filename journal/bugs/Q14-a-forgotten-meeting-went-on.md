@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** In the seeded stories, the folder was restored during a later meeting, which went on until the gateway had been told to mute.
 Deleting the restored meeting destroyed that last fifth of a second.
 

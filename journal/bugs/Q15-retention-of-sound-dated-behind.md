@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** Seed 60467 of [the stories](../life.md). A room's first gateway booted with a date far behind and was cut off from the archive. The room was to be kept
 for half a day. Once the faults were over, 884 frames that were minutes old were removed.
 

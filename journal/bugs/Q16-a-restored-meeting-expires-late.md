@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** Seed 40802 of [the stories](../life.md). A meeting's hours and retention had been over for a year, and it was still on the disks after a restore.
 
 **Cause.** It closes by itself at the restore if the register lacks its close, and its retention was counted from then. The test shows that; the story was not traced.

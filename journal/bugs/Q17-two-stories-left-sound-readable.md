@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** In seed 60691 of [the stories](../life.md), 28 frames of a deleted meeting could be read from the archive. In seed 60714, a client got 3
 frames of an erased talker's own stream.
 

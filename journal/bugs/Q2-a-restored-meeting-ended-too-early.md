@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** In the seeded stories, after two restores of the proxy's folder, a meeting was listed as closed at the moment
 it opened. Deleting it answered 200 and erased nothing. In another, it left the meeting's second part.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** In the seeded stories, a meeting was opened while the gateway did not answer, and the folder was backed up.
 Restoring that after the close made the room listen again, though gateway and archive both knew of the close.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded; it showed while Q17 was traced.
+
 **How it showed.** In tracing [Q17](Q17-two-stories-left-sound-readable.md). A meeting with a blind span is deleted, with 200, while a keeper that has some of its unsaved sound is off. The proxy's folder
 is put back to before the deletion, and the keeper returns. Its sound is stored, and stays.
 

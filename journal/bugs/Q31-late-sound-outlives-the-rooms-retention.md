@@ -2,6 +2,8 @@
 
 State: open
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** Seed 70384 of [the stories](../life.md). The gateway could not reach the archive, and the power was then off for a year. The room was to be kept for half a day. The 720
 frames that keepers then handed over were stored, and kept.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** In the seeded stories, a gateway that could not reach the archive missed a mute. What it saved later stayed for
 good, with no alarm. And a deletion answered 200 while the gateway still served the meeting's unsaved streams.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an independent attack](../attacks.md#the-last-fixes) on Q15's fix.
+
 **How it showed.** In attacking [Q15](Q15-retention-of-sound-dated-behind.md), with a whole room on virtual time. A gateway that is a year behind leads, with a stream open, and then learns of
 a retention that has been changed or lifted. From then on its frames are live, and reach the archive, but get no `saved`. By the code no keeper is given them, so an outage of the archive leaves one copy.
 

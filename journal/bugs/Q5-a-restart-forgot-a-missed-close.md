@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** In the seeded stories, a gateway missed a close, the next meeting opened, and the proxy restarted before it had
 reached the archive. The sound from between the meetings stayed.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** In the seeded stories, an erasure destroyed a fifth of a second of other people's speech, a minute away from
 anything that the talker said.
 

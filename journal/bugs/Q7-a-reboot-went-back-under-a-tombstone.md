@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** In the seeded stories, a gateway was replaced by one whose date was behind, or the one machine booted so.
 The next second or so of speech was destroyed, by the tombstone of an earlier erasure or missed close.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** One of the seeded stories did not end. A meeting had stayed open while the date went on by a year, and a talker
 was erased from it. Until such a search ends, the voice can be heard in the others' streams. Exports and transcripts read the same way.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
+
 **How it showed.** [The seeded stories](../life.md) can demand an expiry only of meetings that are still listed. One that was held after
 the backup, or before the folder was lost, stays in the archive until `micmesh archive delete` or `retain` takes it.
 

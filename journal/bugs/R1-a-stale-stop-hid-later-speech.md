@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded; it showed in a split room.
+
 **How it showed.** In a split, a meeting was closed and another opened. When the split healed, a client was sent a `gap` for
 320 saved frames of the new meeting. History had them. The first fix of I4 caused this, and no release had it.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#mutes-and-closes) of mutes and closes.
+
 **How it showed.** On virtual time, a room was muted for half a second while its gateway was out of reach. What was said
 meanwhile stayed in the archive.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#mutes-and-closes) of mutes and closes.
+
 **How it showed.** On virtual time, a gateway missed a mute or a close. The proxy died as it passed on the unmute, or just
 after it had opened the next meeting. The last of the pause was never erased.
 

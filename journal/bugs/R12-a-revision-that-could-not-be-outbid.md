@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#mutes-and-closes) of mutes and closes.
+
 **How it showed.** On virtual time, a gateway named the highest revision that a report may have: in its report, in the
 archive's register, or in the archive's note of the last stop. After it had been replaced, the room could no longer be
 opened, or no longer be muted.

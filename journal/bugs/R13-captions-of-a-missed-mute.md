@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#mutes-and-closes) of mutes and closes.
+
 **How it showed.** On virtual time, the recogniser had heard a mute live, in the moment before the order was answered. Its
 line was sent afterwards, and to every later reader.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#mutes-and-closes) of mutes and closes.
+
 **How it showed.** A meeting had a doubt and a finished erasure. After `settle --keep`, the standby still held the doubt, and
 would have sent a `gap` for it after a takeover. The fix of R2 caused this, and no release had it.
 

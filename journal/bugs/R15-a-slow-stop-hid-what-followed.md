@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#mutes-and-closes) of mutes and closes.
+
 **How it showed.** On virtual time, a mute took 2 s to reach the gateway, and was ended after 0.5 s. Clients were sent a
 `gap` for saved frames from after the unmute. This is the rest of R1.
 

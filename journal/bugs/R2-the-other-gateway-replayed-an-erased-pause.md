@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded; it showed in a split room.
+
 **How it showed.** In a split, a meeting was closed and another opened, and the proxy erased the time between. When the split
 healed, it followed the other side's gateway, which sent a client 244 frames of that time.
 

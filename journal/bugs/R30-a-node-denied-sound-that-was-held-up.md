@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: an attack on the fixes of mutes and closes, which saw it; [a later attack](../attacks.md#the-attackers-own-fixes) traced it.
+
 **How it showed.** With real processes on a busy machine, 0.3 s was in no stream, eight seconds after a split had healed. Both streams stalled for 3 s and
 stepped over the same four slots, and no node logged a slip. On virtual time, sound that reached every node 0.5 s late left `lost` frames, or such a hole if one node
 was silent. That breaks P23 and P41. The record of the real run has no datagrams, so that this was its cause is inferred from those signs.

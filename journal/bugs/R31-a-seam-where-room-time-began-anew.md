@@ -2,6 +2,8 @@
 
 State: open
 
+Found by: [an attack on the fixes](../attacks.md#mutes-and-closes) of mutes and closes.
+
 **How it showed.** The gateway was off, and every node rebooted. At the takeover `Client.frames` repeated 27 ms. On virtual time, six rooms of six skip or repeat 15 to 25 ms there.
 P54 promises no gap and no repeat, and P44 no gap. Their check allows 32 ms, so it passes, but the promises' words are broken. Each frame's `captured_at` is true.
 

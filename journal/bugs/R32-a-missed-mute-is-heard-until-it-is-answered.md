@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: an attack on the fixes of mutes and closes, by reading; [a later attack](../attacks.md#the-attackers-own-fixes) recorded it.
+
 **How it showed.** By reading. If the proxy's requests did not reach the gateway, and a client's connection still did, that client heard the room for up to 2.4 s more.
 
 **Cause.** The proxy cut clients off only when its request had timed out.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [a hunt for lost and repeated speech](../attacks.md#lost-and-repeated-speech) in stubbed rooms.
+
 **How it showed.** In a stubbed room the gateway came back after 12 s, and then every node rebooted. Up to 6 s of speech that lay on their disks were in no stream.
 
 **Cause.** A coordinator that has no room time yet counts its plans from slot 0. The gateway ended a stream at the first slot of the plan that ended it, and so at once, however far behind it was.

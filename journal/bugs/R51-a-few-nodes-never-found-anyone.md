@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded; it showed by reading.
+
 **How it showed.** By reading, and then in a test. With fewer than eight nodes left, and fewer than half, a new talker got no stream for as long as that lasted.
 
 **Cause.** The tracker confirms no track while it seems cut off from the room, since it would find the known talkers again under new ids. Nothing ended that wait.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [a hunt for lost and repeated speech](../attacks.md#lost-and-repeated-speech) in stubbed rooms.
+
 **How it showed.** In a stubbed room a gateway was off for 25 s, the room was muted for 5 s of that, and the gateway came back 40 s behind. It set its clock right, but none of the outage's speech was in any stream.
 
 **Cause.** It passed the proxy's order on before it had checked its clock. Nodes place an order's spans by the time at which it says it was sent, and erase all that lies outside them.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an independent attack on the fixes](../attacks.md#speech-that-is-owed-jams-mutes-and-earlier-meetings) of owed speech.
+
 **How it showed.** By reading, and then in a test. A gateway that was away publishes the end of a meeting after the next has opened ([A2](A2-a-mute-in-an-outage.md)). Any `audio` token could list that stream, and hear it.
 
 **Cause.** `/streams/STREAM/pcm` ignored the proxy's `Micmesh-History-From`, since it serves only what is being published.

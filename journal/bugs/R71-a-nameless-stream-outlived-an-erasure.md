@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an independent attack on the fixes](../attacks.md#speech-that-is-owed-jams-mutes-and-earlier-meetings) of owed speech.
+
 **How it showed.** By reading, and then in a test. After a talker's erasure, a stream that the gateway had made [for speech in a jam](X21-nobody-is-found-in-a-jam.md) could still be heard, though it might be theirs.
 
 **Cause.** Nobody judges such a stream's voice, so no link ever names it.

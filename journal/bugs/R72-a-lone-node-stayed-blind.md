@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an independent attack on the fixes](../attacks.md#speech-that-is-owed-jams-mutes-and-earlier-meetings) of owed speech.
+
 **How it showed.** In a stubbed room of one node, and in one where one was left, a new talker's stream began with everything since the room had come to that, up to 45 minutes.
 
 **Cause.** A room counted as [blind](X21-nobody-is-found-in-a-jam.md) while fewer than two nodes sent sketches.

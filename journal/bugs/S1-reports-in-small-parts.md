@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: a review of D12's fix, by reading; whose was not recorded.
+
 **How it showed.** By reading, while D12 was reviewed. The test's report of 3,000 streams was numbered in one step of the proxy's loop.
 
 **Cause.** Each reported stream was compared with every known one, at every report.

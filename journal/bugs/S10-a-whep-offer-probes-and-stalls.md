@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#access-floods-and-outputs) of access, floods and outputs.
+
 **How it showed.** With an `audio` token, a candidate on an offer's last line, or after a bare carriage return, made the encoder send to that address.
 An offer that listed one codec 500 times held the encoder's loop for 2.2 s.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#access-floods-and-outputs) of access, floods and outputs.
+
 **How it showed.** After a blackout the thief told the others an old room time, and played an announcement of that time. The gateway set its
 clock back by 329 s, and dated new frames 27 s before saved ones.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#access-floods-and-outputs) of access, floods and outputs.
+
 **How it showed.** `a..b` ended in a traceback. With a space after a comma, or an empty name, the host waited for machines that cannot exist.
 The lab's service likewise answered deeply nested JSON with a traceback and status 500.
 

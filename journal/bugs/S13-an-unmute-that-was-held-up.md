@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#access-floods-and-outputs) of access, floods and outputs.
+
 **How it showed.** In Chromium, Unmute's request was delayed, and Mute was pressed. The page said "Muted", and then the room listened.
 
 **Cause.** Each order has a connection of its own, so a lost packet or a flood can change their order.

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: not recorded; it showed in the benchmark of floods, beside D15's fix.
+
 **How it showed.** In `benchmarks.floods --tls --addresses 0`, volleys made mutes take up to 1.6 s. Under a flood that never pauses, they failed.
 
 **Cause.** Before its handshake a client is only an address, so each of the operator's steps waited in the flood's queue. This happens behind a NAT or

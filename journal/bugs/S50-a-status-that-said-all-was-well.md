@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on what no review had looked at](../attacks.md#what-no-review-had-looked-at).
+
 **How it showed.** `/v1/rooms/ROOM/status` had no trouble while a standby was down, the clocks disagreed or an erasure was held. No status, nor `/health` or `/metrics`, had one
 while a node that was heard had not confirmed a mute.
 

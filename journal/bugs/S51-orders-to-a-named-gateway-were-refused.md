@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on what no review had looked at](../attacks.md#what-no-review-had-looked-at).
+
 **How it showed.** With the machine's own name in the gateway's URL, listeners got in, and each mute was answered with 503.
 
 **Cause.** Such a gateway answers only requests that are addressed to loopback. Listeners' requests were, and the proxy's own had the name.

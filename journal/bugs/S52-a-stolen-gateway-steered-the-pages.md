@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on what no review had looked at](../attacks.md#what-no-review-had-looked-at).
+
 **How it showed.** In Chromium. A node whose fingerprint was `../../aspen/meetings/current/unmute?` made **Find** unmute another room. **Revoke** could as well have deleted a meeting.
 A stream's id did the same to naming a talker. **Move** gave another room to whatever key the gateway listed, under any fingerprint, and asked nothing.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on what no review had looked at](../attacks.md#what-no-review-had-looked-at).
+
 **How it showed.** A caption of the stream `x` ended the proxy, and with it every room. Such a stream in the archive got into each honest successor's report, which the proxy then refused, so a mute got 503.
 
 **Cause.** Only a report's ids were checked. `plan_id_of` raised on any other.

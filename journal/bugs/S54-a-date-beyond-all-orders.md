@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on what no review had looked at](../attacks.md#what-no-review-had-looked-at).
+
 **How it showed.** On virtual time, a gateway named a date just under the highest that a report may have: in its report, or in the archive. Its honest successor was set on past that,
 and the room could no longer be opened.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on what no review had looked at](../attacks.md#what-no-review-had-looked-at).
+
 **How it showed.** In Chromium, a talker's name and words stayed on the page for good after a colleague had erased them, or deleted the meeting. An export that was being made
 kept their voice on the proxy's disk until it was finished.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on what no review had looked at](../attacks.md#what-no-review-had-looked-at).
+
 **How it showed.** At `/transcript#room=aspen&id=latest`, after another meeting had been held, "Delete Board for good?" deleted that later one. No page makes such a link, but the API's guide suggests the id.
 
 **Cause.** Each order went to the address as it was typed.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on what no review had looked at](../attacks.md#what-no-review-had-looked-at).
+
 **How it showed.** `micmesh host --hosts 127.0.0.1,localhost,127.0.0.2` ran. With such names, frames were called saved that were on one disk. By reading, spreading an archive would then have removed its other two copies.
 A name with a port was remembered, and stopped every later start. A certificate that lists a mailbox first ended `micmesh host` with a traceback.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on what no review had looked at](../attacks.md#what-no-review-had-looked-at).
+
 **How it showed.** 1,500 connections to the lab's own port, with no token, ended a real run with "Too many open files". On several machines that port is open to the network.
 
 **Cause.** It had none of the gateway's limits on strangers.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on what no review had looked at](../attacks.md#what-no-review-had-looked-at).
+
 **How it showed.** Of 6,804 mutated offers, 97 were answered and then raised inside aiortc. Any listener could so fill the proxy's log.
 
 **Cause.** Nothing held the bundle against the media.

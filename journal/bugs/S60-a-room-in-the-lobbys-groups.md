@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [a second play of the stories of mutes](../attacks.md#lost-and-repeated-speech), with real processes.
+
 **How it showed.** A real room with no attacker had that alarm from its first beacon to its end.
 
 **Cause.** A room's multicast groups are drawn from its gateway's key. This one drew the lobby's, where its datagrams are malformed. Every gateway on that network would raise the alarm.

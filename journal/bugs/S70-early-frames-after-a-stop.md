@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an independent attack on the fixes](../attacks.md#the-doors-a-second-time) of access, mutes and erased sound.
+
 **How it showed.** On virtual time, a gateway that the proxy did not reach stored frames from after a stop early, and never saved them. Two minutes later they were still on every server.
 
 **Cause.** The proxy watched for sound from after a stop only in the archive's summary, which has only saved frames.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an independent attack on the fixes](../attacks.md#the-doors-a-second-time) of access, mutes and erased sound.
+
 **How it showed.** In stubbed rooms, the gateway came back while archive and proxy were away, and restarted some seconds later. A talker who had begun in the outage lost their first 21 s for good,
 and one who had also left lost everything. With no restart, the first words came in a stream with no link. d13e6eb did neither.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an independent attack on the fixes](../attacks.md#the-doors-a-second-time) of access, mutes and erased sound.
+
 **How it showed.** Each new code for attendees added a mark to every room's archive, and none was ever removed. With 40,319 marks on real servers, no erasure could be noted any more.
 The marks were written there directly; an operator's token would need as many requests.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an independent attack on the fixes](../attacks.md#the-doors-a-second-time) of access, mutes and erased sound.
+
 **How it showed.** In stubbed rooms. One malformed segment with a right checksum made the next gateway raise an exception as it read the archive. After a term or an epoch near 2^53, none led again.
 
 **Cause.** A gateway believed whatever its room's archive had.

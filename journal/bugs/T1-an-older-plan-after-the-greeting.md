@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded; it showed in the stubbed audit.
+
 **How it showed.** In room 402 of the stubbed audit a gateway died 0.1 s after a client had joined. The client resumed with `from=` alone, and its `groups` went back.
 
 **Cause.** It was greeted with the current plan, and then sent a young stream from its beginning. Those frames said that it had left before two plans.

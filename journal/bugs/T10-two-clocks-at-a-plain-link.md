@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: [an attack on the fixes](../attacks.md#resuming-stitching-and-exports) of resuming, stitching and exports.
+
 **How it showed.** In a split room the standby's machine was 0.18 s behind the leader's. The stitcher dropped three frames of sound that it had not given.
 Raw events, the archive and an export's file for each stream have them. With the standby ahead, as much was lost where the earlier gateway filled in after it.
 

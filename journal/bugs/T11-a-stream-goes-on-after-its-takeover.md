@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: [an attack on the fixes](../attacks.md#resuming-stitching-and-exports) of resuming, stitching and exports.
+
 **How it showed.** The audit's `order_takeover` said "which went on" in 11 of 19 stubbed rooms with a split. In one, on real processes, a stream had 238 frames past
 its `from_seq`, and was then taken over a second time. [docs/api.md](../../docs/api.md#takeovers) had promised that history gains only a stream's last frames after a takeover.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#resuming-stitching-and-exports) of resuming, stitching and exports.
+
 **How it showed.** In room 831 of the stubbed audit, a gateway stored a plan, never had the archive's answer, went on for 7 s, and died. A client that named its epoch never got that `groups`.
 
 **Cause.** The archive's last summary had the client's epoch, so the next gateway looked for plans only from when the client had left. But that summary was older than the outage.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#resuming-stitching-and-exports) of resuming, stitching and exports.
+
 **How it showed.** In room 835 of the stubbed audit, four clients went live on a new gateway while the archive was away. When it returned, their `groups` went back by one epoch.
 
 **Cause.** They named a stream that the gateway did not know yet, so they may have had any earlier plan, and should get only the last. `PlanPacer` dropped that doubt at the first live frame,

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded; it showed in the stubbed audit.
+
 **How it showed.** In room 800 of the stubbed audit, a stream of past sound was published after a client had joined, and the gateway died. The client got its links and no frame.
 
 **Cause.** A later gateway knew only when that stream was captured, and took it for one that had ended before the client came.

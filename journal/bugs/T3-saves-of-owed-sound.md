@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded; it showed in the stubbed audit.
+
 **How it showed.** In room 800 of the stubbed audit, a client left between the frames of a late stream and their `saved`, and never got those.
 
 **Cause.** History is read by time of capture, so the client had other streams' latest frames first. From those the gateway concluded that it had

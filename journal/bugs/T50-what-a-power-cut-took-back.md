@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded; it showed on a model of a disk.
+
 **How it showed.** On a model of a disk that keeps only what was synced, an export that had exited with 0 was gone, so whoever then deleted the meeting had neither.
 The roster from before a revocation came back, and so did a log that a node had erased. `micmesh host --hosts` removed two local servers while its note of the other machines
 could still be lost, and emptied that note at every start. No real power was cut.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded.
+
 **How it showed.** With three meetings a day in 30 rooms, a year's folder kept the proxy's one thread wholly busy, and each request waited 2.5 to 4.8 s. Live frames and mutes pass through that thread.
 Its first order after a start also wrote every file again.
 

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: not recorded.
+
 **How it showed.** Among timekeepers, the master was halted with its clock for 3, 10 or 60 s. When it woke, every station went back by that much, for good. Any node that was halted gave its
 sound from before the halt as that of the halt.
 

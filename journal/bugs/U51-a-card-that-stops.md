@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded.
+
 **How it showed.** In a room of 14, a reference's card stopped in mid-speech. Its talker's frames were degraded from then on, and the room's gain fell from 11.1 dB to 4.0.
 A real node exits after 5 s with no sound, but one that withholds doubtful samples stays for a minute.
 

@@ -2,6 +2,8 @@
 
 State: open
 
+Found by: not recorded.
+
 **How it showed.** In a room of 14, a reference's microphone gave only faint hiss from the middle of a sentence on. Its talker's stream was silent for 2 s, and 25 frames missed the promise of 1 dB.
 With digital silence the stream stayed on that node for 2.3 s, and 18 frames missed it.
 

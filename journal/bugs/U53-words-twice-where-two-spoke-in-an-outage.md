@@ -2,6 +2,8 @@
 
 State: open
 
+Found by: not recorded.
+
 **How it showed.** The gateway was away for 35 s. One talker began "He thought of that heroic", and a second joined in 2 s later. Both lines, under "Someone", began with those words, live and in the transcript.
 
 **Cause.** A phrase that no head judged is left out where it is the same sound as one that was shown ([H1](H1-outage-words-under-wrong-names.md)). These two microphones had correlation 0.68 at first, and 0.45 as wholes, where 0.5 is needed.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [a trial of the product by its guides](../attacks.md#the-product-as-its-guides-tell), under faults.
+
 **How it showed.** The first of three machines was upgraded before the others. The room's alarm said that all three servers "do not answer", and an export
 failed with `SecureConnWantedError()`. One server was well, and the other two answered, but without TLS. A gateway that started with two servers down blamed all three too.
 

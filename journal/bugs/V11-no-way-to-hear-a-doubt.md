@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [a trial of the product by its guides](../attacks.md#the-product-as-its-guides-tell), under faults.
+
 **How it showed.** [The guide](../../docs/meetings.md#in-doubt) says to hear a span before `settle --erase`, which takes the archive's own token.
 `micmesh host` printed that token only with `--hosts`.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [a trial of the product by its guides](../attacks.md#the-product-as-its-guides-tell), under faults.
+
 **How it showed.** Under `micmesh host`, two nodes of five grew by about 10 MB with each meeting. After 16 minutes one held 15 heads, with their filters
 and their last samples. Coordinators stayed in the same way, with the voiceprints of closed meetings, though nothing read them.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [a trial of the system's limits](../attacks.md#an-hours-running-and-the-limits).
+
 **How it showed.** After `micmesh host alpha`, a start with another name, or with none, printed its link as usual. The new room had no microphones, none was waiting, and no message said why. The proxy did not serve alpha, whose meeting was still open.
 
 **Cause.** Nodes stay in the room that enrolled them, and the proxy and the archive's servers were told only of the new one.

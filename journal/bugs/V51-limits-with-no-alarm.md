@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [a trial of the system's limits](../attacks.md#an-hours-running-and-the-limits).
+
 **How it showed.** With stubbed sound: of 34 talkers, 14 had no stream. And 250 nodes filled the channel with sketches until those were stopped, so that nobody new could be found. Both statuses were clean.
 
 **Cause.** No alarm looked at either.

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: [an independent attack](../attacks.md#fallbacks-and-load) on X4's fix.
+
 **How it showed.** After the fix of [X4](X4-the-best-microphone-coordinates.md), in stubbed rooms of 10 nodes. (1) In a jam of 500 kbps for 20 s, frames came up to 17 s late, though other nodes' signals were at hand.
 Before that fix they had come 3 to 8 s late at worst. (2) A reference that sent only one slot in 16 put its stream 7.5 s behind within 20 s, against 0.5 s before.
 

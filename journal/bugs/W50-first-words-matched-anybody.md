@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded; it showed while A7's misses were traced.
+
 **How it showed.** In two panels of ten rooms, a stream that had carried only a few words of one person went to another, and missed 8 and 16 frames of their first turn.
 
 **Cause.** The voice's score grows with shortness. It was fitted on a turn against a whole voiceprint, and for two short ones it was far too high: the median for two strangers' first words was e^2 in favour of one person.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded; it showed while A7's misses were traced.
+
 **How it showed.** A presenter began again after another had spoken through their track, and 22 frames were muted while the tracker heard that very track.
 
 **Cause.** The filter had learned the other voice, and took the presenter for noise. The guard asked only the filter.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded; it showed while A7's misses were traced.
+
 **How it showed.** Two or three frames were muted just before a stream went to its talker's new track.
 
 **Cause.** A doubt holds as soon as it is heard, and a plan from a later slot. In between, the doubt was of the place that the stream had not yet left.

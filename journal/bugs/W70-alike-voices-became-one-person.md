@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: [an independent attack](../attacks.md#identity-and-the-1-db-promise-a-second-time) on F4's fix.
+
 **How it showed.** `Talkers` was given real readers' embeddings, with no room, and a scripted tracker. Of 2,560 pairs within one corpus and age group, six match by over e^3. The eight closest pairs took turns in seats far apart, in 96 short talks.
 Six links joined two people, and 282 s of speech went to the other's stream. d13e6eb had no such link, and 168 s. In two minutes the closest pair went through 22 streams. In a script, a neighbour who matched by e^3.2 never got a stream.
 

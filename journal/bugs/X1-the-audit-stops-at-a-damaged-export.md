@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the independent check of the promises](../promise-checks.md#seed-850001-at-3d6d4c4), with seed 850001.
+
 **How it showed.** `python -m audit` ends with a `CalledProcessError`, and writes no `verdict.json`, if any room's history has a `damaged` gap.
 Both audits of [the check of seed 850001](../promise-checks.md) did.
 

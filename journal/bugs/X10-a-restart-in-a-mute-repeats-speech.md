@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the independent check of the promises](../promise-checks.md#seed-850002-at-dfdfa36), with seed 850002.
+
 **How it showed.** In [the check of seed 850002](../promise-checks.md), a gateway was killed 3 s into a mute, just after an outage of the archive. After the unmute, each of four talkers' last 30.7 s
 came again, live and in the archive, in a new stream of fallbacks. No link joined those streams, or the talkers' next ones, to their earlier ones. Nothing was lost.
 The checkers look for repeats only among linked streams, so they reported only the missing links.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the independent check of the promises](../promise-checks.md#seed-850002-at-dfdfa36), with seed 850002.
+
 **How it showed.** In [the check of seed 850002](../promise-checks.md), two clients that came and went each got two such links, and were closed with 1000 without those streams' `end`. They missed no frame.
 0b20f5c did this too; it is the part of [A4](C2-A4-streams-that-a-client-never-named.md) that was not mended. It happens with `since=` as well.
 

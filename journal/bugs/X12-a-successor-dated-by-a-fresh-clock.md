@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: [the independent check of the promises](../promise-checks.md#seed-850002-at-dfdfa36), with seed 850002.
+
 **How it showed.** In [the check of seed 850002](../promise-checks.md), a gateway was away for 43 s, and the nodes rebooted, one half at a time. The first 4 s of three successors, 191 frames, had a
 `captured_at` that was 10.0 to 11.1 ms late, where the audit allows 10. The error shrank steadily towards the present. On virtual time, three rooms under such faults were out by 1 to 3 ms, and by
 the same at 0b20f5c. After an outage of 200 s, one of two was out by 17 ms.

@@ -2,6 +2,8 @@
 
 State: open
 
+Found by: [the independent check of the promises](../promise-checks.md#seed-850001-at-3d6d4c4), with seed 850001.
+
 **How it showed.** In [the check of seed 850001](../promise-checks.md), a client connected with an empty `from=` just as the room's first stream opened. It never
 got the room's first `groups`, which named no stream. 0b20f5c does the same.
 

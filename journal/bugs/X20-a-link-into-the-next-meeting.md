@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [a trial of X10's fix](../attacks.md#a-restart-in-a-mute) in drawn rooms; whether by its developer was not recorded.
+
 **How it showed.** In a stubbed room, the gateway was dead for 1 s, in which the meeting closed. The next opened 1.75, 3 or 4 s after its return, and that meeting's first stream got a `same_talker`
 to the last one's. 0b20f5c does this too.
 

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: [the independent check of the promises](../promise-checks.md#seed-850003-at-6a475fe), with seed 850003.
+
 **How it showed.** In [the check of seed 850003](../promise-checks.md), all 12 nodes rebooted 1 s into a jam of 791 kbps that lasted 12 s. The gateway stayed up. All three streams ended, and the next began 8.1 s later.
 Two talkers' speech, 7.5 s in all, is in no stream, though living nodes recorded it.
 

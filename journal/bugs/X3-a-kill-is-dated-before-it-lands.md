@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the independent check of the promises](../promise-checks.md#seed-850001-at-3d6d4c4), with seed 850001.
+
 **How it showed.** In [the check of seed 850001](../promise-checks.md), a frame left 2.1 ms after the time that `run.json` gives for its gateway's kill, which also
 wiped the disk. The audit reported `saved_live_not_archived` and `resume_incomplete`. Its moment is in the successor's stream.
 

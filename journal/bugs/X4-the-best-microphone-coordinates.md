@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: [the independent check of the promises](../promise-checks.md#seed-850001-at-3d6d4c4), with seed 850001.
+
 **How it showed.** In [the check of seed 850001](../promise-checks.md), 35 of 417 seconds of fallback were over 6 dB below the best living microphone, and the worst 12.7 dB.
 Twelve of the audit's rooms under the aimed and the random faults (seeds 755000 to 755011, on virtual time) had 26 of 599. Each was traced, with what the gateway knew as it chose.
 In seed 860001, before these fixes, such fallbacks made two successors seem to carry another talker (P43), though by their filtered frames both kept theirs. One's predecessor had 117 fallbacks from a node 9.5 dB below the best,

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the independent check of the promises](../promise-checks.md#seed-850001-at-3d6d4c4), with seed 850001.
+
 **How it showed.** In [the check of seed 850001](../promise-checks.md), a room of 12 nodes had up to eight streams at once. Its three talkers sway by 15 cm and turn their heads, and it
 echoes for 0.5 s. Two heads had three or four streams each, on cores that were 95% busy, and rested 34 times. Four streams were still degraded, or degraded again, 30 s after the last fault.
 [C8](C8-A9-a-resting-head-keeps-its-streams.md) moves nothing while every head is queueing. On virtual time no head rests, and both 0b20f5c and 3d6d4c4 reach seven streams.

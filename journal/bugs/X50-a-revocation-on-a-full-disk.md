@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the independent check of the promises](../promise-checks.md#the-new-stories-from-d13e6eb-to-3472f33), in its new stories.
+
 **How it showed.** With real processes, a token was revoked while the proxy's disk was full. Its connections ended, and the answer was 503.
 The disk was freed, and 5 s later the proxy restarted. The token worked again, which breaks P71.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the independent check of the promises](../promise-checks.md#the-new-stories-from-d13e6eb-to-3472f33), in its new stories.
+
 **How it showed.** With real processes, the folder was backed up, a `staff` token was revoked, and the attendees were given a new code. After a restore,
 the token and the old code both let their holders in, and nothing said so. That breaks P71.
 

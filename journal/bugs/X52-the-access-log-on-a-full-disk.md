@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the independent check of the promises](../promise-checks.md#the-new-stories-from-d13e6eb-to-3472f33), in its new stories.
+
 **How it showed.** A change that was allowed while the log could not be written has no line, even once there is room. The next line is joined to
 the part of one that the disk had taken, so neither can be read. That breaks P72.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the independent check of the promises](../promise-checks.md#the-new-stories-from-d13e6eb-to-3472f33), in its new stories.
+
 **How it showed.** With real processes, a node was revoked while the gateways' disks were full. The answer was 507, where P56 promises a 4xx or 503. The revocation held.
 By reading, a gateway with the wrong secret gives 502.
 

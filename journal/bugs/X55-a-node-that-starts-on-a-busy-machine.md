@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the independent check of the promises](../promise-checks.md#the-new-stories-from-d13e6eb-to-3472f33), in its new stories.
+
 **How it showed.** With real processes, a whole venue restarted on two overloaded cores. Three of eight nodes exited with "the sound comes too fast or too slowly",
 though it was live and at 16 kHz (P21). In two other starts all eight did. They joined when they were started again.
 

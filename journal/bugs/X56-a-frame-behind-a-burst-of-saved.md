@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the independent check of the promises](../promise-checks.md#seed-860001-at-57b24ba), with seed 860001.
+
 **How it showed.** In [seed 860001](../promise-checks.md#seed-860001-at-57b24ba), a client that had just resumed got five filtered frames 0.42 to 0.49 s after their capture, without `late` (P40).
 They came straight behind 616 `saved`. The host was busy, and the room's steady client had no such frame.
 

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: [the independent check of the promises](../promise-checks.md#seed-860001-at-57b24ba), with seed 860001.
+
 **How it showed.** In [seed 860001](../promise-checks.md#seed-860001-at-57b24ba), 17 live frames never reached the archive (P24). Other streams have all their moments.
 Six left in the last 0.02 s before a kill that kept the disk, and five in the last 0.22 s before a wipe. Six left 1.2 to 1.3 s before a wipe, in a jam, as the archive went away, and four of those also break P25.
 Later frames of those streams got their `saved` after 78 to 94 s, as the room closed (P29), and with no word of the hole (P28).

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [the independent check of the promises](../promise-checks.md#seed-860001-at-57b24ba), with seed 860001.
+
 **How it showed.** In [seed 860001](../promise-checks.md#seed-860001-at-57b24ba), a degraded frame in a jam matched its node by only 9.4 dB (P11).
 
 **Cause.** The checker. Node 0 stood in for node 6 for two frames, and the audit could place neither by its own sound. So it put them where node 6's frames implied, and looked 2 samples to either side.

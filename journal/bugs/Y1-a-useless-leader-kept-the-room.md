@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded.
+
 **How it showed.** A leader that heard no node, or whose wired link was out, went on announcing. The room stayed silent beside a healthy standby. This
 is the other half of I6.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#takeovers-and-owed-sound) of takeovers and owed sound.
+
 **How it showed.** 9 s were erased during an outage. At 20% loss, the returning gateway sent them to clients in 3 of 4 rooms at 0b20f5c. After a first fix it still did so
 while the archive was away, and through the proxy if it restarted a second time.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#takeovers-and-owed-sound) of takeovers and owed sound.
+
 **How it showed.** The leader's lease ran out, and the room stayed silent beside a healthy standby.
 
 **Cause.** The leader heard the nodes, so it did not announce that it was deaf (Y1).

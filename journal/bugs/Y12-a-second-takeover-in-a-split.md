@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Found by: [an attack on the fixes](../attacks.md#takeovers-and-owed-sound) of takeovers and owed sound.
+
 **How it showed.** In split seeds 731091 and 740052, the leader was cut off with one node. It learned from the archive that it had been replaced, and
 restarted. The archive then went away, and it took the room back from a healthy leader.
 

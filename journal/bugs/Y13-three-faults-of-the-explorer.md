@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#takeovers-and-owed-sound) of takeovers and owed sound.
+
 **How it showed.** A planted gateway that ended every stream that it took over passed. Split seed 741048 never closed, and in brief seed 742048 the client
 lacked 14 `saved`.
 

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#takeovers-and-owed-sound) of takeovers and owed sound.
+
 **How it showed.** In lasting seed 744043 every node rebooted, and no gateway came for 19 minutes. The first frames that it then fetched were dated 72 ms
 wrong, or 65 ppm of their age. 0b20f5c fetched none of those 19 minutes (C13), which was worse.
 

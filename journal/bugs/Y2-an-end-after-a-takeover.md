@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded; it showed in the explorer's splits.
+
 **How it showed.** In 4 of the first 40 explored splits, and in seed 731041 for a client that had every frame of it.
 
 **Cause.** One side ended the stream, and the other took it over. Neither could know, and both notices are true of their side.

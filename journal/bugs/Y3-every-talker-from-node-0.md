@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded; it showed in a room of real processes.
+
 **How it showed.** In a room of real processes whose nodes had rebooted during an outage, 20 s of three talkers' streams were all node 0's sound.
 
 **Cause.** The archive's summary has no reference for a stream, so a successor that had nothing else began with node 0.

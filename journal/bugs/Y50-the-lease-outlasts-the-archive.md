@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: not recorded; it showed after C7's fix, and was mended in [the attack on that fix](../attacks.md#frames-that-are-stored-early-and-the-archives-lease).
+
 **How it showed.** A gateway had one node, and so published on the archive's lease. Two servers were paused, and 1.1 s later it was wiped. The frames of the 0.8 s after the
 pause never reached the archive. Five of them had left over 1 s before the wipe, so no checker excuses them. None had been called saved.
 

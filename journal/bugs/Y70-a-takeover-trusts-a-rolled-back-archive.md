@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an independent attack on the fixes](../attacks.md#frames-that-are-stored-early-and-the-archives-lease) of B13 and C7.
+
 **How it showed.** No node heard a gateway for 5 s, so it published on the archive's lease. Then it was wiped, and all three servers came back with old or empty disks.
 Its successor made a takeover from the last frontier that the nodes knew, and so a client was given 5.1 s twice.
 

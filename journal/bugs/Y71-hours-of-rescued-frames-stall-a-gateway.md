@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an independent attack on the fixes](../attacks.md#frames-that-are-stored-early-and-the-archives-lease) of B13 and C7.
+
 **How it showed.** A writer was given two hours of one talker's frames, as a successor takes them up after a room has had only one node for that long.
 Each request to the archive then took 236 ms of the gateway's only thread, and one is due every 0.3 s.
 

@@ -2,6 +2,8 @@
 
 State: open
 
+Found by: [an independent attack on the fixes](../attacks.md#frames-that-are-stored-early-and-the-archives-lease) of B13 and C7.
+
 **How it showed.** No node heard a gateway, so it published on the archive's lease. After 2.2 s all three servers were rolled back, and 0.16 s later the gateway was wiped.
 The frames since 1 s into the fault had been stored, and were now nowhere. None had been called saved, and the nodes still had their sound.
 P25 excuses a frame whose every copy is destroyed only if two keepers had it, or it left in the second before a fault. So the explorer says "no catching up".

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [an attack on the fixes](../attacks.md#sound-clocks-and-names) of sound, clocks and names.
+
 **How it showed.** A simulated card dropped 400 ms, 2.2 s after it began. The next 38 s of sound were over 10 ms from their time. A drop of 24 ms cost 18 s.
 A source that was held up for its first 3.5 s did the like.
 

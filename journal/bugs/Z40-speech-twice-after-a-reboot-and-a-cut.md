@@ -2,6 +2,8 @@
 
 State: fixed
 
+Found by: [a reading of what the fixes left](../attacks.md#what-the-fixes-left).
+
 **How it showed.** In a stubbed room every node was off for 1 s, and a second later the gateway was cut off for 9 s. Each talker's old stream ran on as a fallback beside
 their new one, so 14 to 18 s of their speech were in both. Nothing was lost, and the streams were linked in the end. 0b20f5c does the same.
 
