@@ -55,8 +55,15 @@ def _parse_arguments() -> argparse.Namespace:
     parser.add_argument("--out", type=Path, help="default: runs/audit-SEED; a run found there is only judged again")
     parser.add_argument("--rooms", type=int, default=4, help="each takes about 2 cores and 1.5 GB of disk")
     parser.add_argument("--seconds", type=int, default=180)
+    # It brings back the faults behind known bugs, which random ones seldom draw; how much more it finds was not
+    # counted. It is off since it takes the place of the random rooms. `make audit` runs both. See
+    # journal/promise-checks.md.
     parser.add_argument("--aimed", action="store_true", help="five small rooms, under the faults behind known bugs")
+    # It tells what is broken with no fault at all, which is no gain that was measured. It is off since the audit is of
+    # faults. Turn it on to see whether a breach needs one. No journal entry covers it.
     parser.add_argument("--calm", action="store_true", help="no faults")
+    # It repeats exactly, on any machine; its saving of time was not measured. It is off since it has no real processes,
+    # and none of the audit's own clients. Turn it on to compare two commits. See journal/lab.md.
     parser.add_argument("--virtual", action="store_true", help="on virtual time, so without the audit's own clients")
     return parser.parse_args()
 

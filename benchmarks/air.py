@@ -202,11 +202,15 @@ def main() -> None:
     (running := choices.add_parser("run")).set_defaults(command=run)
     running.add_argument("out", type=Path)
     running.add_argument("rooms", nargs="+", metavar="NAME:SEED[-SEED]")
+    # It shows what a perfect part would gain. It is off since no room has one. Turn it on to find which part loses
+    # gain. journal/lost-gain.md has this rig, but no figure of this option.
     running.add_argument("--given", nargs="*", default=[], choices=["radio", "time", "clocks"])
     running.add_argument("--seconds", type=float)
     running.add_argument("--speech", type=Path)
     running.add_argument("--noises", type=Path)
     running.add_argument("--jobs", type=int, default=4)
+    # It shows heads that are too slow, which virtual time hides. It is off since rooms then run one at a time. Turn it
+    # on to confirm a result. See journal/lost-gain.md for the figures.
     running.add_argument("--real", action="store_true", help="as real processes, one room after another")
     running.add_argument("--keep", action="store_true", help="leave each run in the folder for temporary files")
     (tabling := choices.add_parser("table")).set_defaults(command=table)

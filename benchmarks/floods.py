@@ -204,6 +204,8 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--speech", type=Path)
     parser.add_argument("--spell-s", type=float, default=20)
+    # It adds the one flood that delayed a mute, by up to 1.6 s. It is off as TLS is in the proxy. Turn it on after a
+    # change to handshakes. See journal/floods.md.
     parser.add_argument("--tls", action="store_true", help="the proxy speaks TLS, and is flooded with greetings too")
     parser.add_argument("--addresses", type=int, default=1, help="of the floods, up to 250; 0 is the operator's own")
     sys.exit(main(**vars(parser.parse_args())))

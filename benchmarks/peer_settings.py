@@ -36,6 +36,8 @@ def main() -> None:
     parser.add_argument("--noises", type=Path)
     parser.add_argument("--first-seed", type=int, default=3100)
     parser.add_argument("--rooms", type=int, default=5)
+    # It adds word errors, and is off since the recogniser is slow; by how much was not measured here. Turn it on for a
+    # figure that is to be reported. See journal/peers.md.
     parser.add_argument("--words", action="store_true")
     parser.add_argument("--jobs", type=int, default=1)
     arguments = parser.parse_args()

@@ -83,6 +83,8 @@ def main() -> None:
     parser.add_argument("--speech", type=Path, required=True)
     parser.add_argument("--first-seed", type=int, required=True)
     parser.add_argument("--rooms", type=int, default=8)
+    # It adds word errors, and is off since the recogniser is slow; by how much was not measured here. Turn it on for a
+    # figure that is to be reported. No journal entry covers it.
     parser.add_argument("--words", action="store_true")
     arguments = parser.parse_args()
     arguments.out.mkdir(parents=True, exist_ok=True)

@@ -117,6 +117,8 @@ def main(separate: Callable[[Sequence[Samples], int], Samples] = _separate) -> N
     parser.add_argument("--rooms", type=int, default=8)
     parser.add_argument("--microphones", type=int)
     parser.add_argument("--rate-hz", type=int, default=RATE_HZ)
+    # It tests the alignment too: such rooms gained 10.57 dB, against 11.36. It is off so that the figure is the
+    # filter's. Turn it on after a change to the alignment. See journal/library.md.
     parser.add_argument("--apart", action="store_true")
     parser.add_argument("--jobs", type=int, default=1)
     arguments = parser.parse_args()

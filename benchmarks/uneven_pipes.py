@@ -53,6 +53,8 @@ def main() -> None:
     parser.add_argument("--speech", type=Path)
     parser.add_argument("--seed", type=int, default=2017)
     parser.add_argument("--piece-ms", type=float, default=8)
+    # It plays a phone's uneven sound: with 30, captions had 17 to 19% word errors, against 16 to 18%. It is off for the
+    # even run to compare with. Turn it on after a change to the sample clock. See journal/late-cards.md.
     parser.add_argument("--jitter-ms", type=float, default=0)
     arguments = parser.parse_args()
     room = _ROOM | {"restless": 0.5, "mic_spread": 0.3}

@@ -36,6 +36,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("first", type=int)
     parser.add_argument("stop", type=int, nargs="?")
+    # It tests the stories against NATS itself, where none has broken yet. It is off since it is slower, by a time that
+    # was not recorded. Turn it on after a change to the archive. See journal/life.md.
     parser.add_argument("--real", action="store_true")
     arguments, totals = parser.parse_args(), Counter[str]()
     seeds = range(arguments.first, arguments.stop or arguments.first + 1)

@@ -16,6 +16,8 @@ from micmesh.lab.check.summary import summary
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("folder", metavar="RUN", type=Path, help="the --out folder of a run")
+    # It adds word errors, which `gain_db` does not show. It is off since a check then took 55 core-seconds, and not 22.
+    # Turn it on after a change to the sound or the captions. See journal/checker.md.
     parser.add_argument("--words", action="store_true", help="add word error rates, which takes a few times as long")
     parser.add_argument("--jobs", type=int, default=os.cpu_count() or 1, help="rooms to check at once")
 

@@ -18,11 +18,16 @@ def add_client_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def add_ungated(parser: argparse.ArgumentParser) -> None:
+    # It keeps the 0.14% of a talker's own energy that the gate mutes. It is off since word errors are then 27.8%, and
+    # not 26.9%. Turn it on for the exact frames, as for evidence or further processing. See journal/gate.md.
     meaning = "give every frame exactly, and do not mute a stream between its talker's turns"
     parser.add_argument("--ungated", action="store_true", help=meaning)
 
 
 def add_clear(parser: argparse.ArgumentParser, *, default: bool) -> None:
+    # The clear signal had 5.8 ± 1.0 points fewer word errors than the stream, in replays of captions. It is off, except
+    # for captions, since it keeps no 1 dB promise, is not saved, and takes 46 to 135 kbps and 0.16 to 0.36 cores. Turn
+    # it on for a listener or a recogniser. See journal/clear.md.
     meaning = "use the clear signal, which has no guard and no late echoes, and not the stream that is archived"
     parser.add_argument("--clear", action=argparse.BooleanOptionalAction, default=default, help=meaning)
 
@@ -40,6 +45,9 @@ def add_server_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def add_tls_arguments(parser: argparse.ArgumentParser) -> None:
+    # TLS keeps tokens and sound from being read on the network. Frames came as soon with it, in 175 ms against 174, but
+    # a flood of greetings can then delay a mute. It is off since it needs a certificate. Turn it on wherever clients
+    # are on other machines. See journal/floods.md.
     parser.add_argument("--tls-cert", type=Path, metavar="PEM", help="speak TLS, with this certificate")
     parser.add_argument("--tls-key", type=Path, metavar="PEM", help="its key, if that is a file of its own")
 

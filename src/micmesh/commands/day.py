@@ -35,17 +35,27 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--first-seed", type=int, required=True, metavar="N", help="of the first room; the others count up from it")
     add("--out", type=Path, required=True, metavar="DIR", help="a new folder, or that of a day to resume")
     add("--rooms", type=int, default=100, metavar="N", help="in the whole day (default: %(default)s)")
+    # A real day shows what turning heads, clatter and loudspeakers cost: its median gain is 9.2 dB, and a tidy day's
+    # 11.5. It is off, as those hazards are in a scenario, and its rooms take twice as long to render. Turn it on for
+    # any figure that should hold outside the lab. See journal/day.md and journal/real-rooms.md.
     add("--real", action="store_true", help="with restless talkers, uneven microphones, clatter and loudspeakers")
+    # Recorded speech and noises are what the reported figures use; what they change in `gain_db` was not measured in
+    # pairs. They are off since none is shipped. Give them for any figure that is to be reported. See journal/day.md,
+    # and journal/hypotheses.md for how alike the synthetic voices are.
     add("--speech", type=Path, metavar="DIR", help="speech in LibriSpeech layout (default: synthetic voices)")
     add("--noises", type=Path, metavar="DIR", help="recorded noises (default: made-up ones)")
     add("--words", action=argparse.BooleanOptionalAction, default=True, help="measure word errors")
     add_settings(parser)
     add("--jobs", type=int, metavar="N", help="rooms at once (default: one for each core, if memory allows)")
     add("--kinds", default=",".join(draw.KINDS), metavar="KIND,...", help="only these (default: %(default)s)")
+    # The other methods show what the mesh is worth: it gained 8.1 dB, and the best of them 5.0. They are off since each
+    # is one more run, with the truth's help. Name them for a comparison. See journal/peers.md.
     add("--method", default=results.MESH, metavar="NAME,...", help=f"of {', '.join(_METHODS)}; or all (default: mesh)")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="give every room this key of a scenario")
     add("--share", default="0/1", metavar="K/N", help="only the Kth of N equal shares of the rooms, from 0")
     add("--keep", action="store_true", help="keep each room's run, with its report, in DIR/runs (up to 1 GB each)")
+    # It saves a second day the rendering, 62 CPU-seconds for a real room. It is off since a room takes 0.3 to 1 GB.
+    # Turn it on to play the same rooms again. See journal/real-rooms.md.
     add("--cache", action="store_true", help="keep rendered rooms in the cache, so that a second day starts sooner")
     day_report.add_comparison(parser)
 

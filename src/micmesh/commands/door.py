@@ -27,6 +27,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("rooms", nargs="+", metavar="ROOM=URL", help="a room and its gateway; with a standby, URL,URL")
     parser.add_argument("--state", type=Path, required=True, metavar="DIR", help="for the meetings and the access log")
     parser.add_argument("--archive", required=True, metavar="URL,...", help="its servers, nats:// or tls://HOST:PORT")
+    # Another recogniser may have fewer word errors; none was measured. It is off since only the small one is installed.
+    # Name one that suits the language or the machine better. No journal entry covers it; docs/client.md does.
     parser.add_argument("--recogniser", metavar="MODULE:NAME", help="another recogniser; see docs/client.md")
     add_server_arguments(parser)
     parser.add_argument("--attendee-port", type=int, metavar="N", help="for captions on phones (default: PORT + 10)")

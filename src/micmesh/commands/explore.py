@@ -28,7 +28,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--schedules", type=int, default=100, metavar="N")
     parser.add_argument("--seed", type=int, default=0, help="of the first schedule; the others count up from it")
     kinds = parser.add_mutually_exclusive_group()
+    # Long faults find bugs that brief ones cannot: in an early run, 12 of 300 such schedules failed. It is off since a
+    # run draws one kind, and these last longer. Run it too after any change to saving or takeovers. See
+    # journal/explorer.md.
     kinds.add_argument("--lasting", action="store_true", help="draw long faults, not brief and dense ones")
+    # Splits find what two leaders do: 4 of the first 40 showed Y2. It is off since a run draws one kind. Run it too
+    # after any change to takeovers. See journal/bugs/L13-what-the-checkers-did-not-see.md and
+    # journal/bugs/Y2-an-end-after-a-takeover.md.
     kinds.add_argument("--splits", action="store_true", help="draw splits with a gateway and nodes on each side")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), metavar="N")
 

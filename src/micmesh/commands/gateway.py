@@ -60,6 +60,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("room", metavar="ROOM", help="its name, in the API and in the archive")
     parser.add_argument("--archive", required=True, metavar="URL,...", help="its servers, nats:// or tls://HOST:PORT")
     parser.add_argument("--key", type=Path, metavar="FILE", help="its key, made if missing (default: ROOM.key)")
+    # With a standby, a room whose gateway was gone for good was live again in 1.2 to 1.4 s, and without one never. It
+    # is off since it needs a second machine, and a lone gateway should lead at once. Give it to both gateways of a room
+    # that has two. See journal/live-path.md.
     parser.add_argument("--standby", action="store_true", help="lead only when no other gateway is heard to")
     stations.add_radio_arguments(parser)
     add_server_arguments(parser)

@@ -33,6 +33,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("room")
     parser.add_argument("stream", nargs="?")
     add_ungated(parser)
+    # The clear signal has fewer word errors, and is off since it keeps no 1 dB promise and is not what is saved. Turn
+    # it on for a listener or a recogniser. `add_clear` has the figures. See journal/clear.md.
     add_clear(parser, default=False)
     add_client_arguments(parser)
 

@@ -64,7 +64,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--identify", default=_BEEP, metavar="COMMAND", help="what makes it blink or beep (default: %(default)s)")
     stations.add_radio_arguments(parser)
     stations.add_settings(parser)
+    # Three microphones a node gained 12.65 dB where one gained 12.46, in 12 rooms, for a sixth more CPU. It is 1 since
+    # not every card has more. Raise it for a card that has. See journal/danse.md.
     add("--channels", type=int, default=1, metavar="N", help="how many microphones it has (default: 1)")
+    # Known delays gain 0.5 dB over the survey's, and keep the promise of order. It is off since only the operator can
+    # know them: give it if they have been measured. See `NodeSettings.card_delay_ms` and journal/late-cards.md.
     add("--card-delay-ms", type=int, metavar="N", help="how late its card is; give it to all nodes or none")
     source = parser.add_mutually_exclusive_group()
     source.add_argument("--device", help="a sound card's number, or part of its name (default: the system's)")

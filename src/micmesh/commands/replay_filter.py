@@ -31,6 +31,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("folder", type=Path, metavar="FOLDER", help="where the rooms are kept")
     add("--record", type=Path, nargs="+", default=[], metavar="SCENARIO", help="rooms to add")
+    # It shows the filter without the tracker's mistakes; what this option gains was not recorded. It is off since no
+    # room has the truth. Turn it on to tell whose fault a loss is. No journal entry covers it; journal/holders.md makes
+    # such a comparison.
     add("--oracle", action="store_true", help="make their tracks with the truth's help, not with the tracker")
     add("--speech", type=Path, metavar="DIR", help="real voices, in LibriSpeech layout")
     add("--noises", type=Path, metavar="DIR", help="recorded noises, as KIND/*.ogg")

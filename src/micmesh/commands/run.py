@@ -29,14 +29,25 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("scenario", type=Path, metavar="SCENARIO.toml")
     add("--out", type=Path, required=True, metavar="RUN", help="a new or empty folder for the run")
+    # Recorded speech and noises are what the reported figures use; what they change in `gain_db` was not measured in
+    # pairs. They are off since none is shipped. Give them for any figure that is to be reported. See journal/day.md,
+    # and journal/hypotheses.md for how alike the synthetic voices are.
     add("--speech", type=Path, metavar="DIR", help="speech in LibriSpeech layout (default: synthetic voices)")
     add("--noises", type=Path, metavar="DIR", help="recorded noises, as KIND/*.ogg (default: made-up ones)")
     add("--port", type=int, help="of the live API and the page (default: any that is free)")
+    # It gives the same bytes for the same seed, on any number of cores. It is off since stations then compute in no
+    # time, so delays are only a floor. Turn it on to compare many rooms in pairs. Its saving of time was not measured.
+    # See journal/lab.md.
     add("--virtual", action="store_true", help="run on virtual time: the same bytes for the same seed")
+    # It lets the checker score captions by the clear signal, which had 4.3 ± 1.3 points fewer word errors. It is off
+    # since it adds 89 ± 24 kbps to the room's peak. Turn it on to measure captions. See journal/clear.md.
     add("--clear", action="store_true", help="also ask for the clear signal, and record it in RUN/clear")
     add_settings(parser)
     add("--disks", type=Path, metavar="DIR", help="where nodes and the archive keep their data (default: RUN/disks)")
     add = parser.add_argument_group("several machines, numbered from 0").add_argument
+    # Several machines carried 1,800 nodes, where one carries 480 in full. It is off since each machine must be started
+    # by hand. Turn it on, with the options below, for a venue that one cannot carry. See journal/scale.md and
+    # journal/cpu.md.
     add("--machines", metavar="HOST[:PORT],...", help="all of them, in the same order on each")
     add("--machine", type=int, metavar="N", help="which of them this is")
     add("--rooms-on", type=_numbers, default=(), metavar="N,...", help="where whole rooms go (default: on all)")

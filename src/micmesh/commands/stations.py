@@ -26,10 +26,17 @@ def open_radio(arguments: argparse.Namespace, name: bytes, local_s: Callable[[in
 
 
 def add_settings(parser: argparse.ArgumentParser) -> None:
+    # The guard is on. 0.4 gained 0.9 ± 0.2 dB more, but two scenarios then missed the 1 dB promise. Lower it only where
+    # gain matters more than the promise. What 0 gains is in journal/guard-on-the-mesh.md, and the choice of 1 in
+    # journal/day.md.
     meaning = "trades gain for the 1 dB promise: more is safer, 0 is no guard (default: %(default)g)"
     parser.add_argument("--caution", type=float, default=1.0, help=meaning)
+    # `silent` leaks 8 dB less, and is off since it misses the 1 dB promise 2.6 times as often. Turn it on where leaks
+    # matter more. See `NodeSettings.silent_rests` and journal/guard-on-the-mesh.md.
     meaning = "between its talker's turns a stream is silent, or open to its microphone when in doubt (%(default)s)"
     parser.add_argument("--rests", choices=["silent", "open"], default="open", help=meaning)
+    # It saves a tenth of the CPU, and is off since it gains 1.4 dB less. Turn it on to study the textbook form. See
+    # `NodeSettings.danse` and journal/danse-between-groups.md.
     meaning = "each head uses its own group, and one fused signal from each other group; set it on all nodes or none"
     parser.add_argument("--danse", action="store_true", help=meaning)
 
@@ -49,6 +56,9 @@ def log_note(note: Note) -> None:
 
 
 def add_trust_argument(parser: argparse.ArgumentParser) -> None:
+    # It keeps a stranger's gateway from enrolling a new node, which is no gain that can be measured. It is off since
+    # the fingerprint must be copied by hand. Give it on any network that others can join. See
+    # journal/bugs/L6-strangers-at-enrolment-and-ports.md.
     parser.add_argument("--trust", metavar="FINGERPRINT", help="let only this gateway enrol a node that is new")
 
 

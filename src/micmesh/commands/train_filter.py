@@ -36,11 +36,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--examples", type=Path, required=True, metavar="DIR", help="where the rooms are kept, and found again")
     add("--speech", type=Path, metavar="DIR", help="speech in LibriSpeech layout (default: synthetic voices)")
     add("--noises", type=Path, metavar="DIR", help="recorded noises (default: made-up ones)")
+    # Measured responses colour microphones as real ones are; what training gains by that was not measured apart. It is
+    # off since no such file is shipped. Give one for weights that are to be shipped. No journal entry covers it;
+    # journal/real-rooms.md has what such microphones cost.
     add("--responses", type=Path, metavar="FILE.npy", help="measured responses, to cut microphones' filters from")
     add("--recipe", type=Path, default=DEFAULT_RECIPE, metavar="FILE.toml")
     add("--stage", type=int, metavar="N", help="only this stage, counted from 0, starting from the weights in --resume")
     add("--resume", type=Path, metavar="FILE.npz")
+    # The mean of earlier and later weights gained about 0.6 dB at equal misses in replays, and 0.1 ± 0.4 on the mesh.
+    # It is off since it needs earlier weights. Give them after training on from them. See
+    # journal/filter-in-wide-rooms.md.
     add("--average-with", type=Path, metavar="FILE.npz", help="earlier weights, to average the result with")
+    # Calibration took misses from 316 to 291 at equal gain. It is off since it is a run of its own, after the stages.
+    # Turn it on for new weights. See journal/guard-on-the-mesh.md.
     add("--calibrate", action="store_true", help="follow the recipe's calibration, and not its stages")
     add("--commit", default="", help="of the code, to record in the weights")
     add("--jobs", type=int, default=job_limit(), metavar="N", help="workers on this machine")

@@ -35,6 +35,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seeds", type=int, nargs=2, default=(0, 0), metavar=("FROM", "TO"), help="rooms to gather")
     parser.add_argument("--speech", type=Path, metavar="DIR", help="hundreds of readers, in LibriSpeech layout")
     parser.add_argument("--noises", type=Path, metavar="DIR", help="recorded noises, as KIND/*.ogg")
+    # Measured responses colour microphones as real ones are; what training gains by that was not measured apart. It is
+    # off since no such file is shipped. Give one for weights that are to be shipped. No journal entry covers it;
+    # journal/real-rooms.md has what such microphones cost.
     parser.add_argument("--responses", type=Path, metavar="FILE", help="measured ones, to colour some microphones")
     parser.add_argument("--fit", action="store_true", help="learn from all that is in FOLDER")
     parser.add_argument("--steps", type=int, nargs=2, default=(10_000, 5_000), metavar=("DETECTOR", "ASSOCIATION"))

@@ -48,6 +48,9 @@ class Radio(_Table, frozen=True):
     burst_ms: NotNegative = 20
     delay_ms: NotNegative = 3
     jitter_ms: NotNegative = 2
+    # The next two make the channel more like Wi-Fi, and so test more; they gain the mesh nothing. They are off so that
+    # the reported figures are of a plain lossy channel. Turn them on, as scenarios/wifi.toml does, after a change to
+    # what is sent. Only an earlier design's figures are recorded, in journal/replaced/protection.md.
     toll_us: NotNegative = 0  # airtime that each datagram takes, besides its bytes
     shared_loss: Share = 0.0  # of datagrams, which every receiver misses
 
@@ -80,38 +83,71 @@ class Room(_Table, frozen=True):
     rt60_s: Positive = 0.5
     layout: Layout = "rounds"
     nodes: Annotated[int, Meta(ge=1, le=250)] = 60
+    # Three microphones a node gained 12.65 dB where one gained 12.46. It is 1 since each takes as long again to render.
+    # Raise it to try DANSE within a node. See journal/danse.md.
     mics_per_node: Annotated[int, Meta(ge=1, le=8)] = 1
     talkers: Number = 8
     at_once: Positive = 1.3
+    # Off, so that all talk alike. With a lectern, 1 cost 3.1 dB where 0 cost 1.2. Turn it on for a keynote or a panel.
+    # See journal/real-rooms.md.
     skew: Annotated[float, Meta(ge=0, le=10)] = 0.0
     sway_cm: Annotated[float, Meta(ge=0, le=30)] = 3
     snr_db: Annotated[float, Meta(ge=-10, le=120)] = 25
     drift_ppm: Annotated[float, Meta(ge=0, le=2000)] = 100
     wander_ppm: Annotated[float, Meta(ge=0, le=200)] = 1
+    # The keys from here to `slow_nodes` add a real room's hazards. They gain the mesh nothing, and show what it loses
+    # outside the lab. They are off so that a scenario has only the hazards that it names, and older ones play as they
+    # did. Turn one on to study it, or let `micmesh day --real` draw them. The costs beside them are falls of `gain_db`
+    # with version 0.2's nodes, from journal/real-rooms.md, unless they name another entry.
+    #
+    # Its cost was not measured apart; journal/moving-talkers.md has the model.
     walks: tuple[Walk, ...] = ()
+    # Its cost was not measured apart, and no journal entry covers it.
     bad_mics: tuple[BadMic, ...] = ()
+    # 1 cost 9.5 dB, and 0.5 cost 5.0.
     restless: Share = 0.0
+    # 1 cost no gain (-1.2 dB), but word errors rose from 24% to 35%.
     interjections: Share = 0.0
+    # 1 cost 4.7 dB.
     mic_spread: Share = 0.0
+    # 24 cost 11.3 dB.
     clatter_per_min: PerMinute = 0
+    # 5 cost 16.4 dB.
     applause_per_min: Annotated[float, Meta(ge=0, le=12)] = 0
+    # 4 cost 9.1 dB.
     moved_mics_per_min: Annotated[float, Meta(ge=0, le=30)] = 0
+    # 3.5 cost 1.2 dB.
     lectern_m: Annotated[float, Meta(ge=0, le=100)] = 0
+    # A presenter at a lectern cost 4.6 dB, and a roving microphone 15.0.
     pa: Literal["none", "presenter", "roving"] = "none"
     pa_loudspeakers: Annotated[int, Meta(ge=1, le=16)] = 4
     pa_db: RelativeDb = 10  # over talker 0's own sound, in mean power over the nodes
     pa_delay_ms: Annotated[float, Meta(ge=1, le=100)] | None = None  # by default, drawn from 10 to 20
+    # This one helps: other roving panels gained 4.2 dB with it, and 1.8 without (journal/holders.md).
     desk_feed: bool = False
+    # With 0.33, rooms gained 8.5 dB, and 92% of talkers were found (journal/holders.md).
     node_spread: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    # 80 cost 2.1 dB (journal/late-cards.md).
     capture_delay_ms: Annotated[float, Meta(ge=0, le=1000)] = 0
+    # It cost 0.2 ± 0.4 dB, and misses rose from 127 to 413 (journal/day.md).
     equal_voices: bool = False
+    # -15 cost 2.9 dB.
     crowd_db: RelativeDb | None = None
+    # Its cost was not measured apart.
     music_db: RelativeDb | None = None
+    # Four who left, four who came and a swap cost 5.8 dB.
     changes: tuple[Change, ...] = ()
+    # It cost 4.9 dB.
     mic_responses: str | None = None  # a file like `responses`, from whose first 2.5 ms microphones' own are cut
+    # One measured room gained -2.2 dB.
     responses: str | None = None  # a file of measured impulse responses, in place of the simulated room
+    # No cost can be measured, since a recording has no truth. No journal entry covers it.
     recording: str | None = None  # takes the place of every key above that describes sound
+    # With 1, the median delay of one room rose from 137 to 178 ms.
     slow_nodes: Share = 0.0
+    # With it, a room whose gateway was gone for good was live again in 1.2 to 1.4 s, and without it never. It is off
+    # since a room has one gateway unless it is given two. Turn it on to try takeovers and splits. See
+    # journal/live-path.md.
     standby_gateway: bool = False
 
 
@@ -122,6 +158,10 @@ class Fault(_Table, frozen=True):
     room: str | None = None
     count: Count = 1
     for_s: Positive | None = None
+    # `disk`, `one_way` and `with_gateway` make a fault harder, and so test more; what each finds was not counted. They
+    # are off so that a fault is the plain one unless it says otherwise. Turn them on after a change to saving,
+    # elections or takeovers. See journal/explorer.md, journal/failover.md and
+    # journal/bugs/L13-what-the-checkers-did-not-see.md.
     disk: Literal["kept", "empty", "old"] = "kept"
     every_s: Annotated[float, Meta(ge=0.1, le=_LARGEST)] | None = None
     one_way: bool = False

@@ -21,6 +21,12 @@ _IN_STEP_DRIFT = 3.5  # samples in all. Restless talkers can look like more, but
 _PIECE = 2**16
 
 
+# `caution` is the guard, which makes a frame seldom worse than the best microphone. The guarded filter gained 7.7 dB in
+# a replay of the mesh, against 12.0 with no guard, which missed the 1 dB promise in 0.5 to 20% of frames. The guard is
+# off since the library gains most without it. Set it to 1 if no frame should be worse than the best microphone. See
+# journal/guard-on-the-mesh.md; it was not measured in the library's own rooms (journal/library.md). `in_step=True`
+# skips the alignment, which costs 0.1 dB. It is off since only the caller can be sure of one clock: give it for the
+# channels of one recorder.
 def separate(
     microphones: ArrayLike | Sequence[ArrayLike], *, rate_hz: int, in_step: bool | None = None, caution: float = 0.0
 ) -> Samples:

@@ -36,6 +36,8 @@ class Exporter:
         self, request: web.Request, meeting: Meeting, meeting_file: Path, require_allowed: Callable[[], None]
     ) -> web.StreamResponse:
         """Making and sending can take many minutes, so nothing more goes once `require_allowed` raises RefusalError."""
+        # `gate=off` keeps the 0.14% of a talker's own energy that the gate mutes. It is not the default since word
+        # errors are then 27.8%, and not 26.9%. Ask for it to get the exact frames. See journal/gate.md.
         if (gate := _GATES.get(request.query.get("gate", "on"))) is None:
             raise RefusalError(400, "gate must be on or off")
         async with self._turn:

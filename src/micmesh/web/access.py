@@ -40,6 +40,9 @@ def offered_token(headers: Mapping[str, str], query: Mapping[str, str]) -> str:
 class Access:
     host: str = "127.0.0.1"
     port: int = 8700
+    # A token shuts strangers out, and any address but loopback needs one. TLS hides it and the sound, and made no frame
+    # late. Both are off since each needs a secret from the operator. Turn both on for clients on other machines. See
+    # journal/floods.md and journal/front-door-attack.md.
     token: str | None = None
     tls_cert: Path | None = None  # PEM; it may hold the key too
     tls_key: Path | None = None

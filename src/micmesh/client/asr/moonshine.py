@@ -32,6 +32,10 @@ class _Reading(NamedTuple):
 class Recogniser:
     """By default it decodes greedily and gives every reading. The word errors of signals are measured that way."""
 
+    # Four `beams` save 1.9 ± 0.3 points of word errors for 1.4 times the CPU, and a `least_score` of -0.7 about half a
+    # point. `drops_loops` takes the words out of babble; its effect on word errors was not measured. All three are off
+    # so that signals are scored by the plain recogniser. Turn them on for captions, by `for_captions`. See
+    # journal/clear.md.
     def __init__(self, beams: int = 1, least_score: float = -math.inf, drops_loops: bool = False) -> None:
         """A phrase has no words if the mean log chance of its tokens is below `least_score`."""
         self._drops_loops = drops_loops

@@ -25,6 +25,8 @@ _FADE_PER_ERROR = 0.25  # the most that fading from or to silence may add to a f
 
 
 class Guard:
+    # `silent_rests` leaks less, and is off since it misses the 1 dB promise more. `NodeSettings.silent_rests` has the
+    # figures, and says when to turn it on. See journal/guard-on-the-mesh.md.
     def __init__(self, caution: float, silent_rests: bool = False) -> None:
         self._policy = Policy(caution, silent_rests)
         self._floor = NoiseFloor()

@@ -90,6 +90,8 @@ def load_weights(file: Path) -> dict[str, Floats]:
 _load_once = cache(load_weights)
 
 
+# `danse` gives the weights for `--danse`, which gained 0.5 ± 0.4 dB more there than the default's. It is off since that
+# setting is, and is for no other use. See journal/danse-between-groups.md.
 def trained_weights(danse: bool = False) -> Mapping[str, Floats]:
     """With `danse`, those for a head that has one fused signal from each other group."""
     return _load_once(DANSE_WEIGHTS_FILE if danse else WEIGHTS_FILE)

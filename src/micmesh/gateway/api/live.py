@@ -61,6 +61,8 @@ class LiveApi:
 
     async def _live(self, request: web.Request) -> web.StreamResponse:
         require_room(request, self._room)
+        # `signal=clear` has fewer word errors. It is off since it keeps no 1 dB promise, is not saved, and costs air
+        # and CPU. Ask for it for a listener or a recogniser. `Client.frames` has the figures. See journal/clear.md.
         if (signal := request.query.get("signal")) not in (None, "clear"):
             raise RefusalError(400, "signal= must be clear, or be left out")
         # A client of the clear signal gets no `saved`, so it has missed none.

@@ -19,6 +19,8 @@ from micmesh.lab.check.run import Run
 from micmesh.lab.scenario import Room
 
 
+# `words` adds word errors, and is off since it takes 2.5 times as long. Turn it on after a change to the sound or the
+# captions. See journal/checker.md.
 def check_run(folder: Path, *, words: bool = False, html: bool = True, jobs: int = 1) -> Figures:
     """Writes report.json, report.html and detail/ into the run's folder, and returns the report."""
     run = Run.load(folder)

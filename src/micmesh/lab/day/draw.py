@@ -93,6 +93,10 @@ if __name__ == "__main__":
     cli.add_argument("out", type=Path)
     cli.add_argument("--first-seed", type=int, required=True)
     cli.add_argument("--rooms", type=int, default=100)
+    # It draws a real room's hazards, and is off since they are in a scenario. Turn it on as for `micmesh day --real`,
+    # whose comment has the figures. See journal/real-rooms.md.
+    # It draws a real room's hazards, and is off since they are in a scenario. Turn it on as for `micmesh day --real`,
+    # whose comment has the figures. See journal/real-rooms.md.
     cli.add_argument("--real", action="store_true")
     args = cli.parse_args()
     args.out.mkdir(parents=True, exist_ok=True)

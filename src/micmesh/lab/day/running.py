@@ -61,6 +61,7 @@ class Day:
     room_keys: tuple[str, ...] = ()
     methods: Sequence[str] = (MESH,)
     keep_runs: bool = False
+    # Off, to spare the disk. The comment on `micmesh day --cache` says what it saves and when (journal/real-rooms.md).
     use_cache: bool = False  # without it, each room is rendered beside its run and goes with it
 
     @property

@@ -38,6 +38,7 @@ class Schedule:
     nodes: int = 7
     loss: float = 0.02
     cast: tuple[ScriptedTalker, ...] = (ScriptedTalker(-math.inf, math.inf, math.inf),) * 2
+    # `standby_gateway` is off, as in a scenario, whose comment says what it gains and when (journal/live-path.md).
     standby_gateway: bool = False
 
 

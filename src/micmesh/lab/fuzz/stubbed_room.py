@@ -24,6 +24,7 @@ class StubbedRoom(ExitStack):
         nodes: int = 6,
         talkers: int = 2,
         seed: int = 1,
+        # `standby_gateway` is off, as in a scenario, whose comment says what it gains and when (journal/live-path.md).
         standby_gateway: bool = False,
         loss: float = 0.02,
     ) -> None:

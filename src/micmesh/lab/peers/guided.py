@@ -27,6 +27,8 @@ _LOADING = 1e-4
 def guided(
     given: Given,
     *,
+    # It took word errors from 26.2% to 23.3%, and is off since the gain fell from 5.0 dB to 1.4. The peer `gss-wpe`
+    # turns it on, to compare word errors. See journal/peers.md.
     dereverberate: bool = False,
     mics: int = 24,
     window: int = 1024,

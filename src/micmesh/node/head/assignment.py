@@ -21,6 +21,8 @@ class Assignment:
         return self.emits + self.standby_for
 
 
+# `danse` saves CPU, and is off since it gains less. `NodeSettings.danse` has the figures, and says when to turn it on.
+# See journal/danse-between-groups.md.
 def assignment_of(me: int, plan: Plan, light: bool = False, danse: bool = False) -> Assignment:
     staffed = [group for group in plan.groups if group.nodes]
     emits = tuple(group for group in staffed if group.head == me)

@@ -28,8 +28,12 @@ class Conditions(NamedTuple):
     senders: int = 24
     signal_bytes: int = 320
     loss: float = 0.002  # of blocks, after all repair
+    # Off, so that a replay scores the filter and not the radio. Training draws it, to teach the filter missing nodes;
+    # that gain was not measured. No journal entry covers it.
     outages_per_s: float = 0.0  # in which several nodes are not heard for a while
     raw_share: float = 1.0  # of references that are as if the head's own, and so never coded or lost
+    # Off, since it is off on the mesh: `NodeSettings.danse` says why. Turn it on to train or replay the weights for
+    # `--danse`. See journal/danse-between-groups.md.
     danse: bool = False
 
     @classmethod

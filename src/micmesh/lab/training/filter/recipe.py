@@ -17,6 +17,8 @@ class LossWeights(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     powers: float
     activity: float
     risk: float
+    # Off, since only the last stage was trained with it, and its gain was not measured apart from that stage's. Give it
+    # to repeat that stage. See journal/filter-in-wide-rooms.md.
     spectrum: float = 0.0  # of compressed magnitudes
 
 
@@ -33,7 +35,11 @@ class Stage(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     frames_per_step: int  # of each worker, in a room of middling cost
     learning_rate: float
     loss: LossWeights
+    # Off, since a stage should finish lowering its rate. It gains nothing that was measured, and is given only to
+    # repeat a stage that was cut short. See journal/filter-in-wide-rooms.md.
     stop_after: int | None = None  # so many of the steps, and leave the next stage to finish lowering the rate
+    # Off, since it is off on the mesh. Such training gained 0.5 ± 0.4 dB there. Turn it on only for the weights of
+    # `--danse`. See journal/danse-between-groups.md.
     danse: bool = False  # a head has its own group's signals, and one fused signal from each other group
 
 
@@ -48,6 +54,8 @@ class Calibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     learning_rate: float
     weight_decay: float
     noise: float  # on the evidence, drawn once a span, so that the head cannot tell the rooms apart
+    # Off, since it is off on the mesh, and a first trial gained nothing: 3.65 dB and 282 misses, against 3.96 and 265.
+    # Turn it on only to try that again. See journal/danse-between-groups.md.
     danse: bool = False  # the mesh runs with `--danse`, and with the weights for it
 
 
