@@ -182,6 +182,9 @@ whether muted sound stays out with a clock that has gone back, any new fix on re
 | lasting | 741000-741065 | before | none |
 | brief | 742000-742064 | with Y10 to Y12 | 742048 (Y13) |
 | splits | 742000-742065 | with Y10 to Y12 | none |
+| brief, and splits | 743000-743077, and to 743078 | with C3's parts apart too | none |
+| lasting | 744000-744048 | the same | 744043 ([Y14](bugs/Y14-sound-from-before-any-gateway-is-misdated.md), open) |
+| brief, and splits | 745000-745030 | with all | none |
 
 ## What the fixes left
 Every file in [bugs](bugs) that said "fixed" was read for what it admits.
@@ -252,9 +255,6 @@ were each killed and paused, and a link was down for 6 s five times.
 **What held.** One real room of the audit, with a chair (seed 850900, 100 s, 21 faults): its erasure was answered with 503, then made, and judged.
 
 **Only read:** M10 to M15, `State.dated`, the `watched` spans and `correction_s`. None of the three mends has been attacked.
-| brief, and splits | 743000-743077, and to 743078 | with C3's parts apart too | none |
-| lasting | 744000-744048 | the same | 744043 ([Y14](bugs/Y14-sound-from-before-any-gateway-is-misdated.md), open) |
-| brief, and splits | 745000-745030 | with all | none |
 
 ## The last fixes
 All on virtual time, and in a few minutes. Nothing was mended, and nothing that broke was seen to come of a fix.
@@ -427,7 +427,6 @@ All on virtual time or with a scripted gateway. Nothing here ran as real nodes.
 - By reading, a wrong card delay lasts no longer for the gateway's memory than for the node's own: a reboot between meetings clears it. A stolen node could move room time ahead before, by a new time base.
 - By reading, the proofs in C2, C10 and X2 are sound for the queries that they name, and so are those in G2 and G10.
 
-**Only read:** T10, X11, E7, H5, G8, `Follower._mend`, and the attempts in U52 and U53. **Not tried:** a whole venue that starts on a busy machine.
 **Only read:** T10, X11, E7, H5, G8, `Follower._mend`, and the attempts in U52 and U53. **Not tried:** a whole venue that starts on a busy machine, and whole rooms that reboot on a lossy radio, where a node now takes up to 4.5 s to have room time.
 
 ## Fallbacks and load

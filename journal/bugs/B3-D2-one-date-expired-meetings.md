@@ -10,8 +10,7 @@ erased within seconds.
 **Cause.** Expiry compared one clock's date with the close's. A clock that was behind at the close did the same once it was
 mended.
 
-**Fix.** A meeting expires when a proxy has run for its retention since the close, or when the proxy's clock and two archive
-servers' on different machines have each gone on by that much. If only the dates say so, it is withheld, with an alarm, until
+**Fix.** A meeting expires when a proxy has run for its retention since the close. At first the dates of several machines counted too, until [M31](M31-clocks-that-leap-together.md). If only the dates say so, it is withheld, with an alarm, until
 `micmesh meeting settle`.
 
 **Test.** `tests/proxy/test_destroying.py::test_one_wrong_clock_neither_expires_a_meeting_nor_withholds_it`,

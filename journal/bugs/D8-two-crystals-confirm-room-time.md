@@ -1,6 +1,6 @@
 # D8: Stolen nodes could move the room's calendar, and stop the room for good
 
-State: fixed
+State: partly fixed
 
 Found by: the review of 0b20f5c, in its part on security.
 
@@ -12,8 +12,11 @@ calendar a year on, and no frame came again. After a first fix, two stolen nodes
 **Fix.** Each node answers a takeover with the Unix time that its own crystal has counted on. Room time moves a gateway's clock, or gives old slots their meaning,
 only if it agrees with that clock, or if two nodes and most of those that tell a time confirm it. The gateway stops waiting for answers early only when most of the room agrees.
 
-Thieves who are most of the nodes that a gateway hears still can. A gateway whose machine booted with a wrong date, in an honest room, hears just the same, and must follow.
+**Open:** thieves who are most of the nodes that a gateway hears can still move its clock. No fix is possible from the nodes alone: a gateway whose machine booted with a
+wrong date, in an honest room, hears just the same, and must follow. A fix is left to try where the proxy or the archive answers, since their dates would side with the
+gateway's own.
 
 **Test.** `tests/gateway/test_calendar.py::test_a_stolen_node_can_neither_move_the_calendar_nor_stop_the_room_for_good`, `::test_stolen_nodes_cannot_move_the_calendar_unless_they_are_most`.
+The expected failure is the case `most` of that last test.
 
 **Cost.** Nine bytes in each answer. A restarted gateway waits up to 0.2 s before it checks its clock. If fewer than two nodes remember a leader, it keeps its machine's time, as after a blackout.

@@ -1,6 +1,6 @@
 # F4: One voice that went to and fro became two people
 
-State: fixed
+State: partly fixed
 
 Found by: the review of 0b20f5c, in its part on the 1 dB promise.
 
@@ -13,6 +13,10 @@ Once all 16 hypotheses had two persons, no doubt was listed either.
 And a voice that matches makes a doubt, whatever the hypotheses say. So a double that is not yet joined carries its microphone.
 A first form waited for 3 s, and gave a voice with shorter turns a new stream in one turn of four. It also joined two people who sound alike, so a far seat or little speech needs e^8 again: [W70](W70-alike-voices-became-one-person.md).
 
+**Open:** a voice that matches itself by under e^8 at a far place keeps two streams, which doubt each other. An attempt failed: a bar of e^5 there joined two people,
+which is [W70](W70-alike-voices-became-one-person.md), as are twins. A better speaker net is left to try.
+
 **Test.** `tests/dsp/test_talkers.py::test_one_voice_that_goes_to_and_fro_is_not_split_into_two_people`, and the three after it.
+The expected failure is `tests/dsp/test_talkers.py::test_one_voice_that_sounds_a_little_different_at_a_far_place_keeps_one_stream`.
 
 **Cost.** Twins who never speak at once come to share a stream, and may be linked; in a script that happened from a match of e^3. People who only sound alike leak into each other's streams. [The paired rooms](../fixes.md#the-second-batch) have the figures.

@@ -17,7 +17,7 @@ cards up to 45 ms late, today's finds 74 and raises no false alarm. Others found
 **No system can find them all.** *A shared delay:* in one history every card is prompt, and a word is spoken at noon. In the other every card is 30 ms late, reports nothing, and the word is spoken 30 ms before noon.
 Every node gets the same samples at the same times, and nodes make no sound of their own. The right dates differ by 30 ms, where 10 are allowed.
 *One card's delay:* while one talker has spoken, or two, a microphone can be moved 1.7 m further from both, along a hyperbola, with a card that is 5 ms prompter and more gain. Where echoes are weak its speech is the same, and its right dates
-differ by 5 ms. Talkers at more places would narrow that, but only after frames have gone out, and each correction would make a stream jump. That was not built.
+differ by 5 ms. Talkers at more places would narrow that, but only after frames have gone out, and each correction would make a stream jump. That was not built, and is left to try.
 An operator who knows the delays gives them as `--card-delay-ms`, and then nothing is guessed. [clocks.md](../clocks.md) has what is left in ten rooms.
 
 **Test.** The expected failures `tests/lab/test_sound.py::test_frames_of_late_sound_cards_say_when_they_were_captured[aspen-34]` and

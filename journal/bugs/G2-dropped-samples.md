@@ -14,7 +14,7 @@ early.
 merely busy lost 1.5 s at each slip, on all its nodes at once, so the limit is now 10 ms, which `captured_at` allows. **Open:** a drop that is smaller than
 that, or than the source's usual unevenness, cannot be told from lateness unless the card flags it. Its sound is misdated by that much for 1.5 s, and a stream may jump.
 **No node can do better.** In one history a pipe drops 8 ms. In the other it drops nothing, and a busy machine holds every piece up by 8 ms for a second. The same pieces come at the same times
-(`::test_a_drop_of_one_piece_cannot_be_told_in_time_from_a_machine_that_is_busy_for_a_second`), and their true moments differ by 8 ms. Either date is wrong in one history, and to wait withholds the second's frames past 250 ms.
+(`tests/devices/test_live_sound.py::test_a_drop_of_one_piece_cannot_be_told_in_time_from_a_machine_that_is_busy_for_a_second`), and their true moments differ by 8 ms. Either date is wrong in one history, and to wait withholds the second's frames past 250 ms.
 A drop while a node starts is [Z1](Z1-a-drop-while-a-node-starts.md).
 
 **Test.** `tests/devices/test_live_sound.py::test_after_a_card_drops_samples_no_sound_is_given_as_another_moments`, the three after it,

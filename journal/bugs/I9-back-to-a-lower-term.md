@@ -1,6 +1,6 @@
 # I9: Epochs fell when the proxy went back to an older leader
 
-State: fixed
+State: partly fixed
 
 Found by: the review of 0b20f5c, in its part on a deployed venue.
 
@@ -14,10 +14,14 @@ That request at first followed redirects, so a stolen gateway could send the pro
 untold, behind a later successor. Both are mended.
 A proxy that restarted forgot the highest term, and followed the older leader: streams that had been taken over got 560 more live frames in 18 s.
 It now writes the term and its gateway to `leaders.json` before it follows them. If that file is lost too, the older leader still gives way once it reaches
-the archive, where its successor has left its term. With neither, nothing that knew of the successor is within reach.
+the archive, where its successor has left its term.
+
+**Open:** with neither the file nor the archive, the proxy follows the older leader, so epochs can fall. No fix is possible that serves the room: nothing that knew of the
+successor is within reach, so the proxy sees what it would at its first start beside a dead standby.
 
 **Test.** `tests/proxy/test_leaders.py::test_a_gateway_that_goes_on_behind_a_lost_successor_is_told_to_give_way_and_is_followed_only_afterwards` and
 `tests/field/test_site_splits.py::test_epochs_do_not_fall_when_the_proxy_loses_the_newer_leader`.
 `tests/proxy/test_leaders.py::test_a_proxy_that_restarts_does_not_follow_a_gateway_that_goes_on_behind_a_lost_successor` shows whom the proxy follows, and has no client.
+The expected failure is `tests/proxy/test_leaders.py::test_a_proxy_that_has_lost_its_file_does_not_follow_a_gateway_behind_a_lost_successor`.
 
 **Cost.** One more takeover, which made clients wait 10 s in one play, and one new request from the proxy to a gateway. Each takeover waits for one synced file, and for at most 0.5 s.

@@ -16,7 +16,7 @@ even after it is done. An erasure that has waited for five minutes, and an expir
 **Test.**
 `tests/proxy/test_destroying.py::test_a_deletion_covers_sound_that_is_saved_later_though_the_room_is_ahead_of_the_servers`,
 `tests/proxy/test_destroying.py::test_sound_that_a_keeper_hands_over_after_a_deletion_in_a_blind_span_does_not_go_unnoticed`,
-`tests/proxy/test_destroying.py::test_a_meeting_expires_after_an_outage_if_two_machines_agree_and_otherwise_raises_an_alarm`,
+`tests/proxy/test_destroying.py::test_after_an_outage_a_meeting_raises_an_alarm_and_expires_once_the_proxy_has_run_for_its_retention`,
 `tests/proxy/test_destroying.py::test_an_erasure_that_is_held_up_raises_an_alarm`
 
 **Cost.** A deleted meeting's file, without its title and talkers, stays for as long as it is watched.

@@ -1,6 +1,6 @@
 # L6: A stranger could be approved, take new nodes, or race for a port
 
-State: fixed
+State: partly fixed
 
 Found by: the review of 0b20f5c, as a lead from its part on security.
 
@@ -14,10 +14,14 @@ need `--trust`. The host holds the ports of the gateway and the proxy for as lon
 cannot share a port, so the archive speaks TLS, with a certificate that follows from its token.
 At first the closed connections of an older version kept the host from holding its ports, for a minute after an upgrade.
 
+**Open:** another user of the machine can keep an archive server from restarting, by sitting on its port. A fix is left to try: the host could hold that port, and pass
+its connections on. Such a user can also pose as the pages while `micmesh host` is not running and has no `--tls-cert`, which no program can prevent while it does not
+run.
+
 **Test.** `tests/trust/test_fleet_page.py::test_a_stranger_who_waits_is_not_approved_with_the_others`,
 `tests/field/test_guide.py::test_new_microphones_do_not_join_without_a_gateway_to_trust`,
 `tests/field/test_guide.py::test_another_user_who_races_for_a_port_while_its_server_restarts_is_sent_no_secret`,
 `tests/field/test_guide.py::test_the_host_can_hold_a_port_that_an_earlier_server_has_just_left`
+The expected failure is `tests/field/test_guide.py::test_another_user_cannot_take_the_port_of_an_archive_server_that_restarts`.
 
-**Cost.** One more thing to copy each way. The cost of TLS to the archive was not measured. Another user can still keep an archive server
-from restarting, by sitting on its port, or pose as the pages while `micmesh host` is not running and has no `--tls-cert`.
+**Cost.** One more thing to copy each way. The cost of TLS to the archive was not measured.

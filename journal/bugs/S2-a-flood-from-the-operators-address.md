@@ -15,10 +15,10 @@ At first, pings kept such a line open after its token was revoked, though it cou
 
 What is left cannot be mended for an ordinary TLS client that has yet to connect. Take 400 greetings from one address, of which one is the operator's. Until it is answered,
 each is as any other: the token comes only after the handshake. So the proxy sees the same whichever it is, and whatever order it takes, in one such history the operator's is last.
-A cap on handshakes was tried, and cut off honest clients.
+A cap on handshakes was tried, and cut off honest clients. For a browser that has connected before, a fix is left to try: its greeting has a session ticket, which could let it pass.
 
 **Test.** `tests/proxy/test_floods.py::test_a_mute_over_a_line_that_is_held_waits_for_no_greeting_from_its_own_address`,
-`tests/proxy/test_pages_under_faults.py::test_an_open_page_mutes_the_room_though_no_new_connection_gets_through`. In `test_floods.py::test_an_operator_does_not_wait_for_a_volley_of_tls_greetings`,
+`tests/proxy/test_pages_under_faults.py::test_an_open_page_mutes_the_room_though_no_new_connection_gets_through`. In `tests/proxy/test_floods.py::test_an_operator_does_not_wait_for_a_volley_of_tls_greetings`,
 the case `the operator's own and goes on` is expected to fail.
 
 **Cost.** One more connection for each open page of an operator's. A connection in the middle of a queue waits up to twice as long for its first turn, and requests may change

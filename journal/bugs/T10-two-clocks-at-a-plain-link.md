@@ -16,7 +16,7 @@ Of 600 random orders of two streams, with clocks up to 0.2 s apart, 24 lost fram
 It allows for the slew at both edges of a hole, and a reader that missed a stream's start takes it to have slewed as far as any can.
 
 It stays open where the successor began the stream by its own clock. Its frames then bear the same labels as those of a gateway with a right clock that began 0.2 s earlier, so no
-reader can tell, and a fixed margin would repeat 0.2 s at every plain link. Machines that agree within 32 ms, as under NTP, are not affected. Undoing I7's fix would repeat whole splits, which is worse.
+reader can tell, and a fixed margin would repeat 0.2 s at every plain link. Machines that agree within 32 ms, as under NTP, are not affected. Undoing I7's fix would repeat whole splits, which is worse. That shows only that no reader can mend it. A fix is left to try in the gateway, which could begin every stream by the room's clock.
 
 **Test.** `tests/gateway/test_split_rooms.py::test_listeners_lose_no_sound_at_a_plain_link_between_gateways_whose_clocks_differ`, and in `tests/test_stitching.py`
 `test_a_plain_link_loses_nothing_and_repeats_little_whichever_gateways_clock_is_ahead` and the three after it.

@@ -13,7 +13,7 @@ sound from before the halt as that of the halt.
 the one that is ahead prevails, and a node whose clock proves to have stood still so long forgets the blocks in its memory.
 At first two masters that were about 0.7 s apart each took the other for behind, by the radio's delay, and the room stayed split. Now one yields to another that is 0.35 s ahead. And a gateway whose clock was set ahead
 cost the nodes that were asking their room time, so a gateway's answer never prevails by being ahead.
-**Open:** such a halt of the master that ends before any node stands in, which takes 0.8 to 4 s. To the others its beacons look as if they queued, so they coast for some 20 s, and then follow it back. No real machine was suspended.
+**Open:** such a halt of the master that ends before any node stands in, which takes 0.8 to 4 s. To the others its beacons look as if they queued, so they coast for some 20 s, and then follow it back. A fix is left to try: a follower whose round trips are quick knows that nothing queues, and could tell the master that it is behind. No real machine was suspended.
 
 **Test.** `tests/devices/test_suspension.py`, `tests/protocol/test_timekeeper.py::test_a_master_whose_clock_has_stood_still_does_not_take_the_room_back`,
 `::test_a_master_and_its_stand_in_become_one_however_far_apart_they_are`, `::test_a_gateway_whose_own_clock_is_set_ahead_takes_no_node_with_it`,

@@ -1,6 +1,6 @@
 # X5: Three talkers got up to eight streams, and their heads were overloaded
 
-State: fixed
+State: partly fixed
 
 Found by: [the independent check of the promises](../promise-checks.md#seed-850001-at-3d6d4c4), with seed 850001.
 
@@ -14,8 +14,12 @@ So a turn that began a little way off began a track, against the association net
 **Fix.** A track measures how far its mouth strays within a run of hearings, and three times that no longer counts against it. That only takes away a penalty: it never draws two tracks together.
 Two more such rooms of three readers, given to the tracker alone, went from 9 and 10 tracks in 90 s to 4 and 3. Three others kept one or two spare tracks, which identity must join by voice.
 
+**Open:** sway is allowed for only once it has been measured. So a far talker who leans only between turns, or whose coordinator is new, still gets a second track, and a
+second stream until their voice is matched. A fix is left to try: hand the measure on in a track's snapshot, and begin with the room's usual sway.
+
 **Test.** `tests/audit/test_echoing_room.py::test_talkers_who_sway_and_turn_in_an_echoing_room_have_one_stream_each`, and `tests/dsp/test_tracker.py::test_a_far_talker_who_was_seen_to_sway_may_begin_again_a_few_samples_off`.
 The factor of three was chosen with the first test's room among ten.
+The expected failure is the case `leaning only between turns` of that last test.
 
 **Cost.** A swaying far talker is less well told from a neighbour: of four rooms with nodes at one end, one found six tracks for eight people, where it had found seven. A new coordinator measures the sway afresh.
 The overload was not run again as real processes. Under faults, one room of swaying talkers still had doubles, from [another cause](A7-the-1-db-promise-is-missed.md).

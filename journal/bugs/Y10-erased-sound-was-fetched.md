@@ -1,6 +1,6 @@
 # Y10: Sound that was erased while the gateway was away reached live clients
 
-State: fixed
+State: partly fixed
 
 Found by: [an attack on the fixes](../attacks.md#takeovers-and-owed-sound) of takeovers and owed sound.
 
@@ -11,10 +11,14 @@ while the archive was away, and through the proxy if it restarted a second time.
 
 **Fix.** A gateway takes fetched sound from an erased span as the node's word that it lacks that slot. Until the archive or the proxy has spoken to it, all that was said
 over 5 s before its start is a hole: its talkers go on in linked streams, and that sound is owed. The proxy goes on telling a gateway of an erasure, before each client,
-until that gateway has caught up with the archive. Younger sound counts as live, as it does for a gateway that stayed up and was cut off from both.
+until that gateway has caught up with the archive.
 This fix at first lost the words of a talker who had begun in the outage: [S71](S71-first-words-behind-a-hole.md).
+
+**Open:** sound from the last 5 s before its start counts as live, as it does for a gateway that stayed up and was cut off from both. If that has been erased, and neither
+archive nor proxy answers, clients get it. A fix is left to try: owe that sound too, at the price of a plain link at every such restart.
 
 **Test.** `tests/gateway/test_owed_sound.py::test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_archive_is_away_too` and its two neighbours,
 `tests/proxy/test_pauses.py::test_a_deleted_meeting_is_withheld_by_each_gateway_that_starts_while_the_archive_is_away`.
+The expected failure is `tests/gateway/test_owed_sound.py::test_sound_that_was_erased_just_before_a_gateway_starts_reaches_no_client_while_the_archive_is_away`.
 
 **Cost.** With both archive and proxy away, a gateway that was gone for over 5 s is live 3 s later, and the outage's sound stays on the nodes until either is back, for at most 45 minutes.

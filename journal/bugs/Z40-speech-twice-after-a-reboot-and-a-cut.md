@@ -1,6 +1,6 @@
 # Z40: Speech comes twice if the gateway is cut off just after every node has rebooted
 
-State: fixed
+State: partly fixed
 
 Found by: [a reading of what the fixes left](../attacks.md#what-the-fixes-left).
 
@@ -13,6 +13,10 @@ By then the gateway had filled them from the nodes. The stitcher drops repeats o
 **Fix.** If the first plan that a gateway hears after an absence knows none of its streams, and has streams that were born meanwhile, the old ones end where those begin.
 If the room has found nobody they go on, so nothing is lost. If the plans still name one 5 s later, as after a split, the sound since is owed.
 
-**Test.** `tests/node/test_links.py::test_no_speech_comes_twice_if_the_gateway_is_cut_off_just_after_every_node_has_rebooted`.
+**Open:** where talkers were found up to 3 s apart, the first one's speech may repeat for that long, since it is not yet known who is who. In the test that is 2.2 s. A
+fix is left to try: end an old stream where a new one with the same reference begins.
 
-**Cost.** Where talkers were found up to 3 s apart, the first one's speech may repeat for that long, since it is not yet known who is who.
+**Test.** `tests/node/test_links.py::test_no_speech_comes_twice_if_the_gateway_is_cut_off_just_after_every_node_has_rebooted`.
+The expected failure is `tests/node/test_links.py::test_no_speech_comes_twice_after_such_a_reboot_though_a_second_talker_is_found_later`.
+
+**Cost.** None was measured.

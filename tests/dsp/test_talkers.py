@@ -291,6 +291,12 @@ def test_two_neighbours_whose_voices_match_as_one_persons_may_keep_their_streams
     assert take_turns(like_ann=2, kin=-3).streams == {1: FIRST, 2: SECOND}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F4: a far seat needs a match of e^8")
+def test_one_voice_that_sounds_a_little_different_at_a_far_place_keeps_one_stream() -> None:
+    """It matches itself by e^5.5, as the two people of an earlier test do each other."""
+    assert len(take_turns(like_ann=2, kin=-9).streams) == 1
+
+
 def test_two_alike_voices_that_have_spoken_at_once_keep_their_streams_and_doubt_nothing(room: Room) -> None:
     room.talk({1: ANN, 3: CAT}, 3)
     for track in [3, 1] * 6:

@@ -122,7 +122,14 @@ def test_only_a_presenters_track_leaps_to_another_mouth_behind_the_loudspeakers(
     assert after_a_leap(hearings, 30, is_amplified=True).holder == holder
 
 
-@pytest.mark.parametrize(("swing", "tracks"), [(0, 2), (0.6, 1)], ids=["still", "swaying"])
+_UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X5: only sway that was measured is allowed for")
+
+
+@pytest.mark.parametrize(
+    ("swing", "tracks"),
+    [(0, 2), (0.6, 1), pytest.param(0, 1, marks=_UNSEEN)],
+    ids=["still", "swaying", "leaning only between turns"],
+)
 def test_a_far_talker_who_was_seen_to_sway_may_begin_again_a_few_samples_off(swing: float, tracks: int) -> None:
     tracker = TableTracker()
     for refresh, delays in [*enumerate(swing * np.sin(np.arange(24) / 4)), *((60 + it, 1.0) for it in range(8))]:

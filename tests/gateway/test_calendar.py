@@ -83,7 +83,12 @@ def test_a_stolen_node_can_neither_move_the_calendar_nor_stop_the_room_for_good(
         assert room.recovery_s(room.now - 3) < 1
 
 
-@pytest.mark.parametrize("thieves", [(0, 1), (0, 4, 5)], ids=["two of six", "half"])
+_MOST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="D8: most nodes are believed, whoever has them")
+
+
+@pytest.mark.parametrize(
+    "thieves", [(0, 1), (0, 4, 5), pytest.param((0, 1, 3, 4, 5), marks=_MOST)], ids=["two of six", "half", "most"]
+)
 def test_stolen_nodes_cannot_move_the_calendar_unless_they_are_most(thieves: tuple[int, ...]) -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(5)

@@ -92,6 +92,23 @@ def test_the_smaller_side_of_a_room_that_split_in_an_outage_does_not_say_where_t
         assert poor_share(room, 100, 9, 32) < 0.04
 
 
+_HALF = pytest.mark.xfail(strict=True, raises=AssertionError, reason="G1: a plan that only half follow is not noted")
+
+
+@pytest.mark.parametrize("dead", [(1, 3, 4, 8), pytest.param((1, 3, 4, 8, 9), marks=_HALF)], ids=["four", "half"])
+def test_a_talker_who_moved_in_an_outage_is_fetched_from_there_though_nodes_have_died(dead: tuple[int, ...]) -> None:
+    """The talker moves at 20 s. At each place, two of their best three nodes are among the living."""
+    with StubbedRoom(nodes=10, talkers=1) as room:
+        room.cast[0] = ScriptedTalker(-math.inf, math.inf, moves_every_s=20)
+        room.run(6)
+        room.strike(do="kill", target="gateway", for_s=24)
+        room.run(2)
+        for node in dead:
+            room.strike(do="kill", target=node)
+        room.run(34)
+        assert poor_share(room, 20, 9, 29) < 0.04
+
+
 def test_one_keepers_word_does_not_choose_the_microphone() -> None:
     stays = Stays()
     stays.note(1, [Lifetime(7, 0, 2**30, (1,))])

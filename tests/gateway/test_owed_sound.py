@@ -218,6 +218,19 @@ def test_speech_on_the_nodes_disks_outlives_a_power_cut_of_an_hour() -> None:
         assert holes_s(heard_s(room))[0][0] > 16.5
 
 
+_TOO_OLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A1: only the last 30 days have slots")
+
+
+@pytest.mark.parametrize("days", [29, pytest.param(31, marks=_TOO_OLD)])
+def test_speech_on_the_nodes_disks_outlives_a_power_cut_of_weeks(days: int) -> None:
+    """Only the gateway's date can tell how long it was."""
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        reboot_every_node_in_an_outage(room, do="kill")
+        room.world.clocks_ahead_s[GATEWAY_ID] += days * 86_400
+        room.run(20)
+        assert sum(8 < it < 20 for it in heard_s(room)) * SLOT_S > 11
+
+
 def test_speech_on_the_nodes_disks_outlives_their_reboot_though_the_gateways_clock_has_gone_back() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         reboot_every_node_in_an_outage(room, do="kill")
@@ -278,6 +291,20 @@ def test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_archive
         room.run(12)
         assert not [it for it in heard_s(room) if 6 < it < 15]
         assert room.recovery_s(STARTED_AT + 24) < 10
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Y10: the last 5 s before a gateway's start count as live"
+)
+def test_sound_that_was_erased_just_before_a_gateway_starts_reaches_no_client_while_the_archive_is_away() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(4)
+        room.strike(do="kill", target="gateway", for_s=4)
+        room.run(3.5)
+        room._room.archive.memory.delete("stubbed", [Tombstone(STARTED_AT + 5, STARTED_AT + 7)])
+        room.strike(do="kill", target="archive", count=3)
+        room.run(12)
+        assert not [it for it in heard_s(room) if 5 < it < 7]
 
 
 def test_sound_that_may_have_been_erased_in_an_outage_is_fetched_once_the_archive_says_that_it_was_not() -> None:

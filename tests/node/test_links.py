@@ -10,6 +10,7 @@ from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import SameTalker, Talkers, plan_id_of
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.coordinator.handover import Handover
 from micmesh.protocol.messages import TalkerSnapshot
 from micmesh.protocol.plan import GATEWAY_ID
@@ -97,3 +98,17 @@ def test_no_speech_comes_twice_if_the_gateway_is_cut_off_just_after_every_node_h
         room.run(25)
         heard = sorted(frame.captured_at for frame, _ in room.frames if not frame.lost)
         assert sum(max(SLOT_S - (later - earlier), 0) for earlier, later in pairwise(heard)) < 1.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Z40: old streams end where the last new one begins")
+def test_no_speech_comes_twice_after_such_a_reboot_though_a_second_talker_is_found_later() -> None:
+    with StubbedRoom(talkers=2) as room:
+        room.run(9)
+        room.cast[1] = stubs.ScriptedTalker(15.5, math.inf, math.inf)
+        room.strike(do="kill", target="any", count=6, for_s=1)
+        room.run(2)
+        room.strike(do="partition", target="gateway", for_s=9)
+        room.run(25)
+        heard = [(plan_id_of(frame.stream), frame.captured_at) for frame, _ in room.frames if not frame.lost]
+        old = {plan_id for plan_id, at in heard if at < STARTED_AT + 9}
+        assert max(at for it, at in heard if it in old) - min(at for it, at in heard if it not in old) < 1.1

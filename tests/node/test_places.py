@@ -154,9 +154,12 @@ def test_a_pure_vowel_is_not_taken_for_clipping() -> None:
     assert not tracker.faulty
 
 
-@pytest.mark.parametrize(("nodes", "limit"), [(20, 9.0), (4, 9.0), (20, 0.08)])
+_A_FEW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="E1: a few that clip are taken for broken")
+
+
+@pytest.mark.parametrize(("nodes", "limit"), [(20, 9.0), (4, 9.0), (20, 0.08), pytest.param(4, 0.08, marks=_A_FEW)])
 def test_an_alarm_breaks_no_microphone_that_it_reaches(nodes: int, limit: float) -> None:
-    """It reaches the whole room, or a few nodes, or clips the whole room."""
+    """It reaches the whole room, or a few nodes, or clips the whole room, or a few nodes."""
     room, tracker = ToyRoom(24), new_tracker()
     room.talk(0.5, 24, LEFT)
     unreached = room.sound[nodes:].copy()

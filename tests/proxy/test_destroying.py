@@ -729,6 +729,28 @@ def test_a_nameless_stream_from_a_jam_is_withheld_when_a_talker_is_erased(venue:
     venue.play(story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R71: nameless streams are looked for only once")
+def test_a_nameless_stream_that_is_published_after_a_talkers_erasure_is_withheld(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        await asyncio.sleep(10)
+        jammed_at = venue.clock("gateway") + 0.5
+        await venue.speak("702")  # so that the archive has those moments, and the erasure spares them
+        if await venue.erase(meeting, "701") != 200:
+            pytest.fail("the erasure was meant to be done")
+        venue.room.now = jammed_at
+        venue.room.begin(nameless := str(next_serial(0, GATEWAY_ID, 7)))
+        venue.room.advance(16)
+        venue.room.end(nameless)
+        venue.room.store()
+        await asyncio.sleep(60)
+        assert nameless in venue.withheld or nameless not in venue.on_disk
+
+    venue.play(story)
+
+
 def test_a_wrong_link_from_before_the_order_does_not_erase_an_unnamed_talker(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()

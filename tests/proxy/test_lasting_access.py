@@ -46,18 +46,31 @@ def test_a_revocation_on_a_full_disk_is_written_once_there_is_room(tmp_path: Pat
     assert asyncio.run(story()) == 401
 
 
-def test_a_revoked_token_stays_revoked_when_the_proxys_folder_is_restored(servers: Servers, tmp_path: Path) -> None:
-    async def story() -> int:
-        async with door(room := ScriptedRoom("fir"), tmp_path / "state", servers) as access:
-            link = await issue(access.url)
-            back_up(tmp_path / "state", tmp_path / "backup")
-            await Client(access.url, SECRET).request("DELETE", "tokens", link["id"])
-            await asyncio.sleep(_TIME_TO_WRITE_S)
-        async with door(room, tmp_path / "backup", servers) as access:
-            await asyncio.sleep(_TIME_TO_WRITE_S)
-            return await status(access.url, "GET rooms", link["token"])
+async def revoked_and_restored(servers: Servers, folder: Path, servers_away: int) -> int:
+    """The status that a token gets from a proxy whose folder is from before its revocation."""
+    async with door(room := ScriptedRoom("fir"), folder / "state", servers) as access:
+        link = await issue(access.url)
+        back_up(folder / "state", folder / "backup")
+        await Client(access.url, SECRET).request("DELETE", "tokens", link["id"])
+        await asyncio.sleep(_TIME_TO_WRITE_S)
+    for index in range(servers_away):
+        servers.kill(index)
+    async with door(room, folder / "backup", servers) as access:
+        await asyncio.sleep(_TIME_TO_WRITE_S)
+        return await status(access.url, "GET rooms", link["token"])
 
-    assert asyncio.run(story()) == 401
+
+def test_a_revoked_token_stays_revoked_when_the_proxys_folder_is_restored(servers: Servers, tmp_path: Path) -> None:
+    assert asyncio.run(revoked_and_restored(servers, tmp_path, servers_away=0)) == 401
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="X51: only the archive knows what a restored folder lacks"
+)
+def test_a_revoked_token_stays_revoked_after_a_restore_while_the_archive_is_away(
+    servers: Servers, tmp_path: Path
+) -> None:
+    assert asyncio.run(revoked_and_restored(servers, tmp_path, servers_away=3)) == 401
 
 
 def test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder(servers: Servers, tmp_path: Path) -> None:

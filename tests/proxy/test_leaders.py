@@ -8,6 +8,7 @@ from unittest.mock import Mock
 
 import aiohttp
 import msgspec
+import pytest
 import uvloop
 from aiohttp import web
 from aiohttp.test_utils import TestServer
@@ -153,6 +154,18 @@ def test_a_proxy_that_restarts_does_not_follow_a_gateway_that_goes_on_behind_a_l
             await until(lambda: gateways.leader("aspen") == 0)
 
     uvloop.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="I9: nothing in reach knows of the successor")
+def test_a_proxy_that_has_lost_its_file_does_not_follow_a_gateway_behind_a_lost_successor() -> None:
+    async def story() -> int | None:
+        async with (pair := _Pair(5, 6)).followed():
+            pair.terms[1] = None
+        async with pair.followed(at_first=None) as gateways:
+            await until(lambda: gateways.terms("aspen") == (5, -1))
+            return gateways.leader("aspen")
+
+    assert uvloop.run(story()) != 0
 
 
 def test_a_standby_is_told_that_the_room_is_served_only_while_its_leader_publishes() -> None:

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from micmesh import vital
-from micmesh.archive.register import Entry
+from micmesh.archive.register import REGISTERED, Entry
 from micmesh.events import Event, Frame, Gap
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
@@ -394,6 +394,27 @@ def test_a_meeting_that_a_restored_folder_lacks_expires_all_the_same(venue: Virt
         await venue.hold("701", days=60 / DAY_S)
         await venue.start_the_proxy(backup)
         await asyncio.sleep(120)
+        assert not venue.on_disk
+
+    venue.play(story)
+
+
+_FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q9: the register has only the last meetings")
+
+
+@pytest.mark.parametrize("later", [REGISTERED - 1, pytest.param(REGISTERED, marks=_FORGOTTEN)])
+def test_a_meeting_that_a_restored_folder_lacks_expires_however_many_followed(venue: VirtualVenue, later: int) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        backup = venue.back_up()
+        await venue.hold("701", days=600 / DAY_S)
+        for _ in range(later):
+            await venue.open()
+            await venue.switch("close")
+            await asyncio.sleep(0.5)
+        await asyncio.sleep(5)
+        await venue.start_the_proxy(backup)
+        await asyncio.sleep(700)
         assert not venue.on_disk
 
     venue.play(story)

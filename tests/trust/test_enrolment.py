@@ -149,6 +149,21 @@ def test_a_revoked_node_stays_out_when_an_old_roster_is_changed_while_the_nodes_
     assert stays.seat and hears(aspen._keys, *stays.seat) and not hears(thief, GATEWAY_ID, aspen._keys)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="D11: nothing that is on knows of the revocation")
+def test_a_revoked_node_hears_no_new_one_while_every_node_that_saw_the_revocation_is_off() -> None:
+    venue = Lobby()
+    aspen = venue.gateway("aspen")
+    venue.node("stays"), venue.node("stolen")
+    venue.approve_all(aspen)
+    backup = aspen.signed_roster
+    aspen.remove(name_of("stolen"), venue.now_s)
+    venue.run(10)
+    del venue.stations["stays"], venue.stations["stolen"]
+    aspen, new = venue.gateway("aspen", backup), venue.node("replacement")
+    venue.approve_all(aspen)
+    assert not (new.seat and hears(Keyring(Identity(b"stolen"), aspen.roster), *new.seat))
+
+
 def test_a_leader_and_its_standby_that_revoke_a_node_in_the_same_second_come_to_one_room_key() -> None:
     venue = Lobby()
     leader, stays, _ = venue.gateway("aspen"), venue.node("stays"), venue.node("stolen")
