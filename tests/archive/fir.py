@@ -13,6 +13,7 @@ from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.scrub import Scrubber
 from micmesh.archive.segment import Segment
+from micmesh.archive.spans import held, stamp
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.commands.cli import main
 from micmesh.events import Event, Frame
@@ -100,3 +101,10 @@ def this_machines_clock(ahead_s: float) -> Iterator[None]:
         patch.object(RoomArchive.__init__, "__defaults__", (None, lambda: true() + ahead_s)),
     ):
         yield
+
+
+def dated(urls: list[str], start_s: float, stop_s: float) -> list[str]:
+    """The options for a span that is counted from the oldest frame, as dates."""
+    span = asyncio.run(held(Archivist(urls, TOKEN), "fir"))
+    assert span
+    return ["--start", stamp(span.start + start_s), "--stop", stamp(span.start + stop_s)]

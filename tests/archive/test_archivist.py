@@ -209,7 +209,8 @@ def test_a_deleted_span_is_gone_and_the_rest_still_reads(
     assert archive("delete", server, room, "--start", "+4", "--stop", "+6") == 0
     assert archive("delete", server, room, "--yes") == 2
     assert exported("asked") == before
-    assert archive("delete", server, room, "--start", "+4", "--stop", "+6", "--yes") == 0
+    assert archive("delete", server, room, "--start", "+4", "--stop", "+6", "--yes") == 2
+    assert archive("delete", server, room, *capsys.readouterr().err.split()[-4:], "--yes") == 0
     after, second = exported("after"), 32_000
     assert not any(after[4 * second : 6 * second]) and any(before[4 * second : 6 * second])
     assert after[: 7 * second // 2] == before[: 7 * second // 2]

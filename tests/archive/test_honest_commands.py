@@ -31,6 +31,7 @@ from tests.archive.fir import (
     MEETINGS,
     archive_command,
     catch_up,
+    dated,
     door,
     fill_with,
     kept_on_disk,
@@ -196,9 +197,9 @@ def test_a_deletion_of_a_span_whose_end_is_yet_to_be_saved_is_not_called_done(se
 
     requests = meeting("fir", began := 1_699_999_996.0).requests
     asyncio.run(save(requests[:20], 5))
-    assert archive_command("delete", servers, "--start", "+1", "--stop", "+20", "--yes") == 1
+    assert archive_command("delete", servers, *(span := dated(servers.urls, 1, 20)), "--yes") == 1
     asyncio.run(save(requests[20:], 13))
-    assert archive_command("delete", servers, "--start", "+1", "--stop", "+20", "--yes") == 0
+    assert archive_command("delete", servers, *span, "--yes") == 0
     assert max(it.captured_at for it in asyncio.run(stored(servers.urls)) if isinstance(it, Frame)) < began + 1
 
 
@@ -276,3 +277,20 @@ def test_spreading_the_archive_removes_no_copy_that_it_has_not_copied(tmp_path: 
     ):
         asyncio.run(host._Host(arguments)._spread_the_archive())
     assert len(list(tmp_path.rglob("micmesh-hall-segments"))) == 3
+
+
+def test_a_deletion_that_is_given_again_destroys_nothing_more(servers: Servers, capsys: Printed) -> None:
+    """The first moves the oldest frame, from which +SECONDS counts."""
+
+    def frames() -> set[Frame]:
+        return {it for it in asyncio.run(stored(servers.urls)) if isinstance(it, Frame)}
+
+    asyncio.run(fill_with(servers, meeting("fir").requests))
+    before = frames()
+    assert archive_command("delete", servers, "--start", "+0", "--stop", "+3", "--yes") == 2 and frames() == before
+    dates = capsys.readouterr().err.split()[-4:]
+    assert archive_command("delete", servers, *dates, "--yes") == 0
+    oldest = min(it.captured_at for it in before)
+    assert {it for it in before if it.captured_at > oldest + 3.1} <= (after := frames()) < before
+    archive_command("delete", servers, *dates, "--yes")
+    assert frames() == after

@@ -25,7 +25,7 @@ from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.events import Frame
 from micmesh.proxy.meetings import Meeting
-from tests.archive.fir import MEETINGS, archive_command, catch_up, door, fill_with, kept_on_disk, opened, stored
+from tests.archive.fir import MEETINGS, archive_command, catch_up, dated, door, fill_with, kept_on_disk, opened, stored
 from tests.archive.servers import TOKEN, Servers, write_all
 from tests.gateway import scripted_room
 from tests.gateway.scripted_room import ScriptedRoom, meeting
@@ -105,11 +105,12 @@ def frames_on(servers: Servers) -> set[Frame]:
     return {it for it in asyncio.run(stored(servers.urls)) if isinstance(it, Frame)}
 
 
-@pytest.mark.parametrize("what", ["--start +0 --stop +10", "--stream 2"])
+@pytest.mark.parametrize("what", ["span", "stream"])
 def test_servers_at_their_limit_can_still_delete_and_then_save(small: Servers, noisy: list[Request], what: str) -> None:
     assert 10 < (count := stores(small.urls, noisy)) < len(noisy)
     spared = {it for it in frames_on(small) if (it.stream != "2" if "stream" in what else it.seq > 160)}
-    assert archive_command("delete", small, *what.split(), "--yes") == 0
+    words = ["--stream", "2"] if what == "stream" else dated(small.urls, 0, 10)
+    assert archive_command("delete", small, *words, "--yes") == 0
     assert spared <= (after := frames_on(small)) and len(after - spared) <= 20 * ("stream" not in what)
     assert stores(small.urls, noisy[count : count + 3]) == 3
     assert archive_command("scrub", small) == 0
