@@ -46,19 +46,20 @@ def test_what_the_other_gateway_saves_of_a_mute_is_erased_though_it_never_answer
     assert not broken(play(story, tmp_path), "mute", "crash")
 
 
-def test_a_mute_that_half_of_a_split_room_missed_is_not_replayed_after_the_unmute(tmp_path: Path) -> None:
-    async def story(site: Site) -> None:
-        old, new = site.sides(await site.begin(), servers=1)
-        site.cut([*old, "door"], new)
-        await sleep(8)
-        await site.order("mute")
-        await sleep(10)
-        await site.order("unmute")
-        await sleep(8)
-        site.heal()
-        await site.finish(25)
+async def mute_and_unmute_in_a_split(site: Site) -> None:
+    old, new = site.sides(await site.begin(), servers=1)
+    site.cut([*old, "door"], new)
+    await sleep(8)
+    await site.order("mute")
+    await sleep(10)
+    await site.order("unmute")
+    await sleep(8)
+    site.heal()
+    await site.finish(25)
 
-    assert not broken(play(story, tmp_path), "mute", "crash")
+
+def test_a_mute_that_half_of_a_split_room_missed_is_not_replayed_after_the_unmute(tmp_path: Path) -> None:
+    assert not broken(play(mute_and_unmute_in_a_split, tmp_path), "mute", "crash")
 
 
 def test_the_time_between_two_meetings_that_half_of_a_split_room_missed_is_not_replayed(tmp_path: Path) -> None:

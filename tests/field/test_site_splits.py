@@ -14,18 +14,21 @@ pytestmark = [pytest.mark.slow, needs_machines]
 _HIDDEN = "not in history", "no frame of history has", "never sent to the resuming client"
 
 
-def test_a_room_is_heard_after_the_side_that_took_it_over_has_lost_power(tmp_path: Path) -> None:
-    async def story(site: Site) -> None:
-        old, new = site.sides(await site.begin(), servers=2)
-        site.cut([*old, "door"], new)
-        await sleep(7)
-        site.power_off(*new)
-        await sleep(20)
-        site.heal()
-        site.start(*new)
-        await site.finish(25)
+async def cut_the_power_of_the_side_that_took_over(site: Site) -> None:
+    old, new = site.sides(await site.begin(), servers=2)
+    site.cut([*old, "door"], new)
+    await sleep(7)
+    site.power_off(*new)
+    await sleep(20)
+    site.heal()
+    site.start(*new)
+    await site.finish(25)
 
-    assert not broken(play(story, tmp_path), "events: not live again", *_HIDDEN, "crash")
+
+def test_a_room_is_heard_after_the_side_that_took_it_over_has_lost_power(tmp_path: Path) -> None:
+    assert not broken(
+        play(cut_the_power_of_the_side_that_took_over, tmp_path), "events: not live again", *_HIDDEN, "crash"
+    )
 
 
 def test_epochs_do_not_fall_when_the_proxy_loses_the_newer_leader(tmp_path: Path) -> None:

@@ -293,6 +293,15 @@ def test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_archive
         assert room.recovery_s(STARTED_AT + 24) < 10
 
 
+def test_sound_that_may_have_been_erased_in_an_outage_is_fetched_once_the_archive_says_that_it_was_not() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        erase_in_an_outage(room)
+        room.strike(do="kill", target="archive", count=3, for_s=15)
+        room.run(30)
+        assert holes_s(heard_s(room)) == [pytest.approx((5.9, 15), abs=0.15)]
+        assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="Y10: the last 5 s before a gateway's start count as live"
 )
@@ -305,15 +314,6 @@ def test_sound_that_was_erased_just_before_a_gateway_starts_reaches_no_client_wh
         room.strike(do="kill", target="archive", count=3)
         room.run(12)
         assert not [it for it in heard_s(room) if 5 < it < 7]
-
-
-def test_sound_that_may_have_been_erased_in_an_outage_is_fetched_once_the_archive_says_that_it_was_not() -> None:
-    with StubbedRoom(nodes=4, talkers=1) as room:
-        erase_in_an_outage(room)
-        room.strike(do="kill", target="archive", count=3, for_s=15)
-        room.run(30)
-        assert holes_s(heard_s(room)) == [pytest.approx((5.9, 15), abs=0.15)]
-        assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
 
 
 @pytest.mark.parametrize(("leaves_s", "dies_after_s"), [(math.inf, 8), (15, 8), (math.inf, 0)])

@@ -162,6 +162,16 @@ async def say_unsaved_while_the_proxy_is_down(venue: VirtualVenue) -> None:
     venue.room.archive_is_up = True
 
 
+async def hold_with_unsaved_sound_in_a_blind_span(venue: VirtualVenue) -> str:
+    """A whole meeting. Returns its id."""
+    await venue.start_the_proxy()
+    meeting = await venue.open()
+    await say_unsaved_while_the_proxy_is_down(venue)
+    await venue.start_the_proxy()
+    await venue.switch("close")
+    return meeting
+
+
 def test_sound_from_a_missed_mute_that_reaches_the_archive_late_is_withheld_for_a_person(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
@@ -182,11 +192,7 @@ def test_sound_from_a_missed_mute_that_reaches_the_archive_late_is_withheld_for_
 
 def test_a_deletion_is_not_called_done_while_the_gateway_has_sound_that_no_tombstone_names(venue: VirtualVenue) -> None:
     async def story() -> None:
-        await venue.start_the_proxy()
-        meeting = await venue.open()
-        await say_unsaved_while_the_proxy_is_down(venue)
-        await venue.start_the_proxy()
-        await venue.switch("close")
+        meeting = await hold_with_unsaved_sound_in_a_blind_span(venue)
         assert await venue.delete(meeting) == 503
         await asyncio.sleep(2)
         assert "702" in venue.withheld
@@ -233,11 +239,7 @@ def test_a_gateway_has_been_told_of_a_deletion_by_the_time_that_it_is_answered(
 
 def test_a_new_gateway_is_told_of_deleted_sound_that_the_archive_has_yet_to_get(venue: VirtualVenue) -> None:
     async def story() -> None:
-        await venue.start_the_proxy()
-        meeting = await venue.open()
-        await say_unsaved_while_the_proxy_is_down(venue)
-        await venue.start_the_proxy()
-        await venue.switch("close")
+        meeting = await hold_with_unsaved_sound_in_a_blind_span(venue)
         await venue.delete(meeting)
         await asyncio.sleep(2)
         venue.room.archive_is_up = False

@@ -8,6 +8,8 @@ import pytest
 from tests.field.judge import broken
 from tests.field.machines import needs_machines
 from tests.field.site import ARCHIVE, tell
+from tests.field.test_site_mutes import mute_and_unmute_in_a_split
+from tests.field.test_site_splits import cut_the_power_of_the_side_that_took_over
 from tests.stories.hall import IN_ROOM, Hall
 
 pytestmark = needs_machines
@@ -27,17 +29,7 @@ def test_the_proxy_follows_the_standby_of_a_split_room_and_then_loses_it(tmp_pat
 
 
 def test_the_side_that_took_over_loses_power(tmp_path: Path) -> None:
-    async def story(hall: Hall) -> None:
-        old, new = hall.sides(await hall.begin(), servers=2)
-        hall.cut([*old, "door"], new)
-        await sleep(7)
-        hall.power_off(*new)
-        await sleep(20)
-        hall.heal()
-        hall.start(*new)
-        await hall.finish(25)
-
-    assert not broken(tell(story, Hall(tmp_path)))
+    assert not broken(tell(cut_the_power_of_the_side_that_took_over, Hall(tmp_path)))
 
 
 @pytest.mark.parametrize("servers", [1, 2])
@@ -53,18 +45,7 @@ def test_the_proxy_is_with_the_old_leader_of_a_split_room(servers: int, tmp_path
 
 
 def test_a_split_room_is_muted_and_unmuted_while_the_other_side_saves(tmp_path: Path) -> None:
-    async def story(hall: Hall) -> None:
-        old, new = hall.sides(await hall.begin(), servers=1)
-        hall.cut([*old, "door"], new)
-        await sleep(8)
-        await hall.order("mute")
-        await sleep(10)
-        await hall.order("unmute")
-        await sleep(8)
-        hall.heal()
-        await hall.finish(25)
-
-    assert not broken(tell(story, Hall(tmp_path)))
+    assert not broken(tell(mute_and_unmute_in_a_split, Hall(tmp_path)))
 
 
 def test_a_split_room_with_a_flat_battery_is_muted_while_the_old_leader_saves(tmp_path: Path) -> None:
