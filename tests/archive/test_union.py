@@ -345,6 +345,25 @@ def test_full_servers_that_take_no_erased_copy_never_both_give_up_the_stream_tha
     assert min(copies[it] for it in spared) == 2
 
 
+@pytest.mark.parametrize("free_bytes", range(-1_000, 20_000, 3_000))
+def test_nearly_full_servers_finish_erasing_a_stream_wherever_they_run_out_of_room(free_bytes: int) -> None:
+    """Like NATS, they take a segment of any size while they are under their limit."""
+
+    def used_bytes(replica: MemoryReplica) -> int:
+        return sum(len(it.body) for it in replica._disk.segments.values())
+
+    async def put_if_there_is_room(replica: MemoryReplica, segment: Segment) -> bool | None:
+        return used_bytes(replica) < limit_bytes and await put(replica, segment)
+
+    rig, put = _scrubbed_room(), MemoryReplica.put
+    limit_bytes = sum(len(it.body) for it in rig.archive.servers[0].segments("fir")) + free_bytes
+    spared = {it for it in rig.events() if isinstance(it, Frame) and it.stream != "2"}
+    with patch.object(MemoryReplica, "put", put_if_there_is_room):
+        at_once(scrub.delete(rig.union, [Tombstone(0, rig.now, "2")]))
+    for server in rig.archive.servers:
+        assert {it for it in server.events("fir") if isinstance(it, Frame)} == spared
+
+
 def test_a_request_that_two_full_servers_refuse_again_and_again_does_not_fill_the_third() -> None:
     rig, full = Rig(), AsyncMock(return_value=False)
     with patch.object(rig.union.replicas[0], "put", full), patch.object(rig.union.replicas[1], "put", full):

@@ -105,6 +105,7 @@ async def mend(union: Union, page: int, *, deep: bool, spares: Iterable[Segment]
 async def restore(union: Union, diagnosis: Diagnosis) -> AsyncIterator[set[int]]:
     """Writes one lacking segment at a time, and gives the servers that did not take it.
 
+    An old copy goes as soon as its server has the erased one, so erasing needs room for one segment only.
     A full server takes an erased copy only once the old one has gone. That may go first if nothing in it is to be
     kept, or if a majority of the servers still has the segment without it.
     """
@@ -116,10 +117,18 @@ async def restore(union: Union, diagnosis: Diagnosis) -> AsyncIterator[set[int]]
             is_taken = await union.call(server, replica.put(segment))
             if is_taken is False and server in holders and (is_empty or len(holders) > union.majority):
                 holders.remove(server)
-                for copy in (it for it in copies if it.server == server):
-                    await union.call(server, replica.remove(copy.handle))
+                await _remove(union, diagnosis, server, copies)
                 is_taken = await union.call(server, replica.put(segment))
+            elif is_taken:
+                await _remove(union, diagnosis, server, copies)
             if is_taken is None:
                 diagnosis.servers.remove(server)
             (holders if is_taken else refused).add(server)
         yield refused
+
+
+async def _remove(union: Union, diagnosis: Diagnosis, server: int, copies: Iterable[Copy]) -> None:
+    """Removes one server's copies among these. One that it fails to remove stays listed as stale."""
+    for handle in (it.handle for it in copies if it.server == server):
+        if await union.call(server, union.replicas[server].remove(handle)):
+            diagnosis.stale.remove((server, handle))
