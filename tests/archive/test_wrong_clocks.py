@@ -196,6 +196,44 @@ def test_retaining_says_so_if_it_leaves_sound_that_is_dated_before_its_limit(
     assert asyncio.run(frames_in(servers)) == 300
 
 
+def test_a_retention_that_would_destroy_sound_needs_a_yes_though_the_archivists_date_is_behind(
+    servers: Servers, capsys: pytest.CaptureFixture[str]
+) -> None:
+    asyncio.run(store(servers, meeting("fir", time.time() - 80).requests))
+    with this_machines_clock(-3600):
+        assert archive_command("retain", servers, "--days", 30 / DAY_S) == 2 and "--yes" in capsys.readouterr().err
+    assert asyncio.run(frames_in(servers)) == 300
+
+
+def test_sound_that_is_old_only_by_the_count_would_expire_once_the_dates_are_mended(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    cared_for(room := meeting("fir"), DAY_S)
+    room.now -= YEAR_S
+    monkeypatch.setattr(time, "time", lambda: room.now)
+    archivist = MemoryServers(room.archive)
+    assert asyncio.run(archivist.would_expire("fir", DAY_S / 2))
+    assert not asyncio.run(archivist.would_expire("fir", 2 * DAY_S))
+
+
+def test_nothing_expires_while_only_a_silent_server_may_know_that_the_retention_was_lifted() -> None:
+    """One server was off at that order, and another has since been wiped."""
+    room = kept_for_a_day()
+    cared_for(room, 100)
+    room.archive.stop(0)
+    at_once(room.archive.open("fir").publish(Rules(retention=Retention(room.now, math.inf))))
+    room.archive.stop(2)
+    room.archive.servers[1].lose_power("empty")
+    room.now += 1
+    room.archive.start(0)
+    room.archive.start(1)
+    room.now += 1
+    cared_for(room, 2 * DAY_S)
+    room.archive.start(2)
+    cared_for(room, 100)
+    assert frames_on_disk(room) == frames_read(room) == 300
+
+
 def test_sound_that_the_dates_withhold_can_be_deleted(servers: Servers) -> None:
     """Or a longer retention would bring it back."""
     asyncio.run(store(servers, meeting("fir", time.time() - 80).requests))

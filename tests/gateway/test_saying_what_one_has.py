@@ -322,6 +322,26 @@ def test_frames_that_are_erased_while_they_wait_for_an_earlier_streams_are_not_s
     asyncio.run(story())
 
 
+@pytest.mark.parametrize("second", ["is released", "is still withheld", "is deleted"])
+def test_frames_that_were_withheld_and_are_released_are_served_from_memory_again(second: str) -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        for stream in "12":
+            room.begin(stream)
+        await live(room, 40)
+        room.store()
+        whole, part = Tombstone(1, room.now), Tombstone(1, room.now, "2")
+        room.recent.withhold([whole, part])
+        room.recent.erase([part] * (second == "is deleted"))
+        room.recent.release([whole] if second == "is still withheld" else [whole, part])
+        kept = [event for _, event in room.recent.since(0)]
+        assert seqs(kept, "1") == [*range(40)] and seqs(kept, "2") == [*range(40 * (second == "is released"))]
+        assert {it.stream for it in kept if isinstance(it, Gap)} == (set() if second == "is released" else {"2"})
+        assert sum(isinstance(it, Saved) and it.stream == "1" for it in kept) == 40
+
+    asyncio.run(story())
+
+
 def test_a_link_that_is_published_while_history_is_read_comes_before_its_streams_frames() -> None:
     """The archive files a link by its publication, and so later than the frames that its stream catches up with."""
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import json
+import math
 import os
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -15,6 +17,7 @@ from micmesh.protocol.messages import ListeningState, Progress
 from micmesh.protocol.plan import GATEWAY_ID, next_serial
 from micmesh.proxy.erasures import Erasure
 from micmesh.proxy.meetings import Meeting, Meetings
+from micmesh.tombstones import Tombstone
 from micmesh.web.access import RefusalError
 from tests.archive.fir import kept_on_disk
 from tests.proxy.virtual_venue import DAY_S, HOUR_S, ROOM, YEAR_S, VirtualVenue
@@ -1060,5 +1063,44 @@ def test_a_folder_of_the_last_version_is_read_and_its_orders_are_carried_out(ven
         assert venue.on_disk == {"701", "703"} and "701" in venue.withheld
         await asyncio.sleep(600)
         assert venue.on_disk == venue.whole == {"703"} and not venue.troubles
+
+    venue.play(story)
+
+
+async def leave_a_deletion_on_a_silent_server(venue: VirtualVenue, delete: Callable[[], Awaitable[object]]) -> None:
+    """Server 2 is off at the order. Then everything restarts: server 0 with a new disk, and server 1 not at all."""
+    servers = venue.room.archive
+    servers.stop(2)
+    await delete()
+    await asyncio.sleep(30)
+    await venue.stop_the_proxy()
+    servers.stop(1)
+    servers.servers[0].lose_power("empty")
+    servers.start(0)
+    servers.start(2)
+    await venue.switch_off_for(60)
+    await venue.start_the_proxy()
+
+
+def test_a_deleted_meeting_is_withheld_while_the_only_server_that_has_its_tombstone_is_off(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        deleted, _ = await venue.hold("701"), await venue.hold("702")
+        await leave_a_deletion_on_a_silent_server(venue, lambda: venue.delete(deleted))
+        assert venue.withheld == {"701"}
+        venue.room.archive.start(1)
+        await asyncio.sleep(30)
+        assert venue.on_disk == {"702"} and deleted not in {it.id for it in venue.meetings.all()}
+
+    venue.play(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N62: the proxy does not know of an archivist's deletion")
+def test_an_archivists_deletion_is_withheld_while_the_only_server_that_has_it_is_off(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.hold("701")
+        await leave_a_deletion_on_a_silent_server(venue, lambda: venue.archive.delete(ROOM, [Tombstone(0, math.inf)]))
+        assert venue.withheld == {"701"}
 
     venue.play(story)

@@ -29,7 +29,7 @@ class Expiry:
         limit = Horizon(union.withheld_before, math.inf) if is_ordered else counted
         if union.steady_s() > self._began_at_s + min(_BEGIN_AGAIN_EVERY_S, seconds):
             self._first_page, self._next_page, self._began_at_s = 0, 0, union.steady_s()
-        if limit.date <= 0:
+        if limit.date <= 0 or not (is_ordered or union.is_sure):  # a silent server may know of a longer retention
             return
         async for page in union.pages(self._next_page, page_of(limit.date)):
             labels = await _labels(union, page)

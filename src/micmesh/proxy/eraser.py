@@ -58,6 +58,7 @@ class Eraser:
         self._waiting: dict[str, tuple[float, str]] = {}  # by meeting: since when its erasures have waited, and why
         self._withheld = defaultdict[str, set[Tombstone]](set)  # by room: given to gateways, and not entombed
         self._searched = defaultdict[str, set[Tombstone]](set)  # by room: likewise, the spans that clients wait for
+        self._swept_everywhere: set[str] = set()  # rooms all of whose servers had every tombstone at the last sweep
         self._servers_offset_s: dict[str, float | None] = {}  # by room: their time less the monotonic clock's
         for meeting in meetings.all():  # an earlier start may have told them
             self._withheld[meeting.room].update(_tombstones(meeting, meeting.withheld))
@@ -158,6 +159,10 @@ class Eraser:
     def unswept_servers(self, room: str) -> int:
         """Those that were silent. The room's gateway sweeps them when they are back."""
         return self._archive.unswept_servers[room]
+
+    def has_reached_every_server(self, room: str) -> bool:
+        """Until then, a server that missed an erasure and a wiped one could be the two that a gateway reads."""
+        return room in self._swept_everywhere
 
     async def save(self, meeting: Meeting) -> bool:
         try:
@@ -313,6 +318,7 @@ class Eraser:
         return None if (offset_s := self._servers_offset_s.get(room)) is None else time.monotonic() + offset_s
 
     async def _keep_sweeping(self, room: str) -> None:
+        again_at_s = -math.inf  # for a server that the last sweep did not reach
         while True:
             for meeting in [it for it in self._meetings.unsettled(room) if it.erasures or it.deleted]:
                 why = "it waits for the gateway, by whose clock the sound is dated"
@@ -325,11 +331,22 @@ class Eraser:
                 since_s, _ = self._waiting.pop(meeting.id, (time.monotonic(), ""))
                 self._waiting |= {meeting.id: (since_s, why)} if meeting.erasures else {}
                 await self.save(meeting)
+            is_owed = room not in self._swept_everywhere and any(it.untold for it in self._meetings.unsettled(room))
+            if is_owed and time.monotonic() > again_at_s:
+                with suppress(InputError):
+                    await self._sweep_the_room(room)
+                again_at_s = time.monotonic() + _WATCH_EVERY_S
             await asyncio.sleep(_SWEEP_EVERY_S)
+
+    async def _sweep_the_room(self, room: str) -> None:
+        self._swept_everywhere.discard(room)
+        await self._archive.sweep(room)
+        if not self.unswept_servers(room):
+            self._swept_everywhere.add(room)
 
     async def _sweep(self, meeting: Meeting) -> None:
         if entombed := set(self._entombed[meeting.id]):
-            await self._archive.sweep(meeting.room)
+            await self._sweep_the_room(meeting.room)
             meeting.erasures = [it for it in meeting.erasures if it not in entombed]
             done = sorted([*meeting.untold, *entombed] * (meeting.room in self._gateways), key=lambda it: it.stop)
             meeting.untold = [*{(it.start, it.stream): it for it in done}.values()][-_MOST_WITHHELD:]
