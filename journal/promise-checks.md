@@ -19,6 +19,7 @@ Each seed is written down beforehand and played once, and every run is on this p
 | dfdfa36 | [850002](#seed-850002-at-dfdfa36) | 10 | 12 | 44 | 98,101 | 0 |
 | 6a475fe | [850003](#seed-850003-at-6a475fe) | 10 | 12 | 44 | 103,799 | 0 |
 | 57b24ba | [860001](#seed-860001-at-57b24ba) | 10 | 16 | 40 | 100,314 | 0 |
+| aa78d87 | [870001](#seed-870001-at-aa78d87) | 10 | 6 | 50 | 99,614 | 0 |
 
 Ten rooms show less than 55 do. A promise that broke in one or two of the 55 could well hold in ten by chance.
 
@@ -272,3 +273,43 @@ All eleven were caught, P68's only once its story also rebooted the nodes in the
 
 Every story has been played at least once, but `make audit` has not been run whole. Its aimed rooms and its full room were played only with no fault, for 25 and 20 s, on three cores,
 which was too few and too short to say anything of the system. On that record the strict judge's measurements of the sound agreed with the original's.
+
+## Seed 870001, at aa78d87
+
+There were 240 faults, 171 takeovers and 101,506 frames. The large room had partitions. The run had 8 of a machine's 32 cores, and other work filled the rest: the load average was about 45.
+Heads rested 121 times in the first two parts, and never in the large room. All three parts gave their own verdicts.
+
+### What was broken, worst first
+
+| Promise | Rooms | Count | Bug |
+|---|--:|---|---|
+| P24: every live frame ends up in the archive | 2 of 10 | 625 frames. Other streams have all their moments. | 620 are N1, new. 5 are [X57](bugs/X57-live-frames-with-no-copy.md). |
+| P45: a plain link repeats little | 1 of 10 | 4 links repeated 9.6 s to live clients. They are the refetch of those 620. | N1 |
+| P28: no `saved` is passed over | 1 of 10 | 6 times, over all readers, for X57's frames. The five that were read said so, with `skips`. | X57 |
+| P13: never 1 dB below the best microphone | 6 of 10 | 46 of 19,333 frames in the audits, and 1 of 6,302 in the large room | 39 are N6, new: a false alarm. The rest are [A7](bugs/A7-the-1-db-promise-is-missed.md). |
+| P12: a fallback is the best microphone | 5 of 9 | 14 of 776 seconds were over 6 dB below it, and the worst 10.5 dB | [X4](bugs/X4-the-best-microphone-coordinates.md) |
+| P10: no frame is withheld | 10 of 10 | 7,074 frames in 366 spells, up to 55 s old, or 11 s without N1's refetch | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) |
+
+- N1's frames were all of one gateway's term, while the archive was away, and keepers had synced them. That gateway was wiped. Its successor led for 7 s before the keepers were wiped too,
+  but it rescues nothing while there is no archive. P25 excuses them. X57's five left in the last 0.06 s before a wipe, under a fault of the radio.
+- N6's misses are in one stream, whose filtered frames carry one talker. It had no takeover, so the audit judged it by all its sound, and its fallbacks gave it to a neighbour.
+  P13's audits have 165 misses by the old rule. The single misses were not traced, nor were P12's: six of its seconds are of one stream, after every node rebooted in a jam.
+- Of P10's frames, 4,908 were catching up, 1,887 were in a fault of the radio, 94 waited for the lease, 54 followed struck nodes, and 131 had no fault.
+  Of those last, 121 are the past of two streams that were born late after that reboot.
+
+### What held
+
+No saved frame was lost or changed, no label was wrong, no epoch fell, and no process crashed. No speech that a living node had recorded was missing, and no takeover or plain link left a gap.
+Mutes held in the 2 rooms that had them, and tokens in 1. Of the 2 erasures, one was answered 503, so only the other says much.
+
+- **Broken in 860001, and held here:** P4, P7, P11, P15, P20, P25, P29, P40, P43, P48 and P50. Only 6 rooms were calm for long enough to judge P48.
+- **Held in 860001, and broken here:** P45.
+- P17 held by its check, but the large room's worst second offered 4,336 kbps ([L12](bugs/L12-over-4-mbps-for-a-second.md)). That room gained only 1.4 dB, and 8.6% of its frames were late.
+
+### Did a fix cause any of it?
+
+Nothing was played at an earlier commit for comparison. Frames were lost much as N1's were in 850001 and 850002.
+
+### What this run does not cover
+
+The same as 850001. None of its rooms had a talker who came and went while the gateway was away. Stories that had one, at the same commit, lost speech in four ways (P23; N2 to N5).
