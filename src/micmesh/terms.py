@@ -11,6 +11,16 @@ def term_of(stream: str) -> int:
     return int(term, 36) if term.isascii() and term.isalnum() else 0
 
 
+def every_stream_of(term: int) -> str:
+    """Stands for a stream in an order to erase. No stream has such an id."""
+    return f"*{term}"
+
+
+def is_named(stream: str, by: str | None) -> bool:
+    """Whether an order to erase is for that stream. It names one stream, every stream of a term, or with None all."""
+    return by is None or by == stream or (by.startswith("*") and by == every_stream_of(term_of(stream)))
+
+
 def began_at(term: int) -> float:
     """About when that gateway began to lead, in Unix time."""
     return term / TICK / TICKS_PER_S

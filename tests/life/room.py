@@ -140,7 +140,7 @@ class Gateway:
         if answer.stored and answer.known:
             self.known = answer.known
             self.recent.learn(answer.known)
-            self.erasure.update(answer.known.tombstones)
+            self.erasure.update(answer.known.erasures)
         return answer.stored
 
 

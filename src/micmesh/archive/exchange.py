@@ -50,6 +50,7 @@ class Known:
     stop: str = ""  # the listening state of the last mute or close that the proxy has noted, in JSON
     announced: Announced = UNANNOUNCED
     expired_until: float = 0.0  # which `tombstones` stop short of if this gateway's date is behind
+    erasures: tuple[Tombstone, ...] = ()  # what stations destroy: `tombstones`, but an expiry takes only its own terms
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,0 +1,98 @@
+"""An expiry or a deletion reaches the stations' copies, and takes no new sound that a wrong clock has dated."""
+
+import pytest
+
+from micmesh.archive.expiry import Expiry
+from micmesh.archive.replica import Retention, Rules
+from micmesh.events import Frame
+from micmesh.lab.emulation.equipment import STANDBY_SEAT
+from micmesh.lab.emulation.memory_archive import at_once
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.protocol.messages import ListeningState
+from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.tombstones import Tombstone
+
+NODES, KEPT_S, YEAR_S = 4, 20, 365 * 86_400
+SEATS = GATEWAY_ID, STANDBY_SEAT
+
+
+def stored(room: StubbedRoom) -> set[tuple[str, int]]:
+    events = (it for server in room._room.archive.memory.servers for it in server.events("stubbed"))
+    return {(it.stream, it.seq) for it in events if isinstance(it, Frame)}
+
+
+def a_meeting(room: StubbedRoom) -> None:
+    room.gateway.listening.set(ListeningState(1, "m", began := room.now, None), began)
+    room.run(5)
+    room.gateway.listening.set(ListeningState(2, "", began, closed := room.now), closed)
+    room.run(3)
+
+
+def expire(room: StubbedRoom) -> None:
+    union = room._room.archive.memory.open("stubbed")
+    at_once(union.publish(Rules(retention=Retention(room.now, KEPT_S))))
+    at_once(union.look())
+    at_once(Expiry(union).remove(is_ordered=True))
+
+
+def record_with_last_years_date(room: StubbedRoom, gateways_disk: str = "empty") -> set[tuple[str, int]]:
+    """The archive is away, and no node or proxy remembers the room's time. Then the power fails, and all is well."""
+    room.world.clocks_ahead_s.update(dict.fromkeys(SEATS, -YEAR_S))
+    room._room._client.term, before = 0, len(room.frames)
+    room.strike(do="kill", target="archive", count=3, for_s=20)
+    room.strike(do="kill", target="gateway", for_s=1, disk=gateways_disk)
+    room.strike(do="kill", target="any", count=NODES, for_s=1, disk="empty")
+    room.run(18)
+    recorded = {(it.stream, it.seq) for it, _ in room.frames[before:] if not it.lost}
+    room.run(1)
+    room.world.clocks_ahead_s.clear()
+    room.strike(do="kill", target="gateway", for_s=2)
+    room.strike(do="kill", target="any", count=NODES, for_s=2)
+    room.run(15)
+    if len(recorded) < 100:
+        pytest.fail("the room was meant to record")
+    return recorded
+
+
+def test_new_sound_that_is_dated_before_sound_that_has_expired_is_saved() -> None:
+    with StubbedRoom(nodes=NODES, talkers=1) as room:
+        a_meeting(room)
+        room.run(KEPT_S + 15)
+        expire(room)
+        assert not stored(room)
+        assert record_with_last_years_date(room) <= stored(room)
+
+
+_FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O42: a deletion names sound by its date")
+
+
+@pytest.mark.parametrize("gateways_disk", ["kept", pytest.param("empty", marks=_FORGOTTEN)])
+def test_a_gateway_that_boots_with_an_old_date_puts_no_new_sound_under_a_deletion(gateways_disk: str) -> None:
+    with StubbedRoom(nodes=NODES, talkers=1) as room:
+        a_meeting(room)
+        room._room.archive.memory.delete("stubbed", [Tombstone(0, room.now)])
+        room.run(3)
+        assert record_with_last_years_date(room, gateways_disk) <= stored(room)
+
+
+def test_a_standby_notes_how_far_the_deletions_reach() -> None:
+    with StubbedRoom(nodes=NODES, talkers=1, standby_gateway=True) as room:
+        a_meeting(room)
+        room._room.archive.memory.delete("stubbed", [Tombstone(0, deleted_at := room.now)])
+        room.run(5)
+        assert [room.world.processes[it].station.core._deleted.until for it in SEATS] == [deleted_at] * 2  # type: ignore[attr-defined]
+
+
+@pytest.mark.parametrize("keepers_late_s", [12.1, 12.9])
+def test_keepers_that_were_off_bring_back_no_sound_that_has_expired(keepers_late_s: float) -> None:
+    with StubbedRoom(talkers=1) as room:
+        a_meeting(room)
+        expired, off_s = stored(room), KEPT_S + 16
+        room.strike(do="kill", target="gateway", for_s=off_s)
+        room.strike(do="kill", target="keepers", count=3, for_s=off_s + keepers_late_s)
+        room.run(off_s - 1)
+        expire(room)
+        room.run(20)
+        assert expired and not expired & stored(room)
+        held = (room.node(node)._keeper._wal.held() for node in range(6))
+        assert not expired & {(stream, seq) for it in held for stream, seqs in it.items() for seq in seqs}
