@@ -9,14 +9,17 @@ from micmesh.common import RATE_HZ, Samples
 from micmesh.proxy import captioning, programs
 
 _SCRIPT = """import json, time
-for stream, text, final in {captions!r}:
-    print(json.dumps(dict(start=time.time(), end=time.time() + 1, stream=stream, text=text, final=final)), flush=True)
+for caption in {captions!r}:
+    fields = dict(zip(("stream", "text", "final", "sure"), caption))
+    print(json.dumps(dict(start=time.time(), end=time.time() + 1, **fields)), flush=True)
     time.sleep({every_s})
 time.sleep(600)"""
 
 
 def script_captions(
-    monkeypatch: pytest.MonkeyPatch, captions: Sequence[tuple[str, str, bool]], every_s: float = 0
+    monkeypatch: pytest.MonkeyPatch,
+    captions: Sequence[tuple[str, str, bool] | tuple[str, str, bool, bool]],
+    every_s: float = 0,
 ) -> None:
     script = _SCRIPT.format(captions=list(captions), every_s=every_s)
     monkeypatch.setattr(programs, "MICMESH", [sys.executable, "-c", script])

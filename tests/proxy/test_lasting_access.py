@@ -27,8 +27,8 @@ def back_up(state: Path, backup: Path) -> None:
     shutil.copytree(state, backup, ignore=shutil.ignore_patterns("*.draft"))
 
 
-async def issue(url: str) -> dict[str, str]:
-    return await Client(url, SECRET).request("POST", "tokens", body={"who": "Ada", "role": "staff"})
+async def issue(url: str, role: str = "staff") -> dict[str, str]:
+    return await Client(url, SECRET).request("POST", "tokens", body={"who": "Ada", "role": role})
 
 
 def test_a_revocation_on_a_full_disk_is_written_once_there_is_room(tmp_path: Path) -> None:

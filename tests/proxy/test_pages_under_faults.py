@@ -303,3 +303,32 @@ def test_a_phone_that_reconnects_keeps_every_line(monkeypatch: pytest.MonkeyPatc
             assert await it.page.evaluate(LINES) == before
 
     asyncio.run(story())
+
+
+def test_a_talkers_lane_shows_no_words_that_may_be_anybodys(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    script_captions(monkeypatch, [("1", "from an outage", True, False), ("1", "good morning", True)] * 200, 0.2)
+
+    async def story() -> None:
+        async with site(tmp_path) as it:
+            await it.open_the_room()
+            await it.page.until("/morning.*morning/.test(document.querySelector('.caption')?.textContent)")
+            assert "outage" not in str(await it.page.texts(".caption"))
+
+    asyncio.run(story())
+
+
+def test_no_words_stay_in_a_lane_once_its_captions_are_switched_off(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """An erasure comes through the captions' feed."""
+    script_captions(monkeypatch, [("1", "good morning", True)] * 400, 0.2)
+
+    async def story() -> None:
+        async with site(tmp_path) as it:
+            await it.open_the_room()
+            await it.page.until("document.querySelector('.caption')?.textContent.includes('good morning')")
+            await it.page.click("[data-do=captions]")
+            await asyncio.sleep(0.5)
+            assert "morning" not in str(await it.page.texts(".caption"))
+
+    asyncio.run(story())

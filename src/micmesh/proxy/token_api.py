@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -9,6 +10,7 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from micmesh.proxy import tokens
 from micmesh.proxy.admission import ATTEMPT
@@ -33,7 +35,9 @@ class _Wish(Struct, forbid_unknown_fields=True):
 
 
 class TokenApi:
-    def __init__(self, path: Path, secret: str | None) -> None:
+    def __init__(self, path: Path, secret: str | None, leads_s: Callable[[str], dict[str, float]]) -> None:
+        """`leads_s` is `Meetings.leads_s`."""
+        self._leads_s = leads_s
         self._register = read_file(path, _Register) if path.exists() else _Register()
         self.revoked = self._register.revoked
         self._saved_revocations = len(self.revoked)
@@ -61,7 +65,9 @@ class TokenApi:
         grant = tokens.new_grant(wish.who, wish.role, wish.room, wish.days * DAY_S, request[ATTEMPT].grant)
         self._register.issued = [*self._current(), grant]
         await self._save()
-        token = tokens.signed(self._secret, grant)
+        token = tokens.signed(
+            self._secret, grant if "archive" in grant.roles else replace(grant, ahead_s=self._leads_s(grant.room))
+        )
         return json_response({"id": grant.id, "token": token, **link_and_qr(origin_of(request), token=token)}, 201)
 
     async def _revoke(self, request: web.Request) -> web.StreamResponse:

@@ -28,6 +28,7 @@ class Grant(Struct, frozen=True, omit_defaults=True):
     expires_at: int = field(name="exp")
     id: str = field(name="jti")  # by which it is logged and revoked
     via: tuple[str, ...] = ()  # the ids of the token that made it, of the one that made that, and so on
+    ahead_s: dict[str, float] = field(name="ahd", default_factory=dict)  # each room's clock, of the one that dated it
 
     @property
     def roles(self) -> set[Role]:

@@ -190,6 +190,7 @@ export class RoomView {
   #toggleCaptions() {
     const on = !this.#stopCaptions;
     this.#stopCaptions?.();
+    for (const lane of this.#lanes.values()) lane.caption([], "", true); // no erasure could reach them
     this.#stopCaptions = on ? follow(`${this.#path}/captions`, (text) => this.#caption(this.#feed.apply(text))) : null;
     this.#find("[data-do=captions]").ariaPressed = on;
     sessionStorage.captions = on ? "on" : "off";
@@ -197,7 +198,8 @@ export class RoomView {
 
   #caption({ lines, reset }) {
     for (const [planId, lane] of this.#lanes) {
-      const finished = lines.filter((line) => planIdOf(line[0]) === planId).map((line) => line[2]);
+      // A lane has its talker's name, so it shows no words that may be anybody's.
+      const finished = lines.filter((line) => planIdOf(line[0]) === planId && !line[3]).map((line) => line[2]);
       const draft = [...this.#feed.drafts].findLast(([stream]) => planIdOf(stream) === planId);
       lane.caption(finished, draft?.[1] ?? "", reset);
     }

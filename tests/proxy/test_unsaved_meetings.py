@@ -1,0 +1,116 @@
+"""A transcript or an export is not called whole while the meeting's sound is still on its way to the archive."""
+
+import asyncio
+import json
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import aclosing
+from io import BytesIO
+from pathlib import Path
+from typing import Any
+from zipfile import ZipFile
+
+import pytest
+
+from micmesh.archive.exchange import Request
+from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.servers import ServerAddress, server_command
+from micmesh.archive.writer import SUMMARISE_EVERY_S
+from micmesh.client import Client
+from micmesh.common import InputError
+from micmesh.events import Frame
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.protocol.messages import ListeningState
+from micmesh.proxy.meetings import Meetings
+from tests.archive.fir import write_all
+from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
+
+LATEST = "rooms", "aspen", "meetings", "latest"
+
+
+@pytest.fixture
+def url(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:
+    """Of an archive server."""
+    monkeypatch.chdir(Path(__file__).parents[2])  # where the child process finds the recogniser
+    address = ServerAddress("127.0.0.1", free_access().port)
+    with subprocess.Popen(server_command(address, tmp_path / "nats"), stderr=subprocess.DEVNULL) as server:
+        yield address.url
+        server.kill()
+
+
+async def save_a_phrase(room: ScriptedRoom, stream: str, url: str) -> None:
+    room.requests.clear()
+    room.now += 2
+    room.begin(stream)
+    room.advance(48)
+    room.end(stream)
+    room.store()
+    async with aclosing(RoomArchive([url], "aspen")) as archive:
+        await write_all(archive, room.requests)
+        await asyncio.sleep(SUMMARISE_EVERY_S + 0.1)
+        await write_all(archive, [Request(room.requests[-1].term)])
+
+
+async def transcript(client: Client, lines: int, *, whole: bool) -> dict[str, Any]:
+    async with asyncio.timeout(60):
+        while len((it := await client.request("GET", *LATEST, "transcript"))["lines"]) < lines or it["whole"] < whole:
+            assert whole or not it["whole"]
+            await asyncio.sleep(0.2)
+    return it
+
+
+async def is_exported_whole(client: Client) -> bool:
+    await client.download(file := BytesIO(), *LATEST, "export")
+    with ZipFile(file) as packed:
+        return bool(
+            json.loads(packed.read(next(it for it in packed.namelist() if it.endswith("export.json"))))["whole"]
+        )
+
+
+@pytest.mark.slow
+def test_a_meeting_that_closes_in_an_outage_is_whole_only_with_the_sound_that_comes_later(
+    url: str, tmp_path: Path
+) -> None:
+    async def story() -> None:
+        room, inner, outer = ScriptedRoom(now=time.time() - 60), free_access(), free_access()
+        settings = {
+            "archive_urls": [url],
+            "recogniser": "tests.proxy.recognisers:Stopwatch",
+            "state": tmp_path / "state",
+        }
+        await save_a_phrase(room, "701", url)
+        async with proxy({"aspen": inner.url}, outer, lab_opens_at=time.time() - 120, **settings):
+            client = Client(outer.url)
+            async with room.serving(inner):
+                while not room.listening.state.revision:
+                    await asyncio.sleep(0.01)
+            with pytest.raises(InputError, match="does not answer"):
+                await client.request("POST", *LATEST, "close")
+            assert not await is_exported_whole(client)
+            assert not (await transcript(client, 1, whole=False))["whole"]
+            await save_a_phrase(room, "702", url)
+            async with room.serving(inner):
+                assert len((await transcript(client, 2, whole=True))["lines"]) == 2
+                assert await is_exported_whole(client)
+            await save_a_phrase(room, "703", url)  # from a keeper that was off
+            assert len((await transcript(client, 3, whole=True))["lines"]) == 3
+
+    asyncio.run(story())
+    assert not Meetings(tmp_path / "state/meetings").all()[0].is_saving
+
+
+@pytest.mark.parametrize("dead_nodes", [0, 2])
+def test_a_gateway_says_that_it_owes_a_closed_meetings_sound_until_that_is_saved(dead_nodes: int) -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.gateway.listening.set(ListeningState(1, "m", began := room.now, None), began)
+        room.run(5)
+        room.strike(do="kill", target="gateway", for_s=20)
+        for node in range(dead_nodes):
+            room.strike(do="kill", target=5 - node)
+        room.run(20.1)
+        room.gateway.listening.set(ListeningState(2, "", began, closed := room.now - 2), room.now)
+        while room.gateway.owed_from < closed and room.now < closed + 60:
+            room.run(0.1)
+        saved = [it.captured_at for it in room.archived() if isinstance(it, Frame)]
+        assert room.now < closed + 60 and sum(began + 5 < it < closed for it in saved) * 0.064 > 17
