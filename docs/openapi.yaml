@@ -282,7 +282,7 @@ paths:
     parameters: *of_a_meeting
     get:
       summary: A closed meeting's transcript, as far as it is made. Ask again until it is whole.
-      responses: { "200": { description: '`{"whole", "lines": [[STREAM, START, END, TEXT]]}`. A line has a fifth item, `true`, if its words may be those of anybody.', content: { application/json: {} } }, default: *refused }
+      responses: { "200": { description: '`{"whole", "saving", "lines": [[STREAM, START, END, TEXT]]}`. A line has a fifth item, `true`, if its words may be those of anybody.', content: { application/json: {} } }, default: *refused }
   /v1/rooms/{room}/outputs:
     parameters: [*room]
     get:

@@ -33,6 +33,7 @@ def no_waiting(monkeypatch: pytest.MonkeyPatch) -> None:
 @dataclass
 class Core:
     all_offered_since: float = math.inf
+    owed_from = 0.0
     saving: set[int] = field(default_factory=set)
 
     def is_saving(self, stream: str, seq: int) -> bool:

@@ -23,7 +23,7 @@ from micmesh.events import Frame
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.messages import ListeningState
 from micmesh.proxy.meetings import Meetings
-from tests.archive.fir import write_all
+from tests.archive.servers import write_all
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
 
 LATEST = "rooms", "aspen", "meetings", "latest"
