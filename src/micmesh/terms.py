@@ -1,5 +1,7 @@
 """What anyone can read from a gateway's term. `gateway.terms` makes them."""
 
+import numpy as np
+
 TICKS_PER_S = 1024
 TICK = 1 << 10  # the rest is random
 _LAST_BELIEVED = 3 * 2**51  # in the year 2174, which leaves room for later ones below 2**53
@@ -12,13 +14,8 @@ def term_of(stream: str) -> int:
 
 
 def every_stream_of(term: int) -> str:
-    """Stands for a stream in an order to erase. No stream has such an id."""
-    return f"*{term}"
-
-
-def is_named(stream: str, by: str | None) -> bool:
-    """Whether an order to erase is for that stream. It names one stream, every stream of a term, or with None all."""
-    return by is None or by == stream or (by.startswith("*") and by == every_stream_of(term_of(stream)))
+    """For an order to erase: a stream's id, with a star in place of its plan id."""
+    return f"*-{np.base_repr(term, 36).lower()}"
 
 
 def began_at(term: int) -> float:
