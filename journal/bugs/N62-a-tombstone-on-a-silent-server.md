@@ -1,4 +1,4 @@
-# N62: A deleted meeting was served while the only server with its tombstone was off
+# N62, N66: A deleted meeting was served while the only server with its tombstone was off
 
 State: partly fixed
 
@@ -6,7 +6,7 @@ Found by: a tester of the recent fixes to deletion, with real processes.
 
 **How it showed.** One server was off at a deletion. Later another was wiped, and the third was off. History gave all 423 frames of the deleted meeting until the third came back.
 
-**Cause.** The two servers that answered were taken to know every rule. The proxy had forgotten the order as soon as a majority had it. By reading, a lifted retention could be missed in the same way, and sound be destroyed by the old one.
+**Cause.** The two servers that answered were taken to know every rule. The proxy had forgotten the order as soon as a majority had it. A lifted retention was missed in the same way, and the old one destroyed all 323 frames of a room (N66).
 
 **Fix.** The proxy keeps an order, and has the gateway withhold its sound, until all three servers have the tombstone. Nothing expires by a room's retention while a silent server may know more than the other two.
 

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import time
+from contextlib import aclosing
 from pathlib import Path
 from unittest.mock import patch
 
@@ -16,6 +17,8 @@ from micmesh.common import InputError, room_secret
 from micmesh.proxy import tokens
 from micmesh.proxy.meetings import Meeting, Meetings
 from micmesh.proxy.tokens import Role
+from micmesh.web.connections import Seats
+from tests.cable import cable
 from tests.gateway.scripted_room import ScriptedRoom, free_access, meeting, proxy, until_connected, venue
 from tests.proxy.recognisers import script_captions
 
@@ -176,3 +179,28 @@ def test_a_connection_ends_with_its_token_or_its_meeting(monkeypatch: pytest.Mon
                 await listening
 
     asyncio.run(story())
+
+
+def test_a_client_that_has_been_let_in_waits_while_dead_connections_fill_its_tokens_share(tmp_path: Path) -> None:
+    async def story() -> None:
+        room, refused = ScriptedRoom(), list[int]()
+
+        def held_by(*_: object) -> int:
+            refused.append(1)
+            return 32 if len(refused) <= 3 else 0
+
+        async with venue(room, SECRET, state=tmp_path) as access, cable(access.port) as link:
+            client = Client(link.url, token("archive"))
+            room.begin("1")
+            room.advance(1)
+            async with aclosing(client.frames("aspen", from_start=True)) as frames:
+                assert (await anext(frames)).seq == 0
+                with patch.object(Seats, "held_by", held_by):
+                    link.cut()
+                    link.mend()
+                    room.advance(1)
+                    assert (await anext(frames)).seq == 1 and len(refused) > 3
+            with patch.object(Seats, "held_by", return_value=32), pytest.raises(InputError, match="32 connections"):
+                await anext(client.frames("aspen"))
+
+    asyncio.run(asyncio.wait_for(story(), 60))

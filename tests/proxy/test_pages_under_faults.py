@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -20,6 +21,8 @@ from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Heartbeat, Signal, Sketches
 from micmesh.protocol.plan import Group, Plan
 from micmesh.proxy import programs
+from micmesh.proxy.admission import Admission
+from micmesh.web.access import RefusalError
 from tests.cable import Cable, cable
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, talker
 from tests.proxy.browser import CHROMIUM, Browser, browser
@@ -330,5 +333,16 @@ def test_no_words_stay_in_a_lane_once_its_captions_are_switched_off(
             await it.page.click("[data-do=captions]")
             await asyncio.sleep(0.5)
             assert "morning" not in str(await it.page.texts(".caption"))
+
+    asyncio.run(story())
+
+
+def test_a_page_whose_token_has_too_many_connections_for_a_while_comes_back_by_itself(tmp_path: Path) -> None:
+    async def story() -> None:
+        async with site(tmp_path) as it:
+            await it.open_the_room()
+            with patch.object(Admission, "admit", side_effect=RefusalError(429, "too many connections")):
+                await it.page.until(f"{SHOWN}.includes('too many connections')")
+            await it.page.until(f"{STATE} === 'Listening'")
 
     asyncio.run(story())

@@ -59,7 +59,7 @@ async function poll() {
     if (isStale(began)) throw new Error(NO_ANSWER);
     [venue, askedAt] = [answer, began];
   } catch (error) {
-    if ([401, 403, 429].includes(error.status)) return askForToken(error.message);
+    if ([401, 403].includes(error.status)) return askForToken(error.message);
     forget(error.status ? error.message : NO_ANSWER);
     return setTimeout(poll, POLL_MS);
   }
