@@ -233,3 +233,16 @@ def test_a_server_starts_in_a_folder_whose_name_is_not_ascii(tmp_path: Path) -> 
     words = server_command(ServerAddress("127.0.0.1", 4222), tmp_path / "Büro")
     tried = subprocess.run([*words, "-t"], capture_output=True, text=True)  # it only reads its settings
     assert tried.returncode == 0, tried.stderr
+
+
+def test_a_server_refuses_the_folder_of_an_archive_with_another_token(servers: Servers) -> None:
+    """The gateways would join that archive's tombstones to their own."""
+    asyncio.run(fill_with(servers, scripted_room.meeting("fir").requests))
+    servers.kill(1)
+    folder, address = servers.folder / "1", ServerAddress("127.0.0.1", 1)
+    for _ in range(2):
+        with pytest.raises(InputError, match="another token"):
+            server_command(address, folder, "the token of another venue", rooms=["fir"])
+    server_command(address, folder, TOKEN, rooms=["fir", "oak"])
+    (folder / "server.conf").unlink()
+    server_command(address, folder, "a new token", rooms=["fir"])

@@ -2,18 +2,26 @@
 
 import asyncio
 import math
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, nullcontext
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import numpy as np
 import pytest
 
 from micmesh import vital
+from micmesh.archive.exchange import Request
 from micmesh.archive.register import REGISTERED, Entry
+from micmesh.archive.writer import Writer
+from micmesh.common import InputError
 from micmesh.events import Event, Frame, Gap
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
 from micmesh.gateway.terms import next_term
+from micmesh.lab.emulation.memory_archive import at_once
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.protocol.messages import ListeningState
 from micmesh.web.access import RefusalError
 from tests.proxy.virtual_venue import DAY_S, ROOM, VirtualVenue
 
@@ -584,3 +592,64 @@ def test_one_rooms_register_orders_nothing_in_another_room(venue: VirtualVenue) 
         assert venue.whole == {"701"} and not venue.withheld
 
     venue.play(story)
+
+
+@asynccontextmanager
+async def replaced(venue: VirtualVenue) -> AsyncIterator[None]:
+    """The proxy hangs while its backup runs. Then it goes on, and reaches the archive but not the gateway."""
+    hung, backup = (venue.folder, venue.meetings, venue.reconciler, venue.api), venue.back_up()
+    venue.folder = backup
+    await venue.start_the_proxy()
+    yield
+    await venue.stop_the_proxy()
+    venue.gateway_answers = False
+    venue.folder, venue.meetings, venue.reconciler, venue.api = hung
+    venue._running = asyncio.create_task(venue.reconciler.run())
+    await asyncio.sleep(40)
+
+
+@pytest.mark.parametrize("is_closed", [True, False])
+def test_a_proxy_that_was_replaced_destroys_no_meeting_of_its_replacements(
+    venue: VirtualVenue, is_closed: bool
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.hold("701")
+        async with replaced(venue):
+            await venue.open()
+            await venue.speak("702")
+            if is_closed:
+                await venue.switch("close")
+            await asyncio.sleep(2)
+        assert venue.whole == {"701", "702"} and venue.troubles
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("is_noted", [True, False])
+def test_a_proxy_that_was_replaced_takes_no_unmute_for_a_missed_mute(venue: VirtualVenue, is_noted: bool) -> None:
+    """If the replacement cannot reach the archive, only the gateway tells that of the order."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open()
+        await venue.switch("mute")
+        await asyncio.sleep(2)
+        async with replaced(venue):
+            with nullcontext() if is_noted else patch.object(venue.archive, "register", side_effect=InputError("")):
+                await venue.switch("unmute")
+                await venue.speak("701")
+                await venue.stop_the_proxy()
+            request = Request(1, listens_under=venue.room.listening.state.revision * (not is_noted))
+            await Writer(venue.room.archive.open(ROOM)).exchange(request)
+        assert venue.whole == {"701"} and venue.troubles
+
+    venue.play(story)
+
+
+def test_a_gateway_tells_the_archive_by_which_order_the_room_listens() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.gateway.listening.set(ListeningState(7, "board", room.now), room.now)
+        room.run(2)
+        at_once((union := room._room.archive.memory.open("stubbed")).look())
+        assert union.rules.stop.revision == 7

@@ -181,7 +181,7 @@ class Eraser:
         for missed in [it for it in due() if it.is_missed]:
             await self._require_a_known_clock(meeting.room, missed.start, missed.stop)
         for guess in [it for it in due() if it.is_guess and it.start < it.stop]:
-            await self._doubt(meeting, guess, "is from after a mute that the proxy only presumed")
+            await self._doubt(meeting, guess, "is from after a mute that the proxy only presumed, or another ended")
         while met := next(((it, near) for it in self._meetings.unsure(meeting) if (near := it.met(due()))), None):
             unsure, near = met
             start, stop = min(it.start for it in near), max(it.stop for it in near)
