@@ -9,6 +9,7 @@ from unittest.mock import Mock, patch
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from micmesh import vital
 from micmesh.archive.exchange import Request
@@ -18,6 +19,7 @@ from micmesh.common import InputError
 from micmesh.events import Event, Frame, Gap
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
+from micmesh.gateway.api.live import LiveApi
 from micmesh.gateway.terms import next_term
 from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
@@ -653,3 +655,40 @@ def test_a_gateway_tells_the_archive_by_which_order_the_room_listens() -> None:
         room.run(2)
         at_once((union := room._room.archive.memory.open("stubbed")).look())
         assert union.rules.stop.revision == 7
+
+
+@pytest.mark.parametrize("as_pcm", [False, True])
+def test_no_client_hears_a_talker_who_was_erased_in_an_outage_as_the_gateway_catches_up(
+    venue: VirtualVenue, as_pcm: bool
+) -> None:
+    """Those frames are published for the first time, and are of the past all the same."""
+    got: list[object] = []
+
+    async def read() -> None:
+        recent, clock = venue.room.recent, venue.room.clock
+        if as_pcm:
+            async for blocks in LiveApi._stream_audio(Mock(_recent=recent, _unix_s=clock), "701-2", 0):
+                got.extend(blocks)
+        else:
+            async for run in Feed(recent, Mock(steady_since=-math.inf), None, clock).runs():
+                got.extend(it for it in run if isinstance(it, Frame))
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701", "702")
+        venue.gateway_answers, away_at = False, venue.clock("gateway")
+        await asyncio.sleep(15)
+        assert await venue.erase(meeting, "701") == 503
+        venue.replace_the_gateway()
+        venue.gateway_answers, venue.room.archive_is_up = True, False
+        assert await venue.reconciler.brief(ROOM)
+        async with vital.alongside(read()):
+            await asyncio.sleep(1)
+            now, last = venue.clock("gateway"), next(it for it in venue.room.history if isinstance(it, Frame))
+            for stream in ("701-2", "702-2"):
+                venue.room.recent.extend([replace(last, stream=stream, captured_at=away_at, emitted_at=now)], now)
+            await asyncio.sleep(5)
+        assert not got
+
+    venue.play(story)

@@ -103,8 +103,10 @@ class LiveApi:
 
     async def _stream_audio(self, stream: str, history_from: float) -> Messages:
         """A stream that is being published late may be of an earlier meeting."""
+        asked_at = self._unix_s()
         async for run in self._recent.follow(self._recent.position_at(math.inf)):
-            own = [event for _, event in run if isinstance(event, Frame | End) and event.stream == stream]
+            own: list[Event] = [event for _, event in run if isinstance(event, Frame | End) and event.stream == stream]
+            own = await self._recent.once_searched(own, asked_at, self._unix_s)
             yield [event.pcm for event in own if isinstance(event, Frame) and event.captured_at >= history_from]
             if own and isinstance(own[-1], End):
                 return
