@@ -1104,3 +1104,48 @@ def test_an_archivists_deletion_is_withheld_while_the_only_server_that_has_it_is
         assert venue.withheld == {"701"}
 
     venue.play(story)
+
+
+@pytest.mark.parametrize("gateway_answers", [True, False])
+def test_a_restore_gives_an_erased_talker_neither_their_name_nor_the_stream_that_was_in_doubt(
+    venue: VirtualVenue, gateway_answers: bool
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        board = await venue.open()
+        await venue.speak("701", "703")
+        venue.room.link("702", "701")
+        await venue.speak("702")
+        await venue.switch("close")
+        await venue.order("PATCH", "/{talker}", {"name": "Ada"}, meeting=board, talker="701")
+        backup = venue.back_up()
+        assert venue.meetings.find(ROOM, board).names["702"] == "Ada"
+        assert await venue.erase(board, "701") == 409
+        await asyncio.sleep(3)
+        await venue.switch_off_for(10)
+        venue.gateway_answers = gateway_answers
+        await venue.start_the_proxy(backup)
+        meeting = venue.meetings.find(ROOM, board)
+        assert "Ada" not in meeting.names.values() and "702" in {it.stream for it in meeting.doubted}
+        venue.gateway_answers = True
+        await asyncio.sleep(5)
+        assert "702" in venue.withheld & venue.whole and len(venue.doubts(board)) == 1
+        assert await venue.settle(board, erase=False) == 200
+        await venue.start_the_proxy()
+        assert "702" in venue.whole - venue.withheld and not venue.troubles
+
+    venue.play(story)
+
+
+def test_a_restore_lists_no_meeting_that_has_been_deleted(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        deleted, kept = await venue.hold("701"), await venue.hold("702")
+        backup = venue.back_up()
+        assert await venue.delete(deleted) == 200
+        await asyncio.sleep(3)
+        await venue.start_the_proxy(backup)
+        await asyncio.sleep(15)
+        assert [it.id for it in venue.meetings.all()] == [kept] and venue.whole == {"702"}
+
+    venue.play(story)

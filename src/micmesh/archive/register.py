@@ -7,9 +7,13 @@ from typing import Annotated, TypeAlias
 from msgspec import Meta, Struct
 from msgspec.structs import astuple, replace
 
+from micmesh.events import STREAM_ID
+
 REGISTERED = 128  # meetings; every look at a server reads them all
+_MOST_ERASED = 32  # streams in one entry
 
 _UnixTime: TypeAlias = Annotated[float, Meta(ge=0, le=2**36)]
+_Erased: TypeAlias = tuple[Annotated[str, Meta(pattern=STREAM_ID)], _UnixTime]
 
 
 class Entry(Struct, array_like=True, frozen=True):
@@ -22,6 +26,7 @@ class Entry(Struct, array_like=True, frozen=True):
     deleted_until: _UnixTime = 0.0  # its close, when it was deleted or expired
     is_gone: bool = False  # and no more of that sound is watched for, or in doubt
     codes: Annotated[int, Meta(ge=0, lt=2**52)] = 0  # how often its attendees' code has been replaced
+    erased: Annotated[tuple[_Erased, ...], Meta(max_length=_MOST_ERASED)] = ()  # streams that are or may be, and until
 
     def __lt__(self, other: "Entry") -> bool:
         return astuple(self)[:5] < astuple(other)[:5]
@@ -35,8 +40,16 @@ def newest(entries: Iterable[Entry]) -> tuple[Entry, ...]:
         until, is_gone = max((it.deleted_until, it.is_gone) for it in (last, entry))
         days = last.retention_days if entry.retention_days is None else entry.retention_days
         codes = max(last.codes, entry.codes)
-        found[entry.meeting] = replace(entry, retention_days=days, deleted_until=until, is_gone=is_gone, codes=codes)
+        erased = () if is_gone and until >= entry.closed_at else last_erased([*last.erased, *entry.erased])
+        merged = replace(entry, retention_days=days, deleted_until=until, is_gone=is_gone, codes=codes)
+        found[entry.meeting] = replace(merged, erased=erased)
     return tuple(sorted(found.values())[-REGISTERED:])
+
+
+def last_erased(erased: Iterable[tuple[str, float]]) -> tuple[_Erased, ...]:
+    """Each stream once, and only as many as an entry holds."""
+    latest = dict(sorted(erased))
+    return tuple(sorted(latest.items(), key=lambda it: it[::-1])[-_MOST_ERASED:])
 
 
 def ended_at(meeting: str, open_at: float, entries: Collection[Entry]) -> float:
