@@ -60,8 +60,8 @@ class Eraser:
         self._searched = defaultdict[str, set[Tombstone]](set)  # by room: likewise, the spans that clients wait for
         self._swept_everywhere: set[str] = set()  # rooms all of whose servers had every tombstone at the last sweep
         self._servers_offset_s: dict[str, float | None] = {}  # by room: their time less the monotonic clock's
-        for meeting in meetings.all():  # an earlier start may have told them
-            self._withheld[meeting.room].update(_tombstones(meeting, meeting.withheld))
+        for meeting in meetings.all():  # an earlier start may have told them, and not yet have released the spared
+            self._withheld[meeting.room].update(_tombstones(meeting, [*meeting.withheld, *meeting.spared]))
 
     async def run(self, room: str) -> None:
         async with vital.alongside(self._keep_noting(room), self._keep_expiring(room), self._keep_watching(room)):
