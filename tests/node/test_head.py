@@ -161,3 +161,44 @@ def test_a_resting_stream_carries_its_microphone_while_a_place_sounds_where_its_
         while (now_s := head.step(now_s)) < math.inf:
             pass
     assert any(isinstance(frame, Frame) and frame.slot > 66 and frame.coded for _, frame in link.said()) == bool(doubts)
+
+
+def frames_with_a_faint_reference(hiss_rms: float, slots: range, every_node: bool = False) -> dict[int, Frame]:
+    """What node 0 sends for talker 0, who speaks until slot 42 and again from 110, if it hears only hiss in those."""
+    link, mics = BareLink(0), room(TALKERS, NODES).mics.copy()
+    faint = mics[: NODES if every_node else 1, slots.start : slots.stop]
+    faint[:] = np.random.default_rng(0).normal(0, hiss_rms, faint.shape)
+    plans = PlanFollower(link)
+    groups = [
+        Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first, track=first) for first in range(TALKERS)
+    ]
+    plans.adopt(Plan(1, 0, 1, tuple(groups)))
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(), codec.NoiseFloor())
+    for slot in range(170):
+        now_s = (slot + 1) * SLOT_S + 0.01
+        for node in range(1, NODES):
+            step = min(2e-4, float(mics[node, slot].std()))
+            head.receive(Heard(node, Signal(slot, codec.encode(mics[node, slot], step, 400)), now_s))
+        head.hear(slot, mics[:1, slot])
+        while (now_s := head.step(now_s)) < math.inf:
+            pass
+    return {frame.slot: frame for _, frame in link.said() if isinstance(frame, Frame)}
+
+
+@pytest.mark.parametrize("hiss_rms", [1e-5, 0])
+def test_a_talker_whose_reference_dies_in_mid_speech_goes_on_from_the_next_microphone(
+    hiss_rms: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(TrueTime, "steady", True)
+    frames = frames_with_a_faint_reference(hiss_rms, range(135, SLOTS))
+    assert frames[133].reference == 0
+    assert {(frames[slot].nodes, frames[slot].coarse) for slot in range(137, 168)} == {((3,), True)}
+
+
+@pytest.mark.parametrize(("slots", "every_node"), [(range(60, 105), False), (range(135, SLOTS), True)])
+def test_a_reference_that_is_gated_between_turns_or_falls_with_the_whole_room_is_not_replaced(
+    slots: range, every_node: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(TrueTime, "steady", True)
+    frames = frames_with_a_faint_reference(1e-5, slots, every_node)
+    assert {frames[slot].reference for slot in range(slots.start, slots.start + 30)} == {0}

@@ -2,7 +2,8 @@
 
 No blind filter is never worse than its best microphone, so the 1 dB promise is kept by a decision on every frame.
 `policy.py` makes it, from the outlook of the network's risk head.
-A knock beside the reference puts other microphones so far ahead that no estimate is safe. Then one of them is sent.
+A knock beside the reference puts other microphones so far ahead that no estimate is safe. Then one of them is sent,
+as it is when the reference's microphone has died.
 """
 
 import math
@@ -61,6 +62,15 @@ class Guard:
                 decision = GuardDecision(None, substitute=node)
         self._last = decision
         return decision
+
+    def lacks_its_reference(self, estimate: Estimate) -> bool:
+        """Whether that is dead in its talker's turn. Between turns it may only be behind a noise gate."""
+        return estimate.is_dead and (estimate.active > 0.5 or self._last.substitute is not None)
+
+    def substitute(self, estimate: Estimate, node: int, elsewhere: bool = False) -> GuardDecision:
+        """For a frame that lacks its reference: that node's own signal goes out, until the stream rests."""
+        self._last = GuardDecision(None, substitute=None if self.may_mute(estimate, elsewhere) else node)
+        return self._last
 
     def _note_the_level(self, estimate: Estimate) -> None:
         """Only speech teaches a talker's level. One that falls in a rest was forgotten, as with a new reference."""

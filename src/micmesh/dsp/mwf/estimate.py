@@ -39,3 +39,4 @@ class Estimate:
     clearer: Mapping[Channel, float] = field(default_factory=dict)  # than the reference: its noise over that one's
     is_anothers: bool = False  # the reference is a mixing desk, and somebody else has taken its microphone
     is_tracked: bool = False  # the tracker has just heard this talker's place, and the filter hears no other talker
+    is_dead: bool = False  # the reference's microphone has died, so only the others say whether the talker is speaking

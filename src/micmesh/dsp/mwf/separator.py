@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from micmesh.dsp.codec.framing import passthrough_frame
 from micmesh.dsp.danse import GROUP_APERTURE
+from micmesh.dsp.mwf.dropouts import Dropouts
 from micmesh.dsp.mwf.estimate import GROUP_MIC, UNJUDGED, Channel, Estimate, Outlook
 from micmesh.dsp.mwf.filter import Separation, WienerFilter
 from micmesh.dsp.mwf.grid import analyse, synthesise
@@ -34,6 +35,7 @@ class _Output:
     tail: Samples | None = None  # what the last window gives to the next frame; None if it was not filtered
     channels: frozenset[Channel] = frozenset()  # that shaped the tail
     tracked_slots: int = 0  # for which the tracker's last hearing is still news
+    is_dead: bool = False  # the reference's latest block shows that its microphone has died
 
 
 class Separator:
@@ -42,6 +44,7 @@ class Separator:
     def __init__(self, network: Network | None = None) -> None:
         self.filter = WienerFilter(network or Network())
         self._normaliser = GainNormaliser()
+        self._dropouts = Dropouts()
         self._windows = Windows()
         self._channels: list[Channel] = []
         self._talkers: dict[int, Channel] = {}
@@ -74,7 +77,7 @@ class Separator:
     def push(self, blocks: Mapping[Channel, Samples], repaired: Mapping[Channel, Samples]) -> dict[int, Estimate]:
         """Takes slot n + 1, and blocks of slot n that came late; returns frame n of each wanted stream.
 
-        A block that is absent, or digital silence, is left out of the filter rather than taken for sound.
+        A block that is absent, digital silence, or from a dead reference, is left out rather than taken for sound.
         """
         self.learn()
         self._channel_gains = None
@@ -82,6 +85,10 @@ class Separator:
             output.tracked_slots -= 1
         self._windows.push(self._channels, blocks, repaired)
         energy, present = self._windows.measure()
+        dead = self._dropouts.find(self._windows.latest_powers())
+        for stream, output in self._outputs.items():
+            output.is_dead = bool(dead[row := self._references[self._source_of(stream)]])
+            present[row] &= not output.is_dead
         found = self._separate(energy, present) if self._outputs and present.sum() > 1 else None
         if found is None:
             for output in self._outputs.values():
@@ -157,6 +164,7 @@ class Separator:
         self._unheard_slots[stale] = 0
         mics = [None if forget else rows.get(channel) for channel, forget in zip(channels, stale, strict=True)]
         self._normaliser.rearrange(mics)
+        self._dropouts.rearrange(mics)
         self._references = [channels.index(channel) for channel in talkers.values()]
         if channels:
             self.filter.rearrange([sources.get(stream) for stream in talkers], mics, self._references)
@@ -207,7 +215,8 @@ class Separator:
         clearer = {self._channels[mic]: noise * float(undo[mic]) for mic, noise in output.features.clearer.items()}
         is_tracked = output.tracked_slots > 0 and self.rivals_chance(stream) < 0.5
         judged = active, usual_energy, outlook, missing, clearer
-        return Estimate(samples[:BLOCK], self._plain(stream), channels, *judged, is_tracked=is_tracked)
+        plain = self._plain(stream)
+        return Estimate(samples[:BLOCK], plain, channels, *judged, is_tracked=is_tracked, is_dead=output.is_dead)
 
     def _unfiltered(self, stream: int, active: float) -> Estimate:
         plain, usual_energy = self._plain(stream), self._outputs[stream].features.usual_energy

@@ -47,5 +47,10 @@ class Windows:
         energy = np.einsum("chs,chs->ch", self._blocks, self._blocks)
         return energy.sum(1), np.asarray((self._arrived & (energy > 0) & (energy < np.inf)).all(1))
 
+    def latest_powers(self) -> Floats:
+        """Of each row's newer block, less its offset. NaN if that did not arrive."""
+        with np.errstate(all="ignore"):
+            return np.where(self._arrived[:, 1], self._blocks[:, 1].var(axis=1), np.nan)
+
     def whole(self, row: int) -> Samples | None:
         return self._blocks[row].flatten() if self._arrived[row].all() else None

@@ -92,11 +92,17 @@ class Emitter:
         guard = self._guards[group.track]
         if estimate.reference is None:
             return GuardDecision(None) if guard.may_mute(estimate, self._may_be_elsewhere(group)) else None
+        if guard.lacks_its_reference(estimate) and (living := self._substitutes(group, slot)):
+            return guard.substitute(estimate, living[0], self._may_be_elsewhere(group))
         if self._is_too_thin(group, estimate):
             estimate = replace(estimate, outlook=None)
         clearer = (node for node in group.nodes if (node, 0) in estimate.clearer)
         members = [node for node in clearer if self._jitter_buffer.fallback(node, slot)]
         return guard.decide(estimate, self._may_be_elsewhere(group), members)
+
+    def _substitutes(self, group: Group, slot: int) -> list[int]:
+        """The members whose own signals it has for that frame, best first."""
+        return [node for node in group.nodes[1:] if self._jitter_buffer.fallback(node, slot)]
 
     def _ask_for_detail(self, reference: int, slot: int) -> None:
         """In a crowd, only for a talker who may be speaking: fine signals from all references would jam the air."""
