@@ -134,9 +134,12 @@ def test_a_master_and_its_stand_in_become_one_however_far_apart_they_are(behind_
     assert len(room.masters()) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="U50: a brief halt looks like a queue")
-def test_a_master_whose_clock_has_stood_still_for_a_moment_is_soon_in_step() -> None:
-    assert_agreed(halted_master(0.3))
+@pytest.mark.parametrize("for_s", [0.02, 0.1, 0.3, 0.7, 1.2])
+def test_a_master_whose_clock_has_stood_still_for_a_moment_is_soon_in_step(for_s: float) -> None:
+    assert_agreed(room := halted_master(for_s))
+    room.run_to(60)
+    assert_in_step(room, 18, NODES[1:], within_s=300e-6)
+    assert_agreed(room)
 
 
 @pytest.mark.parametrize("away_s", [0, 0.5, 5])

@@ -20,6 +20,8 @@ _DELAY_SLACK_S = 200e-6
 _SHARP_S, _FEWEST_TRIPS = 2e-3, 4
 FULL_QUEUE_S = 0.045  # a queue that overflows has one length, but no radio that could carry live audio is so slow
 _LONGEST_QUEUE_S = 25.0
+_EARLY_S = 3e-3  # by which an echo must come before it was sent, to show that a clock has stood still
+_FEWEST_EARLY, _EARLY_SHARE = 2, 1 / 3  # of the followers. One alone may lie, or have had its own clock set ahead
 
 
 class Claim(Struct, frozen=True, order=True):
@@ -49,6 +51,8 @@ class TimeMaster:
         self._link = link
         self.delay_s = delay_s
         self._trips: deque[tuple[float, float]] = deque()  # when each ended, and how long it took
+        self._echoed_at_s: dict[int, float] = {}  # by follower
+        self._early_at_s: dict[int, float] = {}  # the same, for echoes that came before they were sent
         self._began_s = self._due_s = now_s
         self._topic = Topic.TIME  # of the next beacon
         self._delay_due_s = self._delay_held_at_s = now_s
@@ -63,10 +67,20 @@ class TimeMaster:
         trip_s = clock.count_s(at_s) - echo.count_s
         if -_DELAY_SLACK_S < trip_s < 2:
             self._trips.append((at_s, max(trip_s, 0.0)))
+        self._echoed_at_s[sender] = at_s
+        if trip_s < -_EARLY_S:
+            self._early_at_s[sender] = at_s
         if sender != GATEWAY_ID:
             self._poll.note(sender, echo.drift_ppm, clock.count_s(at_s))
         if echo.unsure:
             self.hurry(at_s)
+
+    def has_stood_still(self, now_s: float) -> bool:
+        """Followers cannot tell that from a queue. But they echo beacons from before it, and those come back early."""
+        early, echoed = (
+            sum(at_s > now_s - _TRIPS_FOR_S for at_s in it.values()) for it in (self._early_at_s, self._echoed_at_s)
+        )
+        return early >= max(_FEWEST_EARLY, _EARLY_SHARE * echoed)
 
     def step(self, now_s: float, clock: CountClock) -> float:
         if now_s < self._due_s:
