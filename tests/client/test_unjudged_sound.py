@@ -11,7 +11,7 @@ import pytest
 from micmesh.archive.export import export
 from micmesh.archive.spans import Span
 from micmesh.client import transcript
-from micmesh.client.captions import Caption, Captioner
+from micmesh.client.captions import Caption, Captioner, caption
 from micmesh.common import RATE_HZ, Samples
 from micmesh.events import SOMEONE, Frame, Saved, Talkers
 from tests.speech import STARTED_AT, frames_of, voice
@@ -68,12 +68,40 @@ def test_two_people_who_spoke_at_once_in_an_outage_are_both_captioned() -> None:
         assert sum(it.end - it.start for it in captions if it.stream == stream) > 19
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="U53: phrases are compared only as wholes")
-def test_words_from_before_a_second_person_joined_in_are_not_shown_again_with_theirs() -> None:
+@pytest.mark.parametrize("is_live", [True, False])
+@pytest.mark.parametrize(
+    ("recognised", "shown"),
+    [
+        ("he thought of that heroic, We were all going direct to heaven", "We were all going direct to heaven"),
+        ("He thought we were all going direct to heaven", "He thought we were all going direct to heaven"),
+        ("We were all going direct to heaven, he thought of", "We were all going direct to heaven, he thought of"),
+    ],
+)
+def test_words_from_before_a_second_person_joined_in_are_not_shown_again_with_theirs(
+    recognised: str, shown: str, is_live: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Two words alike may be the second person's own, and so may any that they say at another moment."""
     first, second = voice(7), 3 * voice(7, from_s=21)
     second[: 2 * RATE_HZ] = 0
-    again = [it for it in final_captions(fetched_in_turn(first, first + second)) if it.stream == "2"]
-    assert STARTED_AT + 1.3 < again[0].start < STARTED_AT + 2.1 and again[-1].end > STARTED_AT + 6.5
+    frames, captions = fetched_in_turn(first, first + second), list[Caption]()
+    sentence = "He thought of that heroic day, and of all that came after it."
+
+    def transcribe(samples: Samples) -> str:
+        return recognised if samples.std() > 1.5 * first.std() else sentence
+
+    async def events() -> AsyncIterator[Frame]:
+        for frame in frames:
+            yield frame
+
+    if is_live:
+        asyncio.run(caption(events(), transcribe, captions.append))
+    else:
+        monkeypatch.setattr(transcript, "load_recogniser", lambda _: transcribe)
+        written = transcript.Transcript(None, STARTED_AT, str, captions.append)
+        for frame in frames:
+            written.receive(frame)
+        written.close()
+    assert [it.text for it in captions if it.final and it.text] == [sentence, shown]
 
 
 def test_words_that_the_first_stream_to_catch_up_could_not_give_come_from_the_next() -> None:

@@ -3,10 +3,12 @@
 A stream may carry other people: the guard keeps it open when in doubt, and a degraded frame is a bare microphone.
 Frames that the head says are not its talker's are muted. Of phrases that are the same sound, the likeliest is kept.
 After an outage no head has judged, and streams catch up one after another. Then the first to give words claims a sound.
+Where a second voice has made it another sound, it still claims the words.
 """
 
 from collections import deque
 from collections.abc import Iterator
+from difflib import SequenceMatcher
 from itertools import pairwise
 
 import numpy as np
@@ -19,6 +21,8 @@ _WINDOW = 1024
 _KEPT_FRAMES = 160
 _KEPT_CLAIMS = 1024  # phrases: more than fit in 45 minutes, the longest outage that can be fetched
 _LEAST_LEFT_S = 0.4  # of a phrase whose other words were shown already
+_FEWEST_REPEATED = 3  # words in a row. Two people who speak at once may well say fewer alike
+_SAME_MOMENT_S = 2.5  # a word's time is only guessed, from its place in its phrase
 _PITCH_BINS = slice(6, 160)  # 100 to 2,500 Hz, where harmonics tell two voices apart
 _SAME_SOUND = 0.5  # correlation of two spectrograms
 _ACTIVE_PER_DB = 0.02  # when the heads are equally sure, the nearer microphone wins
@@ -88,6 +92,34 @@ class Claims:
                     own = _magnitudes(samples[firsts[is_shared, None] + np.arange(_WINDOW)])
                     if _pattern(own) @ _pattern(magnitudes[is_shared].astype(float)) > _SAME_SOUND:
                         yield from firsts[is_shared].tolist()
+
+
+class ShownWords:
+    """The words of phrases that were shown under no name."""
+
+    def __init__(self) -> None:
+        self._phrases = deque[tuple[float, float, list[str]]](maxlen=_KEPT_CLAIMS)  # start, end, words
+
+    def add(self, start: float, end: float, text: str) -> None:
+        self._phrases.append((start, end, _bare(text)))
+
+    def unshown(self, start: float, end: float, text: str) -> str:
+        """The text, less each run of words that another phrase has at the same moment."""
+        words, repeated = _bare(text), set[int]()
+        for its_start, its_end, its_words in self._phrases:
+            if min(end, its_end) <= max(start, its_start):
+                continue
+            for first, its_first, count in SequenceMatcher(None, words, its_words, False).get_matching_blocks():
+                if count >= _FEWEST_REPEATED:
+                    at = start + (end - start) * (first + count / 2) / len(words)
+                    its_at = its_start + (its_end - its_start) * (its_first + count / 2) / len(its_words)
+                    if abs(at - its_at) < _SAME_MOMENT_S and start < its_at < end and its_start < at < its_end:
+                        repeated.update(range(first, first + count))
+        return " ".join(word for index, word in enumerate(text.split()) if index not in repeated)
+
+
+def _bare(text: str) -> list[str]:
+    return ["".join(filter(str.isalnum, word.casefold())) for word in text.split()]
 
 
 def _magnitudes(windows: Samples) -> Floats:
