@@ -13,11 +13,16 @@ sound from before the halt as that of the halt.
 the one that is ahead prevails, and a node whose clock proves to have stood still so long forgets the blocks in its memory.
 At first two masters that were about 0.7 s apart each took the other for behind, by the radio's delay, and the room stayed split. Now one yields to another that is 0.35 s ahead. And a gateway whose clock was set ahead
 cost the nodes that were asking their room time, so a gateway's answer never prevails by being ahead.
-**Open:** such a halt of the master that ends before any node stands in, which takes 0.8 to 4 s. To the others its beacons look as if they queued, so they coast for some 20 s, and then follow it back. A fix is left to try: a follower whose round trips are quick knows that nothing queues, and could tell the master that it is behind. No real machine was suspended.
+A halt that ended before any node stood in looked to the others like a queue, so they coasted for some 20 s and then followed it back. But they echo beacons from before the halt, and those reach the master before they were sent.
+When a third of its followers, and at least two, have shown that, the master gives up its time. Another stands in.
+
+**Open:** a halt that is shorter than the radio's round trip and 3 ms, or after which fewer than two followers' first echoes arrive. One room of three nodes with 20% loss showed that.
+Under one hop's delay no fix is possible, since a radio that has become slower one way and quicker the other gives the same beacons and echoes. For the rest a fix is left to try: followers could put their own count in every echo.
+No real machine was suspended.
 
 **Test.** `tests/devices/test_suspension.py`, `tests/protocol/test_timekeeper.py::test_a_master_whose_clock_has_stood_still_does_not_take_the_room_back`,
 `::test_a_master_and_its_stand_in_become_one_however_far_apart_they_are`, `::test_a_gateway_whose_own_clock_is_set_ahead_takes_no_node_with_it`,
 `tests/node/test_capture_gaps.py::test_sound_from_before_the_nodes_clock_stood_still_is_not_given_as_that_of_the_halt`.
-The expected failure is `tests/protocol/test_timekeeper.py::test_a_master_whose_clock_has_stood_still_for_a_moment_is_soon_in_step`.
+The brief halt is `tests/protocol/test_timekeeper.py::test_a_master_whose_clock_has_stood_still_for_a_moment_is_soon_in_step`, and the expected failure `::test_a_halt_that_is_shorter_than_a_round_trip_does_not_move_room_time`.
 
 **Cost.** A suspension costs a node what a reboot does. A stand-in whose clock leaps ahead by 0.35 to 20 s now takes the room with it.

@@ -1,6 +1,6 @@
-# U53: Where two spoke at once in an outage, a few words can be shown twice
+# U53: Where two spoke at once in an outage, a few words were shown twice
 
-State: open
+State: fixed
 
 Found by: not recorded.
 
@@ -8,9 +8,9 @@ Found by: not recorded.
 
 **Cause.** A phrase that no head judged is left out where it is the same sound as one that was shown ([H1](H1-outage-words-under-wrong-names.md)). These two microphones had correlation 0.68 at first, and 0.45 as wholes, where 0.5 is needed.
 
-**Fix.** Built: parts of 1.5 s were compared too, and left out at 0.6. That outage then had every word once, but in the test below the second talker lost their first second, which is worse.
-Asking each third of a part to match kept that second, and mended nothing. Asking it only of the loud thirds lost the second and mended nothing. Left to try: compare the recognised words, and not the sound.
+**Fix.** The recognised words are compared too. Three or more in a row are left out if a phrase under "Someone" has shown them for the same moment, within 2.5 s. In four such mixtures the built-in recogniser repeated 4 to 12 words, and 0 to 4 are left,
+all of which it had heard differently the second time. Comparing parts of the sound was tried first, and lost the second talker's first second.
 
-**Test.** The expected failure `tests/client/test_unjudged_sound.py::test_words_from_before_a_second_person_joined_in_are_not_shown_again_with_theirs`
+**Test.** `tests/client/test_unjudged_sound.py::test_words_from_before_a_second_person_joined_in_are_not_shown_again_with_theirs`
 
-**Cost.** None.
+**Cost.** Two people who say the same three words together in an outage have them shown once.

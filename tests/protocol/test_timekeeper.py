@@ -142,6 +142,13 @@ def test_a_master_whose_clock_has_stood_still_for_a_moment_is_soon_in_step(for_s
     assert_agreed(room)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="U50: so brief a halt looks like a change of the radio")
+def test_a_halt_that_is_shorter_than_a_round_trip_does_not_move_room_time() -> None:
+    (room := halted_master(0.004)).run_to(70)
+    assert_agreed(room)
+    assert_in_step(room, 18, NODES[1:], within_s=300e-6)
+
+
 @pytest.mark.parametrize("away_s", [0, 0.5, 5])
 def test_a_master_that_returns_wiped_takes_the_rooms_time(away_s: float) -> None:
     room = settled_room(5)
