@@ -72,6 +72,31 @@ def test_recordings_with_their_own_starts_and_clocks_come_back_on_the_first_ones
     assert sorted(likeness.argmax(axis=1)) == [0, 1] and likeness.max(axis=1).min() > 0.8
 
 
+def with_a_broken_microphone(starts: list[int]) -> list[Samples]:
+    hiss = np.random.default_rng(0).normal(0, 1e-3, 11 * RATE_HZ).astype(np.float32)
+    return [*(room().mic(node, at, at + len(hiss)) for node, at in enumerate(starts)), hiss]
+
+
+def test_a_broken_microphone_does_not_make_recordings_of_one_length_pass_for_being_in_step() -> None:
+    with pytest.raises(ValueError, match="microphone 4 does not match"):
+        micmesh.separate(with_a_broken_microphone([0, RATE_HZ, 2 * RATE_HZ, 777]), rate_hz=RATE_HZ)
+
+
+@pytest.mark.parametrize("starts", [[0, 0, 0, 0], [0, 100, 200, 300]])
+def test_a_broken_channel_of_one_recorder_is_borne_and_the_lags_of_the_others_are_taken_out(starts: list[int]) -> None:
+    sounds = {node: sound[:, None] for node, sound in enumerate(with_a_broken_microphone(starts))}
+    found = separation._programme(sounds, None).alignment
+    assert np.ptp(found.positions[NODES, 0] + starts) < 0.006 * RATE_HZ
+
+
+def test_whoever_speaks_first_comes_first_though_another_speaks_to_the_end() -> None:
+    images = np.array([[room().image(talker, node, 0, room().samples) for node in NODES] for talker in range(2)])
+    images[0, :, 7 * RATE_HZ :] = images[1, :, : 8 * RATE_HZ] = 0
+    sounds = images.sum(axis=0) + np.random.default_rng(0).normal(0, 2e-4, images.shape[1:])
+    first, second = np.square(micmesh.separate(sounds, rate_hz=RATE_HZ, in_step=True))
+    assert first.argmax() < 7.5 * RATE_HZ < second.argmax()
+
+
 @pytest.mark.parametrize("shorter_by", [0, 100])
 def test_a_recording_that_is_given_twice_is_refused(shorter_by: int) -> None:
     """The copy starts later, so it is no copy sample by sample. Recordings of one length may yet share a clock."""

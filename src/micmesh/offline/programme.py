@@ -3,7 +3,7 @@
 The stages need some seconds of a talker to find and learn them. So only what they make of the second playing is kept.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TypeAlias
@@ -23,6 +23,7 @@ _Push: TypeAlias = Callable[[Sequence[Samples]], dict[int, Heard]]
 _REHEARSAL = 90 * RATE_HZ
 _BACKFILL = 2 * RATE_HZ  # of a talker whom the rehearsal did not meet: what they said before they were found
 _SLOTS_A_READ = 64
+_ONSET_FRAMES, _ONSET_SHARE = 8, 0.1  # speech begins when so many frames have this share of a voice's mean energy
 
 
 @dataclass
@@ -40,6 +41,7 @@ class Programme:
     recordings: Sequence[Recording]
     alignment: Alignment
     slips: Mapping[int, Sequence[Slip]] = field(default_factory=dict)  # by recording: those that were mended
+    lags: Mapping[int, int] = field(default_factory=dict)  # by recording: taken out, and put back in its talkers' sound
 
     @property
     def span(self) -> range:
@@ -67,6 +69,7 @@ def play(programme: Programme, caution: float, advance: Advance, allocate: Alloc
     rehearsal = range(0, min(_REHEARSAL, round(first_end)), BLOCK)  # common time starts when all devices have
     performance = range(span.start - BLOCK, span.stop + BLOCK, BLOCK)
     share = 1 / (len(rehearsal) + 2 * len(performance))
+    energies = defaultdict[int, dict[int, float]](dict)  # by stream, and the start of each of its frames
     with threadpool_limits(1):
         rehearsed = set[int]()
         for _, frames in _frames(programme, rehearsal, {0: stages.push}):
@@ -74,16 +77,24 @@ def play(programme: Programme, caution: float, advance: Advance, allocate: Alloc
             advance(share)
         for start, frames in _frames(programme, performance, {0: stages.push, BLOCK // 2: stages.push_between}):
             for stream, (samples, reference) in frames.items():
-                gain = programme.recordings[reference].gain
+                gain, at = programme.recordings[reference].gain, start - span.start + programme.lags.get(reference, 0)
                 if stream not in voices:
                     voices[stream] = Voice(allocate((len(span),)))
                     if stream not in rehearsed:
                         backfill = programme.read(reference, start - _BACKFILL, _BACKFILL)[0]
-                        _place(backfill / gain, voices[stream].samples, start - _BACKFILL - span.start)
-                _place(samples / gain / 2, voices[stream].samples, start - span.start)
+                        _place(backfill / gain, voices[stream].samples, at - _BACKFILL)
+                _place(samples / gain / 2, voices[stream].samples, at)
                 voices[stream].references[reference] += 1
+                energies[stream][start] = float(samples @ samples)
             advance(share)
-    return list(voices.values())
+    return [voices[stream] for stream in sorted(voices, key=lambda stream: _onset(energies[stream]))]
+
+
+def _onset(energies: Mapping[int, float]) -> int:
+    """Not its first frame: whoever spoke as the rehearsal ended has faint ones from the start."""
+    each = np.array([*energies.values()])
+    lately = np.convolve(each, np.ones(_ONSET_FRAMES) / _ONSET_FRAMES)[: len(each)]
+    return [*energies][int(np.argmax(lately >= min(_ONSET_SHARE * each.mean(), lately.max())))]
 
 
 def _frames(programme: Programme, slots: range, pushes: Mapping[int, _Push]) -> Iterator[tuple[int, dict[int, Heard]]]:

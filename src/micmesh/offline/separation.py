@@ -7,7 +7,7 @@ from numpy.typing import ArrayLike
 
 from micmesh.common import InputError
 from micmesh.dsp.primitives.resample import read_at
-from micmesh.dsp.primitives.units import RATE_HZ, Samples
+from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples
 from micmesh.offline import alignment
 from micmesh.offline.arrays import as_samples, require_microphones, whole_rate
 from micmesh.offline.programme import Programme, play, put_in_step
@@ -18,6 +18,7 @@ _LEAST_S = 1
 # Recordings of one length whose clocks seem to differ by less than both of these came from one sound card.
 _IN_STEP_START = 0.025 * RATE_HZ
 _IN_STEP_DRIFT = 3.5  # samples in all. Restless talkers can look like more, but aligning needlessly costs little.
+_HARMLESS_LAG = 0.005 * RATE_HZ  # any more is taken out, though the travel of sound can look like it
 _PIECE = 2**16
 
 
@@ -78,8 +79,10 @@ def _programme(sounds: dict[int, Samples], in_step: bool | None) -> Programme:
     if in_step or (in_step is None and len(lengths) == 1):
         tracks = np.hstack([np.pad(sound, ((0, max(lengths) - len(sound)), (0, 0))) for sound in sounds.values()])
         channels = _at_least_two(of_channels(tracks))
-        if in_step or min(lengths) < SHORTEST_S * RATE_HZ or _share_a_clock(channels):
+        if in_step or min(lengths) < SHORTEST_S * RATE_HZ:
             return Programme(channels, alignment.in_step(channels))
+        if (lags := _lags_on_one_clock(channels)) is not None:
+            return Programme(channels, alignment.in_step(channels, lags), lags=dict(enumerate(map(int, lags))))
     if min(lengths) < SHORTEST_S * RATE_HZ:
         raise ValueError(f"it takes {SHORTEST_S} s from each microphone to put them in step")
     devices = [of_device(f"microphone {number}", sound) for number, sound in sounds.items()]
@@ -92,15 +95,26 @@ def _at_least_two(recordings: list[Recording]) -> list[Recording]:
     return recordings
 
 
-def _share_a_clock(channels: list[Recording]) -> bool:
+def _lags_on_one_clock(channels: list[Recording]) -> Floats | None:
+    """The samples by which each is late, or None if they do not share a clock. A broken one goes with the rest."""
+    lags = np.zeros(len(channels))
     try:
         found = alignment.align(channels, lambda _: None)
+    except alignment.StrayError as error:
+        if len(error.matching) < 2:
+            return lags  # the sound says nothing of their clocks, and their lengths are the same
+        if (theirs := _lags_on_one_clock([channels[index] for index in error.matching])) is None:
+            return None
+        lags[error.matching] = theirs
+        return lags
     except alignment.CopyError:
         raise
     except InputError:
-        return True  # the sound says nothing of their clocks, and their lengths are the same
+        return None
     starts, ends = found.positions[:, [0, -1]].T
-    return bool(np.ptp(starts) < _IN_STEP_START and np.ptp(ends - starts) < _IN_STEP_DRIFT)
+    if np.ptp(starts) >= _IN_STEP_START or np.ptp(ends - starts) >= _IN_STEP_DRIFT:
+        return None
+    return lags if np.ptp(starts) < _HARMLESS_LAG else np.round(starts - starts[0])
 
 
 def _on_first_clock(samples: Samples, programme: Programme) -> Samples:
