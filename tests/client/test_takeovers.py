@@ -171,6 +171,18 @@ def test_the_pages_transcript_has_a_takeovers_repeat_once(
     assert 0 < sum(map(int, re.findall(r'"text":"(\d+)"', capsys.readouterr().out))) <= len(noise)
 
 
+def test_a_clip_is_no_louder_where_a_takeover_repeats_it(capsysbinary: pytest.CaptureFixture[bytes]) -> None:
+    level = np.full(32 * 1024, 0.01, np.float32)
+
+    async def saved() -> AsyncIterator[Frame]:
+        for frame in (*frames_of("7-a", level), *frames_of("7-b", level, STARTED_AT + 24 * FRAME_S)):
+            yield frame
+
+    job = archive_reader._Job("clip", [], None, "aspen", Span(STARTED_AT, STARTED_AT + 56 * FRAME_S), ("7-a", "7-b"))
+    asyncio.run(archive_reader._cut_clip(job, saved()))
+    assert len(set(np.frombuffer(capsysbinary.readouterr().out[44:], np.int16))) == 1
+
+
 def test_listen_goes_on_after_a_takeover_whose_frontier_was_in_doubt() -> None:
     in_doubt = takeover("7-b-1", 18), End("aspen", "7-b-1", -1), SameTalker("aspen", "7-b", "7-a")
     assert listened(Replay([*said("7-a", range(30)), *in_doubt, *said("7-b", range(18, 60), 18)])) == [*range(60)]

@@ -56,6 +56,21 @@ def test_an_export_has_an_outages_words_once_and_under_no_name(tmp_path: Path, m
     assert {turn.split()[7] for turn in (folder / "turns.rttm").read_text().splitlines()} == {SOMEONE}
 
 
+def test_a_transcript_gives_its_recogniser_no_empty_phrase_in_place_of_a_copy(monkeypatch: pytest.MonkeyPatch) -> None:
+    lengths = list[int]()
+
+    def transcribe(samples: Samples) -> str:
+        lengths.append(len(samples))
+        return "words"
+
+    monkeypatch.setattr(transcript, "load_recogniser", lambda _: transcribe)
+    written = transcript.Transcript(None, STARTED_AT, str)
+    for frame in fetched_in_turn(*(gain * voice(14) for gain in (0.6, 1.0, 1.1))):
+        written.receive(frame)
+    written.close()
+    assert min(lengths) > 0
+
+
 def test_live_captions_have_an_outages_words_once_though_streams_catch_up_one_after_another() -> None:
     captions = final_captions(fetched_in_turn(*(gain * voice(35) for gain in (0.6, 1.0, 1.1))))
     assert not any(it.sure for it in captions)

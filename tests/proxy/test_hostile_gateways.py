@@ -124,7 +124,9 @@ def test_a_report_takes_no_more_work_when_a_hostile_meeting_has_gone_on_for_hour
     def streams_passed(known: int) -> int:
         meeting = Meeting("m", "birch", "Long", 1, None, talkers={it: Talker([str(it)]) for it in range(known)})
         links = [(str(2 * it), str(2 * it + 1)) for it in range(64)]
-        report = Mock(streams=dict.fromkeys(map(str, range(known, known + 64)), False), same_talker=links)
+        report = Mock(
+            streams=dict.fromkeys(map(str, range(known, known + 64)), False), same_talker=links, earlier_streams={}
+        )
         with patch.object(Meeting, "talker_of", autospec=True, side_effect=Meeting.talker_of) as looked_up:
             StreamIntake().take(meeting, report)
         return known * looked_up.call_count

@@ -25,6 +25,7 @@ from micmesh.protocol.messages import ListeningState
 from micmesh.proxy.meetings import Meetings
 from tests.archive.servers import write_all
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
+from tests.proxy.virtual_venue import VirtualVenue
 
 LATEST = "rooms", "aspen", "meetings", "latest"
 
@@ -114,3 +115,25 @@ def test_a_gateway_says_that_it_owes_a_closed_meetings_sound_until_that_is_saved
             room.run(0.1)
         saved = [it.captured_at for it in room.archived() if isinstance(it, Frame)]
         assert room.now < closed + 60 and sum(began + 5 < it < closed for it in saved) * 0.064 > 17
+
+
+@pytest.mark.parametrize("orders", [("mute", "unmute"), ("close", "open")])
+def test_talkers_of_an_outage_belong_to_their_meeting_though_the_room_has_stopped_and_gone_on(
+    tmp_path: Path, orders: tuple[str, str]
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        first = await venue.open()
+        await venue.speak("701")
+        venue.gateway_answers = False
+        await venue.speak("702")
+        for order in orders:
+            await (venue.open() if order == "open" else venue.switch(order))
+        venue.gateway_answers = True
+        await asyncio.sleep(3)
+        await venue.speak("703")
+        streams = {it.id: set(it.names) for it in venue.meetings.all()}
+        assert streams.pop(first) == {"701", "702"} | ({"703"} if "mute" in orders else set())
+        assert all(it == {"703"} for it in streams.values())
+
+    (venue := VirtualVenue(tmp_path)).play(story)
