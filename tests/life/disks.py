@@ -21,7 +21,7 @@ from tests.life.machines import HERE, ROOM, SERVERS, Machines
 T = TypeVar("T")
 Key: TypeAlias = tuple[str, int]  # a frame's stream and seq
 
-_WRITES = "put", "put_deletion", "put_state"
+_WRITES = "put", "put_deletion", "put_note", "put_state"
 _LATENCY_S = 0.002
 
 

@@ -411,10 +411,7 @@ def test_a_meeting_that_a_restored_folder_lacks_expires_all_the_same(venue: Virt
     venue.play(story)
 
 
-_FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q9: the register has only the last meetings")
-
-
-@pytest.mark.parametrize("later", [REGISTERED - 1, pytest.param(REGISTERED, marks=_FORGOTTEN)])
+@pytest.mark.parametrize("later", [REGISTERED - 1, REGISTERED, 2 * REGISTERED])
 def test_a_meeting_that_a_restored_folder_lacks_expires_however_many_followed(venue: VirtualVenue, later: int) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
@@ -428,6 +425,27 @@ def test_a_meeting_that_a_restored_folder_lacks_expires_however_many_followed(ve
         await venue.start_the_proxy(backup)
         await asyncio.sleep(700)
         assert not venue.on_disk
+
+    venue.play(story)
+
+
+def test_meetings_from_before_the_register_expire_once_and_take_none_that_is_kept(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        backup = venue.back_up()
+        await venue.hold("701", days=600 / DAY_S)
+        await venue.hold("702", days=1)
+        for _ in range(REGISTERED):
+            await venue.open()
+            await venue.switch("close")
+            await asyncio.sleep(0.5)
+        await asyncio.sleep(5)
+        await venue.start_the_proxy(backup)
+        await asyncio.sleep(700)
+        assert venue.on_disk == venue.whole == {"702"} and not venue.troubles
+        await venue.start_the_proxy(backup)
+        await asyncio.sleep(400)
+        assert venue.on_disk == venue.whole == {"702"} and not venue.troubles
 
     venue.play(story)
 

@@ -32,7 +32,7 @@ class Entry(Struct, array_like=True, frozen=True):
         return astuple(self)[:5] < astuple(other)[:5]
 
 
-def newest(entries: Iterable[Entry]) -> tuple[Entry, ...]:
+def newest(entries: Iterable[Entry], most: int = REGISTERED) -> tuple[Entry, ...]:
     """The last entry of each of the last meetings. None undoes a deletion. So registers merge in any order."""
     found = dict[str, Entry]()
     for entry in sorted(entries):
@@ -43,7 +43,7 @@ def newest(entries: Iterable[Entry]) -> tuple[Entry, ...]:
         erased = () if is_gone and until >= entry.closed_at else last_erased([*last.erased, *entry.erased])
         merged = replace(entry, retention_days=days, deleted_until=until, is_gone=is_gone, codes=codes)
         found[entry.meeting] = replace(merged, erased=erased)
-    return tuple(sorted(found.values())[-REGISTERED:])
+    return tuple(sorted(found.values())[-most:])
 
 
 def last_erased(erased: Iterable[tuple[str, float]]) -> tuple[_Erased, ...]:

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from micmesh import vital
 from micmesh.archive.moments import Moments, is_nameless
+from micmesh.archive.register import REGISTERED
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
 from micmesh.archive.summary import FRAME_S
@@ -258,10 +259,15 @@ class Eraser:
         """An order is on the disk before the archive hears of it, or a restart would take the folder for old."""
         await self._check_the_folder(room)
         stop = self._meetings.dated_stop(room)
-        if news := self._meetings.unregistered(room):
+        if (news := self._meetings.unregistered(room)) or self._meetings.lacks_the_annals(room):
+            entries = self._meetings.entries(room)
             if not all([await self.save(it) for it in self._meetings.of(room)]):
                 raise InputError("the proxy cannot write to its folder")
-            self._meetings.registered(room, news, await self._archive.register(room, news, stop))
+            register = await self._archive.register(room, news, stop)  # first, since a gateway may await the stop
+            self._meetings.registered(room, register)
+            if len(register) >= REGISTERED:  # or it has every meeting
+                self._meetings.read_the_annals(room, await self._archive.annals(room, [*entries, *news]))
+            self._meetings.noted(news)
 
     async def _keep_noting(self, room: str) -> None:
         while True:
