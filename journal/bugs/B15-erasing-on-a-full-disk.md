@@ -13,12 +13,15 @@ power cut loses a frame.
 If the new file fails, the erased span is noted in the name of an empty file, which needs no room. So the frames are given to nobody, also after a reboot, and
 leave the disk within 10 s of its having room, or when the rest of their file is released. They are not overwritten in place: one encrypted write holds several frames, and a power cut would lose the others.
 
-**Open:** while the disk stays full, the erased frames stay in the encrypted old file. A fix is left to try: keep a reserve of one file's size, and give it up to write
-the new file.
+A station's folder also has a reserve of 1 MB. It gives up just enough for the new file, and takes the room of the old one, so a disk that stays full is erased from at once.
+
+**Open:** on a disk that refuses every write, as a broken one does, the erased frames stay in the encrypted old file until the rest of it is released. So they do if another program
+takes the reserve's room in the moment that it is free, four times over. No fix is possible without a write: the file can only be kept or removed, and removing it loses frames that the keeper vouches for.
 
 **Test.**
 `tests/node/test_keeper.py::test_a_keeper_with_a_full_disk_loses_no_other_frame_by_erasing_one_whenever_the_power_fails`,
-`tests/node/test_keeper.py::test_a_keeper_with_a_full_disk_serves_no_erased_frame_after_a_reboot`.
-The expected failure is `tests/node/test_keeper.py::test_an_erased_frame_leaves_a_keepers_disk_that_stays_full`.
+`tests/node/test_keeper.py::test_a_keeper_with_a_full_disk_serves_no_erased_frame_after_a_reboot`,
+`tests/devices/test_disk.py::test_erased_frames_leave_a_disk_that_stays_full`.
+The expected failure is `tests/node/test_keeper.py::test_an_erased_frame_leaves_a_keepers_disk_that_refuses_every_write`.
 
-**Cost.** A write every 10 s while the disk is full.
+**Cost.** 1 MB on the disk of each station that writes, and a write every 10 s while the disk refuses.

@@ -14,6 +14,9 @@ from micmesh.protocol.station import Append, Remove, Synced
 
 _Job = Append | Remove | threading.Event
 _MOST_UNSYNCED = 128  # appends, each with an open file
+_RESERVE = "reserve"  # a file that holds room, so that even a full disk can be erased from
+_RESERVE_BYTES = 1 << 20
+_BLOCK_BYTES = 4096
 
 
 class FolderDisk:
@@ -32,7 +35,8 @@ class FolderDisk:
         self._listed: set[str] = set()  # files whose entry in the folder is known to be synced
 
     def load(self) -> dict[str, bytes]:
-        return {path.name: path.read_bytes() for path in sorted(self._folder.iterdir()) if path.is_file()}
+        paths = (it for it in sorted(self._folder.iterdir()) if it.is_file() and it.name != _RESERVE)
+        return {path.name: path.read_bytes() for path in paths}
 
     def append(self, append: Append) -> None:
         self._submit(append)
@@ -66,18 +70,33 @@ class FolderDisk:
 
     def _write_all(self) -> None:
         """A write does not wait for the sync before it."""
+        self._fill_the_reserve()
         while True:
             match job := self._jobs.get():
                 case Append():
+                    if job.frees_room:
+                        self._draw_on_the_reserve(len(job.data))
                     self._written.put((job, self._write(job)))
                 case Remove():
                     self._written.join()
                     self._listed.discard(job.file)
                     with suppress(OSError):
                         (self._folder / job.file).unlink()
+                        self._fill_the_reserve()
                         durable.sync(self._folder)  # or a power cut could bring erased sound back
                 case _:
                     job.set()
+
+    def _fill_the_reserve(self) -> None:
+        """As far as there is room. Zeros would take none on a disk that compresses."""
+        with suppress(OSError), (self._folder / _RESERVE).open("ab", buffering=0) as reserve:
+            reserve.write(os.urandom(max(0, _RESERVE_BYTES - reserve.tell())))
+
+    def _draw_on_the_reserve(self, wanted_bytes: int) -> None:
+        """Whatever else it gave up would be taken by other writes."""
+        with suppress(OSError):
+            left = (self._folder / _RESERVE).stat().st_size - wanted_bytes
+            os.truncate(self._folder / _RESERVE, max(0, left // _BLOCK_BYTES * _BLOCK_BYTES))
 
     def _write(self, append: Append) -> BinaryIO | None:
         """The file stays open until it is synced, so that no error of its writing goes unreported."""

@@ -63,6 +63,7 @@ class Append(Struct, frozen=True):
     file: str
     data: bytes
     token: int
+    frees_room: bool = False  # a file that is no smaller will be removed, so it may use the disk's reserve
 
 
 class Remove(Struct, frozen=True):
