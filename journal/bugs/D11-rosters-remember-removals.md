@@ -13,11 +13,13 @@ now, so it replaced the one with the earlier revocation.
 merges the two under a new room key, in a way that a standby repeats exactly. Two rosters that a leader and its standby made in the same second
 are merged too; they had kept two room keys until the next change.
 
-**Open:** until a node that saw the revocation is on, nothing in the room knows of it, so the thief can hear any other node that is. A fix is left to try: note removals
-in the archive too, as [X51](X51-a-restore-revives-tokens.md) does for tokens.
+A gateway also keeps its signed roster on each archive server, and reads it there every second, so it learns of a revocation while every node is off.
+
+**Open:** while the archive is away too, nothing that is on knows of the revocation, so the thief can hear any other node that is. No fix is possible if a room must work without its archive: the
+gateway sees the same as one whose roster is current.
 
 **Test.** `tests/trust/test_enrolment.py::test_a_revoked_node_stays_out_when_an_old_roster_is_changed_while_the_nodes_are_off`,
-`test_a_leader_and_its_standby_that_revoke_a_node_in_the_same_second_come_to_one_room_key`
-The expected failure is `tests/trust/test_enrolment.py::test_a_revoked_node_hears_no_new_one_while_every_node_that_saw_the_revocation_is_off`.
+`test_a_leader_and_its_standby_that_revoke_a_node_in_the_same_second_come_to_one_room_key`,
+`test_a_revoked_node_hears_no_new_one_while_every_node_that_saw_the_revocation_is_off`, whose case `off` is an expected failure.
 
-**Cost.** About 22 bytes for each removal. Nodes that only the lost roster had approved must be approved again.
+**Cost.** About 22 bytes for each removal. A gateway reads its roster, of about 90 bytes a node, from each server every second. Nodes that only the lost roster had approved must be approved again.

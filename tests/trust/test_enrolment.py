@@ -6,7 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh.common import InputError
+from micmesh.gateway import archived_roster
 from micmesh.gateway.registrar import Registrar
+from micmesh.lab.emulation.memory_archive import MemoryReplica, MemoryServer, at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.node.enrolment import Enrolment
 from micmesh.protocol.link import Link
@@ -149,19 +151,44 @@ def test_a_revoked_node_stays_out_when_an_old_roster_is_changed_while_the_nodes_
     assert stays.seat and hears(aspen._keys, *stays.seat) and not hears(thief, GATEWAY_ID, aspen._keys)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="D11: nothing that is on knows of the revocation")
-def test_a_revoked_node_hears_no_new_one_while_every_node_that_saw_the_revocation_is_off() -> None:
-    venue = Lobby()
+_UNKNOWN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="D11: nothing that is on knows of the revocation"
+)
+
+
+@pytest.mark.parametrize("archive", ["on", "late", pytest.param("off", marks=_UNKNOWN)])
+def test_a_revoked_node_hears_no_new_one_while_every_node_that_saw_the_revocation_is_off(archive: str) -> None:
+    def exchange(gateway: Registrar) -> None:
+        at_once(archived_roster.exchange(gateway, replica, lambda: venue.now_s))
+
+    venue, replica = Lobby(), MemoryReplica(MemoryServer(lambda: 0), "aspen", "first")
     aspen = venue.gateway("aspen")
     venue.node("stays"), venue.node("stolen")
     venue.approve_all(aspen)
     backup = aspen.signed_roster
     aspen.remove(name_of("stolen"), venue.now_s)
+    exchange(aspen)
     venue.run(10)
     del venue.stations["stays"], venue.stations["stolen"]
     aspen, new = venue.gateway("aspen", backup), venue.node("replacement")
+    if archive == "on":
+        exchange(aspen)
     venue.approve_all(aspen)
-    assert not (new.seat and hears(Keyring(Identity(b"stolen"), aspen.roster), *new.seat))
+    thief = aspen.roster if aspen.roster.member(Identity(b"stolen").public_key) else verified(backup)
+    if archive == "late":
+        exchange(aspen)
+        venue.run(15)
+    assert new.seat and thief and not hears(Keyring(Identity(b"stolen"), thief), *new.seat)
+    assert {it.name for it in aspen.roster.members} == {"stays", "replacement"} and hears(aspen._keys, *new.seat)
+
+
+def test_a_gateway_recalls_no_roster_that_it_has_not_signed() -> None:
+    aspen, stranger = Lobby().gateway("aspen"), Identity(b"stranger")
+    own = aspen.roster
+    for gateway in (own.gateway, stranger.public_key):
+        aspen.recall(Roster("aspen", gateway, 5, b"salt").signed(stranger), 1e9)
+    aspen.recall(b"damaged", 1e9)
+    assert aspen.roster == own
 
 
 def test_a_leader_and_its_standby_that_revoke_a_node_in_the_same_second_come_to_one_room_key() -> None:
