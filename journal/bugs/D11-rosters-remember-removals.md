@@ -22,4 +22,4 @@ gateway sees the same as one whose roster is current.
 `test_a_leader_and_its_standby_that_revoke_a_node_in_the_same_second_come_to_one_room_key`,
 `test_a_revoked_node_hears_no_new_one_while_every_node_that_saw_the_revocation_is_off`, whose case `off` is an expected failure.
 
-**Cost.** About 22 bytes for each removal. A gateway reads its roster, of about 90 bytes a node, from each server every second. Nodes that only the lost roster had approved must be approved again.
+**Cost.** About 22 bytes for each removal. A gateway reads its roster, of about 90 bytes a node, from each server every second.

@@ -182,6 +182,38 @@ def test_a_revoked_node_hears_no_new_one_while_every_node_that_saw_the_revocatio
     assert {it.name for it in aspen.roster.members} == {"stays", "replacement"} and hears(aspen._keys, *new.seat)
 
 
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_an_approval_on_an_old_roster_revokes_none_of_the_nodes_that_are_off(disk: str) -> None:
+    venue = Lobby()
+    aspen, nodes = venue.gateway("aspen"), {name: venue.node(name) for name in ("first", "stolen")}
+    venue.approve_all(aspen)
+    backup = aspen.signed_roster if disk == "old" else b""
+    nodes |= {name: venue.node(name) for name in ("second", "third")}
+    venue.approve_all(aspen)
+    del venue.stations["stolen"]  # and so its roster still lists it
+    aspen.remove(name_of("stolen"), venue.now_s)
+    venue.run(10)
+    venue.stations.clear()
+    aspen, new = venue.gateway("aspen", backup), venue.node("new")
+    venue.approve_all(aspen)
+    nodes = {name: venue.node(name, it.signed_roster) for name, it in nodes.items()}
+    venue.run(30)
+    assert sorted(it.name for it in aspen.roster.members) == ["first", "new", "second", "third"]
+    assert len({it.node for it in aspen.roster.members}) == 4 and nodes.pop("stolen").seat is None
+    assert all(it.seat and hears(aspen._keys, *it.seat) for it in (new, *nodes.values()))
+
+
+def test_a_node_that_an_earlier_version_has_revoked_does_not_come_back_by_its_old_roster() -> None:
+    venue = Lobby()
+    aspen, identity = venue.gateway("aspen"), Identity(b"aspen")
+    aspen.approve([(Identity(b"stolen").public_key, "stolen")], venue.now_s)
+    listed = replace(aspen.roster, lists_removals=False)
+    aspen = venue.gateway("aspen", replace(listed, serial=listed.serial + 1, members=()).signed(identity))
+    aspen.approve([(Identity(b"new").public_key, "new")], venue.now_s)
+    aspen.recall(listed.signed(identity), venue.now_s)
+    assert [it.name for it in aspen.roster.members] == ["new"]
+
+
 def test_a_gateway_recalls_no_roster_that_it_has_not_signed() -> None:
     aspen, stranger = Lobby().gateway("aspen"), Identity(b"stranger")
     own = aspen.roster

@@ -108,11 +108,17 @@ class Enrolment:
         self._hello_at_s = min(self._hello_at_s, now_s + _EAGER_S)  # asks again, in case a part is lost
         if not (whole := self._reassembler.add(part)):
             return
-        if self._serial and self._roster and whole[0].removals_missed(self._roster):
-            self._prepare_to_relay(now_s)  # it would let a revoked node back in, so its gateway must learn of that
+        if self._is_from_an_old_copy(whole[0]):
+            self._prepare_to_relay(now_s)  # so that its gateway merges the two
         elif self._is_for_me(whole[0]):
             self._hello_at_s = now_s + HELLO_EVERY_S * self._random.random()
             self._adopt(*whole, now_s)
+
+    def _is_from_an_old_copy(self, roster: Roster) -> bool:
+        """It would let a revoked node back in, or leave this one out though nobody has revoked it."""
+        if not (self._serial and (own := self._roster)):
+            return False
+        return bool(roster.removals_missed(own)) or own.member(self._identity.public_key) in roster.members_missed(own)
 
     def _is_for_me(self, roster: Roster) -> bool:
         if roster.member(self._identity.public_key) is None:

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from micmesh.protocol.messages.wire import MALFORMED
 from micmesh.protocol.plan import GATEWAY_ID, Serial
-from micmesh.protocol.security.identity import PUBLIC_KEY_BYTES, Identity, is_signed_by
+from micmesh.protocol.security.identity import PUBLIC_KEY_BYTES, Identity, fingerprint, is_signed_by
 
 _PART_BYTES = 1200
 _MOST_PARTS = 48  # a roster of 250 members has 35
@@ -58,6 +58,11 @@ class Roster(Struct, array_like=True, frozen=True):
     members: tuple[Member, ...] = ()
     moved: dict[str, PublicKey] = {}  # by the fingerprint of a former member: the gateway that may enrol it next
     removals: dict[str, Serial] = {}  # by fingerprint: the serial at which that node was last revoked or moved
+    lists_removals: bool = False  # an earlier version's did not, so whoever it lacks may have been revoked
+
+    @property
+    def _forgotten_to(self) -> int:
+        return min(self.removals.values()) if len(self.removals) >= _REMOVALS_REMEMBERED else 0
 
     def with_removals(self, more: Mapping[str, int]) -> "Roster":
         in_order = sorted({**self.removals, **more}.items(), key=lambda it: it[::-1])
@@ -65,10 +70,18 @@ class Roster(Struct, array_like=True, frozen=True):
 
     def removals_missed(self, other: "Roster") -> dict[str, int]:
         """Those that only `other` knows of. There are some if this roster was made from an old copy."""
-        forgotten_to = min(self.removals.values()) if len(self.removals) >= _REMOVALS_REMEMBERED else 0
+        forgotten_to = self._forgotten_to
         return {
             node: serial for node, serial in other.removals.items() if serial > self.removals.get(node, forgotten_to)
         }
+
+    def members_missed(self, older: "Roster") -> list[Member]:
+        """Those that this roster lacks though it has surely not removed them, since it was made from an old copy."""
+        if not (self.lists_removals and older.lists_removals) or older.serial < self._forgotten_to:
+            return []
+        listed, removed = {it.public_key for it in self.members}, older.removals
+        lacked = ((it, fingerprint(it.public_key)) for it in older.members if it.public_key not in listed)
+        return [it for it, node in lacked if self.removals.get(node, 0) <= removed.get(node, 0)]
 
     def member(self, public_key: bytes) -> Member | None:
         return next((member for member in self.members if member.public_key == public_key), None)
