@@ -15,4 +15,4 @@ An idle gateway still sets its clock past that sound. A first form of the fix lo
 **Test.** `tests/archive/test_wrong_clocks.py::test_a_leader_that_is_a_year_behind_saves_frames_in_a_room_whose_retention_has_been_changed`,
 `tests/archive/test_wrong_clocks.py::test_a_gateway_sets_its_clock_on_past_sound_that_has_expired`.
 
-**Cost.** After a retention has been lengthened, a keeper that was off can bring back frames that the shorter one had taken and the longer one keeps.
+**Cost.** At first, a keeper that was off could bring back expired frames once the retention had been lengthened ([N44](N44-expired-sound-came-back.md)).

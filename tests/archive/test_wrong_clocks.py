@@ -269,6 +269,17 @@ def test_the_archive_expires_by_the_time_that_gateways_have_seen_pass() -> None:
     assert all(union.final_tombstones[0].covers(it) for it in room.history if isinstance(it, Frame))
 
 
+@pytest.mark.parametrize("seconds", [30 * DAY_S, math.inf])
+def test_keepers_are_told_what_has_expired_though_the_retention_has_grown_since(seconds: float) -> None:
+    room = kept_for_a_day()
+    at_once(cared_for(room, DAY_S + 120).publish(Rules(retention=Retention(room.now, seconds))))
+    union = cared_for(room)
+    ended_at = max(it.captured_at for it in room.history if isinstance(it, Frame))
+    assert all(told and told[0].stop > ended_at for told in (union.final_tombstones, union.erasures))
+    room.now -= YEAR_S
+    assert not any(it.overlaps(room.now - 60, room.now) for it in cared_for(room).final_tombstones)
+
+
 def test_two_gateways_do_not_count_the_same_time_twice() -> None:
     room = meeting("fir")
     unions = [room.archive.open("fir") for _ in range(2)]

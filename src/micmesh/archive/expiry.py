@@ -37,7 +37,7 @@ class Expiry:
         async for page in union.pages(self._next_page, page_of(limit.date)):
             labels = await _labels(union, page)
             if due := [it for it in labels if limit.covers(it) or union.has_expired(it)]:
-                await self._remove(page, due)
+                await self._remove(page, due, seconds)
             if self._first_page == self._next_page:
                 self._first_page = page + (len(due) == len(labels))
             self._next_page = page
@@ -45,7 +45,7 @@ class Expiry:
                 return  # the later pages are newer still
             self._next_page += 1
 
-    async def _remove(self, page: int, due: list[Label]) -> None:
+    async def _remove(self, page: int, due: list[Label], seconds: float) -> None:
         """The horizon reaches no further than they do. Full servers may refuse it, and are freed all the same."""
         union, runs = self._union, (run for it in due for run in (*it.settled, *it.unsaved))
         rules = Rules(
@@ -53,7 +53,8 @@ class Expiry:
         )
         if labels := [it for it in due if not union.has_expired(it)]:
             horizon = Horizon(max(it.dated_at for it in labels), max(it.count_s for it in labels))
-            rules = replace(rules, expired=(horizon,), expired_until=max(it.latest for it in labels) + FRAME_S)
+            until = max(it.latest for it in labels) + FRAME_S
+            rules = replace(rules, expired=(horizon,), expired_until=until, expired_at=until + seconds)
         if (merged := union.rules.merged(rules)) != union.rules:
             union.rules = merged
             await union.look()
