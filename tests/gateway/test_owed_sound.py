@@ -482,6 +482,22 @@ def test_a_gateway_that_comes_back_to_a_muted_room_fetches_all_that_was_said_how
         assert leader_of(room).idle
 
 
+@pytest.mark.parametrize("for_s", [9, 30])
+def test_a_gateway_that_is_unheard_while_it_fetches_a_muted_rooms_sound_gets_the_rest_later(for_s: float) -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.cast.append(ScriptedTalker(8, math.inf, math.inf))
+        listen_and_lose_the_gateway(room, for_s=45)
+        order(room, ListeningState(2, "m", STARTED_AT - 5, STARTED_AT + 45))
+        while max(heard_s(room)) < 8:
+            room.run(0.05)
+        room.strike(do="partition", target="gateway", one_way=True, for_s=for_s)
+        room.run(for_s + 25)
+        times_s = times_by_talker(room)
+        assert len(times_s) == 2 and not any(map(holes_s, times_s))
+        assert all(min(it) < 10 and 44.7 < max(it) < 45 for it in times_s)
+        assert all(later - earlier > 0.03 for earlier, later in pairwise(sorted(times_s[1]))) and leader_of(room).idle
+
+
 def test_a_meeting_that_ends_while_the_gateway_is_away_is_whole_though_the_next_has_begun() -> None:
     with StubbedRoom(talkers=1) as room:
         listen_and_lose_the_gateway(room, for_s=12)
