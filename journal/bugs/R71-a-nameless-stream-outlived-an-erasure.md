@@ -1,6 +1,6 @@
 # R71: An erased talker's speech from a jam stayed in a nameless stream
 
-State: partly fixed
+State: fixed
 
 Found by: [an independent attack on the fixes](../attacks.md#speech-that-is-owed-jams-mutes-and-earlier-meetings) of owed speech.
 
@@ -10,11 +10,10 @@ Found by: [an independent attack on the fixes](../attacks.md#speech-that-is-owed
 
 **Fix.** An erasure withholds every such stream of its span, unless staff have named it. It is in doubt, and a person decides.
 
-**Open:** one that reaches the archive only after the search is not seen, and can be heard. The nodes erase the moments that the search found, but not those at which only
-another talker's stream was saved. A fix is left to try: watch the erasure's span for new nameless streams, as a deletion's is watched. The test has a scripted gateway;
-whether a real one publishes such a stream so late was not played.
+At first, one that reached the archive only after the search was not seen. The proxy now looks for such streams in the archive's summary every 10 s, until a week after the meeting's close.
+The test has a scripted gateway; whether a real one publishes such a stream so late was not played.
 
-**Test.** `tests/proxy/test_destroying.py::test_a_nameless_stream_from_a_jam_is_withheld_when_a_talker_is_erased`.
-The expected failure is `tests/proxy/test_destroying.py::test_a_nameless_stream_that_is_published_after_a_talkers_erasure_is_withheld`.
+**Test.** `tests/proxy/test_destroying.py::test_a_nameless_stream_from_a_jam_is_withheld_when_a_talker_is_erased`,
+`tests/proxy/test_destroying.py::test_a_nameless_stream_that_is_published_after_a_talkers_erasure_is_withheld`.
 
-**Cost.** Other people's speech from a jam is withheld too, until that is settled.
+**Cost.** Other people's speech from a jam is withheld too, until that is settled. A late stream can be heard for up to 10 s before it is withheld.

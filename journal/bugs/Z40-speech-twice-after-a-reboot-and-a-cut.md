@@ -13,8 +13,10 @@ By then the gateway had filled them from the nodes. The stitcher drops repeats o
 **Fix.** If the first plan that a gateway hears after an absence knows none of its streams, and has streams that were born meanwhile, the old ones end where those begin.
 If the room has found nobody they go on, so nothing is lost. If the plans still name one 5 s later, as after a split, the sound since is owed.
 
-**Open:** where talkers were found up to 3 s apart, the first one's speech may repeat for that long, since it is not yet known who is who. In the test that is 2.2 s. A
-fix is left to try: end an old stream where a new one with the same reference begins.
+**Open:** where talkers were found up to 3 s apart, the first one's speech may repeat for that long, since it is not yet known who is who. In the test that is 2.2 s.
+An attempt failed: each old stream ended where a new one with the same reference began. That mended the test. But in one of five rooms whose first talker had moved, they were now nearest to the second's old
+microphone, and the second's streams lacked 2.3 s. Until the voices are linked the gateway cannot tell those two rooms apart, and a repeat is better than a loss.
+A fix is left to try: owe the seconds in doubt, and fetch them only once the links have come.
 
 **Test.** `tests/node/test_links.py::test_no_speech_comes_twice_if_the_gateway_is_cut_off_just_after_every_node_has_rebooted`.
 The expected failure is `tests/node/test_links.py::test_no_speech_comes_twice_after_such_a_reboot_though_a_second_talker_is_found_later`.

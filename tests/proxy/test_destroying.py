@@ -732,8 +732,10 @@ def test_a_nameless_stream_from_a_jam_is_withheld_when_a_talker_is_erased(venue:
     venue.play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R71: nameless streams are looked for only once")
-def test_a_nameless_stream_that_is_published_after_a_talkers_erasure_is_withheld(venue: VirtualVenue) -> None:
+@pytest.mark.parametrize("then", ["it is open", "the next is open"])
+def test_a_nameless_stream_that_is_published_after_a_talkers_erasure_is_withheld(
+    venue: VirtualVenue, then: str
+) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
         meeting = await venue.open()
@@ -743,13 +745,20 @@ def test_a_nameless_stream_that_is_published_after_a_talkers_erasure_is_withheld
         await venue.speak("702")  # so that the archive has those moments, and the erasure spares them
         if await venue.erase(meeting, "701") != 200:
             pytest.fail("the erasure was meant to be done")
+        if then == "the next is open":
+            await venue.switch("close")
+            await asyncio.sleep(5)
+            await venue.open()
         venue.room.now = jammed_at
         venue.room.begin(nameless := str(next_serial(0, GATEWAY_ID, 7)))
         venue.room.advance(16)
         venue.room.end(nameless)
         venue.room.store()
         await asyncio.sleep(60)
-        assert nameless in venue.withheld or nameless not in venue.on_disk
+        assert nameless in venue.withheld & venue.on_disk and "from a jam" in venue.troubles
+        assert await venue.settle(meeting, erase=False) == 200
+        await asyncio.sleep(30)
+        assert not venue.withheld and not venue.troubles
 
     venue.play(story)
 

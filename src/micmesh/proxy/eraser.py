@@ -18,7 +18,7 @@ from micmesh.archive.moments import Moments, is_nameless
 from micmesh.archive.register import REGISTERED
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
-from micmesh.archive.summary import FRAME_S
+from micmesh.archive.summary import FRAME_S, REMEMBERED
 from micmesh.common import InputError
 from micmesh.proxy.access_log import AccessLog
 from micmesh.proxy.archive_reader import ArchiveReader
@@ -39,6 +39,7 @@ _CLOCKS_AGREE_S = 60.0
 _TERM_DATED_WITHIN_S = 1.0
 _PATIENCE_S = 300.0  # an erasure or an expiry that is held up for longer raises an alarm
 _MOST_WITHHELD = 100  # tombstones in one request
+_MOST_SUSPECTED = 1024  # streams of one meeting; a stolen gateway can store any number
 
 _log = logging.getLogger(__name__)
 
@@ -235,8 +236,7 @@ class Eraser:
                 *(replace(it, is_voice=False) if it in voice else it for it in meeting.erasures),
             ]
             for stream in speech.linked if not meeting.deleted else ():
-                if not (talker := meeting.talker_of(stream)).name:
-                    meeting.suspect(talker, first.stop)
+                meeting.suspect_unless_named(stream, first.stop)
             await self.save(meeting)
 
     async def _require_saved(self, room: str, until: float) -> None:
@@ -313,12 +313,28 @@ class Eraser:
         """A keeper that was off may hand over more of what was erased, on streams that no tombstone names."""
         while True:
             await asyncio.sleep(_WATCH_EVERY_S)
+            with suppress(InputError):
+                await self._suspect_late_streams(room)
             for meeting in [it for it in self._meetings.unsettled(room) if it.watched and not it.erasures]:
                 with suppress(InputError):
                     found = [it for it in meeting.watched if await self._has_sound(room, it)]
                     is_over = self._meetings.uptime.seen_s(meeting.id) > _WATCHED_FOR_S
                     meeting.erasures += found
                     meeting.watched = [it for it in meeting.watched if it not in found and not is_over]
+
+    async def _suspect_late_streams(self, room: str) -> None:
+        """A nameless stream may reach the archive only after the search for an erased talker."""
+        erased = (it for it in self._meetings.of(room)[-REGISTERED:] if it.erased_streams)
+        if watched := [it for it in erased if not it.closing or self._meetings.uptime.seen_s(it.id) < _WATCHED_FOR_S]:
+            streams = (await self._archive.summary(room)).streams
+            for meeting in (it for it in watched if not it.searched):
+                until = max(meeting.erased_streams.values(), default=0.0)
+                for stream in filter(is_nameless, list(streams)[-REMEMBERED:]):
+                    is_in_span = streams[stream].began_at < until and streams[stream].reached_at > meeting.opened_at
+                    if is_in_span and len(meeting.suspected) < _MOST_SUSPECTED:
+                        meeting.suspect_unless_named(stream, until)
+                if meeting.erasures:
+                    self._meetings.attend_to(meeting)
 
     def _by_servers(self, room: str) -> float | None:
         return None if (offset_s := self._servers_offset_s.get(room)) is None else time.monotonic() + offset_s
