@@ -14,7 +14,8 @@ from micmesh.archive.union import ArchiveUnreachableError, Union
 from micmesh.common import MALFORMED
 
 _VOLUMES = 16
-_IN_A_VOLUME = 4096  # entries, which fit one message to a server
+_IN_A_VOLUME = 4096  # entries
+_MOST_BYTES = 900_000  # which fit one message to a server
 
 
 async def exchange(union: Union, entries: Iterable[Entry]) -> list[Entry]:
@@ -28,7 +29,8 @@ async def exchange(union: Union, entries: Iterable[Entry]) -> list[Entry]:
 async def _exchange(union: Union, name: str, entries: list[Entry]) -> tuple[Entry, ...]:
     held = await union.ask(lambda replica: replica.get_note(name))
     merged = newest([*entries, *(it for packed in set(held.values()) for it in _unpacked(packed))], _IN_A_VOLUME)
-    packed = msgspec.msgpack.encode(merged) if merged else b""
+    while len(packed := msgspec.msgpack.encode(merged) if merged else b"") > _MOST_BYTES:
+        merged = merged[1 + len(merged) // 16 :]
     taken = [it == packed or bool(await union.replicas[server].put_note(name, packed)) for server, it in held.items()]
     if sum(taken) < union.majority:
         raise ArchiveUnreachableError("too few archive servers took the change")
