@@ -200,6 +200,32 @@ def test_sound_from_a_missed_mute_that_reaches_the_archive_late_is_withheld_for_
     venue.play(story)
 
 
+@pytest.mark.parametrize("then", ["unmute", "close"])
+def test_a_missed_mute_is_withheld_if_its_erasure_is_lost_with_the_folder(venue: VirtualVenue, then: str) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        with patch.object(venue.archive, "entomb", side_effect=InputError("")):
+            venue.gateway_answers = False
+            await venue.switch("mute")
+            backup = venue.back_up()
+            await venue.speak("702")
+            venue.gateway_answers = True
+            await venue.switch(then)
+            await venue.speak(*["703"] * (then == "unmute"))
+            await venue.stop_the_proxy()
+        assert "702" in venue.whole
+        await venue.start_the_proxy(backup)
+        await asyncio.sleep(15)
+        assert venue.withheld == {"702"} and meeting in venue.troubles
+        assert await venue.settle(meeting, erase=True) == 200
+        await asyncio.sleep(5)
+        assert venue.on_disk == venue.whole == {"701", *["703"] * (then == "unmute")}
+
+    venue.play(story)
+
+
 def test_a_deletion_is_not_called_done_while_the_gateway_has_sound_that_no_tombstone_names(venue: VirtualVenue) -> None:
     async def story() -> None:
         meeting = await hold_with_unsaved_sound_in_a_blind_span(venue)

@@ -23,6 +23,7 @@ class Erasure(Struct, frozen=True, omit_defaults=True):
     is_guess: bool = False  # it rests only on a recognised voice, or on a mute that the proxy presumed
     is_missed: bool = False  # nobody ordered it: the room may have listened after a mute or a close
     is_confirmed: bool = False  # it was in doubt, and a person has said that it is right
+    is_whole_pause: bool = False  # by a gateway's order, so later orders do not cut it short
 
 
 class Doubt(Struct, frozen=True):
@@ -55,6 +56,7 @@ class BlindSpan(Struct):
     witnessed: int | None = None  # the revision that the first gateway to answer held; 0 is no evidence
     is_checked: bool = False  # against the archive's register
     is_misdated: bool = False  # the meeting's orders in it were dated by a guess, and may be of any time in it
+    missed_stop: tuple[int, float] | None = None  # the folder's last, with its revision, if it may have been missed
 
     @property
     def is_vouched(self) -> bool:
