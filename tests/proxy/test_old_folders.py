@@ -609,6 +609,24 @@ def test_a_deletion_is_not_called_done_if_an_unseen_step_has_dated_sound_after_t
     venue.play(story)
 
 
+@pytest.mark.parametrize("step_s", [0, 3600])
+def test_a_deletion_is_not_called_done_while_the_next_meetings_doubt_may_hold_its_sound(
+    venue: VirtualVenue, step_s: float
+) -> None:
+    async def story() -> None:
+        meeting, _ = await stop_after_an_unseen_step(venue, step_s)
+        following = await venue.open()
+        venue.gateway_answers = True
+        await asyncio.sleep(15)
+        assert await venue.delete(meeting) == (409 if step_s else 200)
+        if step_s:
+            assert following in venue.troubles and "an earlier meeting" in venue.troubles
+            assert await venue.settle(following, erase=True) == 200
+        assert not venue.on_disk
+
+    venue.play(story)
+
+
 @pytest.mark.parametrize("proxy_restarts", [False, True])
 def test_what_was_said_in_a_missed_mute_is_withheld_if_an_unseen_step_has_dated_it_after_the_unmute(
     venue: VirtualVenue, proxy_restarts: bool

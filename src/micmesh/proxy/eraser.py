@@ -40,6 +40,7 @@ _TERM_DATED_WITHIN_S = 1.0
 _PATIENCE_S = 300.0  # an erasure or an expiry that is held up for longer raises an alarm
 _MOST_WITHHELD = 100  # tombstones in one request
 _MOST_SUSPECTED = 1024  # streams of one meeting; a stolen gateway can store any number
+_MAY_BE_EARLIER = "may be of an earlier meeting, even a deleted one, or of a pause, since the room's clock has stepped"
 
 _log = logging.getLogger(__name__)
 
@@ -183,7 +184,8 @@ class Eraser:
         for missed in [it for it in due() if it.is_missed]:
             await self._require_a_known_clock(meeting.room, missed.start, missed.stop)
         for guess in [it for it in due() if it.is_guess and it.start < it.stop]:
-            await self._doubt(meeting, guess, "is from after a mute that the proxy only presumed, or another ended")
+            why = "is from after a mute that the proxy only presumed, or another ended"
+            await self._doubt(meeting, guess, _MAY_BE_EARLIER if guess.reckoned_from else why)
         while met := next(((it, near) for it in self._meetings.unsure(meeting) if (near := it.met(due()))), None):
             unsure, near = met
             start, stop = min(it.start for it in near), max(it.stop for it in near)

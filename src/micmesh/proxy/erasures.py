@@ -24,6 +24,7 @@ class Erasure(Struct, frozen=True, omit_defaults=True):
     is_missed: bool = False  # nobody ordered it: the room may have listened after a mute or a close
     is_confirmed: bool = False  # it was in doubt, and a person has said that it is right
     is_whole_pause: bool = False  # by a gateway's order, so later orders do not cut it short
+    reckoned_from: float = 0.0  # the room's clock has stepped since, so this may hold an earlier meeting's sound
 
 
 class Doubt(Struct, frozen=True):
