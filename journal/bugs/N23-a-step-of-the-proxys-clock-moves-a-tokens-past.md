@@ -9,6 +9,7 @@ Found by: a tester of the pages and the API
 
 **Fix.** A token that the proxy makes carries that difference as it was then, for each of its rooms. For any other, the later of the two readings counts: that it was dated by the room's clock, or by the proxy's.
 And no token counts as younger than its first use, which the meeting's file keeps. A token from `micmesh token` is as old as its maker has signed that it is.
+The first form of this fix gave every token 500 at the outputs, which `tests/outputs/test_real_clients.py` showed.
 
 **Test.** `tests/proxy/test_stepped_clocks.py`.
 

@@ -17,7 +17,7 @@ from micmesh.proxy.admission import ATTEMPT
 from micmesh.proxy.files import read_file, write_through
 from micmesh.proxy.meetings import DAY_S
 from micmesh.proxy.pages import link_and_qr, origin_of
-from micmesh.proxy.tokens import EVERY_ROOM, Grant, Role
+from micmesh.proxy.tokens import EVERY_ROOM, Grant, Leads, Role
 from micmesh.web.access import RefusalError
 from micmesh.web.server import json_response, read_json
 
@@ -35,7 +35,7 @@ class _Wish(Struct, forbid_unknown_fields=True):
 
 
 class TokenApi:
-    def __init__(self, path: Path, secret: str | None, leads_s: Callable[[str], dict[str, float]]) -> None:
+    def __init__(self, path: Path, secret: str | None, leads_s: Callable[[str], Leads]) -> None:
         """`leads_s` is `Meetings.leads_s`."""
         self._leads_s = leads_s
         self._register = read_file(path, _Register) if path.exists() else _Register()

@@ -15,6 +15,7 @@ from msgspec import Struct, field
 from micmesh.common import MALFORMED, printable
 
 Role: TypeAlias = Literal["captions", "audio", "archive", "operate", "staff", "owner"]
+Leads: TypeAlias = tuple[tuple[str, float], ...]  # rooms, each with by how many seconds its clock is ahead
 
 EVERY_ROOM = "*"
 _INCLUDED: dict[Role, tuple[Role, ...]] = {"staff": ("archive", "operate"), "owner": get_args(Role)}
@@ -28,7 +29,7 @@ class Grant(Struct, frozen=True, omit_defaults=True):
     expires_at: int = field(name="exp")
     id: str = field(name="jti")  # by which it is logged and revoked
     via: tuple[str, ...] = ()  # the ids of the token that made it, of the one that made that, and so on
-    ahead_s: dict[str, float] = field(name="ahd", default_factory=dict)  # each room's clock, of the one that dated it
+    ahead_s: Leads = field(name="ahd", default=())  # each room's clock, of the one that dated it
 
     @property
     def roles(self) -> set[Role]:
