@@ -407,6 +407,69 @@ def test_a_stop_does_not_take_what_was_said_before_it_by_a_clock_that_had_steppe
     venue.play(story)
 
 
+@pytest.mark.parametrize("first_to_answer", ["the archive", "the gateway"])
+@pytest.mark.parametrize("stop", ["mute", "close"])
+def test_a_proxy_that_restarts_remembers_that_it_only_reckoned_the_time_of_a_stop(
+    venue: VirtualVenue, stop: str, first_to_answer: str
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open()
+        venue.gateway_answers, venue.ahead_s["gateway"] = False, 30
+        venue.replace_the_gateway()
+        term = np.base_repr(next_term(0, 1, venue.clock("gateway")), 36).lower()
+        await venue.speak(before := f"701-{term}")
+        await venue.switch(stop)
+        await asyncio.sleep(60)
+        venue.gateway_answers, venue.room.archive_is_up = (
+            first_to_answer == it for it in ("the gateway", "the archive")
+        )
+        await venue.start_the_proxy()
+        venue.gateway_answers = venue.room.archive_is_up = True
+        await asyncio.sleep(15)
+        assert before in venue.whole and venue.troubles
+
+    venue.play(story)
+
+
+def test_a_restarted_proxy_calls_no_deletion_done_whose_close_it_only_reckoned(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        venue.gateway_answers, venue.ahead_s["gateway"] = False, DAY_S
+        term = np.base_repr(next_term(0, 1, venue.clock("gateway")), 36).lower()
+        await venue.speak(f"701-{term}")
+        await venue.switch("close")
+        await asyncio.sleep(3)
+        await venue.start_the_proxy()
+        assert await venue.delete(meeting) == 503
+
+    venue.play(story)
+
+
+def test_the_first_second_of_a_missed_mute_is_in_doubt_too_if_the_clock_then_steps(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        venue.gateway_answers = False
+        with patch.object(venue.archive, "_ask", side_effect=InputError("it is out of the proxy's reach")):
+            await venue.switch("mute")
+            await venue.speak("702")
+            venue.ahead_s["gateway"] = 4
+            venue.replace_the_gateway()
+            venue.gateway_answers = True
+            await asyncio.sleep(3)
+        await asyncio.sleep(10)
+        await venue.switch("unmute")
+        await asyncio.sleep(5)
+        while venue.doubts(meeting):
+            await venue.settle(meeting, erase=True)
+        assert venue.on_disk == {"701"}
+
+    venue.play(story)
+
+
 def test_a_proxy_stops_in_the_middle_of_an_erasure_that_the_archive_cannot_take(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()

@@ -142,7 +142,7 @@ class Eraser:
     async def require_seen(self, meeting: Meeting) -> None:
         """Raises InputError if the gateway may have sound that no tombstone names, or a restore could forget that."""
         if meeting.deleted and meeting.closed_at:
-            await self._require_a_known_clock(meeting.room, meeting.closed_at, math.inf)
+            await self._require_a_known_clock(meeting, meeting.closed_at, math.inf)
         if meeting.watched and meeting.room in self._gateways:
             await self._note(meeting.room)
             report = await self._report(meeting.room)
@@ -182,7 +182,7 @@ class Eraser:
             return [it for it in meeting.dated_erasures if not it.is_voice and it not in self._entombed[meeting.id]]
 
         for missed in [it for it in due() if it.is_missed]:
-            await self._require_a_known_clock(meeting.room, missed.start, missed.stop)
+            await self._require_a_known_clock(meeting, missed.start, missed.stop)
         for guess in [it for it in due() if it.is_guess and it.start < it.stop]:
             why = "is from after a mute that the proxy only presumed, or another ended"
             await self._doubt(meeting, guess, _MAY_BE_EARLIER if guess.reckoned_from else why)
@@ -201,10 +201,10 @@ class Eraser:
         meeting.erasures = [it for it in meeting.erasures if it not in empty]
         return [it for it in due() if not it.is_guess]
 
-    async def _require_a_known_clock(self, room: str, start: float, stop: float) -> None:
+    async def _require_a_known_clock(self, meeting: Meeting, start: float, stop: float) -> None:
         """Of the sound in a span whose start is only reckoned. Only a new term can have another clock."""
-        if start > (followed_at := self._meetings.clocks[room].followed_at or math.inf):
-            heard = await self._archive.heard(room, start, stop)
+        if start > (followed_at := self._meetings.clocks[meeting.room].followed_at or meeting.answered_at or math.inf):
+            heard = await self._archive.heard(meeting.room, start, stop)
             if any(began_at(term_of(it)) > followed_at - _TERM_DATED_WITHIN_S for it in heard):
                 raise InputError("a new gateway has saved sound by a clock that the proxy has yet to read")
 
