@@ -64,13 +64,50 @@ def test_a_revoked_token_stays_revoked_when_the_proxys_folder_is_restored(server
     assert asyncio.run(revoked_and_restored(servers, tmp_path, servers_away=0)) == 401
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="X51: only the archive knows what a restored folder lacks"
-)
 def test_a_revoked_token_stays_revoked_after_a_restore_while_the_archive_is_away(
     servers: Servers, tmp_path: Path
 ) -> None:
-    assert asyncio.run(revoked_and_restored(servers, tmp_path, servers_away=3)) == 401
+    assert asyncio.run(revoked_and_restored(servers, tmp_path, servers_away=3)) == 503
+
+
+_UNSEEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="X51: a disk that is rolled back shows no restore"
+)
+
+
+@pytest.mark.parametrize("folder", ["restored", "lost", pytest.param("rolled back", marks=_UNSEEN)])
+def test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mutes(
+    folder: str, servers: Servers, tmp_path: Path
+) -> None:
+    """And a proxy that has only restarted serves every token. The revocation is one that only the archive has."""
+
+    async def story() -> None:
+        async with door(room := ScriptedRoom("fir"), state := tmp_path / "state", servers) as access:
+            owner, link = Client(access.url, SECRET), await issue(access.url)
+            await owner.request("POST", *_MEETINGS, body={"title": "Board", "retention_days": 30})
+            code = (await owner.request("GET", *_MEETINGS, "current", "invitation"))["code"]
+            while not (state / "tokens-seal").exists():
+                await asyncio.sleep(0.1)
+            back_up(state, tmp_path / "restored")
+        async with door(room, tmp_path / "elsewhere", servers) as access:
+            await Client(access.url, SECRET).request("DELETE", "tokens", link["id"])
+            await asyncio.sleep(_TIME_TO_WRITE_S)
+        for index in range(3):
+            servers.kill(index)
+        other = token("operate", "fir")
+        async with door(room, state, servers) as access:
+            if await status(access.url, "GET rooms", other) != 200:
+                pytest.fail("a proxy that had only restarted refused a token")
+        for _ in range(2):
+            async with door(room, state if folder == "rolled back" else tmp_path / folder, servers) as access:
+                assert await status(access.url, "GET rooms", link["token"]) == 503
+                assert await status(access.url, "GET rooms", (await issue(access.url))["token"]) == 200
+                if folder != "lost":
+                    now = await Client(access.url, SECRET).request("GET", *_MEETINGS, "current", "invitation")
+                    assert now["code"] != code
+                    assert await status(access.url, "POST rooms/fir/meetings/current/mute", link["token"]) == 200
+
+    asyncio.run(story())
 
 
 def test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder(servers: Servers, tmp_path: Path) -> None:

@@ -29,7 +29,7 @@ class Door:
             "aspen", "Board", 1, None, _true_time() - 3600
         )
         self.meetings.check("aspen", [])
-        self._admission = Admission(Access(), ["aspen"], self.meetings, Mock(), (), Mock())
+        self._admission = Admission(Access(), ["aspen"], self.meetings, Mock(), (), Mock(), Mock())
 
     def history_from(self, grant: Grant) -> float:
         return float(asyncio.run(self._admission.history(grant, "aspen"))[HISTORY_FROM])

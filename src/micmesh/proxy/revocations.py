@@ -13,7 +13,7 @@ from micmesh.proxy.token_api import TokenApi
 
 _EVERY_S = 0.25
 _RENEW_EVERY_S = 600.0  # a server may have been wiped, or a gateway of an older version have dropped them
-_READ_WITHIN_S = 1.0  # of the start. After that a token is served, since it may be needed for a mute.
+_READ_WITHIN_S = 1.0  # of the start. No request waits for longer, since it may be a mute.
 
 
 class Revocations:
@@ -46,6 +46,7 @@ class Revocations:
                     revoked.update(await asyncio.to_thread(self._ids_in, marks))
                     told, renew_at_s = count, time.monotonic() + _RENEW_EVERY_S
                     self._unread.discard(room)
+                    self._tokens.is_current = True
             await asyncio.sleep(_EVERY_S)
 
     def _ids_in(self, marks: Collection[str]) -> list[str]:

@@ -21,6 +21,8 @@ from micmesh.proxy.tokens import EVERY_ROOM, Grant, Leads, Role
 from micmesh.web.access import RefusalError
 from micmesh.web.server import json_response, read_json
 
+_DATED_WITHIN_S = 1.0
+
 
 class _Register(Struct):
     issued: list[Grant] = []  # through this API; `micmesh token` needs no proxy, so its tokens are not listed
@@ -41,17 +43,26 @@ class TokenApi:
         self._register = read_file(path, _Register) if path.exists() else _Register()
         self.revoked = self._register.revoked
         self._saved_revocations = len(self.revoked)
-        self._path = path
+        self._path, self._seal = path, path.with_name(f"{path.stem}-seal")
+        self._is_sealed = self._is_as_it_was_written()
+        self.is_current = self._is_sealed  # no revocation can have been forgotten
+        self.was_restored = self._seal.exists() and not self._is_sealed
         self._secret = secret
+        self._started_at_s = time.monotonic()
         self._writing = asyncio.Lock()
 
     def routes(self) -> list[web.RouteDef]:
         revoke = web.delete("/v1/tokens/{token}", self._revoke)
         return [web.get("/v1/tokens", self._list), web.post("/v1/tokens", self._issue), revoke]
 
+    def may_be_revoked(self, grant: Grant) -> bool:
+        """In a time that the folder, being new or a copy, does not know of. A token made since the start is not."""
+        age_s, up_s = time.time() - grant.issued_at, time.monotonic() - self._started_at_s
+        return not (self.is_current or -_DATED_WITHIN_S < age_s <= up_s)
+
     async def save_what_is_unsaved(self) -> None:
         """Revocations that a full disk has refused, or that the archive has told of."""
-        if len(self.revoked) != self._saved_revocations:
+        if len(self.revoked) != self._saved_revocations or self.is_current > self._is_sealed:
             with suppress(RefusalError):
                 await self._save()
 
@@ -81,11 +92,23 @@ class TokenApi:
     def _current(self) -> list[Grant]:
         return [it for it in self._register.issued if it.expires_at > time.time() and not it.is_among(self.revoked)]
 
+    def _identity(self) -> bytes:
+        """Of the file itself. No copy has it, since only the kernel sets a file's time of change."""
+        return str(self._path.stat().st_ctime_ns).encode()
+
+    def _is_as_it_was_written(self) -> bool:
+        with suppress(OSError):
+            return self._seal.read_bytes() == self._identity()
+        return False
+
     async def _save(self) -> None:
         async with self._writing:
             try:
-                count = len(self.revoked)
+                count, is_current, self._is_sealed = len(self.revoked), self.is_current, False
                 await write_through(self._path, msgspec.json.encode(self._register))
+                if is_current:
+                    await write_through(self._seal, self._identity())
+                    self._is_sealed = True
                 self._saved_revocations = count
             except OSError as error:
                 raise RefusalError(503, f"it is done, but a restart of the proxy would undo it: {error}") from None
