@@ -1,7 +1,8 @@
 # N20: A transcript that was asked for in a gateway's outage was called whole, and never made again
 
 State: fixed
-Found by: a tester of the pages and the API
+
+Found by: a tester of the pages and the API.
 
 **How it showed.** With real processes, the gateway was killed 14 s into a meeting of 39 s, which was then closed. Its transcript had 4 lines and `whole: true`, also after the gateway had come back
 and saved the other 25 s. An export in the outage said `whole` too.

@@ -1,7 +1,8 @@
 # N21: The room's page showed words that may be anybody's under a talker's name
 
 State: fixed
-Found by: a tester of the pages and the API
+
+Found by: a tester of the pages and the API.
 
 **How it showed.** In Chromium, after an outage of 15 s, four such lines stood in two named talkers' lanes.
 

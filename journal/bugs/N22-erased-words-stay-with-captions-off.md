@@ -1,7 +1,8 @@
 # N22: Erased words stayed on the room's page if its captions had been switched off
 
 State: fixed
-Found by: a tester of the pages and the API
+
+Found by: a tester of the pages and the API.
 
 **How it showed.** In Chromium, **Captions** was switched off and both talkers were erased. Their last words stayed in their lanes. That breaks P66.
 

@@ -1,7 +1,8 @@
 # N23: A step of the proxy's clock let a token hear the past, or silenced it
 
 State: fixed
-Found by: a tester of the pages and the API
+
+Found by: a tester of the pages and the API.
 
 **How it showed.** With real processes, the proxy's clock was set on by ten minutes, and an `audio` token got 506 frames from before its issue. When it was set back, that token got no frame, and the room's captions stopped.
 

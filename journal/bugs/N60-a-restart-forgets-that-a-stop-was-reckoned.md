@@ -1,7 +1,8 @@
 # N60: A restarted proxy forgot that it had only reckoned a stop's time, and destroyed the sound before it
 
 State: fixed
-Found by: a tester of the fixes of M54 and M70
+
+Found by: a tester of the fixes of M54 and M70.
 
 **How it showed.** With real processes, in [M54](M54-a-stop-by-a-clock-that-had-stepped.md)'s story, the proxy restarted before a gateway had answered. All 597 frames from before the close were erased, with no alarm.
 With a step of a day, a deletion was answered with 200 and took nothing.

@@ -1,7 +1,8 @@
 # N64: The first second of a missed mute was kept and served, if the room's clock then stepped
 
 State: fixed
-Found by: a tester of M54's fix
+
+Found by: a tester of M54's fix.
 
 **How it showed.** With real processes, a gateway missed a mute, and booted again 4 s ahead. The pause was in doubt only from 1 s after the order. The 28 frames before that were served, and no verdict took them.
 

@@ -1,7 +1,8 @@
 # O40: The room's retention erased new sound that had an old date
 
 State: fixed
-Found by: a tester of counted time, by reading
+
+Found by: a tester of counted time, by reading.
 
 **How it showed.** On virtual time, a meeting expired. The room then lost its power, and recorded with last year's date while the archive was away and no station remembered the time.
 After another power cut, with the right date, the keepers and the journal erased those frames, and the archive never got them.

@@ -1,7 +1,8 @@
 # O41: Keepers that had been off brought back sound that had expired
 
 State: fixed
-Found by: its developer, while mending O40
+
+Found by: its developer, while mending O40.
 
 **How it showed.** On virtual time, a room was switched off just after a meeting, which then expired. The keepers were switched on after the gateway and the other nodes. All 52 frames were in the archive again, for one more retention.
 

@@ -1,7 +1,8 @@
 # O42: New sound with an old date falls under an old deletion
 
 State: partly fixed
-Found by: its developer, while mending O40
+
+Found by: its developer, while mending O40.
 
 **How it showed.** As in [O40](O40-an-expiry-takes-new-sound-by-its-date.md), on virtual time, after `archive delete --all`. The new frames were published, never called saved, and erased. A deleted meeting does the same to sound that is dated within it.
 

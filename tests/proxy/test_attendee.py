@@ -85,6 +85,25 @@ def test_an_erased_talker_a_deleted_span_and_an_earlier_meeting_leave_every_scre
     assert reader.lines == []
 
 
+def test_a_meeting_that_opens_at_once_shows_none_of_the_last_ones_words() -> None:
+    board, reader, meeting = CaptionBoard(), Reader(), Meeting("n", "aspen", "Next", 20, 1)
+    board.add(Caption(19.4, 19.98, "1", "last words", True))
+    board.add(Caption(19.93, 20.02, "2", "oh", False))
+    board.add(Caption(19.97, 21, "3", "first words", True))
+    reader.apply(board.tick(meeting) or "{}")
+    assert (reader.lines, reader.drafts, meeting.names) == (["first words"], {}, {"3": "Talker 1"})
+
+
+def test_a_deleted_streams_words_go_though_they_have_its_id_from_before_a_takeover() -> None:
+    board, reader, meeting = CaptionBoard(), Reader(), Meeting("m", "aspen", "Board", 0, 1)
+    board.add(Caption(10, 12, "1-a", "secret", True))
+    board.add(Caption(10, 12, "2-a", "public", True))
+    reader.apply(board.tick(meeting) or "{}")
+    board.tombstones = [Tombstone(0, 20, "1-b")]
+    reader.apply(board.tick(meeting) or "{}")
+    assert reader.lines == ["public"]
+
+
 def test_one_recogniser_serves_500_readers(monkeypatch: pytest.MonkeyPatch) -> None:
     script_captions(monkeypatch, [("1", "hello", True)])
     started, start = list[tuple[str, ...]](), asyncio.create_subprocess_exec
