@@ -128,12 +128,12 @@ def judge(record: Record, truth: Truth) -> Verdict:
 
 
 def _promised_talkers(streams: dict[str, list[Placed]], record: Record, truth: Truth) -> dict[str, int | None]:
-    """Whose the streams that takeovers join are, for the 1 dB promise, if their filtered frames together tell.
+    """Whose each stream is, for the 1 dB promise, if its filtered frames and those that takeovers join to it tell.
 
     A successor must carry the same talker, and a fallback must carry whoever is speaking. So a short successor whose
     talker rests would, by all its sound, be a neighbour's, and each of its rightly silent frames would be a miss.
     """
-    chains, talkers = chains_of(record.takeovers.items()), {}
+    chains, talkers = {name: frozenset({name}) for name in streams} | chains_of(record.takeovers.items()), {}
     for chain in set(chains.values()):
         frames = [it for name in sorted(chain) for it in streams.get(name, ())]
         filtered = [it for it in frames if len(it.frame.contributors) > 1 and any(it.frame.pcm)]

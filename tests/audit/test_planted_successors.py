@@ -55,8 +55,20 @@ RIGHT = {
         [[(0, 30), (130, 168)], [(31, 168)]],
         [[("own", 30)], [("own fallback", 98), ("own", 30)]],
     ),
+    "no takeover, a long fallback, and then both speak": (
+        [[(0, 10), (140, 168)], [(11, 168)]],
+        [[("own", 8), ("own fallback", 130), ("own", 20)]],
+    ),
 }
 WRONG = {
+    "no takeover, and falls back to the other's microphone": (
+        [[(0, 10), (140, 168)], [(11, 168)]],
+        [[("own", 8), ("other fallback", 130), ("own", 20)]],
+    ),
+    "no takeover, and mutes its talker after a long fallback": (
+        [[(0, 20), (140, 168)], [(21, 138)]],
+        [[("own", 18), ("own fallback", 120), ("own muted", 20)]],
+    ),
     "mutes its talker": ([[(0, 168)], [(166, 168)]], [FIRST, [("own muted", 60)]]),
     "filters the other": (THEN_THE_OTHER, [FIRST, [("other", 60)]]),
     "filters the other briefly": (THEN_THE_OTHER, [FIRST, [("other", 15), ("other muted", 45)]]),
