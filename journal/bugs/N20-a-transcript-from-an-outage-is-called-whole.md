@@ -1,11 +1,11 @@
-# N20: A transcript that was asked for in a gateway's outage was called whole, and never made again
+# N20, N43: A transcript or an export that was asked for in a gateway's outage was called whole
 
 State: fixed
 
 Found by: a tester of the pages and the API.
 
 **How it showed.** With real processes, the gateway was killed 14 s into a meeting of 39 s, which was then closed. Its transcript had 4 lines and `whole: true`, also after the gateway had come back
-and saved the other 25 s. An export in the outage said `whole` too.
+and saved the other 25 s. An export in the outage said `whole` too, with 12 s of 33, and its command exited with 0. Another tester found that, as N43.
 
 **Cause.** The proxy kept the first transcript for as long as anybody asked for it. No reader looked at whether saving had caught up.
 

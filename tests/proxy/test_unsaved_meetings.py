@@ -1,4 +1,4 @@
-"""A transcript or an export is not called whole while the meeting's sound is still on its way to the archive."""
+"""While a meeting's sound is still on its way to the archive, nothing is called whole, and no search goes by it."""
 
 import asyncio
 import json
@@ -9,6 +9,7 @@ from contextlib import aclosing
 from io import BytesIO
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 from zipfile import ZipFile
 
 import pytest
@@ -23,6 +24,7 @@ from micmesh.events import Frame
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.messages import ListeningState
 from micmesh.proxy.meetings import Meetings
+from micmesh.web.status import ListeningReport
 from tests.archive.servers import write_all
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
 from tests.proxy.virtual_venue import VirtualVenue
@@ -137,3 +139,42 @@ def test_talkers_of_an_outage_belong_to_their_meeting_though_the_room_has_stoppe
         assert all(it == {"703"} for it in streams.values())
 
     (venue := VirtualVenue(tmp_path)).play(story)
+
+
+def test_a_gateway_that_hears_no_node_says_that_it_is_behind_until_it_has_saved_the_outage() -> None:
+    with StubbedRoom(talkers=1) as room:
+
+        def is_behind() -> bool:
+            report = ListeningReport(room.now, 1, 1, 6, {}, {}, [], owed_from=room.gateway.owed_from)
+            return report.is_behind(room.now)
+
+        room.run(5)
+        assert not is_behind()
+        room.strike(do="partition", target="gateway", for_s=10)
+        room.run(9)
+        assert is_behind()
+        room.run(8)
+        assert not is_behind()
+
+
+def test_a_talkers_erasure_waits_for_the_sound_that_the_gateway_has_yet_to_fetch(tmp_path: Path) -> None:
+    venue = VirtualVenue(tmp_path)
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        await asyncio.sleep(10)
+        venue.room.recent.saving = Mock(owed_from=(cut_at := venue.clock("gateway")))
+        await asyncio.sleep(15)
+        assert await venue.erase(meeting, "701") == 503
+        venue.room.now = cut_at + 1
+        venue.room.begin("702")
+        venue.room.advance(48)
+        venue.room.end("702")
+        venue.room.store()
+        venue.room.recent.saving = None
+        await asyncio.sleep(10)
+        assert venue.on_disk == venue.whole == {"702"}
+
+    venue.play(story)

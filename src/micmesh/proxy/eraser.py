@@ -147,9 +147,8 @@ class Eraser:
             await self._note(meeting.room)
             report = await self._report(meeting.room)
             until = max((it.stop for it in meeting.watched), default=0.0)
-            is_behind = report.behind_from is not None and report.behind_from < until  # keepers may have more
             archived_until = (await self._archive.summary(meeting.room)).heard_until(report.now)
-            if is_behind or archived_until < min(report.heard_until, until) - FRAME_S:
+            if report.is_behind(until) or archived_until < min(report.heard_until, until) - FRAME_S:
                 raise InputError("saving has yet to catch up")
 
     async def await_sweep(self, meeting: Meeting) -> None:
@@ -243,8 +242,7 @@ class Eraser:
 
     async def _require_saved(self, room: str, until: float) -> None:
         """A search takes whatever the archive lacks for the talker's speech, so it waits for what is on its way."""
-        report = await self._report(room)
-        if report.behind_from is not None and report.behind_from < until:
+        if (await self._report(room)).is_behind(until):
             raise InputError("saving has yet to catch up")
 
     async def _report(self, room: str) -> ListeningReport:
