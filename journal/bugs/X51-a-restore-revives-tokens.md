@@ -12,15 +12,16 @@ the token and the old code both let their holders in, and nothing said so. That 
 **Fix.** The proxy notes revocations in every room's archive, signed, and reads them back when it starts (`proxy/revocations.py`). A token waits up to 1 s for that. A meeting whose code
 has been replaced since, by the register, gets a new one ([S72](S72-codes-filled-every-archive.md)).
 
-While the archive is away, the proxy tells a restore by the file of its tokens: no copy has that file's time of change, which it notes beside it. If the folder is restored or new,
+While the archive is away, the proxy tells a restore by the file of its tokens: no copy has that file's time of change, which it notes beside it. If the folder is restored,
 a token from before the start gets 503 until the archive has answered, and may only mute. After a restore, an open meeting gets a new code at once.
 
-**Open:** a whole disk that is rolled back, as by a snapshot, has the same times as before. While the archive is away, its proxy serves the tokens that were revoked since.
-A fix is left to try for the case that a gateway has stayed up: it could hold the revocations too. If none has, nothing tells that from a restart, whose tokens must work.
+**Open:** a whole disk that is rolled back, as by a snapshot, has the same times as before. A folder that is lost looks like a first start. While the archive is away, either serves the tokens that were revoked.
+Holding them back in a new folder was tried, and shut out everybody who starts a proxy before its archive.
+A fix is left to try for the case that a gateway has stayed up: it could hold the revocations too. If none has, nothing tells those from a restart or a first start, whose tokens must work.
 
 **Test.** `tests/proxy/test_lasting_access.py::test_a_revoked_token_stays_revoked_when_the_proxys_folder_is_restored` and
 `test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder`.
-The expected failure is the case `rolled back` of `tests/proxy/test_lasting_access.py::test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mutes`.
+The expected failures are the cases `lost` and `rolled back` of `tests/proxy/test_lasting_access.py::test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mutes`.
 
 **Cost.** **Format:** a server's rules have the new field `revoked`, with 25 bytes for each revocation, which every look at the server reads. After a restore, attendees need the new code.
-The folder has the new file `tokens-seal`. After a restore, a first start, an upgrade or a `chown`, older tokens wait for the archive. The venue's secret does not, and can make new ones.
+The folder has the new file `tokens-seal`. After a restore, an upgrade or a `chown`, older tokens wait for the archive. The venue's secret does not, and can make new ones.

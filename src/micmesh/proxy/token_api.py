@@ -45,7 +45,7 @@ class TokenApi:
         self._saved_revocations = len(self.revoked)
         self._path, self._seal = path, path.with_name(f"{path.stem}-seal")
         self._is_sealed = self._is_as_it_was_written()
-        self.is_current = self._is_sealed  # no revocation can have been forgotten
+        self.is_current = self._is_sealed or not (path.exists() or self._seal.exists())  # or else it may be a backup
         self.was_restored = self._seal.exists() and not self._is_sealed
         self._secret = secret
         self._started_at_s = time.monotonic()
@@ -56,7 +56,7 @@ class TokenApi:
         return [web.get("/v1/tokens", self._list), web.post("/v1/tokens", self._issue), revoke]
 
     def may_be_revoked(self, grant: Grant) -> bool:
-        """In a time that the folder, being new or a copy, does not know of. A token made since the start is not."""
+        """In a time that the folder, being a copy, does not know of. A token made since the start is not."""
         age_s, up_s = time.time() - grant.issued_at, time.monotonic() - self._started_at_s
         return not (self.is_current or -_DATED_WITHIN_S < age_s <= up_s)
 
