@@ -4,6 +4,7 @@ import numpy as np
 
 TICKS_PER_S = 1024
 TICK = 1 << 10  # the rest is random
+NO_STREAM = "*"  # an order to erase that names this is only for the nodes' own sound
 _LAST_BELIEVED = 3 * 2**51  # in the year 2174, which leaves room for later ones below 2**53
 
 

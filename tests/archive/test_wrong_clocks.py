@@ -11,7 +11,8 @@ import pytest
 
 from micmesh.archive.exchange import Request
 from micmesh.archive.expiry import Expiry
-from micmesh.archive.replica import Retention, Rules, State
+from micmesh.archive.replica import Horizon, Retention, Rules, State
+from micmesh.archive.scrub import scrub
 from micmesh.archive.segment import Label, Segment, cut
 from micmesh.archive.servers import are_apart
 from micmesh.archive.spans import Span
@@ -21,6 +22,7 @@ from micmesh.events import Frame, Saved
 from micmesh.gateway.failover.calendar import erased_until
 from micmesh.lab.emulation.memory_archive import MemoryServers, at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.protocol.erasing import is_named
 from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.tombstones import Tombstone
 from tests.archive.fir import archive_command, frames_in, store, this_machines_clock
@@ -278,6 +280,22 @@ def test_keepers_are_told_what_has_expired_though_the_retention_has_grown_since(
     assert all(told and told[0].stop > ended_at for told in (union.final_tombstones, union.erasures))
     room.now -= YEAR_S
     assert not any(it.overlaps(room.now - 60, room.now) for it in cared_for(room).final_tombstones)
+
+
+@pytest.mark.parametrize("then", ["a scrub takes the segments", "a gateway's date is behind"])
+def test_keepers_are_told_of_each_term_whose_sound_has_expired(then: str) -> None:
+    room = kept_for_a_day()
+    ended_at, union = room.now, room.archive.open("fir")
+    at_once(union.publish(Rules(expired=(Horizon(room.now + 1, math.inf),))))
+    if then == "a scrub takes the segments":
+        room.now += 2 * DAY_S
+        at_once(scrub(union, repair=True))
+    else:
+        cared_for(room, DAY_S + 120)
+        room.now -= YEAR_S
+    at_once((union := room.archive.open("fir")).look())
+    assert frames_on_disk(room) == 0
+    assert [it for it in union.erasures if is_named("1", it.stream) and it.stop > ended_at - 1]
 
 
 def test_two_gateways_do_not_count_the_same_time_twice() -> None:

@@ -3,14 +3,11 @@
 import math
 from collections.abc import AsyncGenerator
 
-from msgspec.structs import replace
-
 from micmesh.archive.mending import mend
-from micmesh.archive.replica import ExpiredTerm, Horizon, Rules, latest_terms
+from micmesh.archive.replica import Horizon, Rules
 from micmesh.archive.segment import Label, page_of
 from micmesh.archive.summary import FRAME_S
 from micmesh.archive.union import Union
-from micmesh.terms import term_of
 
 _PATIENCE_S = 300.0
 _BEGIN_AGAIN_EVERY_S = 600.0  # earlier pages may have segments that were stored late
@@ -37,7 +34,7 @@ class Expiry:
         async for page in union.pages(self._next_page, page_of(limit.date)):
             labels = await _labels(union, page)
             if due := [it for it in labels if limit.covers(it) or union.has_expired(it)]:
-                await self._remove(page, due, seconds)
+                await self._remove(page, [it for it in due if not union.has_expired(it)], seconds)
             if self._first_page == self._next_page:
                 self._first_page = page + (len(due) == len(labels))
             self._next_page = page
@@ -45,20 +42,15 @@ class Expiry:
                 return  # the later pages are newer still
             self._next_page += 1
 
-    async def _remove(self, page: int, due: list[Label], seconds: float) -> None:
+    async def _remove(self, page: int, labels: list[Label], seconds: float) -> None:
         """The horizon reaches no further than they do. Full servers may refuse it, and are freed all the same."""
-        union, runs = self._union, (run for it in due for run in (*it.settled, *it.unsaved))
-        rules = Rules(
-            expired_terms=latest_terms(ExpiredTerm(it.reached_at + FRAME_S / 2, term_of(it.stream)) for it in runs)
-        )
-        if labels := [it for it in due if not union.has_expired(it)]:
+        if labels:
             horizon = Horizon(max(it.dated_at for it in labels), max(it.count_s for it in labels))
             until = max(it.latest for it in labels) + FRAME_S
-            rules = replace(rules, expired=(horizon,), expired_until=until, expired_at=until + seconds)
-        if (merged := union.rules.merged(rules)) != union.rules:
-            union.rules = merged
-            await union.look()
-        await mend(union, page, deep=False)
+            rules = Rules(expired=(horizon,), expired_until=until, expired_at=until + seconds)
+            self._union.rules = self._union.rules.merged(rules)
+            await self._union.look()
+        await mend(self._union, page, deep=False)
 
     async def is_held_up(self) -> bool:
         """Whether the oldest sound that is kept has long expired, by this machine's date or by the servers'."""

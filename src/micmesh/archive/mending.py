@@ -8,9 +8,11 @@ from collections.abc import AsyncIterator, Iterable, Mapping
 from dataclasses import dataclass, field
 from itertools import groupby
 
-from micmesh.archive.replica import Handle
+from micmesh.archive.replica import ExpiredTerm, Handle, Rules, latest_terms
 from micmesh.archive.segment import Label, Segment
+from micmesh.archive.summary import FRAME_S
 from micmesh.archive.union import ArchiveUnreachableError, Copy, Union, by_name
+from micmesh.terms import term_of
 
 _MOST_READINGS = 8  # of one page
 
@@ -25,6 +27,7 @@ class Diagnosis:
     stale: list[tuple[int, Handle]] = field(default_factory=list)
     intact: dict[bytes, list[Copy]] = field(default_factory=dict)  # of the segments that were read, erased or not
     damaged: set[tuple[int, Handle]] = field(default_factory=set)
+    expired: list[Label] = field(default_factory=list)
     lost: int = 0  # segments whose every copy is damaged
 
     @property
@@ -54,7 +57,8 @@ async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, 
     listing = await union.listing(page)
     diagnosis, named = Diagnosis(set(listing)), by_name(listing)
     held = [(server, handle, label) for server, labels in listing.items() for handle, label in labels.items()]
-    named = {name: its for name, its in named.items() if not all(union.has_expired(it.label) for it in its)}
+    expired = {name for name, its in named.items() if all(union.has_expired(it.label) for it in its)}
+    diagnosis.expired = [named.pop(name)[0].label for name in expired]
     spares = {name: it for name, it in spares.items() if not union.has_expired(it.label)}
     tombstones = union.deleted_in(page)
     kept = set[tuple[int, Handle]]()
@@ -88,6 +92,7 @@ async def mend(union: Union, page: int, *, deep: bool, spares: Iterable[Segment]
     """In the diagnosis that it returns, `servers` are those on which the page is now as it should be."""
     deleted = union.rules.deletions
     diagnosis = await diagnose(union, page, deep=deep, spares=spares)
+    await _note_the_terms(union, diagnosis.expired)
     refusing = set[int]()
     async for refused in restore(union, diagnosis):
         refusing |= refused
@@ -100,6 +105,15 @@ async def mend(union: Union, page: int, *, deep: bool, spares: Iterable[Segment]
         if union.rules.deletions != deleted:
             return await mend(union, page, deep=False)
     return diagnosis
+
+
+async def _note_the_terms(union: Union, expired: list[Label]) -> None:
+    """Before those segments go, since only they show how far each gateway's sound has expired."""
+    runs = (run for it in expired for run in (*it.settled, *it.unsaved))
+    terms = latest_terms(ExpiredTerm(it.reached_at + FRAME_S / 2, term_of(it.stream)) for it in runs)
+    if terms and (rules := union.rules.merged(Rules(expired_terms=terms))) != union.rules:
+        union.rules = rules
+        await union.look()
 
 
 async def restore(union: Union, diagnosis: Diagnosis) -> AsyncIterator[set[int]]:
