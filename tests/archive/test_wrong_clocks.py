@@ -284,9 +284,11 @@ def test_keepers_are_told_what_has_expired_though_the_retention_has_grown_since(
 
 @pytest.mark.parametrize("then", ["a scrub takes the segments", "a gateway's date is behind"])
 def test_keepers_are_told_of_each_term_whose_sound_has_expired(then: str) -> None:
-    room = kept_for_a_day()
+    (room := ScriptedRoom("fir")).begin("1-abc")
+    room.advance(16)
+    room.close()
     ended_at, union = room.now, room.archive.open("fir")
-    at_once(union.publish(Rules(expired=(Horizon(room.now + 1, math.inf),))))
+    at_once(union.publish(Rules(retention=Retention(room.now, DAY_S), expired=(Horizon(room.now + 1, math.inf),))))
     if then == "a scrub takes the segments":
         room.now += 2 * DAY_S
         at_once(scrub(union, repair=True))
@@ -295,7 +297,7 @@ def test_keepers_are_told_of_each_term_whose_sound_has_expired(then: str) -> Non
         room.now -= YEAR_S
     at_once((union := room.archive.open("fir")).look())
     assert frames_on_disk(room) == 0
-    assert [it for it in union.erasures if is_named("1", it.stream) and it.stop > ended_at - 1]
+    assert [it for it in union.erasures if is_named("1-abc", it.stream) and it.stop > ended_at - 1]
 
 
 def test_two_gateways_do_not_count_the_same_time_twice() -> None:

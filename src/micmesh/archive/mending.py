@@ -109,7 +109,7 @@ async def mend(union: Union, page: int, *, deep: bool, spares: Iterable[Segment]
 
 async def _note_the_terms(union: Union, expired: list[Label]) -> None:
     """Before those segments go, since only they show how far each gateway's sound has expired."""
-    runs = (run for it in expired for run in (*it.settled, *it.unsaved))
+    runs = (run for it in expired for run in (*it.settled, *it.unsaved) if term_of(run.stream))
     terms = latest_terms(ExpiredTerm(it.reached_at + FRAME_S / 2, term_of(it.stream)) for it in runs)
     if terms and (rules := union.rules.merged(Rules(expired_terms=terms))) != union.rules:
         union.rules = rules

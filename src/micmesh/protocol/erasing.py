@@ -10,4 +10,4 @@ def is_of_a_term(named: str | None) -> bool:
 
 def is_named(stream: str, by: str | None) -> bool:
     """It names one by its id, those of one term as `terms.every_stream_of` does, or with None all."""
-    return by in (None, stream, _ANY_PLAN + [*stream.split("-"), "0"][1])
+    return by in (None, stream, _ANY_PLAN + [*stream.split("-"), ""][1])
