@@ -500,3 +500,31 @@ By someone who wrote none of these fixes. `Talkers` and the tracker were run alo
 - S70, by reading: what the archive shows decides only whether there is an erasure. That always runs from the stop to the present, behind the same checks as before. An unreadable segment can bring a needless one, of the pause alone.
 
 **Not tried:** alike voices in a whole room, and swaying neighbours who were placed to share a track. F2, F6, L1, W50 to W52 and S71 to S73 were only read.
+
+## Destroying and keeping, with real processes
+
+At aa78d870, by someone who wrote none of these fixes. Each story had four or five real nodes, real gateways, three servers and the proxy. Each find but N65 was repeated, and each passed with its trigger left out.
+
+**What broke.** Saved sound was destroyed in four ways.
+- N68: a proxy whose folder lacked an unmute, through a full disk or a restore, erased all that was said since as a missed mute, after a power cut. Every clock was right. A real mesh keeps its plan ids through a mute, so the blind span made no doubt.
+- N60: a restart of the proxy undid the fixes of M54 and M70. 597 frames from before a close went.
+- N66: a retention that had been lifted still destroyed the room, while one server was silent, one was wiped and one had been away.
+- N63: `archive retain` without `--yes` destroyed old sound, from a machine whose date was behind.
+- N67: erasing a talker while the gateway heard no node took everybody's speech of that outage, as in M1.
+- N61: a talker who was erased while the gateway was away was sent to clients as it caught up.
+- N62: with N66's faults, the live API served a deleted meeting.
+- N64: after M54's fix, the first second of a missed mute was kept and served.
+- N69: a deletion got 200 while the meeting's sound was dated into the next one.
+- N65: sound that had been withheld and released stayed a `gap` until the gateway restarted.
+
+The stories of N61, N62, N63, N65 and N69 were played again at 1925d52a, and passed.
+
+**What held.**
+- M31: with the proxy, the gateway and the nodes 400 days ahead, across their restart and the loss of the proxy's folder, all 644 frames were kept and withheld, with the alarm. The servers' clocks were right.
+- M73: with a retention of 60 s and a room 100 s behind, all 466 new frames could be read. M54 held while the proxy stayed up.
+- A meeting that was deleted while its gateway was away reached no client when that came back without the archive. That held also with a restarted proxy and a wiped gateway.
+- Y50, Y70, B13, C7 and X57: four rooms had nine rounds each of an unheard gateway, frozen or restarted servers, and a gateway's kill, pause or wipe. All 18,043 live frames were archived, and had their `saved` in order.
+- `skips`: seven wipes on a stuttering radio, with the archive frozen, took 43 of 5,228 live frames, as X57 says they can. `skips` counted exactly the 38 that a later `saved` passed over.
+
+**Only read:** M71, M72, Q30, T51, T50 with `FolderDisk`, Y71, X56, V70, R70 to R72 and X21. **Not tried:** servers with wrong dates, a real power cut, and a jam by rate.
+One lead is left. Nodes that missed a close gave the next meeting 20 s of streams under the last one's plan ids, which a blind span takes for that one's own.
