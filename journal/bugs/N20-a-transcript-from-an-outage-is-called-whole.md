@@ -15,4 +15,4 @@ and an export has `MISSING.txt`, so its command exits with 1. A transcript is ma
 **Test.** `tests/proxy/test_unsaved_meetings.py`.
 
 **Cost.** **Protocol:** a gateway's report has the new field `owed_from`, and a transcript `saving`. **Format:** a meeting's file has `is_saving`. An export just after a close waits up to 5 s for the last frames.
-A meeting whose gateway never comes back is never called whole, until another gateway leads that room.
+A meeting whose gateway never comes back is never called whole, until another gateway leads that room. Nor is one whose nodes were switched off before its close, until they are on again.

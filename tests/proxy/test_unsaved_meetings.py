@@ -178,3 +178,16 @@ def test_a_talkers_erasure_waits_for_the_sound_that_the_gateway_has_yet_to_fetch
         assert venue.on_disk == venue.whole == {"702"}
 
     venue.play(story)
+
+
+def test_a_talker_of_a_meeting_that_was_saved_is_erased_though_the_nodes_are_off(tmp_path: Path) -> None:
+    venue = VirtualVenue(tmp_path)
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.hold("701")
+        venue.room.recent.saving = Mock(owed_from=venue.clock("gateway") - 3)  # when it last heard a plan
+        await asyncio.sleep(30)
+        assert await venue.erase(meeting, "701") == 200 and not venue.on_disk
+
+    venue.play(story)

@@ -148,7 +148,7 @@ class Eraser:
             report = await self._report(meeting.room)
             until = max((it.stop for it in meeting.watched), default=0.0)
             archived_until = (await self._archive.summary(meeting.room)).heard_until(report.now)
-            if report.is_behind(until) or archived_until < min(report.heard_until, until) - FRAME_S:
+            if _is_behind(report, meeting, until) or archived_until < min(report.heard_until, until) - FRAME_S:
                 raise InputError("saving has yet to catch up")
 
     async def await_sweep(self, meeting: Meeting) -> None:
@@ -222,7 +222,7 @@ class Eraser:
     async def _find_moments(self, meeting: Meeting) -> None:
         """They are noted on disk before a voice's own streams go, since only those streams can show them."""
         while first := next((it for it in meeting.dated_erasures if it.is_voice), None):
-            await self._require_saved(meeting.room, first.stop)
+            await self._require_saved(meeting, first.stop)
             if first.is_guess:
                 why = "since it is from a jam" if is_nameless(str(first.stream)) else "by its voice"
                 await self._doubt(meeting, first, f"may be an erased talker's, {why}")
@@ -240,9 +240,9 @@ class Eraser:
                 meeting.suspect_unless_named(stream, first.stop)
             await self.save(meeting)
 
-    async def _require_saved(self, room: str, until: float) -> None:
+    async def _require_saved(self, meeting: Meeting, until: float) -> None:
         """A search takes whatever the archive lacks for the talker's speech, so it waits for what is on its way."""
-        if (await self._report(room)).is_behind(until):
+        if _is_behind(await self._report(meeting.room), meeting, until):
             raise InputError("saving has yet to catch up")
 
     async def _report(self, room: str) -> ListeningReport:
@@ -377,6 +377,12 @@ class Eraser:
                 async with self._entombing[meeting.id]:
                     with suppress(InputError):  # its file stays until then
                         await self._note(meeting.room)
+
+
+def _is_behind(report: ListeningReport, meeting: Meeting, until: float) -> bool:
+    """A meeting that has once been saved is owed nothing, though a gateway whose nodes are off no longer knows that."""
+    is_saved = meeting.state != "open" and not meeting.is_saving
+    return (replace(report, owed_from=None) if is_saved else report).is_behind(until)
 
 
 def _tombstones(meeting: Meeting, erasures: Iterable[Erasure]) -> list[Tombstone]:
