@@ -12,25 +12,28 @@ Found by: the review of 0b20f5c, in its part on order, and in its check of the p
 there before it leads. A state is replaced only as it was last read, so one of the two sees the other's. Each announcement says whether its leader may do this.
 A successor that is told so, and has neither the archive nor that leader's journal, uses a plain link. The frames are [stored early](B13-A3-live-frames-in-a-jam.md).
 
+A gateway that no node has answered for a second steps over a slot that has held a stream up for as long. The talker goes on in a linked stream, from the first signal that is at hand.
+The old stream gets its last slots when a node can be asked again. In a stubbed room that did not hear its gateway for 40 s, with 2% loss, 28 frames were over 2 s late, where 645 had been.
+
 What still waits, and why nothing could have been sent:
 
 | Cause | Why |
 |---|---|
 | No signal was heard, or the gateway was away | There is no sound to send, and `lost` would be false. |
-| An earlier frame waits | A stream has no gaps. So one lost slot holds up a stream for as long as no node hears the gateway. A standby ends that. |
+| An earlier frame waits | A stream has no gaps. So a lost slot holds up its stream for a second or two, in which a node may still answer, and for as long as nodes do answer. |
+| 64 streams wait for their lost slots | A successor must learn of each from the announcement, which cannot grow without end. Four talkers at 5% loss came to that within 40 s, and 1,667 frames were over 2 s late, where 3,037 had been. |
 | In a jam, only a far microphone was heard | That is not the talker's signal. A fallback must be their best microphone, so the gateway first asks for that. |
 | It reaches neither two nodes nor the archive | A successor takes it for dead, and would repeat all that it sent. |
 | The archive was away when the radio failed, and came back first | The nodes tell a successor that it need not ask the archive. That successor sees the same whether the leader died, or went on for a minute. It can leave no gap in the first case only if the second cannot happen. |
 
-Not built: stepping over such a lost slot into a linked stream, as over a silent node's hole. That slot would be as late, but those behind it would not.
-Each burst of loss would add two streams for each talker to every announcement, so it would need a bound.
+**Open:** those rows. No fix is possible for any but the bound of 64. There the attempt above stops short: one stream could owe several slots only by repeating the sound between them.
 
 One part of the rule is wrong: a gateway cannot always use an archive that it reaches, if a takeover is to need no archive.
 
-**Test.** `tests/gateway/test_lease.py`. The expected failures are `::test_no_frame_waits_behind_one_that_was_lost_while_no_node_can_be_asked_for_it`
+**Test.** `tests/gateway/test_lease.py`. The expected failures are `::test_no_frame_waits_however_many_slots_are_lost_while_no_node_can_be_asked`
 and `::test_no_frame_waits_for_an_archive_that_came_back_while_no_node_heard_the_gateway`.
 
-**Cost.** A new field in an announcement, and one in a server's state. If the archive fails within 2 s of the gateway, a takeover has a plain link, and is up to 1 s later.
+**Cost.** Each step over a lost slot gives the talker a new stream id, with a plain link, and that slot comes after later ones. A new field in an announcement, and one in a server's state. If the archive fails within 2 s of the gateway, a takeover has a plain link, and is up to 1 s later.
 `benchmarks/waiting.py` gave these figures at d13e6eb and after, each the mean of two seeds. They are of 10 s of a stubbed room, with a fault in the first five.
 The later ones include other fixes. A run of late frames has the cause of its first.
 

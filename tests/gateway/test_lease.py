@@ -16,6 +16,7 @@ from micmesh.lab.fuzz.promises import ON_TIME_S
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
 from micmesh.lab.simulator.world import STARTED_AT
+from micmesh.stitching import Stitcher
 from tests.gateway.test_failover import assert_all_is_saved, assert_seamless, links, streams
 from tests.gateway.test_owed_sound import heard_s, holes_s
 from tests.gateway.test_split_rooms import assert_takeovers_repeat_at_most_a_second, repeated_s, takeovers
@@ -176,7 +177,6 @@ def test_the_archive_renews_the_lease_again_after_an_outage_that_began_while_no_
         assert worst_delay_s(room, room.now - 2) < ON_TIME_S
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C7: a frame waits for the one before it")
 def test_no_frame_waits_behind_one_that_was_lost_while_no_node_can_be_asked_for_it() -> None:
     with StubbedRoom(nodes=8, talkers=1, loss=0) as room:
         room.run(4)
@@ -185,6 +185,41 @@ def test_no_frame_waits_behind_one_that_was_lost_while_no_node_can_be_asked_for_
         room.strike(do="radio", loss=1, for_s=0.3)
         room.run(11)
         assert worst_delay_s(room, room.now - 10) < 4
+        assert len(streams(room)) == 2 and [it.takeover for it in links(room)] == [False]
+        stitcher = Stitcher()
+        events = sorted([*room.notices, *room.frames], key=lambda it: it[1])
+        given = [it for event, _ in events for it in stitcher.stitch(event) if isinstance(it, Frame)]
+        assert len(given) == len(room.frames) and not repeated_s(given) and not holes_s(heard_s(room))
+        assert_all_is_saved(room)
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_successor_fetches_the_slots_that_an_unheard_gateway_has_stepped_over(disk: str) -> None:
+    with StubbedRoom(nodes=8, talkers=1, loss=0) as room:
+        room.run(4)
+        room.strike(for_s=8, **UNHEARD)
+        for _ in range(2):
+            room.run(1)
+            room.strike(do="radio", loss=1, for_s=0.3)
+            room.run(2.5)
+        assert len(streams(room)) == 3
+        room.strike(do="kill", target="gateway", for_s=1, disk=disk)
+        room.run(10)
+        assert not holes_s(heard_s(room))
+        assert_takeovers_repeat_at_most_a_second(room)
+        assert_all_is_saved(room)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C7: only so many streams may wait for their lost slots")
+def test_no_frame_waits_however_many_slots_are_lost_while_no_node_can_be_asked() -> None:
+    with StubbedRoom(nodes=8, talkers=1, loss=0) as room, patch("micmesh.gateway.playout.streams._MOST_ENDING", 1):
+        room.run(4)
+        room.strike(for_s=12, **UNHEARD)
+        for _ in range(2):
+            room.run(1)
+            room.strike(do="radio", loss=1, for_s=0.3)
+            room.run(4)
+        assert room.frames[-1][0].captured_at > room.now - 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="C7: the nodes have been told that it uses no archive")
