@@ -15,11 +15,12 @@ from micmesh.gateway.playout import streams as playouts
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
 from micmesh.lab.simulator.world import STARTED_AT
+from micmesh.node.coordinator.blindness import Blindness
 from micmesh.node.sender import capture_buffer, spool
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Erase, ErasedSpan
+from micmesh.protocol.messages import Erase, ErasedSpan, Heartbeat, Lifetime
 from micmesh.protocol.plan import GATEWAY_ID, Plan
-from micmesh.protocol.station import Effect, Note
+from micmesh.protocol.station import Arrival, Effect, Note
 from micmesh.tombstones import Tombstone
 from tests.gateway.test_failover import assert_all_is_saved, leader_of, links, streams
 
@@ -199,8 +200,62 @@ def test_a_talker_who_came_and_went_while_the_gateway_was_away_gets_a_stream(do:
         room.strike(do=do, target="gateway", for_s=6.5)
         room.run(10)
         times_s = [frame.captured_at - STARTED_AT for frame, _ in room.frames if plan_id_of(frame.stream) != old]
-        assert 3.2 < times_s[0] < 4 and 5.8 < times_s[-1] < 6.8
+        assert 2.4 < times_s[0] < 3.2 and 5.8 < times_s[-1] < 6.8, "with its first words"
         assert_all_is_saved(room)
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+@pytest.mark.parametrize("is_deaf_to", [object, Heartbeat])
+def test_a_talker_who_came_and_went_while_the_gateway_was_heard_but_deaf_gets_a_stream(
+    is_deaf_to: type, reboots: bool
+) -> None:
+    def hear(arrival: Arrival) -> Heard | None:
+        heard = really_hear(arrival)
+        return None if heard and isinstance(heard.message, is_deaf_to) else heard
+
+    with StubbedRoom(talkers=0) as room:
+        room.cast.append(ScriptedTalker(6, 14, math.inf))
+        room.run(2)
+        really_hear = room.gateway.link.open
+        with patch.object(room.gateway.link, "open", hear):
+            room.run(22)
+            if reboots:
+                room.strike(do="kill", target="any", count=6, for_s=1)
+        room.run(15)
+        times_s = [frame.captured_at - STARTED_AT for frame, _ in room.frames]
+        assert sum(7 < it < 14 for it in times_s) * SLOT_S > 6.9
+
+
+@pytest.mark.parametrize("reboots", [False, True])
+def test_a_talker_who_came_and_went_while_the_gateway_was_away_has_their_first_words(reboots: bool) -> None:
+    """They had spoken for 2.5 s when they were found."""
+    with StubbedRoom(talkers=0) as room, patch.object(Blindness, "birth", lambda _, slot, *__: (slot, 40)):
+        room.cast.append(ScriptedTalker(8, 14, math.inf))
+        room.run(2)
+        room.strike(do="kill", target="gateway", for_s=24)
+        room.run(20)
+        if reboots:
+            room.strike(do="kill", target="any", count=6, for_s=1)
+        room.run(17)
+        assert 5.5 < min(frame.captured_at - STARTED_AT for frame, _ in room.frames) < 6.5
+
+
+@pytest.mark.parametrize("first", [True, False])
+def test_a_node_that_rebooted_while_a_talker_spoke_unattended_does_not_cut_their_stream_short(first: bool) -> None:
+    """The gateway hears of it from the nodes' disks, and from those that saw it end."""
+    with StubbedRoom(talkers=0) as room:
+        room.run(2)
+        room.strike(do="kill", target="gateway", for_s=14)
+        room.run(15.5)
+        now_slot = (streams := leader_of(room)._streams).now_slot
+        whole = Lifetime(77, now_slot - 180, now_slot - 60, (0, 1))
+        short = replace(whole, ended_slot=now_slot - 120, may_go_on=True)
+        for lifetime in (short, whole) if first else (whole, short):
+            streams._make_good(lifetime, room.now)
+            room.run(0.3)
+        room.run(3)
+        assert len({round(frame.captured_at / SLOT_S) for frame, _ in room.frames}) == len(room.frames) == 120
+        assert len(links(room)) == first
 
 
 def test_a_node_that_is_heard_and_never_answers_holds_nothing_up_for_good(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -3,6 +3,8 @@
 Stations offer what they hold until they are told that the archive has it (`protocol.offers`). One copy is enough.
 A frame that has been fetched is saved as any other is, so its `saved` names keepers that have just synced it.
 The gateway's own journal is a source too, and so are the frames that the archive has without their `saved`.
+
+While the archive is away, it fetches all that may be unsaved. Only so can it replace a lost keeper's copies.
 """
 
 import math
@@ -18,12 +20,13 @@ from micmesh.gateway.stamps import stamp_of
 from micmesh.gateway.versions import Unsaved
 from micmesh.protocol import wal_records
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Archived, FrameRecord, Offer, RecordReply, RecordsRequest, inbox_topic
+from micmesh.protocol.messages import Archived, Copied, FrameRecord, Offer, RecordReply, RecordsRequest, inbox_topic
 from micmesh.protocol.runs import runs_of
 from micmesh.protocol.wal import WriteAheadLog
 
 _OFFER_LASTS_S = 1.0
 _ANSWER_S = 0.06
+_AWAY_S = 3.0  # an archive that is only slow would soon say that it has most of what is offered
 _A_REQUEST = 6
 _WANTED_AT_ONCE = 192  # of one station
 _CONSIDERED = 4096  # frames of one offer, which may be a lie
@@ -50,6 +53,9 @@ class Rescue:
         save: Callable[[Unsaved, float], None],
     ) -> None:
         self.round = 0  # see `ReplicaSet.offer_round`
+        self.wants_copies = False  # likewise
+        self._began_s = math.inf
+        self._has_copies = False  # of frames that the archive may have
         self._context = context
         self._writer = writer
         self._journal = journal
@@ -67,17 +73,19 @@ class Rescue:
         self._from_archive += originals
 
     def receive(self, heard: Heard) -> None:
-        if isinstance(offer := heard.message, Offer) and self.round:
+        if isinstance(offer := heard.message, Offer) and (self.round or self.wants_copies):
             offered = {stream: [range(*run) for run in runs] for stream, runs in offer.frames.items()}
             holder = self._holders.setdefault(heard.sender, _Holder())
-            wanted = (key for stream, runs in offered.items() for key in self._unsaved(stream, runs, _CONSIDERED))
+            lacking = self._lacking if self.wants_copies else self._unsaved
+            wanted = (key for stream, runs in offered.items() for key in lacking(stream, runs, _CONSIDERED))
             holder.wanted, holder.offered_at_s = dict.fromkeys(islice(wanted, _WANTED_AT_ONCE)), heard.at_s
-            self._answer(heard.sender, offered)
+            (self._answer_alone if self.wants_copies else self._answer)(heard.sender, offered)
         elif isinstance(reply := heard.message, RecordReply) and heard.sender in self._holders:
             self._context.budget.spend(wal_records.size_on_air(reply.record) - _RECORD_BYTES, heard.at_s)
             self._take(reply.record, heard.sender, heard.at_s)
 
     def step(self, now_s: float) -> float:
+        self._follow_the_archive(now_s)
         if (known := self._writer.known) and known.holds is not None and self.round != known.losses + 1:
             self.round = known.losses + 1
             held = self._journal.held().items()
@@ -91,6 +99,18 @@ class Rescue:
                 self._save_once(Unsaved(journalled, overheard=False, is_rescued=True), now_s)
         del self._from_journal[:_A_REQUEST]
         return min(self._ask(now_s), now_s + 0.002 if self._from_journal or self._from_archive else math.inf)
+
+    def _follow_the_archive(self, now_s: float) -> None:
+        writer, self._began_s = self._writer, min(self._began_s, now_s)
+        is_away = writer.has_failed and now_s > self._began_s + _AWAY_S and not writer.has_answered(now_s - _AWAY_S)
+        if is_away and not (self.wants_copies or self.round):
+            named = ((it, seqs) for it, seqs in self._journal.held().items() if writer.unsaved_from(it) is not None)
+            self._from_journal = [key for stream, seqs in named for key in self._lacking(stream, runs_of(seqs))]
+        if self._has_copies and not is_away and writer.known and writer.known.holds is not None:
+            self._has_copies = False
+            writer.drop_the_needless()
+        self.wants_copies = is_away
+        self._has_copies |= is_away
 
     def _ask(self, now_s: float) -> float:
         """Keeps one request in flight to each station, as far as the spare air allows. Returns when to ask again."""
@@ -112,6 +132,23 @@ class Rescue:
         """The frames that are neither in the archive nor on their way there."""
         lacking = (seq for run in runs for seqs in self._writer.unsaved_in(stream, run) for seq in seqs)
         return ((stream, seq) for seq in islice(lacking, most) if not self._writer.is_saving(stream, seq))
+
+    def _lacking(self, stream: str, runs: Iterable[range], most: int | None = None) -> Iterator[_Key]:
+        """Likewise. An archive that is away can have told nothing, so the last announcement is believed."""
+        first = self._writer.unsaved_from(stream) or 0
+        return self._unsaved(stream, (range(max(run.start, first), run.stop) for run in runs), most)
+
+    def _answer_alone(self, station: int, offered: dict[str, list[range]]) -> None:
+        """Without the archive. The station has no need to offer what comes before the first frame that is lacking."""
+        copied: dict[str, tuple[tuple[int, int], ...]] = {}
+        for stream, runs in offered.items():
+            first, stop = min((it.start for it in runs), default=0), max((it.stop for it in runs), default=0)
+            stop = min(stop, first + _CONSIDERED)
+            stop = min([stop, *(seq for _, seq in islice(self._lacking(stream, runs, _CONSIDERED), 1))])
+            if first < stop:
+                copied[stream] = ((first, stop),)
+        if copied:
+            self._context.link.send(inbox_topic(station), Copied(copied))
 
     def _answer(self, station: int, offered: dict[str, list[range]]) -> None:
         archived = {}

@@ -72,8 +72,9 @@ class AudioSpool:
                 if places := frames.pop(_STAYS_SLOT, None):
                     decoded = _decode_lifetimes(places)
                     self._recalled_stays |= {(int(found[1]), it.stream, it.born_slot): it for it in decoded}
-        self._unattended: dict[int, Lifetime] = {}  # by plan id: born since a gateway was last heard
+        self._unattended: dict[int, Lifetime] = {}  # by plan id: born since a gateway last followed the plans
         self._attended_slot = 0
+        self._plan: Plan | None = None
         self._unwritten: dict[int, bytes] = {}
         self._time_base = 0
         self._needed_from_slot = self._next_slot = 0
@@ -108,12 +109,17 @@ class AudioSpool:
         return max(ends_s) + now_s - self._time.began_at_s if ends_s and self._time.locked else None
 
     def take_recalled(self) -> tuple[list[Lifetime], list[Lifetime]]:
-        """The streams and stays of earlier time bases that no gateway attended, in the present one, once it can."""
+        """The streams and stays from before the boot that no gateway attended, in this time base, once it can."""
         if not (self._recalled or self._recalled_stays) or self._leader[1] != self._time.time_base:
             return [], []
         streams, stays = ([(key[0], it) for key, it in kind.items()] for kind in (self._recalled, self._recalled_stays))
         self._recalled, self._recalled_stays = {}, {}
-        return self._shifted(streams, _APPEND_SLOTS), self._shifted(stays, 0)
+        outlived = [  # by room time
+            replace(it, ended_slot=it.ended_slot + _APPEND_SLOTS, may_go_on=True)
+            for base, it in streams
+            if base == self._time.time_base
+        ]
+        return [*self._shifted(streams, _APPEND_SLOTS), *outlived], self._shifted(stays, 0)
 
     def _shifted(self, recalled: list[tuple[int, Lifetime]], longer_slots: int) -> list[Lifetime]:
         shifted = ((it, round(self._shifts[base])) for base, it in recalled if base in self._shifts)
@@ -129,15 +135,17 @@ class AudioSpool:
         match heard.message:
             case Erase(unix_now=unix_s) | Listening(sent_at=unix_s):  # either may erase before any announcement
                 self._dates.setdefault(self._time.time_base, unix_s - self._time.room_s(heard.at_s))
-            case ReplicaSet(term, progress=progress) if progress.time_base == self._time.time_base:
+            case ReplicaSet(term, progress=progress) as leader if progress.time_base == self._time.time_base:
                 if progress.room_s is not None:
                     self._date(term, progress.at - progress.room_s)
+                if progress.room_s is not None and leader.attends(self._plan):
                     self._attended_slot, self._unattended = int(progress.room_s / SLOT_S), {}
                 if progress.needed_from_slot and self._time_base == self._time.time_base:
                     self._release_before(progress.needed_from_slot, heard.at_s)
 
     def step(self, slot: int, plan: Plan | None, code: Callable[[int], bytes | None]) -> None:
         """`slot` is the present one. `code` gives a past slot's frame, if the capture buffer has it."""
+        self._plan = plan
         if self._time_base != self._time.time_base:
             self._time_base, self._unwritten = self._time.time_base, {}
             self._needed_from_slot, self._next_slot = slot - _BEFORE_LOCK_SLOTS, 0
@@ -148,7 +156,7 @@ class AudioSpool:
         for group in plan.published if plan else ():
             if group.nodes and self._attended_slot - _APPEND_SLOTS < group.born_slot <= slot:
                 self._unattended[group.stream] = Lifetime(
-                    group.stream, group.born_slot, slot, group.nodes[:_NODES_NAMED]
+                    group.stream, group.born_slot, slot, group.nodes[:_NODES_NAMED], group.lead_slots
                 )
         first = max(self._next_slot, self._needed_from_slot, slot - _SEGMENT_SLOTS)
         self._next_slot = max(first, min(first + _SLOTS_A_STEP, slot - _CUT_LAG_SLOTS))

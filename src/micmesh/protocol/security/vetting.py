@@ -5,6 +5,7 @@ import math
 from micmesh.protocol.messages import (
     Archived,
     ClearWanted,
+    Copied,
     DateReply,
     Erase,
     Heartbeat,
@@ -22,6 +23,7 @@ from micmesh.protocol.plan import GATEWAY_ID, Plan, counter_of
 
 GATEWAY_ONLY = (
     Archived,
+    Copied,
     ClearWanted,
     DateReply,
     Erase,
