@@ -19,11 +19,16 @@ In two more, the jam came before four of five talkers were found. Seven such str
 After a jam nodes tell their levels again, to each gateway that comes before they have been acted on. In a simulated room with speech, a gateway that restarted in the jam made the same two streams as one that did not.
 [R71](R71-a-nameless-stream-outlived-an-erasure.md) and [R72](R72-a-lone-node-stayed-blind.md) came with this fix.
 
-**Open:** a talker who is new, speaks only while the room is blind, and is not found as that ends, has no stream if a known talker is as loud all the while, if the gateway restarts and the nodes near them have rebooted too,
-or if it dies just as it opens that stream. Their words are then only in the streams of others. One talker may also get two such streams, or one beside their own. Left to try: nodes sketch the blind time afterwards, for a second tracker.
+A node need not be louder than every reference. The coordinator says how much less each node hears of each known talker, in bands of 4 dB, and a level counts if those talkers cannot explain it.
+In 15 rooms of a real day (seeds 770000 to 770014, development voices), each talker of each of three spans of 12 s was left out of the plan in turn, and the nodes' levels were judged as in a jam.
+Streams from a node within 6 dB of their best then had 59% of their speech, where they had had 14%. Of those 194 cases, 78 still had none, where 150 had. In 15 spans with no stranger, 8 needless streams were made, where 4 had been.
+
+**Open:** a talker who is new, speaks only while the room is blind, and is not found as that ends, has no stream if a known talker is near and as loud all the while, if the gateway restarts and the nodes near them have rebooted too,
+or if it dies just as it opens that stream. Their words are then only in the streams of others. One talker may also get two such streams, or one beside their own.
+An attempt to go further by levels failed: trusting all of a node's loss, and shorter speech, covered 77%, and made 33 needless streams. Left to try: nodes sketch the blind time afterwards, for a second tracker.
 
 **Test.** `tests/gateway/test_blind_rooms.py`, which plays real jams, and `tests/gateway/test_owed_sound.py::test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_rebooted`.
-The expected failure is `tests/gateway/test_blind_rooms.py::test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud`.
+The expected failure is `tests/gateway/test_blind_rooms.py::test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near`.
 
-**Cost.** One more field in the heartbeat, and one in a batch of sketches. Such a stream begins 1.5 s later, and then catches up through degraded frames, which may hold only the voices of others.
+**Cost.** One more field in the heartbeat, one in the rankings, and one in a batch of sketches. Such a stream begins 1.5 s later, and then catches up through degraded frames, which may hold only the voices of others.
 A long noise in a jam may get a stream, and one talker two. No link joins those to anybody. After a jam each node sends 4 bytes for each of its seconds, three times. Nodes write their audio to disk once the room has been blind for 20 s.

@@ -1,7 +1,8 @@
 """What is said while the room can find nobody is in the stream of whoever is found afterwards."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack
 from unittest.mock import patch
 
 import pytest
@@ -182,11 +183,37 @@ def test_a_known_talker_who_speaks_in_a_jam_gets_no_second_stream_though_the_gat
         assert len(times_by_talker(room)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: a level does not say whose voice it is")
-def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud() -> None:
+def speak_in_a_jam_beside_a_known_talker(room: StubbedRoom, levels_db: Mapping[int, float]) -> None:
+    """Node 0 hears the known talker best. Node 4 hears them 7 dB less well, and node 2 by 8.5 dB."""
+    room.run(6)
+    jam(room, 12)
+    room.run(4)
+    with ExitStack() as stack:
+        for node, level_db in {0: 25.0, **levels_db}.items():
+            stack.enter_context(patch.object(room.node(node)._member.floor, "excess_db", return_value=level_db))
+        room.run(4)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud(restarts: bool) -> None:
     with StubbedRoom(talkers=1) as room:
-        room.run(2)
-        with patch.object(room.node(room.frames[-1][0].reference)._member.floor, "excess_db", return_value=25.0):
-            speak_only_in_a_jam(room, is_served=False)
+        speak_in_a_jam_beside_a_known_talker(room, {2: 25})
+        if restarts:
+            room.strike(do="kill", target="gateway", for_s=1)
+        room.run(50)
+        assert len(times_by_talker(room)) == 2
+
+
+def test_a_known_talker_gets_no_second_stream_from_the_nodes_that_hear_them_less_well() -> None:
+    with StubbedRoom(talkers=1) as room:
+        speak_in_a_jam_beside_a_known_talker(room, {1: 25, 2: 19, 4: 21})
+        room.run(50)
+        assert len(times_by_talker(room)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: a level does not say whose voice it is")
+def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near() -> None:
+    with StubbedRoom(talkers=1) as room:
+        speak_in_a_jam_beside_a_known_talker(room, {4: 25})
         room.run(50)
         assert len(times_by_talker(room)) == 2
