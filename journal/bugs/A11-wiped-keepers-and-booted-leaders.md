@@ -15,16 +15,16 @@ that have vouched for their disks in the last 0.4 s, where before any would do t
 rest: a keeper that is wiped just after its last word looks like one that is not, and `saved` must some day be said. The archive has such a frame all the same.
 
 A rescued frame's `saved` now goes out as soon as it is in turn, and replaces the archive's. While a frame is being saved again, the archive's is given to nobody.
-`on` is still as of the saving, so it is older in a `saved` that has waited for its turn behind a hole ([X57](X57-live-frames-with-no-copy.md)), or that only the archive has.
-Saving a frame behind a hole once more, whenever one of its two keepers goes, was built and undone. It mended the label, but each such saving counts as a rescue, and a hole is given up only when rescues have ceased.
-While keepers were wiped every 4 s, the hole's sound was fetched after 37 s, and not 7. Left to try: the same, without counting as a rescue in `Leader._is_rescuing` and `Recent.recovered_at`.
+`on` is as of the saving. So a rescued frame whose `saved` waits behind a hole ([X57](X57-live-frames-with-no-copy.md)) is saved once more whenever one of its keepers goes.
+A first attempt counted each such saving as a rescue, and a hole is given up only when rescues have ceased. While keepers were wiped every 4 s, the hole's sound was fetched after 37 s, and not 7. It no longer counts.
+What remains is the time in which a wipe is noticed and the frame saved again, and history, whose `saved` tells of the past. No fix is possible for either.
 
 While no coordinator is heard, a node that has the last plan repeats it (`LastPlan`), from 0.7 s of silence on. Nobody stands before 1 s, so a node that has
 just booted has that plan by then. No election takes longer.
 
 **Test.** `tests/gateway/test_saving.py::test_no_frame_is_called_saved_on_a_keeper_that_was_wiped_while_the_archive_took_its_time`,
 `::test_no_frame_is_called_saved_on_a_keeper_that_was_wiped_just_before_the_archive_came_back`, whose shortest case is an expected failure,
-`tests/gateway/test_saved_behind_a_hole.py::test_frames_that_are_saved_again_are_not_called_saved_on_the_keepers_that_the_archive_names`, the expected failure after it, and
+`tests/gateway/test_saved_behind_a_hole.py::test_frames_that_are_saved_again_are_not_called_saved_on_the_keepers_that_the_archive_names`, the two after it, and
 `tests/gateway/test_outages.py::test_a_node_that_has_just_booted_does_not_lead_with_an_older_epoch_than_its_neighbour_has`.
 
 **Cost.** Such a frame is stored twice. A live `saved` may name other nodes than history's does, and comes a quarter of a second later if reports were lost.

@@ -12,16 +12,16 @@ Found by: the review of 0b20f5c, in its part on order, and in its check of the p
 there before it leads. A state is replaced only as it was last read, so one of the two sees the other's. Each announcement says whether its leader may do this.
 A successor that is told so, and has neither the archive nor that leader's journal, uses a plain link. The frames are [stored early](B13-A3-live-frames-in-a-jam.md).
 
-A gateway that no node has answered for a second steps over a slot that has held a stream up for as long. The talker goes on in a linked stream, from the first signal that is at hand.
-The old stream gets its last slots when a node can be asked again. In a stubbed room that did not hear its gateway for 40 s, with 2% loss, 28 frames were over 2 s late, where 645 had been.
+A gateway that no node has answered for 5 s, in which a standby would have taken over, steps over a slot that has held a stream up for a second. The talker goes on in a linked stream, from the first signal that is at hand.
+The old stream gets its last slots when a node can be asked again. In a stubbed room that did not hear its gateway for 40 s, with 2% loss, 67 frames were over 2 s late, where 645 had been.
 
 What still waits, and why nothing could have been sent:
 
 | Cause | Why |
 |---|---|
 | No signal was heard, or the gateway was away | There is no sound to send, and `lost` would be false. |
-| An earlier frame waits | A stream has no gaps. So a lost slot holds up its stream for a second or two, in which a node may still answer, and for as long as nodes do answer. |
-| 64 streams wait for their lost slots | A successor must learn of each from the announcement, which cannot grow without end. Four talkers at 5% loss came to that within 40 s, and 1,667 frames were over 2 s late, where 3,037 had been. |
+| An earlier frame waits | A stream has no gaps. So a lost slot holds up its stream for a second or two, or the first 5 s of the fault, in which a node may still answer, and for as long as nodes do answer or the room is jammed ([V70](V70-a-stream-waited-for-its-best-microphone.md)). |
+| 64 streams wait for their lost slots | A successor must learn of each from the announcement, which cannot grow without end. With four talkers at 5% loss for 40 s, 964 frames were over 2 s late, where 3,037 had been. |
 | In a jam, only a far microphone was heard | That is not the talker's signal. A fallback must be their best microphone, so the gateway first asks for that. |
 | It reaches neither two nodes nor the archive | A successor takes it for dead, and would repeat all that it sent. |
 | The archive was away when the radio failed, and came back first | The nodes tell a successor that it need not ask the archive. That successor sees the same whether the leader died, or went on for a minute. It can leave no gap in the first case only if the second cannot happen. |

@@ -14,10 +14,14 @@ The calm room was not kept, and five tidy rooms stayed under 3,500. Nothing caps
 **Fix.** For (1), repairs get only their least share for 0.8 s whenever the congestion level falls, and a rise of live traffic is believed at once. The worst second of a stubbed room of 60 nodes, after a gateway's restart, fell from 3,860 to 3,617 kbps.
 For (3), it counts every answer that it asks for. That room's worst second is now 3,625 kbps.
 
-**Open:** (2). A node that had heard neither coordinator nor gateway for 0.45 s was made to go to level 3 by itself. That peak then fell to 3,685 kbps. It was not kept: a member reads its datagrams only every 0.2 s, so one lost heartbeat could
-stop its signal in a healthy room, and the other side's new coordinator still brought the senders back to 34. Left to try: let a coordinator that has just lost many nodes leave their seats empty for 2 s.
+For (2), a coordinator leaves the seat of each sender that it misses empty for 2 s, by when a side with no gateway sends only its references. A split room of 40 nodes then had 24 or 25 senders.
+An earlier attempt failed. A node that had heard neither coordinator nor gateway for 0.45 s was made to go to level 3 by itself. That peak then fell to 3,685 kbps. It was not kept: a member reads its datagrams only every 0.2 s, so one lost heartbeat could
+stop its signal in a healthy room, and the other side's new coordinator still brought the senders back to 34.
 
-**Test.** `tests/gateway/test_repair_budget.py::test_catching_up_fits_the_channel_in_the_second_in_which_full_rates_return`, and the one after it. The expected failure is
-`tests/protocol/test_rate_control.py::test_a_room_that_has_just_split_has_no_more_senders_than_fit_the_channel`.
+**Open:** if each side keeps a gateway, as while the archive is away, both fill their seats after those 2 s, until a queue shows. No fix is possible that keeps a room's gain: a coordinator cannot tell nodes that are dead, whose seats it must fill, from those that send on unheard.
+
+**Test.** `tests/gateway/test_repair_budget.py::test_catching_up_fits_the_channel_in_the_second_in_which_full_rates_return`, and the one after it, and
+`tests/protocol/test_rate_control.py::test_a_room_that_has_just_split_has_no_more_senders_than_fit_the_channel`. The expected failure is the one after that.
 
 **Cost.** That room took a second longer to catch up, and had 871 late frames for 810. Sound that several nodes lack is fetched more slowly; that was not measured.
+When senders die, heads filter with so many fewer for 2 s, or until the next regrouping if they were under four. What that costs in gain was not measured. Four or more cost one more plan.

@@ -12,9 +12,21 @@ Before that fix they had come 3 to 8 s late at worst. (2) A reference that sent 
 **Fix.** (1) Once a jam has lasted 6 s, a stream goes on with what has been heard. (2) A node gets 32 tries only while the round trip shows a queue, and for 4 s after. The first rooms are now 5.5 to 6.4 s late at worst, and the second 0.6 s.
 
 **Open:** in those first 6 s a late frame is still withheld for a better microphone. A wait of 1 or 2 s was tried. In a jam of 400 kbps for 6 s, frames were then at most 2.5 to 4.7 s late, and not 6 s,
-but up to 17% of fallbacks were over 6 dB down, and not 2%. Those are saved for good, so the longer wait was kept. Left to try: send less else in a jam, so that the references' signals fit.
+but up to 17% of fallbacks were over 6 dB down, and not 2%. Those are saved for good, so the longer wait was kept.
+
+Less else is now sent in a jam. A queue made every node unsure of its time, so the time master sent dense beacons, 145 kbps of them, though none could tell the time. It now sends 41 kbps while its last four round trips have all met a full queue.
+These are the worst delays in a jam of 6 s, with seeds 1 and 2. The stubbed heads were made to send no frames at the last congestion level, as real ones do. At most 1% of fallbacks were over 6 dB down in any of them.
+
+| Channel, kbps | Before | Now | With fewer heartbeats too |
+|--:|--:|--:|--:|
+| 500 | 2.5 and 2.4 s | 1.1 and 1.2 s | 0.8 and 1.2 s |
+| 400 | 5.3 and 6.0 s | 5.5 and 3.5 s | 1.4 and 1.0 s |
+| 300 | 6.6 and 6.5 s | 6.3 and 6.6 s | 4.9 and 5.1 s |
+
+Left to try: those fewer heartbeats, ten a second and not 37 once the last level has stood for a second. It was not measured how often a jam would then silence the coordinator.
+Where the references' signals do not fit at all, no fix is possible: a frame is either late or from another microphone.
 
 **Test.** In `tests/gateway/test_best_microphone.py`: `test_a_long_jam_does_not_hold_a_stream_back_for_its_best_microphone`, `test_a_node_that_answers_only_now_and_then_does_not_hold_its_stream_back`,
-and the expected failure `test_a_short_jam_does_not_hold_a_stream_back_for_its_best_microphone`.
+`test_beacons_leave_a_jammed_channel_to_the_references`, and the expected failure `test_a_short_jam_does_not_hold_a_stream_back_for_its_best_microphone`.
 
 **Cost.** In the long jam 3 to 29% of fallbacks are over 6 dB down, against 6 to 27% before X4's fix. With the endless wait none was.

@@ -1,6 +1,6 @@
 # X12: A successor's first frames are misdated if the announcement has gone
 
-State: partly fixed
+State: fixed
 
 Found by: [the independent check of the promises](../promise-checks.md#seed-850002-at-dfdfa36), with seed 850002.
 
@@ -17,9 +17,9 @@ from the young clock. After the outage of 200 s, frames are now out by at most 3
 With no journal the nominal rate at first chose the wrong slot: after 25 minutes, two rooms were 128 ms out for minutes on end (84 and 111 before any fix). So after 160 s, in which drift can come to half a slot,
 the past waits until the gateway knows its rate, as in [Y14](Y14-sound-from-before-any-gateway-is-misdated.md), and its talker is live meanwhile. One of those rooms was run again, and is within 2 ms.
 To put off the whole takeover was tried first, and fetched the outage twice after a restart.
-**Open:** if that gateway restarts within those 25 s, its successor goes by the first guess, and no sound is lost. Left to try: the announcement could say that owed sound is undated, which Y14's would need too.
+If that gateway restarted within those 25 s, its successor went by the first guess, and so did Y14's. An announcement now says which owed sound is undated, and the successor waits in its turn.
 
 **Test.** `tests/gateway/test_owed_sound.py::test_a_successor_is_dated_truly_though_the_nodes_have_rebooted_in_turn_in_a_long_outage`, and the two after it. They are slow.
-The expected failure is `::test_a_past_that_waits_to_be_dated_is_dated_truly_though_its_gateway_restarts_meanwhile`.
+The restart has `::test_a_past_that_waits_to_be_dated_is_dated_truly_though_its_gateway_restarts_meanwhile`.
 
-**Cost.** With no journal and no announcement, the sound of an outage of over 160 s begins to come 25 s later, and up to a second of it may come twice, at a plain link.
+**Cost.** With no journal and no announcement, the sound of an outage of over 160 s begins to come 25 s later, and up to a second of it may come twice, at a plain link. Each restart in that time begins the 25 s again. A frontier has one more byte.

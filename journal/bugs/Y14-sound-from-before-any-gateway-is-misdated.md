@@ -15,4 +15,4 @@ A clock now counts back into the far past by its best estimate of the drift, whe
 
 **Test.** `tests/lab/test_fuzz.py::test_sound_from_long_before_the_first_gateway_of_a_time_base_is_dated_truly`.
 
-**Cost.** That sound comes 25 s later. If the gateway dies meanwhile, its successor goes by the first guess: that is the open part of [X12](X12-a-successor-dated-by-a-fresh-clock.md).
+**Cost.** That sound comes 25 s later. If the gateway dies meanwhile, its successor waits as long again ([X12](X12-a-successor-dated-by-a-fresh-clock.md)).

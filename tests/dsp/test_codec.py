@@ -76,3 +76,9 @@ def test_a_sound_at_the_edge_of_the_band_stays_recognisable(band_hz: tuple[int, 
     sound = (0.01 * (edge / edge.std() + 0.2 * noise[1])).astype(np.float32)
     for block in sound.reshape(-1, BLOCK)[2:]:
         assert band_error_share(block, encode(block, 1.0, 200)) < 0.05
+
+
+@pytest.mark.parametrize("coded", [b"", b"\xff\x00"])
+def test_bytes_that_name_no_step_are_as_coarse_as_can_be(coded: bytes) -> None:
+    """A head asks this of any signal that a node sends."""
+    assert step_of(coded) == float("inf")

@@ -10,7 +10,7 @@ from micmesh.dsp.tracking.places import Place
 from micmesh.events import plan_id_of
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
-from micmesh.protocol.link import Heard
+from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import BackfillFrame, Frame, Message, Signal
 from micmesh.protocol.retransmit import RttEstimator
 from micmesh.protocol.station import Arrival
@@ -58,6 +58,16 @@ def test_a_short_jam_does_not_hold_a_stream_back_for_its_best_microphone() -> No
         room.run(6)
         reached = {it.stream: it.captured_at for it, _ in room.frames}
         assert room.now - min(reached.values()) < 2.5
+
+
+def test_beacons_leave_a_jammed_channel_to_the_references() -> None:
+    with StubbedRoom(NODES, TALKERS) as room:
+        room.run(1)
+        room.strike(do="radio", kbps=300, for_s=6)
+        room.run(2)
+        with patch.object(Link, "send_stamped", autospec=True, side_effect=Link.send_stamped) as send:
+            room.run(3)
+        assert 100 < send.call_count < 300, "dense ones would be 650"
 
 
 def test_a_node_that_answers_only_now_and_then_does_not_hold_its_stream_back() -> None:

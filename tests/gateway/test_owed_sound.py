@@ -156,7 +156,6 @@ def test_a_past_that_waits_to_be_dated_comes_once_though_there_is_a_restart_mean
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X12: a successor goes by its predecessor's first guess")
 def test_a_past_that_waits_to_be_dated_is_dated_truly_though_its_gateway_restarts_meanwhile() -> None:
     with StubbedRoom(nodes=4, talkers=1, seed=763020) as room:
         reboot_in_turn_in_an_outage(room, 4, 500, "empty")

@@ -2,7 +2,9 @@
 
 import asyncio
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass, field
+from typing import Any
 from unittest.mock import patch
 
 import pytest
@@ -127,7 +129,6 @@ def test_frames_that_are_saved_again_are_not_called_saved_on_the_keepers_that_th
     asyncio.run(story())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A11: `on` is as of the saving, and not of the telling")
 def test_a_saved_that_has_waited_for_its_turn_names_no_keeper_that_was_wiped_meanwhile() -> None:
     def save_all_but_one(rescue: Rescue, frame: Unsaved, now_s: float) -> None:
         if frame.record.key != (stream, late):
@@ -156,3 +157,22 @@ def test_a_saved_that_has_waited_for_its_turn_names_no_keeper_that_was_wiped_mea
             room.run(3)
     told = {(it.stream, it.seq): it for it in cursor.take() if isinstance(it, Saved)}[stream, late + 1]
     assert behind.on[0] not in told.on
+
+
+def test_saving_the_frames_behind_a_hole_again_does_not_put_off_the_fetching_of_its_sound() -> None:
+    def never_offered(rescue: Rescue, *arguments: Any) -> Iterator[tuple[str, int]]:
+        return (key for key in unsaved(rescue, *arguments) if key != (gone.stream, gone.seq))
+
+    unsaved = Rescue._unsaved
+    with StubbedRoom(nodes=10, talkers=1, loss=0) as room:
+        room.run(2)
+        room.strike(do="kill", target="archive", count=3, for_s=2)
+        room.run(1.5)
+        gone = room.frames[-10][0]
+        room.strike(do="kill", target="gateway", for_s=1)
+        with patch.object(Rescue, "_unsaved", never_offered):
+            for _ in range(3):
+                room.run(4)
+                saves = {(it.stream, it.seq): it for it, _ in room.notices if isinstance(it, Saved)}
+                room.strike(do="kill", target=saves[gone.stream, gone.seq + 1].on[0], disk="empty", for_s=1)
+        assert sum(abs(it.captured_at - gone.captured_at) < 0.03 for it, _ in room.frames) == 2

@@ -132,7 +132,7 @@ class Insider:
         self._overhear()
         mouth = self._random.choice(self._mouths)
         mouth.send(0, self._invent(self._random.choice(KINDS), ""))
-        (effect,) = mouth.flush()
+        effect, *_parts = mouth.flush()  # a long announcement goes in several
         datagram = effect.datagram if isinstance(effect, Send) else b""
         self.well_formed += self._ear.open(Arrival(datagram, 0)) is not None
         return datagram

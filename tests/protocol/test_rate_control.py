@@ -217,7 +217,6 @@ def test_a_whole_room_finds_by_round_trips_that_its_lossy_radio_has_no_queue(mon
         assert room.node(0)._plans.congestion_level <= 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L12: as a room splits, both sides send at full rates")
 def test_a_room_that_has_just_split_has_no_more_senders_than_fit_the_channel() -> None:
     with StubbedRoom(nodes=40, talkers=3) as room:
         room.strike(do="partition", target="half", for_s=5)
@@ -228,3 +227,14 @@ def test_a_room_that_has_just_split_has_no_more_senders_than_fit_the_channel() -
             slot = int(room.gateway._context.time.room_s(room.now) / SLOT_S)
             senders.append(sum(room.node(node)._member.sends(slot) for node in range(40)))
         assert max(senders) <= SENDERS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L12: each side takes the other's nodes for dead")
+def test_a_room_that_is_split_with_a_gateway_on_each_side_has_no_more_senders_than_fit_the_channel() -> None:
+    with StubbedRoom(nodes=40, talkers=3, standby_gateway=True) as room:
+        room.run(3)
+        room.strike(do="kill", target="archive", count=3, for_s=8)
+        room.strike(do="partition", target="any", count=18, with_gateway=True, for_s=8)
+        room.run(6)
+        slot = int(room.gateway._context.time.room_s(room.now) / SLOT_S)
+        assert sum(room.node(node)._member.sends(slot) for node in range(40)) <= SENDERS

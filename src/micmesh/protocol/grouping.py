@@ -41,6 +41,7 @@ class Situation:
     unsteady: Collection[int] = ()
     limits: Limits = field(default_factory=Limits)
     relieved: Collection[int] = ()  # they still send, but head a group only if no other node can
+    empty_seats: int = 0  # that count among the senders
 
 
 def mend(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
@@ -130,7 +131,8 @@ class _Seating:
                 bonus_db -= _RELIEVED_DB * (are_seats_few and node in self._situation.relieved)
                 bids.append((best_db - scores_db.get(node, _UNRANKED_DB) - bonus_db, index, node))
         for _, index, node in sorted(bids):
-            has_airtime = size == 1 or len(self._situation.usable) - len(self._free) < self._situation.limits.senders
+            taken = len(self._situation.usable) - len(self._free) + self._situation.empty_seats
+            has_airtime = size == 1 or taken < self._situation.limits.senders
             if len(self.nodes[index]) < size and node in self._free and has_airtime:
                 self._seat(index, node)
 

@@ -83,7 +83,8 @@ def decode_each(coded_blocks: Mapping[_Key, bytes], dtype: DTypeLike = np.float3
 
 
 def step_of(coded: bytes) -> float:
-    return _STEPS[coded[0]]
+    """Infinite for bytes that name none."""
+    return _STEPS[coded[0]] if coded and coded[0] < len(_STEPS) else math.inf
 
 
 def _quieter_half_rms(spectrum: Samples) -> float:

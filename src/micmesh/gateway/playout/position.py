@@ -49,4 +49,5 @@ def rebased(frontier: Frontier, time: Timekeeper) -> Frontier:
     if slot < 0:
         return replace(frontier, slot=0, stop_slot=0)
     stop_slot = None if frontier.stop_slot is None else max(frontier.stop_slot - frontier.slot + slot, 0)
-    return replace(frontier, slot=slot, captured_at=time.local_s(frame_start_s(slot)), stop_slot=stop_slot)
+    captured_at = time.local_s(frame_start_s(slot))
+    return replace(frontier, slot=slot, captured_at=captured_at, stop_slot=stop_slot, is_undated=False)

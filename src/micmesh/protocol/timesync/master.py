@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from itertools import islice
 
 from msgspec import Struct
 
@@ -95,8 +96,16 @@ class TimeMaster:
         self._schedule(now_s, corrected_s(clock.count_s(now_s), correction) % SLOT_S)
         return self._due_s
 
+    @property
+    def _is_jammed(self) -> bool:
+        """Only a beacon that meets no queue tells the time, and more of them would keep the references' sound out."""
+        latest_s = [trip_s for _, trip_s in islice(reversed(self._trips), _FEWEST_TRIPS)]
+        is_quick_radio = self.delay_s is not None and self.delay_s < FULL_QUEUE_S / 2
+        return is_quick_radio and len(latest_s) == _FEWEST_TRIPS and min(latest_s) > 2 * FULL_QUEUE_S
+
     def _schedule(self, now_s: float, into_slot_s: float) -> None:
-        count = _RIVALLED if now_s < self._rivalled_until_s else _DENSE if now_s < self._dense_until_s else _SPARSE
+        is_dense = now_s < self._dense_until_s and not self._is_jammed
+        count = _RIVALLED if now_s < self._rivalled_until_s else _DENSE if is_dense else _SPARSE
         gap_s = (SLOT_S - _QUIET_FROM_S) / count
         turn = max(0, math.floor((into_slot_s - _QUIET_FROM_S) / gap_s + 0.25) + 1)
         self._due_s = now_s + _QUIET_FROM_S + (turn * gap_s if turn < count else SLOT_S) - into_slot_s
