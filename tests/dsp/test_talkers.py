@@ -334,3 +334,13 @@ def test_two_neighbours_whom_the_tracker_hears_as_one_place_each_keep_their_stre
         room.talk({1: voice}, 12)
         streams |= {*room.streams.values()}
     assert len(streams) == 2
+
+
+def test_noise_that_is_taken_for_speech_in_a_long_silence_does_not_make_a_room_inseparable(room: Room) -> None:
+    room.slot += 64
+    for step in range(9, 400):
+        room.slot += 8
+        room.talkers.follow(TrackNews(room.slot, frozenset({1, 2}), {}, frozenset(), {}, True))
+        hiss = np.eye(1, DIMENSIONS, 3 + step % 100, dtype=np.float32)[0]
+        room.talkers.hear(1, Segment(room.slot - 7, room.slot, 8, False, 1, hiss))
+    assert not room.talkers.separability.is_lost and room.streams == {1: FIRST, 2: SECOND}

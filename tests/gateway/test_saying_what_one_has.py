@@ -17,7 +17,7 @@ from micmesh.archive.writer import Writer
 from micmesh.client import Client
 from micmesh.client.progress import Progress
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved, from_message
+from micmesh.events import End, Event, Frame, Gap, Groups, Joined, SameTalker, Saved, from_message
 from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.tombstones import Tombstone
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected
@@ -600,5 +600,28 @@ def test_a_client_that_is_sent_the_link_of_a_successor_with_no_frames_late_gets_
             await live(room, 16)
         assert SameTalker("aspen", "1-2", "1", takeover=True, from_seq=40) in received
         assert End("aspen", "1-2", -1) in received
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("asks_when", [True, False], ids=["from= and since=", "from= alone"])
+def test_a_client_that_resumes_just_after_joining_is_not_taken_back_to_an_older_plan(asks_when: bool) -> None:
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.regroup()
+        room.now += 0.25  # so that plan is from just before the first frame's capture
+        room.begin("1")
+        for _ in range(3):
+            await live(room, 10)
+            room.regroup()
+        await live(room, 10)
+        async with connected(room, {"since": "now"} if asks_when else None) as first:
+            pass
+        had = first[: first.index(of_kind(first, Frame)[0]) + 1]
+        since = {"since": f"{had[0].at:.6f}"} if isinstance(had[0], Joined) else {}
+        async with connected(room, {"from": "1:1", **since}) as second:
+            await live(room, 10)
+        epochs = [it.epoch for it in (*had, *second) if isinstance(it, Groups)]
+        assert epochs == sorted(epochs) and room.recent.groups and epochs[-1] == room.recent.groups.epoch
 
     asyncio.run(story())

@@ -15,6 +15,7 @@ from scipy.io import wavfile
 
 import micmesh
 from micmesh.common import RATE_HZ, Samples, to_pcm16
+from micmesh.dsp.identity.separability import Separability
 from micmesh.lab.rooms import render
 from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene
@@ -198,3 +199,16 @@ def test_noise_has_no_talkers_and_the_examples_run() -> None:
     guide = (Path(__file__).parents[2] / "docs/library.md").read_text()
     (code,) = re.findall(r"```python\n(.*?)```", guide, re.DOTALL)
     exec(code, {})
+
+
+def test_where_people_cannot_be_told_apart_one_row_has_them_all(monkeypatch: pytest.MonkeyPatch) -> None:
+    def keep_lost(separability: Separability, _: bool) -> bool:
+        separability.assume_lost()
+        return False
+
+    monkeypatch.setattr(Separability, "update", keep_lost)
+    live, sound = micmesh.Pipeline(rate_hz=RATE_HZ), recorded(RATE_HZ)
+    row = live.push(sound).sum(axis=0)[live.delay :]
+    seconds = len(row) // RATE_HZ
+    given, heard = (it[: seconds * RATE_HZ].reshape(seconds, -1).std(axis=1)[4:] for it in (row, sound[0]))
+    assert (given / heard)[heard > heard.max() / 3].min() > 0.2

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from copy import deepcopy
+from dataclasses import replace
 from itertools import count
 from typing import NamedTuple
 
@@ -103,6 +104,9 @@ class Stages:
 
     def _frames(self, source: _Filter, estimates: Mapping[int, Estimate]) -> dict[int, Heard]:
         frames = {}
+        if self._talkers.separability.is_lost:  # the one stream is everybody's, so it is a microphone, as at a head
+            active = max((it.active for it in estimates.values()), default=0.0)
+            estimates = {track: replace(it, outlook=None, active=active) for track, it in estimates.items()}
         for group in self._groups:
             samples = source.guarded(group.track, estimates[group.track])
             if samples is not None and (talker := self._talkers.speakers.get(group.track)):

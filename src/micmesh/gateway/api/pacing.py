@@ -9,13 +9,14 @@ import math
 
 from micmesh.events import Groups
 
-_STORED_WITHIN_S = 0.1  # the archive dates a plan a little earlier than a live client gets it
+STORED_WITHIN_S = 0.1  # the archive dates a plan a little earlier than a live client gets it
 _JITTER_S = 0.03  # of a position
 
 
 class PlanPacer:
-    def __init__(self, epoch: int | None) -> None:
-        """A client that names its epoch gets each plan at once."""
+    def __init__(self, epoch: int | None, joined_at: float | None = None) -> None:
+        """A client that names its epoch gets each plan at once. One that was told `joined_at` had the plan of then."""
+        self._joined_at = -math.inf if joined_at is None or epoch is not None else joined_at
         self._is_paced = epoch is None
         self._epoch = -1 if epoch is None else epoch
         self._waiting: list[tuple[float, Groups]] = []  # with when each was published
@@ -27,12 +28,12 @@ class PlanPacer:
     def resume(self, position: float, term: float, unsure_until: float = -math.inf) -> None:
         """A client may name frames whose time is not known, but which were published by `unsure_until`."""
         self._position, self._planned_term = max(position, self._position), max(term, self._planned_term)
-        self._had_until = position - _STORED_WITHIN_S if self._is_paced else -math.inf
+        self._had_until = position - STORED_WITHIN_S if self._is_paced else -math.inf
         if max(position, term) > -math.inf:
             self._unsure_until = unsure_until
 
     def has_had(self, published_at: float) -> bool:
-        return published_at < self._had_until
+        return published_at < max(self._had_until, self._joined_at)
 
     def add(self, plan: Groups, published_at: float) -> list[Groups]:
         """Returns the plans that may go now."""
@@ -47,7 +48,7 @@ class PlanPacer:
         while self._unpassed and self._unpassed[0][0] < captured_at:
             self._planned_term = max(self._planned_term, self._unpassed.pop(0)[1])
         position = captured_at if term <= self._planned_term else -math.inf
-        plans = self.due(passed_until=position - _STORED_WITHIN_S + _JITTER_S)
+        plans = self.due(passed_until=position - STORED_WITHIN_S + _JITTER_S)
         self._position, self._unsure_until = max(self._position, position), -math.inf
         return plans
 
@@ -55,7 +56,7 @@ class PlanPacer:
         """Those from before `passed_until` go in any case, since the client could not ask for them again."""
         plans = []
         while self._waiting:
-            has_passed_the_last = self._position >= self._sent_at + _STORED_WITHIN_S + _JITTER_S
+            has_passed_the_last = self._position >= self._sent_at + STORED_WITHIN_S + _JITTER_S
             if self._is_paced and not has_passed_the_last and self._waiting[0][0] >= passed_until:
                 break
             self._sent_at, plan = self._waiting.pop(0)
