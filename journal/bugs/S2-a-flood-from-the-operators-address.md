@@ -15,7 +15,9 @@ At first, pings kept such a line open after its token was revoked, though it cou
 
 What is left cannot be mended for an ordinary TLS client that has yet to connect. Take 400 greetings from one address, of which one is the operator's. Until it is answered,
 each is as any other: the token comes only after the handshake. So the proxy sees the same whichever it is, and whatever order it takes, in one such history the operator's is last.
-A cap on handshakes was tried, and cut off honest clients. For a browser that has connected before, a fix is left to try: its greeting has a session ticket, which could let it pass.
+A cap on handshakes was tried, and cut off honest clients. For a client that has connected before, an attempt failed. The proxy noted each admitted connection's TLS session, and a greeting that
+offered one again passed the queue, once. That worked, on both event loops. But Python 3.11 leaks 1 kB each time that a session's id is read (98 MB in 100,000 reads), and offers no other way to it. Any holder
+of a token could then have filled the proxy's memory, and a program that polls would have done so by itself. So it was not kept.
 
 **Test.** `tests/proxy/test_floods.py::test_a_mute_over_a_line_that_is_held_waits_for_no_greeting_from_its_own_address`,
 `tests/proxy/test_pages_under_faults.py::test_an_open_page_mutes_the_room_though_no_new_connection_gets_through`. In `tests/proxy/test_floods.py::test_an_operator_does_not_wait_for_a_volley_of_tls_greetings`,
