@@ -5,7 +5,7 @@ import math
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, nullcontext
 from pathlib import Path
-from unittest.mock import Mock, patch
+from unittest.mock import MagicMock, Mock, patch
 
 import numpy as np
 import pytest
@@ -24,6 +24,7 @@ from micmesh.gateway.terms import next_term
 from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.messages import ListeningState
+from micmesh.proxy.admission import Admission
 from micmesh.web.access import RefusalError
 from tests.proxy.virtual_venue import DAY_S, ROOM, VirtualVenue
 
@@ -222,6 +223,28 @@ def test_a_missed_mute_is_withheld_if_its_erasure_is_lost_with_the_folder(venue:
         assert await venue.settle(meeting, erase=True) == 200
         await asyncio.sleep(5)
         assert venue.on_disk == venue.whole == {"701", *["703"] * (then == "unmute")}
+
+    venue.play(story)
+
+
+def test_a_forgotten_meeting_gives_the_last_neither_its_talkers_nor_a_refusal_of_exports(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        with patch.object(venue.archive, "register", side_effect=InputError("")):
+            first, backup = await venue.hold("701"), venue.back_up()
+            await venue.hold("702")
+            await venue.stop_the_proxy()
+        venue.replace_the_gateway()
+        await venue.start_the_proxy(backup)
+        await asyncio.sleep(15)
+        meeting = venue.meetings.find(ROOM, first)
+        assert meeting.doubts and venue.whole == {"701", "702"}
+        require_allowed = Admission.recheck(Mock(), MagicMock(), meeting)
+        require_allowed()
+        assert [it.streams for it in meeting.talkers.values()] == [["701"]]
+        meeting.suspect(meeting.talker_of("701"), meeting.heard_until)
+        with pytest.raises(RefusalError, match="ask again"):
+            require_allowed()
 
     venue.play(story)
 

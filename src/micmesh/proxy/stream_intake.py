@@ -22,7 +22,8 @@ class StreamIntake:
     def take(self, meeting: Meeting, report: ListeningReport, *, is_latest: bool = True) -> None:
         """A gateway that was away fetches the sound of earlier spans, and of earlier meetings, only afterwards."""
         streams = {stream: True for stream, span in report.earlier_streams.items() if _is_of(meeting, *span)}
-        streams |= report.streams if is_latest else {}
+        later = {stream for stream, at in report.began_at.items() if at > (meeting.closed_at or math.inf)}
+        streams |= {it: has_ended for it, has_ended in report.streams.items() if is_latest and it not in later}
         now_s, known = time.monotonic(), _numbers(meeting)
         self._credit = min(self._credit + (now_s - self._credited_at_s) * _CREDIT_PER_S, _MOST_CREDIT)
         at_once = min(max(_MOST_COMPARED // max(len(known), 1), _FEWEST_AT_ONCE), _STREAMS_AT_ONCE)
