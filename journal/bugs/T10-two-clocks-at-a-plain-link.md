@@ -15,12 +15,15 @@ Of 600 random orders of two streams, with clocks up to 0.2 s apart, 24 lost fram
 
 It allows for the slew at both edges of a hole, and a reader that missed a stream's start takes it to have slewed as far as any can.
 
-It stays open where the successor began the stream by its own clock. Its frames then bear the same labels as those of a gateway with a right clock that began 0.2 s earlier, so no
-reader can tell, and a fixed margin would repeat 0.2 s at every plain link. Machines that agree within 32 ms, as under NTP, are not affected. Undoing I7's fix would repeat whole splits, which is worse. That shows only that no reader can mend it. A fix is left to try in the gateway, which could begin every stream by the room's clock.
+A standby now takes its leader's time while a stream is open, if they are over 30 ms apart, so that both date a moment alike.
 
-**Test.** `tests/gateway/test_split_rooms.py::test_listeners_lose_no_sound_at_a_plain_link_between_gateways_whose_clocks_differ`, and in `tests/test_stitching.py`
+It stays open where the successor had not stood by while a stream was open, and began one by its own clock. Its frames then bear the same labels as those of a gateway with a right clock that began 0.2 s earlier, so no
+reader can tell, and a fixed margin would repeat 0.2 s at every plain link. Machines that agree within 32 ms, as under NTP, are not affected. Undoing I7's fix would repeat whole splits, which is worse. That shows only that no reader can mend it. A fix is left to try: a candidate could set its clock likewise, which would delay its takeover by a restart.
+
+**Test.** `tests/gateway/test_split_rooms.py::test_a_standby_comes_to_date_sound_within_half_a_frame_of_its_leader`,
+`tests/gateway/test_split_rooms.py::test_listeners_lose_no_sound_at_a_plain_link_between_gateways_whose_clocks_differ`, and in `tests/test_stitching.py`
 `test_a_plain_link_loses_nothing_and_repeats_little_whichever_gateways_clock_is_ahead` and the three after it.
 `test_nothing_is_lost_to_a_successor_that_began_by_its_own_slower_clock` is an expected failure.
 
-**Cost.** Up to 0.25 s may come twice where two gateways' streams meet: after a long stream, since drift looks like slew, or for a reader that missed the later one's start.
+**Cost.** A standby starts afresh to set its clock: without NTP, every ten minutes at 50 ppm. Up to 0.25 s may come twice where two gateways' streams meet: after a long stream, since drift looks like slew, or for a reader that missed the later one's start.
 Where clocks differ, a mixdown has both streams for that long. The stitcher's speed was not measured.

@@ -90,8 +90,9 @@ def test_listeners_do_not_hear_twice_what_a_plain_link_repeats() -> None:
 
 
 def split_with_no_archive(standby_ahead_s: float) -> tuple[list[Frame], SameTalker]:
-    """Both gateways go on. Returns all their frames, and the takeover."""
-    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, without_a_proxy():
+    """Both gateways go on, and the standby has kept its own clock. Returns all their frames, and the takeover."""
+    untrimmed = patch("micmesh.gateway.core.trim_s", return_value=0.0)
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, without_a_proxy(), untrimmed:
         room.run(3)
         room.world.clocks_ahead_s[standby_seat(room)] = standby_ahead_s
         room.world.restart(standby_seat(room))
@@ -108,6 +109,17 @@ def test_listeners_lose_no_sound_at_a_plain_link_between_gateways_whose_clocks_d
     frames, takeover = split_with_no_archive(standby_ahead_s=-0.18)
     given = [it for it in map(Stitcher().push, frames) if it]
     assert len(given) >= (takeover.from_seq or 0) + sum(it.stream != takeover.earlier for it in frames)
+
+
+@pytest.mark.parametrize("ahead_s", [-0.18, 0.1, 0.02])
+def test_a_standby_comes_to_date_sound_within_half_a_frame_of_its_leader(ahead_s: float) -> None:
+    with StubbedRoom(nodes=4, talkers=1, standby_gateway=True) as room:
+        room.run(3)
+        room.world.clocks_ahead_s[seat := standby_seat(room)] = ahead_s
+        room.world.restart(seat)
+        room.run(8)
+        assert room.world.clocks_ahead_s[seat] == pytest.approx(0.02 * (ahead_s == 0.02), abs=0.005)
+        assert not takeovers(room)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="T11: a standby cannot stop a leader that it cannot hear")
