@@ -14,8 +14,10 @@ need `--trust`. The host holds the ports of the gateway and the proxy for as lon
 cannot share a port, so the archive speaks TLS, with a certificate that follows from its token.
 At first the closed connections of an older version kept the host from holding its ports, for a minute after an upgrade.
 
-**Open:** another user of the machine can keep an archive server from restarting, by sitting on its port. A fix is left to try: the host could hold that port, and pass
-its connections on. Such a user can also pose as the pages while `micmesh host` is not running and has no `--tls-cert`, which no program can prevent while it does not
+**Open:** another user of the machine can keep an archive server from restarting, by sitting on its port. No fix is possible within a program. The host could hold that port and pass its connections on,
+but the server would still need a port, and so does each connection to it. In a trial another user bound every free port. NATS could then not start even on a port of its own choosing, and nothing could connect
+to the one that was held. Only the machine's own rules can keep such a user out.
+Such a user can also pose as the pages while `micmesh host` is not running and has no `--tls-cert`, which no program can prevent while it does not
 run.
 
 **Test.** `tests/trust/test_fleet_page.py::test_a_stranger_who_waits_is_not_approved_with_the_others`,
