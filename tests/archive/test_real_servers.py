@@ -8,6 +8,7 @@ import signal
 import socket
 from pathlib import Path
 from random import Random
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
@@ -37,6 +38,25 @@ EVENTS = [event for page in MEETING.pages for event in page.events]
 
 def segments_of(request: Request) -> list[Segment]:
     return cut(request.records, None, 0)
+
+
+def test_a_connection_that_is_reset_just_before_a_write_counts_as_a_silent_server(servers: Servers) -> None:
+    """uvloop raises that for a transport that has closed."""
+
+    async def story() -> None:
+        async with opened(servers.urls) as archive:
+            await write_all(archive, REQUESTS[:5])
+            closed, replica = AsyncMock(side_effect=RuntimeError("the handler is closed")), archive.replicas[0]
+            while not replica.is_connected:
+                await archive.union.look()
+            client = replica._client
+            assert client
+            with patch.multiple(client, request=closed, close=closed):
+                assert await replica.look() is None
+            await client.close()
+            await write_all(archive, REQUESTS[5:10])
+
+    asyncio.run(story())
 
 
 @pytest.mark.parametrize(("wiped", "killed"), [(0, 1), (2, 0)])

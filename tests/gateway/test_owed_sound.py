@@ -23,6 +23,7 @@ from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import LEVEL_A_SECOND, ScriptedTalker, ZigzagMicrophone, level
 from micmesh.lab.fuzz.trial import play
 from micmesh.lab.simulator.world import STARTED_AT
+from micmesh.node.keeper import unattended
 from micmesh.node.sender.erasure import Eraser
 from micmesh.protocol.messages import Frontier, Listening, ListeningState
 from micmesh.protocol.parts import PART_BYTES
@@ -495,6 +496,18 @@ def test_a_gateway_that_is_unheard_while_it_fetches_a_muted_rooms_sound_gets_the
         assert len(times_s) == 2 and not any(map(holes_s, times_s))
         assert all(min(it) < 10 and 44.7 < max(it) < 45 for it in times_s)
         assert all(later - earlier > 0.03 for earlier, later in pairwise(sorted(times_s[1]))) and leader_of(room).idle
+
+
+@pytest.mark.slow
+def test_every_stream_that_came_and_went_in_an_outage_is_fetched_though_one_datagram_cannot_name_them() -> None:
+    few = patch.object(unattended, "_MOST_STREAMS", 3), patch.object(playouts, "_ENDED_AT_ONCE", 2, create=True)
+    with few[0], few[1], StubbedRoom(nodes=4, talkers=0) as room:
+        room.cast.extend(ScriptedTalker(7 + 3 * turn, 11 + 3 * turn, math.inf) for turn in range(8))
+        room.run(4)
+        room.strike(do="kill", target="gateway", for_s=36)
+        room.run(50)
+        assert len(times_s := times_by_talker(room)) == 8 and not any(map(holes_s, times_s))
+        assert all(max(it) - min(it) > 3 and len(it) == len(set(it)) for it in times_s)
 
 
 def test_a_meeting_that_ends_while_the_gateway_is_away_is_whole_though_the_next_has_begun() -> None:
