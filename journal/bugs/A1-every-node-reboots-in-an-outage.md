@@ -15,8 +15,9 @@ where each talker was, and two that agree are believed. They tell a candidate th
 What a power cut takes from memory is gone: up to 2 s, or all of an outage of under 6 s. No living node has it.
 The first faults, played once on 12 real nodes, left 0.1 s that a living node had in no stream. The rest was played only on virtual time.
 
-**Open:** audio is not asked for after a power cut of over 30 days, though the nodes' disks have it. A fix is left to try: a request that names its time base, as
-[R31](R31-a-seam-where-room-time-began-anew.md) needs too, or a longer head start for room time.
+**Open:** audio is not asked for after a power cut of over 30 days, though the nodes' disks have it. An attempt failed: with a head start of 990 days the test of 31 days passed,
+but room time is a float, and the map between it and a node's clock no longer held to the nanosecond that its test demands. It would only have moved the limit, too.
+A fix is left to try: a request that names its time base, as [R31](R31-a-seam-where-room-time-began-anew.md) needs too.
 
 **Test.** `tests/gateway/test_owed_sound.py::test_speech_on_the_nodes_disks_outlives_a_reboot_of_them_all_in_an_outage`,
 `::test_an_erasure_takes_its_span_and_no_more_from_the_audio_of_an_earlier_time_base`,
