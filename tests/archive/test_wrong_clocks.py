@@ -18,7 +18,7 @@ from micmesh.archive.servers import are_apart
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.archive.union import Union
-from micmesh.events import Frame, Saved
+from micmesh.events import End, Event, Frame, Gap, Saved
 from micmesh.gateway.failover.calendar import erased_until
 from micmesh.lab.emulation.memory_archive import MemoryServers, at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
@@ -298,6 +298,24 @@ def test_keepers_are_told_of_each_term_whose_sound_has_expired(then: str) -> Non
     at_once((union := room.archive.open("fir")).look())
     assert frames_on_disk(room) == 0
     assert [it for it in union.erasures if is_named("1-abc", it.stream) and it.stop > ended_at - 1]
+
+
+def ended_a_year_before_its_frames() -> list[Event]:
+    """By a successor whose date was behind, and which knew nothing of the archive."""
+    room = meeting("fir")
+    last = next(it for it in reversed(room.history) if isinstance(it, Frame))
+    (segment,) = cut([(room.now - YEAR_S, End("fir", last.stream, last.seq))], None, room.now)
+    at_once(room.archive.open("fir").store(segment))
+    return [it for page in room.archive.history("fir") for it in page.events]
+
+
+def test_an_end_that_is_dated_before_its_stream_hides_none_of_its_frames() -> None:
+    assert sum(isinstance(it, Frame) for it in ended_a_year_before_its_frames()) == 300
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O72: a reader cannot know that the frames will follow")
+def test_an_end_that_is_dated_before_its_stream_makes_no_gap() -> None:
+    assert not any(isinstance(it, Gap) for it in ended_a_year_before_its_frames())
 
 
 def test_two_gateways_do_not_count_the_same_time_twice() -> None:

@@ -29,6 +29,7 @@ class Collator:
     next_seqs: dict[str, int] = field(default_factory=dict)
     told: dict[End | SameTalker, None] = field(default_factory=dict)  # an ordered set
     epoch: int = -1
+    vanished: dict[str, None] = field(default_factory=dict)  # streams that were told as gaps, before any frame
 
     def collate(
         self, records: Sequence[Record], summary: Summary, page: int, tombstones: Sequence[Tombstone]
@@ -36,10 +37,15 @@ class Collator:
         """The page in order, and the collator for the next. A hole's time is when its first frame was captured."""
         next_seqs, told, epoch = dict(self.next_seqs), dict(self.told), self.epoch
         extents = {stream: it.whole for stream, it in summary.streams.items() if page_of(it.whole.reached_at) <= page}
+        places, vanished = _places(records), dict(self.vanished)
         if self.since == -math.inf:  # a later reading cannot tell such a stream from one that lies before it
-            extents = {it: extent for it, extent in _vanished(records) if it not in summary.streams} | extents
+            unlisted = {it: extent for it, extent in _vanished(records) if it not in summary.streams}
+            vanished |= dict.fromkeys(it for it in unlisted if it not in next_seqs)
+            extents = unlisted | extents
+        for stream in [it for it in vanished if places.get(it)]:  # a clock that was behind has dated its end
+            del vanished[stream]
+            next_seqs.pop(stream, None)
         keyed, last_at = list[tuple[float, Record]](), dict[str, float]()
-        places = _places(records)
         for stream in sorted(places.keys() | extents.keys()):
             for at, event in self._stream(stream, places[stream], extents.get(stream), next_seqs, tombstones):
                 last_at[stream] = max(last_at.get(stream, at), at)
@@ -55,7 +61,8 @@ class Collator:
                 keyed.append((max(at, last_at.get(event.stream, at)) if isinstance(event, End) else at, (at, event)))
         # A plan or a link goes before the frames that were published with it.
         keyed.sort(key=lambda it: (it[0], not isinstance(it[1][1], Groups | SameTalker)))
-        return [record for _, record in keyed], replace(self, next_seqs=_last(next_seqs), told=_last(told), epoch=epoch)
+        following = replace(self, next_seqs=_last(next_seqs), told=_last(told), epoch=epoch, vanished=_last(vanished))
+        return [record for _, record in keyed], following
 
     def _stream(
         self,
