@@ -609,7 +609,8 @@ def test_a_client_that_resumes_just_after_joining_is_not_taken_back_to_an_older_
     async def story() -> None:
         room = ScriptedRoom()
         room.regroup()
-        room.now += 0.25  # so that plan is from just before the first frame's capture
+        room.store()
+        room.now += 0.17  # so that plan is from just before the first frame's capture
         room.begin("1")
         for _ in range(3):
             await live(room, 10)
