@@ -262,6 +262,14 @@ def test_a_gateway_sets_its_clock_on_past_sound_that_has_expired() -> None:
     assert erased_until(room.archive.connect("fir").exchange(Request(0))[1].known) > ended_at - 1
 
 
+def test_a_gateway_whose_date_is_behind_withholds_none_of_its_new_frames() -> None:
+    room = kept_for_a_day()
+    cared_for(room, DAY_S + 120)
+    room.now -= YEAR_S
+    known = room.archive.connect("fir").exchange(Request(0))[1].known
+    assert known and not any(it.overlaps(room.now - 60, room.now) for it in known.tombstones)
+
+
 def test_the_archive_expires_by_the_time_that_gateways_have_seen_pass() -> None:
     room = kept_for_a_day()
     for half in range(2):
