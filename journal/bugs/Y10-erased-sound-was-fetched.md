@@ -15,7 +15,8 @@ until that gateway has caught up with the archive.
 This fix at first lost the words of a talker who had begun in the outage: [S71](S71-first-words-behind-a-hole.md).
 
 **Open:** sound from the last 5 s before its start counts as live, as it does for a gateway that stayed up and was cut off from both. If that has been erased, and neither
-archive nor proxy answers, clients get it. A fix is left to try: owe that sound too, at the price of a plain link at every such restart.
+archive nor proxy answers, clients get it. An attempt failed: owing that sound too (`_TAKEOVER_S = 0`) passed this bug's test, and broke three of `tests/gateway/test_failover.py`.
+In two, a gateway that restarted beside a stalled archive did not recover in the time that they allow. No rule can serve both: a gateway and its nodes hear just the same whether or not such an order has been given.
 
 **Test.** `tests/gateway/test_owed_sound.py::test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_archive_is_away_too` and its two neighbours,
 `tests/proxy/test_pauses.py::test_a_deleted_meeting_is_withheld_by_each_gateway_that_starts_while_the_archive_is_away`.
