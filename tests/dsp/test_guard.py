@@ -70,10 +70,26 @@ def test_a_silent_rest_ends_only_when_its_talker_has_likely_begun(silent_rests: 
 @pytest.mark.parametrize(("level", "opens"), [(0.01, True), (0.1, False)])
 def test_a_small_risk_opens_a_resting_stream_only_if_little_sound_would_leak_in(level: float, opens: bool) -> None:
     guard = Guard(1)
-    for _ in range(20):
-        guard.decide(between_turns())
+    for estimate in [estimate_at(0.1, 0)] * 40 + [between_turns()] * 20:
+        guard.decide(estimate)
     doubtful = replace(estimate_at(level, 0), active=0.1, outlook=outlook_of([1, 1, 1], [0.03] * 2))
     assert (guard.decide(replace(doubtful, usual_energy=BLOCK * 0.1**2)).samples is not None) == opens
+
+
+@pytest.mark.parametrize(("risk", "opens"), [(0.008, False), (0.02, True)])
+def test_a_head_that_has_not_heard_its_talker_takes_no_more_risk_for_a_loud_sound(risk: float, opens: bool) -> None:
+    """It cannot know that the sound is louder than its talker."""
+    guard = Guard(1)
+    for _ in range(20):
+        guard.decide(between_turns())
+    doubtful = replace(between_turns(), outlook=outlook_of([1, 1, 1], [risk] * 2), usual_energy=BLOCK * 0.03**2)
+    assert (guard.decide(doubtful).samples is not None) == opens
+
+
+def test_a_pause_is_not_filtered_to_silence_while_its_talker_may_be_speaking_elsewhere() -> None:
+    guard, quiet = Guard(1), between_turns()
+    guard.decide(estimate_at(0.1, 0))
+    assert [guard.decide(quiet, elsewhere=True).samples is quiet.reference for _ in range(12)][2:] == [True] * 10
 
 
 @pytest.mark.parametrize(("others", "risk", "is_muted"), [(0.9, 1e-3, True), (0.9, 0.05, False), (0.5, 1e-3, False)])

@@ -76,6 +76,15 @@ def test_a_new_place_that_is_likely_a_silent_talkers_is_confirmed_and_the_odds_a
     assert tracker.kin[3][1] == pytest.approx(np.log(9))
 
 
+@pytest.mark.parametrize(("times", "place"), [(1, 1), (2, 3)])
+def test_a_track_leaps_to_another_place_only_once_that_has_been_heard_twice(times: int, place: int) -> None:
+    tracker = TableTracker()
+    tracker.hear(1, times=8)
+    tracker.odds = {(3, 1): 20}
+    tracker.hear(3, times=times, evidence=2)
+    assert (tracker.places, bool(tracker.moved)) == ({1: place}, place != 1)
+
+
 def test_two_tracks_that_sound_together_as_one_talker_are_joined_under_the_older_serial() -> None:
     tracker = with_talkers(1)
     tracker.hear(1, 3)

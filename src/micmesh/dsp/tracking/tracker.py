@@ -57,6 +57,7 @@ class Thresholds(NamedTuple):
     merging: float = 0.95  # and at which any two tracks of one place are
     stride_s: float = 1.0  # a track that falls silent this shortly before another begins may have walked there
     jump: float = 15.0  # samples of `spread`: a mouth that is this far off is at another place
+    leap: float = 2  # hearings there, before a confirmed track is joined to it. One faint one may be anybody's
     far_db: float = 4.0  # a talker is far if their `nearness_db` is less
     another_mouth: float = -2.25  # a `Likeness` below which no track is joined to a confirmed one
 
@@ -187,12 +188,12 @@ class Tracker:
 
     def _is_apart(self, other: Track, heard: Track) -> bool:
         """Whether, to be one talker's, a confirmed track must have been left for the other, in silence or at a leap."""
-        is_silent = (
-            other.serial is not None and SLOT_S * (heard.born_slot - other.heard_slot) > self.thresholds.stride_s
-        )
-        if other.serial is not None and self._likeness(heard, other) < self.thresholds.another_mouth:
+        if other.serial is None:
+            return False
+        if self._likeness(heard, other) < self.thresholds.another_mouth:
             return True
-        return is_silent and self._has_jumped(other, heard)
+        is_silent = SLOT_S * (heard.born_slot - other.heard_slot) > self.thresholds.stride_s
+        return (is_silent or heard.hearings < self.thresholds.leap) and self._has_jumped(other, heard)
 
     def _has_jumped(self, before: Track, after: Track) -> bool:
         """Most of an amplified voice is the loudspeakers', so what a filter has learned of it is true anywhere."""
