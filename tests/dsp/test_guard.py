@@ -89,7 +89,7 @@ def test_a_head_that_has_not_heard_its_talker_takes_no_more_risk_for_a_loud_soun
 def test_a_pause_is_not_filtered_to_silence_while_its_talker_may_be_speaking_elsewhere() -> None:
     guard, quiet = Guard(1), between_turns()
     guard.decide(estimate_at(0.1, 0))
-    assert [guard.decide(quiet, elsewhere=True).samples is quiet.reference for _ in range(12)][2:] == [True] * 10
+    assert [guard.decide(quiet, elsewhere=True).samples is quiet.reference for _ in range(12)] == [True] * 12
 
 
 @pytest.mark.parametrize(("others", "risk", "is_muted"), [(0.9, 1e-3, True), (0.9, 0.05, False), (0.5, 1e-3, False)])

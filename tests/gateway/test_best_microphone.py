@@ -5,6 +5,7 @@ from random import Random
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from micmesh.dsp.tracking.places import Place
 from micmesh.events import plan_id_of
@@ -112,9 +113,12 @@ def test_a_few_slow_answers_show_a_jam_and_a_quick_one_ends_it() -> None:
     assert not rtt.is_congested
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X4: a single miss stays on the stream's own reference")
-def test_two_talkers_who_share_their_best_microphone_both_have_their_fallbacks_from_it() -> None:
-    """Node 0 hears both far better than any other, and every third frame of the heads' is lost."""
+_OWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X4: a head's coarse frame is its own reference's")
+
+
+@pytest.mark.parametrize("is_lost", [True, pytest.param(False, marks=_OWN)], ids=["lost", "coarse"])
+def test_two_talkers_who_share_their_best_microphone_both_have_their_fallbacks_from_it(is_lost: bool) -> None:
+    """Node 0 hears both far better than any other, and every third frame of the heads' is lost, or too coarse."""
 
     def place(_: object, scores_db: dict[int, float], slot: int) -> Place:
         scores_db = scores_db | {0: 30}
@@ -122,7 +126,9 @@ def test_two_talkers_who_share_their_best_microphone_both_have_their_fallbacks_f
 
     def hear(arrival: Arrival) -> Heard | None:
         heard = really_hear(arrival)
-        return None if heard and isinstance(heard.message, Frame) and heard.message.slot % 3 == 0 else heard
+        if heard and isinstance(heard.message, Frame) and heard.message.slot % 3 == 0:
+            return None if is_lost else Heard(heard.sender, replace(heard.message, coarse=True), heard.at_s)
+        return heard
 
     with patch("micmesh.lab.fuzz.stubs.Place", place), StubbedRoom(NODES, talkers=2) as room:
         room.run(1)

@@ -163,6 +163,30 @@ def test_a_resting_stream_carries_its_microphone_while_a_place_sounds_where_its_
     assert any(isinstance(frame, Frame) and frame.slot > 66 and frame.coded for _, frame in link.said()) == bool(doubts)
 
 
+def test_a_stream_that_is_about_to_change_seats_carries_its_microphone_and_not_its_old_seats_voice(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(TrueTime, "steady", True)
+    link, mics = BareLink(0), room(TALKERS, NODES).mics
+    plans = PlanFollower(link)
+    groups = [
+        Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first, track=first) for first in range(TALKERS)
+    ]
+    plans.adopt(Plan(1, 0, 1, tuple(groups)))
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(), codec.NoiseFloor())
+    for slot in range(150):  # all speak from slot 110 on
+        if slot == 142:
+            plans.adopt(Plan(2, 150, 1, (replace(groups[0], stream=101), replace(groups[1], stream=100), groups[2])))
+        now_s = (slot + 1) * SLOT_S + 0.01
+        for node in range(1, NODES):
+            head.receive(Heard(node, Signal(slot, codec.encode(mics[node, slot], 2e-4)), now_s))
+        head.hear(slot, mics[:1, slot])
+        while (now_s := head.step(now_s)) < math.inf:
+            pass
+    named = {frame.slot: len(frame.nodes) for _, frame in link.said() if isinstance(frame, Frame)}
+    assert named[140] > 1 and {named[slot] for slot in range(142, 149)} == {1}
+
+
 def frames_with_a_faint_reference(hiss_rms: float, slots: range, every_node: bool = False) -> dict[int, Frame]:
     """What node 0 sends for talker 0, who speaks until slot 42 and again from 110, if it hears only hiss in those."""
     link, mics = BareLink(0), room(TALKERS, NODES).mics.copy()
