@@ -70,6 +70,22 @@ Panels still have more word errors than each talker's best microphone muted by t
 Under faults there is no clear gain. Five of the audit's rooms on virtual time missed 125 of 13,511 frames at d13e6eb, and 117 of 13,407 with these fixes (178 and 167 by the rule before F1's).
 One went from 80 to 0, and another from 44 to 115.
 
+## The third batch
+
+[A7](bugs/A7-the-1-db-promise-is-missed.md) has the causes. At aa78d87, 12 rooms of a real day with the development voices (seeds 7200 to 7213, less two receptions) missed 24 of 27,662 frames. Panel 6136 missed 4, and workshop 6138 missed 12, all at a change of seats.
+
+| Change | Measured in | Before | After |
+|---|---|--:|--:|
+| A doubt adds 10% to the risk | A replay of the guard on two runs of workshop 6138: misses | 33 | 16 |
+| | A replay of 19 rooms: gain in dB, with a passthrough's error as foretold | 13.73 | 13.72 |
+| A new head opens at 1.2% | A replay of 14 calm rooms: leak in dB | -18.4 | -18.3 |
+| No leap on one hearing | The tracker alone, in 24 rooms of 20 to 26 nodes that lose half and then two thirds: leaps | 11 | 7 |
+| | The same: doubles, and changes of track | 20, 32 | 20, 32 |
+| The last two, and a first form of the first | The whole mesh, in four such rooms with the audit's faults (7500 to 7502, 7506): misses | 40 | 16 |
+
+The causes were found in these same rooms, and misses come in runs: one of the four went from 7 to 12, and a panel with a roving microphone (7211) from 1 to 20, by a double.
+**No fresh day was run, so the aim of half the misses has not been shown.** The scripts were not committed.
+
 ## Not measured
 
-Tidy days, processor time, real processes, whole halls, and any commit after 1ac415f. The one later change to identity left the scores of 22 replayed rooms as they were.
+Tidy days, processor time, real processes, whole halls, and a whole day at any commit after 1ac415f. The one later change to identity left the scores of 22 replayed rooms as they were.

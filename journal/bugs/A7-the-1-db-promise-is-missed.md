@@ -1,6 +1,6 @@
 # A7: The 1 dB promise is missed
 
-State: open
+State: partly fixed
 
 Found by: the review of 0b20f5c, in its check of the promises.
 
@@ -16,9 +16,16 @@ the second history needs somebody who changes voice as well as seat. So it excus
 **Fix.** The runs of misses in 17 calm rooms were traced. Of 205 misses, 135 were in doubles ([F4](F4-one-voice-becomes-two-people.md), [F6](F6-a-passthrough-can-miss.md)), 24 in streams given to a stranger ([W50](W50-first-words-matched-anybody.md), [W52](W52-a-stream-was-muted-as-it-moved.md)),
 and 22 under a filter that had lost its talker ([W51](W51-a-head-muted-a-place-that-the-tracker-heard.md)). The rest come one to four at a time: risks of about 1% that the guard takes, and changes of seat.
 
-One cause under faults was traced and not mended. With half the nodes dead, or one faint hearing, the association net gives a wrong track odds of e^2 to e^4, and the track leaps to another talker. Its stream then has two people.
-Taking 60% of the nodes from three other rooms did not bring that about. Left to try: no leap on one hearing, and training the net on rooms of a dozen nodes.
+Three more causes were traced, in 18 calm rooms and eight under the audit's faults ([the figures](../fixes.md#the-third-batch)).
+- A doubt only opened a stream that was at rest. In a pause, or while another person spoke from its seat, it multiplied a tiny risk by five, and the frame was filtered. That was 17 misses in two runs of one change of seats. It now adds 10% to the risk.
+- A head that had not heard its talker muted loud sound at risks of up to 4.8%, for fear of leaks that it could not judge. That was seven misses in a row in one room. It now stops at 1.2%.
+- One faint hearing, to which the association net gave odds of e^2 to e^4, made a track leap, and every filter forget it. That now takes two hearings.
 
-**Test.** `tests/audit/test_changed_seats.py::test_the_same_recording_keeps_the_1_db_promise_as_twins_and_as_one_person_who_changes_seats` (an expected failure): one recording has 0 misses as twins, and 27 as one person, where it had 85.
+**Open:** the first half second after a change of seats; doubles behind loudspeakers, for which no doubt is listed; an onset in a head's spell of loss; and the risks that the guard takes.
+A fix is left to try for the doubles: train the association net on more such rooms, and on rooms of a dozen nodes. The risks have a price: in a replay of 19 rooms, `--caution 2.25` saved 9 misses of 89 for 0.3 dB.
+
+**Test.** `tests/node/test_head.py::test_a_stream_that_is_about_to_change_seats_carries_its_microphone_and_not_its_old_seats_voice`, `tests/dsp/test_guard.py::test_a_head_that_has_not_heard_its_talker_takes_no_more_risk_for_a_loud_sound`
+and the one after it, and `tests/dsp/test_tracker.py::test_a_track_leaps_to_another_place_only_once_that_has_been_heard_twice`.
+`tests/audit/test_changed_seats.py::test_the_same_recording_keeps_the_1_db_promise_as_twins_and_as_one_person_who_changes_seats` (an expected failure): one recording has 0 misses as twins, and 27 as one person, where it had 85.
 
 **Cost.** [The paired rooms](../fixes.md#the-second-batch) have the figures.

@@ -10,7 +10,8 @@ Found by: the review of 0b20f5c, in its part on the 1 dB promise.
 
 **Fix.** While a doubt lasts, a passthrough's ends are judged against the noise floor.
 The same for every rest that opens was tried in a replay of those rooms. It would mark the ends of 232 more openings, so up to 460 frames would be degraded beside the 387 that were, and no other miss was there to be saved.
-That would only move frames out of the promise, so it was left out. A frame that names one node may not be faded. Left to try: a rest that opens and closes through one filtered frame, which may.
+That would only move frames out of the promise, so it was left out. A frame that names one node may not be faded. A filtered frame may, but an attempt to open and close a rest through one failed in a replay of 14 rooms.
+It names every node, so it is held to the best of them all. The guard foretold 27 misses for such frames at the 630 ends of open rests, where the passthroughs had none.
 
 **Test.** `tests/dsp/test_guard.py::test_a_loud_passthrough_has_fragile_ends_though_the_head_takes_its_talker_for_another`. The rest is
 `tests/dsp/test_guard.py::test_a_loud_rest_that_opens_on_its_risk_alone_has_fragile_ends` (an expected failure).

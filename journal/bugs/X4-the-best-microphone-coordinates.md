@@ -26,10 +26,12 @@ With an earlier form of (3) and (6), and without (5) and (7), those rooms had 9 
 A frame whose best signal the radio has dropped can be on time or the best, but not both. On a clear channel it goes out on time. In a jam it waits, but only in the jam's first 6 s: (2) and (3) had made [streams wait without end](V70-a-stream-waited-for-its-best-microphone.md).
 (6) had taken a ranking from before an outage for that of the plan after it, which brought [G1](G1-A10-where-the-talker-was.md) back for 4 s of sound. A ranking now counts only with a plan of its own time.
 
-**Open:** a node is in one group only, and a head's own degraded frames and single misses stay on the stream's reference, since a change is a splice. In 5 of the 9 the worst frame was a head's own. In three the tracker's ranking
+A single lost frame stayed on the reference too. It now falls back on another group's node if the tracker ranks that over 3 dB better. Only stubbed rooms have shown this: two small rooms with 15% loss had no such frame.
+
+**Open:** a node is in one group only, and a head's own degraded frames stay on the stream's reference, since a change is a splice. In 5 of the 9 the worst frame was a head's own. In three the tracker's ranking
 was wrong, or of another place, and in one the better nodes had just been struck. Left to try: let a head pass through a node that it borrows.
 
-**Test.** `tests/gateway/test_best_microphone.py`, of which the last is an expected failure. `tests/node/test_coordinator.py::test_a_talkers_nearest_microphone_is_in_their_group_whoever_coordinates`,
+**Test.** `tests/gateway/test_best_microphone.py`, of which the case `coarse` is an expected failure. `tests/node/test_coordinator.py::test_a_talkers_nearest_microphone_is_in_their_group_whoever_coordinates`,
 `::test_a_coordinator_that_sends_tracks_only_once_its_signal_has_left`, `::test_a_successor_that_knows_no_place_goes_back_to_the_inherited_reference_once_it_hears_it`.
 
 **Cost.** Protocol: `Rankings.near`, which older stations ignore; rankings go twice a second, for up to 12 kbps more. In those rooms 25.0% of frames were late, against 25.5%; in the seven, 25.7% against 22.6%, which includes sound that is now fetched after jams. In a jam of 250 kbps they wait a second longer, on average.
