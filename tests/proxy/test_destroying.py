@@ -13,6 +13,7 @@ import pytest
 from micmesh.archive.summary import Summary
 from micmesh.events import Frame
 from micmesh.gateway.failover.calendar import correction_s
+from micmesh.lab.emulation.memory_archive import MemoryServers
 from micmesh.protocol.messages import ListeningState, Progress
 from micmesh.protocol.plan import GATEWAY_ID, next_serial
 from micmesh.proxy.erasures import Erasure
@@ -1098,6 +1099,27 @@ def test_a_deleted_meeting_is_withheld_while_the_only_server_that_has_its_tombst
         await leave_a_deletion_on_a_silent_server(venue, lambda: venue.delete(deleted))
         assert venue.withheld == {"701"}
         venue.room.archive.start(1)
+        await asyncio.sleep(30)
+        assert venue.on_disk == {"702"} and deleted not in {it.id for it in venue.meetings.all()}
+
+    venue.play(story)
+
+
+def test_a_deletion_is_carried_out_again_if_the_only_servers_that_had_it_lose_their_disks(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        deleted, _ = await venue.hold("701"), await venue.hold("702")
+        archive = venue.room.archive
+        archive.stop(2)
+        archive.servers[2].last_gasp = False
+        assert await venue.delete(deleted) == 200
+        await venue.stop_the_proxy()
+        for server in archive.servers[:2]:
+            server.lose_power("empty")
+        archive.start(2)
+        await venue.switch_off_for(10)
+        venue.archive = MemoryServers(archive)  # which remembers no deletion
+        await venue.start_the_proxy()
         await asyncio.sleep(30)
         assert venue.on_disk == {"702"} and deleted not in {it.id for it in venue.meetings.all()}
 

@@ -360,7 +360,16 @@ class Eraser:
                 again_at_s = time.monotonic() + _WATCH_EVERY_S
             await asyncio.sleep(_SWEEP_EVERY_S)
 
+    async def _entomb_again(self, room: str) -> None:
+        """The only servers that had those tombstones may have lost their disks. They have been vetted."""
+        held = {replace(it, why="deleted") for it in await self._archive.tombstones(room)}
+        made = (one for it in self._meetings.unsettled(room) for one in _tombstones(it, it.untold))
+        if lost := [it for it in made if replace(it, why="deleted") not in held]:
+            await self._archive.entomb(room, lost)
+
     async def _sweep_the_room(self, room: str) -> None:
+        if room not in self._swept_everywhere:
+            await self._entomb_again(room)
         self._swept_everywhere.discard(room)
         await self._archive.sweep(room)
         if not self.unswept_servers(room):
@@ -371,7 +380,8 @@ class Eraser:
             await self._sweep_the_room(meeting.room)
             meeting.erasures = [it for it in meeting.erasures if it not in entombed]
             done = sorted([*meeting.untold, *entombed] * (meeting.room in self._gateways), key=lambda it: it.stop)
-            meeting.untold = [*{(it.start, it.stream): it for it in done}.values()][-_MOST_WITHHELD:]
+            untold = [*{(it.start, it.stream): it for it in done}.values()]
+            meeting.untold = untold[-_MOST_WITHHELD:] if meeting.room in self._swept_everywhere else untold
             self._entombed[meeting.id] -= entombed
             if meeting.deleted:
                 async with self._entombing[meeting.id]:
