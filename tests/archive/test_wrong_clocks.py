@@ -18,6 +18,7 @@ from micmesh.archive.servers import are_apart
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.archive.union import Union
+from micmesh.common import InputError
 from micmesh.events import End, Event, Frame, Gap, Saved
 from micmesh.gateway.failover.calendar import erased_until
 from micmesh.lab.emulation.memory_archive import MemoryServers, at_once
@@ -216,6 +217,17 @@ def test_sound_that_is_old_only_by_the_count_would_expire_once_the_dates_are_men
     archivist = MemoryServers(room.archive)
     assert asyncio.run(archivist.would_expire("fir", DAY_S / 2))
     assert not asyncio.run(archivist.would_expire("fir", 2 * DAY_S))
+
+
+def test_no_retention_is_set_unasked_while_only_a_silent_server_may_have_old_sound() -> None:
+    room = meeting("fir")
+    for server in room.archive.servers[:2]:
+        server.lose_power("empty")
+    room.archive.stop(2)
+    archivist = MemoryServers(room.archive)
+    with pytest.raises(InputError, match="silent, and may have older sound"):
+        asyncio.run(archivist.would_expire("fir", DAY_S))
+    assert not asyncio.run(archivist.would_expire("fir", math.inf))
 
 
 def test_nothing_expires_while_only_a_silent_server_may_know_that_the_retention_was_lifted() -> None:
