@@ -764,6 +764,31 @@ def test_a_nameless_stream_that_is_published_after_a_talkers_erasure_is_withheld
     venue.play(story)
 
 
+@pytest.mark.parametrize("late", ["701-b", str(next_serial(0, GATEWAY_ID, 7))])
+def test_an_erased_talkers_stream_that_is_fetched_after_a_restore_is_withheld(venue: VirtualVenue, late: str) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        backup, said_at = venue.back_up(), venue.clock("gateway")
+        await asyncio.sleep(10)
+        venue.gateway_answers = False
+        assert await venue.erase(meeting, "701") == 503
+        await asyncio.sleep(3)
+        await venue.start_the_proxy(backup)
+        venue.gateway_answers = True
+        await asyncio.sleep(5)
+        venue.room.now = said_at
+        venue.room.begin(late)
+        venue.room.advance(16)
+        venue.room.end(late)
+        venue.room.store()
+        await asyncio.sleep(20)
+        assert venue.withheld == {"701", late} and len(venue.doubts(meeting)) == 2
+
+    venue.play(story)
+
+
 def test_a_wrong_link_from_before_the_order_does_not_erase_an_unnamed_talker(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()

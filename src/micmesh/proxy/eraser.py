@@ -324,11 +324,11 @@ class Eraser:
 
     async def _suspect_late_streams(self, room: str) -> None:
         """A nameless stream may reach the archive only after the search for an erased talker."""
-        erased = (it for it in self._meetings.of(room)[-REGISTERED:] if it.erased_streams)
+        erased = (it for it in self._meetings.of(room)[-REGISTERED:] if it.last_erased_at and not it.deleted)
         if watched := [it for it in erased if not it.closing or self._meetings.uptime.seen_s(it.id) < _WATCHED_FOR_S]:
             streams = (await self._archive.summary(room)).streams
-            for meeting in (it for it in watched if not it.searched):
-                until = max(meeting.erased_streams.values(), default=0.0)
+            for meeting in (it for it in watched if not (it.searched or it.deleted)):
+                until = meeting.last_erased_at
                 for stream in filter(is_nameless, list(streams)[-REMEMBERED:]):
                     is_in_span = streams[stream].began_at < until and streams[stream].reached_at > meeting.opened_at
                     if is_in_span and len(meeting.suspected) < _MOST_SUSPECTED:
