@@ -18,4 +18,4 @@ An attempt failed: `Health` called a node deaf by the same fall in its sketches.
 **Test.** `tests/node/test_head.py::test_a_talker_whose_reference_dies_in_mid_speech_goes_on_from_the_next_microphone`, and the one after it.
 The expected failure is `tests/node/test_coordinator.py::test_a_reference_whose_microphone_dies_in_mid_speech_is_replaced_at_once`.
 
-**Cost.** A microphone whose gate closes to digital silence in its own talker's speech has degraded frames there.
+**Cost.** A microphone whose gate closes to digital silence in its own talker's speech has degraded frames there. In 11 rooms with sound microphones, no reference was taken for dead.

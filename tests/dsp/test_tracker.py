@@ -148,3 +148,17 @@ def test_a_far_talker_who_was_seen_to_sway_may_begin_again_a_few_samples_off(swi
         tracker.odds = {(1, 1): 100}
         tracker.update([heard], slot)
     assert len(tracker.confirmed) == tracks
+
+
+@pytest.mark.parametrize(("others_sway", "tracks"), [(0.0, 4), (3.0, 3)])
+def test_a_far_talker_may_sway_as_far_as_the_rooms_other_talkers_do(others_sway: float, tracks: int) -> None:
+    tracker = with_talkers(5, 6)
+    for track in tracker.tracks:
+        track.sway = others_sway
+    for refresh, delays in [*((20 + it, 0.0) for it in range(8)), *((60 + it, 1.0) for it in range(8))]:
+        heard = detection(1, 8, slot := REFRESH_SLOTS * (refresh + 1))
+        heard.paths.delays[2:] += delays * np.arange(2, NODES)
+        heard.scores_db *= 0
+        tracker.odds = {(1, 1): 100}
+        tracker.update([heard], slot)
+    assert len(tracker.confirmed) == tracks

@@ -10,6 +10,7 @@ the odds, and `dsp/identity` weighs them with the voice. Nor are two tracks join
 import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import replace
+from statistics import median_low
 from typing import NamedTuple
 
 from scipy.optimize import linear_sum_assignment
@@ -73,6 +74,7 @@ class Tracker:
         self._new_serial = new_serial
         self._weights = weights
         self._slot = 0
+        self._usual_sway = 0.0  # of the room's talkers: one who has not yet been seen to sway may do as they do
 
     @property
     def confirmed(self) -> dict[int, Track]:
@@ -98,6 +100,7 @@ class Tracker:
         """`hearings` are a window's detections of speech, one for each talker."""
         self._slot, self.merged = slot, {}
         before = {serial: replace(track) for serial, track in self.confirmed.items()}
+        self._usual_sway = median_low([track.sway for track in before.values()] or [0.0])
         self._assign(list(hearings))
         rows = self._compare()
         while self._join_one(rows):
@@ -129,7 +132,7 @@ class Tracker:
             return _AMPLIFIED.log_odds(heard, known)
         if any(track.nearness_db >= self.thresholds.far_db for track in (heard, known)):
             return 0.0
-        swaying = _FAR._replace(sway=max(_FAR.sway, _SWAYS * heard.sway, _SWAYS * known.sway))
+        swaying = _FAR._replace(sway=max(_FAR.sway, _SWAYS * max(heard.sway, known.sway, self._usual_sway)))
         return max(_FAR.log_odds(heard, known), min(swaying.log_odds(heard, known), 0))
 
     def _assign(self, detections: list[Track]) -> None:
