@@ -8,8 +8,8 @@ Found by: a tester of the latest fixes
 
 **Cause.** [Q10](Q10-a-waiting-erasure-leaves-the-voice.md)'s wait took a frame for live if it had just been published, however old its sound. A stream's plain PCM had no such wait. And the proxy withholds a successor's stream only once it has seen it.
 
-**Fix.** A frame that is published over half a second after its capture is of the past. If a search covers it, it waits until the moments are known, in the live API and as PCM. The successor is withheld by then.
+**Fix.** A frame that is published over half a second after its capture is of the past. If a search covers it, a live client does not get it, in the live API or as PCM. At first it waited for the search, which was [N117](N117-a-late-frame-stopped-the-present.md).
 
 **Test.** `tests/proxy/test_old_folders.py::test_no_client_hears_a_talker_who_was_erased_in_an_outage_as_the_gateway_catches_up`.
 
-**Cost.** After an erasure in an outage or a jam, live clients get nothing until the gateway has caught up and the search has ended.
+**Cost.** See N117.

@@ -5,7 +5,7 @@ import math
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, nullcontext
 from pathlib import Path
-from unittest.mock import MagicMock, Mock, patch
+from unittest.mock import AsyncMock, MagicMock, Mock, patch
 
 import numpy as np
 import pytest
@@ -25,6 +25,7 @@ from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.messages import ListeningState
 from micmesh.proxy.admission import Admission
+from micmesh.proxy.eraser import Eraser
 from micmesh.web.access import RefusalError
 from tests.proxy.virtual_venue import DAY_S, ROOM, VirtualVenue
 
@@ -797,6 +798,35 @@ def test_a_proxy_that_was_replaced_takes_no_unmute_for_a_missed_mute(venue: Virt
     venue.play(story)
 
 
+@pytest.mark.parametrize("witness", ["the register", "the gateway"])
+def test_a_proxy_whose_hours_ran_out_while_it_was_replaced_destroys_no_later_meeting(
+    venue: VirtualVenue, witness: str
+) -> None:
+    """Its own close outbids the replacement's orders."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open(hours=0.005)
+        cut_off = venue.folder, venue.meetings, venue.reconciler, venue.api
+        venue.folder = venue.back_up()
+        with nullcontext() if witness == "the register" else patch.object(Eraser, "_note", AsyncMock()):
+            await venue.start_the_proxy()
+            await venue.switch("close")
+            await venue.open()
+            await asyncio.sleep(20)
+            await venue.stop_the_proxy()
+        venue.folder, venue.meetings, venue.reconciler, venue.api = cut_off
+        venue.meetings.close_by_itself(venue.meetings.find(ROOM, "current"))
+        await venue.speak("702")
+        venue.gateway_answers = witness == "the gateway"
+        with patch.object(Eraser, "_note", AsyncMock()):
+            venue._running = asyncio.create_task(venue.reconciler.run())
+            await asyncio.sleep(40)
+        assert venue.whole == {"702"} and venue.troubles
+
+    venue.play(story)
+
+
 def test_a_gateway_tells_the_archive_by_which_order_the_room_listens() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         room.gateway.listening.set(ListeningState(7, "board", room.now), room.now)
@@ -837,6 +867,11 @@ def test_no_client_hears_a_talker_who_was_erased_in_an_outage_as_the_gateway_cat
             for stream in ("701-2", "702-2"):
                 venue.room.recent.extend([replace(last, stream=stream, captured_at=away_at, emitted_at=now)], now)
             await asyncio.sleep(5)
-        assert not got
+            assert not got
+            now = venue.clock("gateway")
+            live = replace(last, stream="701-2", seq=1, captured_at=now - 0.1, emitted_at=now)
+            venue.room.recent.extend([live], now)
+            await asyncio.sleep(1)
+        assert len(got) == 1, "the present does not wait for the archive"
 
     venue.play(story)

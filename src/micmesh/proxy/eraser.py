@@ -180,6 +180,8 @@ class Eraser:
         def due() -> list[Erasure]:
             return [it for it in meeting.dated_erasures if not it.is_voice and it not in self._entombed[meeting.id]]
 
+        if any(it.stream is None for it in due()):  # another proxy may have replaced this one, and held meetings since
+            self._meetings.registered(meeting.room, await self._archive.register(meeting.room))
         for missed in [it for it in due() if it.is_missed]:
             await self._require_a_known_clock(meeting, missed.start, missed.stop)
         for guess in [it for it in due() if it.is_guess and it.start < it.stop]:
