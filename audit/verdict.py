@@ -50,14 +50,15 @@ def judge(record: Record, truth: Truth) -> Verdict:
     streams_of: dict[int | None, list[list[Placed]]] = {talker: [] for talker in (None, *range(len(truth.images)))}
     snr_checked, missed_by_all_sound, told, filtered_for = 0, 0, dict[str, int](), dict[str, int]()
     placed_streams = {name: place(frames, truth, record.started_at) for name, frames in steady.streams().items()}
-    promised_to = _promised_talkers(placed_streams, record, truth)
+    promised_to, joined = _promised_talkers(placed_streams, record, truth), chains_of(record.takeovers.items())
     for name, stream in placed_streams.items():
         talker = talker_of(stream, truth)
         streams_of[talker].append(stream)
         margins = [] if talker is None else list(hearing.margins_db(stream, talker, truth))
         missed_by_all_sound += len([*hearing.check_never_worse(margins)])
         promised = promised_to.get(name)
-        if promised is not None and promised != talker and talker != _carried_talker(stream, promised, record, truth):
+        may_be_excused = promised != talker and name in joined
+        if promised is not None and may_be_excused and talker != _carried_talker(stream, promised, record, truth):
             talker, margins = promised, list(hearing.margins_db(stream, promised, truth))
         if talker is not None and sum(any(placed.frame.pcm) for placed, _ in margins) >= _TELLING_FRAMES:
             told[name] = talker

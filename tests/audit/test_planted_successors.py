@@ -55,12 +55,16 @@ RIGHT = {
         [[(0, 30), (130, 168)], [(31, 168)]],
         [[("own", 30)], [("own fallback", 98), ("own", 30)]],
     ),
+}
+WRONG = {
     "no takeover, a long fallback, and then both speak": (
         [[(0, 10), (140, 168)], [(11, 168)]],
         [[("own", 8), ("own fallback", 130), ("own", 20)]],
     ),
-}
-WRONG = {
+    "no takeover, carries the other by fallback, and then mutes them": (
+        [[(0, 20)], [(21, 168)]],
+        [[("own", 18), ("own fallback", 112), ("own muted", 28)]],
+    ),
     "no takeover, and falls back to the other's microphone": (
         [[(0, 10), (140, 168)], [(11, 168)]],
         [[("own", 8), ("other fallback", 130), ("own", 20)]],
