@@ -6,6 +6,7 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from micmesh.proxy import tokens
 from micmesh.proxy.admission import Admission
@@ -67,3 +68,11 @@ def test_a_token_that_the_proxy_makes_while_its_clock_is_behind_hears_nothing_fr
 
     issued_at, grant = _true_time(), tokens.read(SECRET, asyncio.run(story()))
     assert grant and Door(tmp_path).history_from(grant) > issued_at - 1
+
+
+def test_a_token_that_is_made_before_a_gateway_has_answered_hears_nothing_from_before(tmp_path: Path) -> None:
+    """The proxy's clock was ten minutes slow then, and has been put right."""
+    (meetings := Meetings(tmp_path / "unanswered")).clocks["aspen"].now()
+    grant = Grant("AV", "audio", "aspen", _true_time() - 600, round(_true_time() + 7200), "0" * 12)
+    since = Door(tmp_path).history_from(replace(grant, ahead_s=meetings.leads_s("aspen")))
+    assert _true_time() - 60 < since < _true_time() + 0.1
