@@ -13,7 +13,8 @@ the token and the old code both let their holders in, and nothing said so. That 
 has been replaced since, by the register, gets a new one ([S72](S72-codes-filled-every-archive.md)).
 
 While the archive is away, the proxy tells a restore by the file of its tokens: no copy has that file's time of change, which it notes beside it. If the folder is restored,
-a token from before the start gets 503 until the archive has answered, and may only mute. After a restore, an open meeting gets a new code at once.
+a token from before the start gets 503 until the archive has answered, and may only mute, and see the rooms' status with no title or name. The attendees' code waits in the same way.
+A tester broke the first form of this twice. It gave a new code at once, also after a mere `chmod`, and left a page no **Mute** button (N131). And it missed a restore of only the files that had changed, if only a code had (N130).
 
 **Open:** a whole disk that is rolled back, as by a snapshot, has the same times as before. A folder that is lost looks like a first start. While the archive is away, either serves the tokens that were revoked.
 Holding them back in a new folder was tried, and shut out everybody who starts a proxy before its archive.
@@ -21,7 +22,8 @@ A fix is left to try for the case that a gateway has stayed up: it could hold th
 
 **Test.** `tests/proxy/test_lasting_access.py::test_a_revoked_token_stays_revoked_when_the_proxys_folder_is_restored` and
 `test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder`.
+N130 and N131 have `tests/proxy/test_lasting_access.py::test_a_code_is_held_back_after_a_restore_and_outlasts_what_only_looks_like_one`.
 The expected failures are the cases `lost` and `rolled back` of `tests/proxy/test_lasting_access.py::test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mutes`.
 
 **Cost.** **Format:** a server's rules have the new field `revoked`, with 25 bytes for each revocation, which every look at the server reads. After a restore, attendees need the new code.
-The folder has the new file `tokens-seal`. After a restore, an upgrade or a `chown`, older tokens wait for the archive. The venue's secret does not, and can make new ones.
+The folder has the new file `tokens-seal`. After a restore, an upgrade, a `chmod` or a backup by hard links, older tokens and the attendees' code wait for the archive at the next start. The venue's secret does not, and can make new ones.

@@ -31,6 +31,42 @@ async def issue(url: str, role: str = "staff") -> dict[str, str]:
     return await Client(url, SECRET).request("POST", "tokens", body={"who": "Ada", "role": role})
 
 
+async def seated(url: str, code: str) -> int:
+    """The status that an attendee gets."""
+    site = (await Client(url, SECRET).request("GET", *_MEETINGS, "current", "invitation"))["site"]
+    return await status(site, "GET room", code)
+
+
+@pytest.mark.parametrize("change", ["a chmod", "a restore of what has changed"])
+def test_a_code_is_held_back_after_a_restore_and_outlasts_what_only_looks_like_one(
+    change: str, servers: Servers, tmp_path: Path
+) -> None:
+    async def story() -> None:
+        async with door(room := ScriptedRoom("fir"), state := tmp_path / "state", servers) as access:
+            owner = Client(access.url, SECRET)
+            await owner.request("POST", *_MEETINGS, body={"title": "Board", "retention_days": 30})
+            code = (await owner.request("GET", *_MEETINGS, "current", "invitation"))["code"]
+            while not (state / "tokens-seal").exists():
+                await asyncio.sleep(0.1)
+            back_up(state, backup := tmp_path / "backup")
+            if change != "a chmod":
+                await owner.request("POST", *_MEETINGS, "current", "invitation")
+            await asyncio.sleep(_TIME_TO_WRITE_S)
+        for old in backup.rglob("*.json"):
+            if change == "a chmod":
+                (state / old.relative_to(backup)).chmod(0o600)
+            elif (path := state / old.relative_to(backup)).read_bytes() != old.read_bytes():
+                shutil.copy(old, path)
+        for index in range(3 * (change != "a chmod")):
+            servers.kill(index)
+        async with door(room, state, servers) as access, asyncio.timeout(60):
+            while (answer := await seated(access.url, code)) == 503 and change == "a chmod":
+                await asyncio.sleep(0.2)
+            assert answer == (200 if change == "a chmod" else 503)
+
+    asyncio.run(story())
+
+
 def test_a_revocation_on_a_full_disk_is_written_once_there_is_room(tmp_path: Path) -> None:
     async def story() -> int:
         async with venue(room := ScriptedRoom(), SECRET, state=tmp_path) as access:
@@ -57,7 +93,7 @@ async def revoked_and_restored(servers: Servers, folder: Path, servers_away: int
         servers.kill(index)
     async with door(room, folder / "backup", servers) as access:
         await asyncio.sleep(_TIME_TO_WRITE_S)
-        return await status(access.url, "GET rooms", link["token"])
+        return await status(access.url, "GET meetings", link["token"])
 
 
 def test_a_revoked_token_stays_revoked_when_the_proxys_folder_is_restored(servers: Servers, tmp_path: Path) -> None:
@@ -94,15 +130,16 @@ def test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mute
             servers.kill(index)
         other = token("operate", "fir")
         async with door(room, state, servers) as access:
-            if await status(access.url, "GET rooms", other) != 200:
+            if await status(access.url, "GET meetings", other) != 200:
                 pytest.fail("a proxy that had only restarted refused a token")
         for _ in range(2):
             async with door(room, state if folder == "rolled back" else tmp_path / folder, servers) as access:
-                assert await status(access.url, "GET rooms", link["token"]) == 503
-                assert await status(access.url, "GET rooms", (await issue(access.url))["token"]) == 200
+                assert await status(access.url, "GET meetings", link["token"]) == 503
+                assert await status(access.url, "GET meetings", (await issue(access.url))["token"]) == 200
                 if folder != "lost":
-                    now = await Client(access.url, SECRET).request("GET", *_MEETINGS, "current", "invitation")
-                    assert now["code"] != code
+                    shown = (await Client(access.url, link["token"]).request("GET", "rooms"))["meetings"]["fir"]
+                    assert shown["state"] != "closed" and not shown["title"]
+                    assert await seated(access.url, code) == 503
                     assert await status(access.url, "POST rooms/fir/meetings/current/mute", link["token"]) == 200
 
     asyncio.run(story())

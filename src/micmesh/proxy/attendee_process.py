@@ -29,8 +29,8 @@ class AttendeeProcess:
         self._process: Process | None = None
         self._snapshots: dict[str, bytes] = {}  # that the process has
 
-    def publish(self, rooms: Mapping[str, tuple[str | None, bytes | None, bytes]]) -> None:
-        """Takes each room's code, change and snapshot."""
+    def publish(self, rooms: Mapping[str, tuple[str | None, bytes | None, bytes, bool]]) -> None:
+        """Takes each room's code, change and snapshot, and whether that code must wait."""
         if not (self._process and (pipe := self._process.stdin)) or pipe.is_closing():
             return
         if pipe.transport.get_write_buffer_size() > _STUCK_BYTES:
@@ -38,10 +38,10 @@ class AttendeeProcess:
                 self._process.kill()
             return
         bulletins = {}
-        for room, (code, change, snapshot) in rooms.items():
+        for room, (code, change, snapshot, must_wait) in rooms.items():
             is_known, self._snapshots[room] = self._snapshots.get(room) == snapshot, snapshot
             bulletins[room] = Bulletin(
-                code, change.decode() if change else None, None if is_known else snapshot.decode()
+                code, change.decode() if change else None, None if is_known else snapshot.decode(), must_wait
             )
         pipe.write(msgspec.json.encode(bulletins) + b"\n")
 

@@ -51,7 +51,9 @@ class Captioning:
         access_log: AccessLog,
         archive: Servers,
         is_in_effect: Callable[[Meeting], bool],
+        is_code_unsure: Callable[[Meeting], bool],
     ) -> None:
+        self._is_code_unsure = is_code_unsure
         self._is_in_effect = is_in_effect
         self.rooms = {room: RoomCaptions() for room in rooms}
         self._meetings = meetings
@@ -70,7 +72,7 @@ class Captioning:
                 self._attendees.publish({room: await self._tick(room) for room in self.rooms})
                 await asyncio.sleep(TICK_S)
 
-    async def _tick(self, name: str) -> tuple[str | None, bytes | None, bytes]:
+    async def _tick(self, name: str) -> tuple[str | None, bytes | None, bytes, bool]:
         room, meeting, attendees = self.rooms[name], self._meetings.current(name), self._attendees.readers.get(name, 0)
         if room.staff or attendees:
             room.read_at_s = time.monotonic()
@@ -81,7 +83,7 @@ class Captioning:
             change, room.sent_at_s = change or b"{}", time.monotonic()
         snapshot = room.board.snapshot()
         await room.staff.send(change, snapshot)
-        return meeting.code if meeting else None, change, snapshot
+        return meeting.code if meeting else None, change, snapshot, bool(meeting and self._is_code_unsure(meeting))
 
     def _log_attendees(self, room: RoomCaptions, meeting: Meeting, count: int) -> None:
         """They have no names, so only their number is logged, each time that it has more than doubled."""

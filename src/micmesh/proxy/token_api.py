@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -15,9 +14,9 @@ from msgspec.structs import replace
 from micmesh.proxy import tokens
 from micmesh.proxy.admission import ATTEMPT
 from micmesh.proxy.files import read_file, write_through
-from micmesh.proxy.meetings import DAY_S
+from micmesh.proxy.meetings import DAY_S, Meeting, Meetings
 from micmesh.proxy.pages import link_and_qr, origin_of
-from micmesh.proxy.tokens import EVERY_ROOM, Grant, Leads, Role
+from micmesh.proxy.tokens import EVERY_ROOM, Grant, Role
 from micmesh.web.access import RefusalError
 from micmesh.web.server import json_response, read_json
 
@@ -27,6 +26,7 @@ _DATED_WITHIN_S = 1.0
 class _Register(Struct):
     issued: list[Grant] = []  # through this API; `micmesh token` needs no proxy, so its tokens are not listed
     revoked: set[str] = set()
+    codes: dict[str, int] = {}  # by open meeting, so that a restore which takes a new code back changes this file too
 
 
 class _Wish(Struct, forbid_unknown_fields=True):
@@ -37,16 +37,15 @@ class _Wish(Struct, forbid_unknown_fields=True):
 
 
 class TokenApi:
-    def __init__(self, path: Path, secret: str | None, leads_s: Callable[[str], Leads]) -> None:
-        """`leads_s` is `Meetings.leads_s`."""
-        self._leads_s = leads_s
+    def __init__(self, path: Path, secret: str | None, meetings: Meetings) -> None:
+        self._meetings = meetings
         self._register = read_file(path, _Register) if path.exists() else _Register()
         self.revoked = self._register.revoked
         self._saved_revocations = len(self.revoked)
         self._path, self._seal = path, path.with_name(f"{path.stem}-seal")
         self._is_sealed = self._is_as_it_was_written()
         self.is_current = self._is_sealed or not (path.exists() or self._seal.exists())  # or else it may be a backup
-        self.was_restored = self._seal.exists() and not self._is_sealed
+        self._old_codes = set() if self.is_current else {it.code for it in meetings.all() if it.closed_at is None}
         self._secret = secret
         self._started_at_s = time.monotonic()
         self._writing = asyncio.Lock()
@@ -60,8 +59,14 @@ class TokenApi:
         age_s, up_s = time.time() - grant.issued_at, time.monotonic() - self._started_at_s
         return not (self.is_current or -_DATED_WITHIN_S < age_s <= up_s)
 
+    def may_be_replaced(self, meeting: Meeting) -> bool:
+        """Whether its code is one from a folder that may be a copy, and the register has yet to be heard."""
+        return meeting.code in self._old_codes and meeting.room in self._meetings.unchecked
+
     async def save_what_is_unsaved(self) -> None:
         """Revocations that a full disk has refused, or that the archive has told of."""
+        if (codes := self._meetings.replaced_codes()) != self._register.codes:
+            self._register.codes, self._is_sealed = codes, False
         if len(self.revoked) != self._saved_revocations or self.is_current > self._is_sealed:
             with suppress(RefusalError):
                 await self._save()
@@ -77,7 +82,8 @@ class TokenApi:
         self._register.issued = [*self._current(), grant]
         await self._save()
         token = tokens.signed(
-            self._secret, grant if "archive" in grant.roles else replace(grant, ahead_s=self._leads_s(grant.room))
+            self._secret,
+            grant if "archive" in grant.roles else replace(grant, ahead_s=self._meetings.leads_s(grant.room)),
         )
         return json_response({"id": grant.id, "token": token, **link_and_qr(origin_of(request), token=token)}, 201)
 
