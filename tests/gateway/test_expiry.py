@@ -75,6 +75,28 @@ def test_a_gateway_that_boots_with_an_old_date_puts_no_new_sound_under_a_deletio
         assert record_with_last_years_date(room, gateways_disk) <= stored(room)
 
 
+def test_a_gateway_notes_a_deletion_once_its_disk_has_room_again() -> None:
+    with StubbedRoom(nodes=NODES, talkers=1) as room:
+        a_meeting(room)
+        disk = room.world.disks[GATEWAY_ID]
+        disk.capacity_bytes = 0
+        room._room.archive.memory.delete("stubbed", [Tombstone(0, room.now)])
+        room.run(4)
+        disk.capacity_bytes = 2**30
+        room.run(6)
+        assert record_with_last_years_date(room, "kept") <= stored(room)
+
+
+@_FORGOTTEN
+def test_a_gateway_that_was_off_at_a_deletion_puts_no_new_sound_under_it() -> None:
+    with StubbedRoom(nodes=NODES, talkers=1) as room:
+        a_meeting(room)
+        room.strike(do="kill", target="gateway", for_s=1)
+        room.world.disks[GATEWAY_ID].files.clear()  # as its journal is three minutes after a meeting
+        room._room.archive.memory.delete("stubbed", [Tombstone(0, room.now)])
+        assert record_with_last_years_date(room, "kept") <= stored(room)
+
+
 def test_a_standby_notes_how_far_the_deletions_reach() -> None:
     with StubbedRoom(nodes=NODES, talkers=1, standby_gateway=True) as room:
         a_meeting(room)
