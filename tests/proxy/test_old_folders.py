@@ -228,6 +228,33 @@ def test_a_missed_mute_is_withheld_if_its_erasure_is_lost_with_the_folder(venue:
     venue.play(story)
 
 
+@pytest.mark.parametrize("opens_the_next", [False, True])
+def test_a_missed_close_is_withheld_though_the_old_folder_took_the_room_for_muted(
+    venue: VirtualVenue, opens_the_next: bool
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.switch("mute")
+        await asyncio.sleep(2)
+        backup = venue.back_up()
+        await venue.switch("unmute")
+        await venue.speak("701")
+        venue.gateway_answers = False
+        with patch.object(venue.archive, "register", side_effect=InputError("")):
+            await venue.start_the_proxy(backup)
+            await venue.switch("close")
+            await venue.speak("702")
+            await (venue.open() if opens_the_next else asyncio.sleep(0))
+            venue.gateway_answers = True
+            await asyncio.sleep(3)
+            assert venue.withheld == {"702"}
+        await asyncio.sleep(5)
+        assert venue.whole == {"701", "702"} and venue.withheld == {"702"} and meeting in venue.troubles
+
+    venue.play(story)
+
+
 def test_a_forgotten_meeting_gives_the_last_neither_its_talkers_nor_a_refusal_of_exports(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
