@@ -36,7 +36,7 @@ def test_a_story_that_once_left_ordered_sound_readable_keeps_every_promise(seed:
     _require_no_breach(seed)
 
 
-@pytest.mark.parametrize("seed", [60467, 70116])
+@pytest.mark.parametrize("seed", [60467, 70116, 770074])
 def test_a_story_that_once_destroyed_sound_with_no_order_keeps_every_promise(seed: int) -> None:
     _require_no_breach(seed)
 
