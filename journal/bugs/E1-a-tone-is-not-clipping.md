@@ -11,10 +11,10 @@ Found by: the review of 0b20f5c, in its part on crashes.
 **Fix.** A block with 97% of its power in two neighbouring bands is a tone, and does not count. Nor does a moment at which most nodes are flat-topped,
 as when an alarm does clip them all.
 
-**Open:** an alarm that truly clips only a few nodes still sets those aside, for up to five minutes. A fix is left to try: count no clipping while the other nodes hear a
-tone.
+**Open:** an alarm that clips a few nodes, and that most others do not hear, still sets those few aside for up to five minutes. An attempt failed: counting no clipping while most nodes hear a tone changed nothing,
+since a tone that they hear is flat-topped, and so counts as the room's already.
 
 **Test.** `tests/node/test_places.py::test_an_alarm_breaks_no_microphone_that_it_reaches`
-The expected failure is that test's last case.
+The expected failure is that test's last case. An alarm that all hear has `::test_an_alarm_that_all_hear_breaks_none_of_the_few_microphones_that_it_clips`.
 
 **Cost.** A room in which most nodes always clip together gets no alarm.

@@ -293,3 +293,13 @@ def test_each_holder_of_a_roving_microphone_has_one_track_and_the_desk_is_no_pla
         assert tracker.desk == desk
         assert desk is None or tracker.holder == holder
         assert not any(desk in place.ranking for place in tracker.places.values())
+
+
+def test_an_alarm_that_all_hear_breaks_none_of_the_few_microphones_that_it_clips() -> None:
+    room, tracker = ToyRoom(12), new_tracker()
+    room.talk(0.5, 12, LEFT)
+    room.play(3 * np.sin(2 * np.pi * 1000 * np.arange(4 * RATE_HZ) / RATE_HZ), 5, (3.5, 2.5))
+    clipped = room.sound[:4, 5 * RATE_HZ : 9 * RATE_HZ]
+    clipped[:] = clipped.clip(-0.08, 0.08)
+    room.feed(tracker, 0, 12)
+    assert not tracker.faulty
