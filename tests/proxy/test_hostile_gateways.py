@@ -7,7 +7,7 @@ import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
-from unittest.mock import Mock, patch
+from unittest.mock import patch
 
 import aiohttp
 import pytest
@@ -23,6 +23,7 @@ from micmesh.events import Frame, Saved, Talkers, digest
 from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings import Meeting, Meetings, Talker
 from micmesh.proxy.stream_intake import StreamIntake
+from micmesh.web.status import ListeningReport
 from tests.gateway.scripted_room import ScriptedRoom, free_access, meeting, proxy, venue
 from tests.proxy.recognisers import script_captions
 from tests.proxy.virtual_venue import ROOM, VirtualVenue
@@ -124,9 +125,7 @@ def test_a_report_takes_no_more_work_when_a_hostile_meeting_has_gone_on_for_hour
     def streams_passed(known: int) -> int:
         meeting = Meeting("m", "birch", "Long", 1, None, talkers={it: Talker([str(it)]) for it in range(known)})
         links = [(str(2 * it), str(2 * it + 1)) for it in range(64)]
-        report = Mock(
-            streams=dict.fromkeys(map(str, range(known, known + 64)), False), same_talker=links, earlier_streams={}
-        )
+        report = ListeningReport(2, 1, 1, 1, {}, dict.fromkeys(map(str, range(known, known + 64)), False), links)
         with patch.object(Meeting, "talker_of", autospec=True, side_effect=Meeting.talker_of) as looked_up:
             StreamIntake().take(meeting, report)
         return known * looked_up.call_count
