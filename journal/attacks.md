@@ -528,3 +528,23 @@ The stories of N61, N62, N63, N65 and N69 were played again at 1925d52a, and pas
 
 **Only read:** M71, M72, Q30, T51, T50 with `FolderDisk`, Y71, X56, V70, R70 to R72 and X21. **Not tried:** servers with wrong dates, a real power cut, and a jam by rate.
 One lead is left. Nodes that missed a close gave the next meeting 20 s of streams under the last one's plan ids, which a blind span takes for that one's own.
+
+## The fixes of the proxy's meetings, erasures and restores
+
+At dcf39357, by someone who wrote none of them. Each story had four real nodes, a gateway, three servers and the proxy. Each find was repeated, and passed with its trigger left out.
+
+**What broke.**
+- N115: a proxy that was cut off and replaced closed its own meeting by its hours. When it reached the gateway 3 s before the archive, it destroyed its replacement's meeting from then on, in four runs of five: about 550 frames, with no alarm.
+- N117: with the archive down, N61's fix and a radio gap of 2 s around a talker's erasure stopped all live sound to connected clients, until the archive was back.
+- N118: after an erasure in an outage that named no stream, the talker's successor was in no doubt, and its 240 frames from before the order were served.
+- N116: the same happened to a sure erasure, if the proxy's folder was restored before the gateway came back.
+
+**What held,** in one run each.
+- The first finders' stories of N60, N61, N64, N67, N68 (with a full disk) and N69. In N69's, a verdict to keep still serves the deleted meeting, as the doubt now warns.
+- N5 and N29: an outage with a mute, an unmute and a close in it, and then 9 s unheard. Every span was archived under its talkers, and nothing of the mute.
+  With a talker's erasure and a next meeting too, no client got an erased or a muted frame.
+- N46: a restore from before a finished erasure dropped the name, and destroyed none of 511 frames. One from before a deletion listed nothing, and destroyed none of the next meeting's 332.
+- N67: with half of the nodes dead after an outage, an erasure was done within 16 s of the gateway's start.
+
+**Only read:** N42's own story, N47, R71, and N20's exports. **Not tried:** a standby gateway, and captions and outputs under N61's wait.
+Two leads are left. A restored meeting that the register closes never counts as still being saved. And a talker's erasure may get its 200 up to a second before the register has it.

@@ -299,3 +299,12 @@ Each was compared with the case that first showed its bug. No test that was alre
 | The resting stream's test in `test_head.py` has a third case | Stricter | By reading. The first two keep their inputs. |
 | F4's test also asserts two streams | Stricter | Its first assertion is unchanged. |
 | `replay_after_a_blackout` in `test_calendar.py` allows for the head start | Stricter | With the bug planted in `protocol/dating.py`, three of the five cases fail. No assertion was removed. |
+
+## The proxy's meetings, erasures and restores
+
+| Change | Verdict | Why |
+|---|---|---|
+| R71's expected failure passes, in two cases | Stricter | By reading. The stream must be both withheld and kept, and a verdict must release it. |
+| The hostile gateway's report has `earlier_streams` | As strict | By reading. It is empty, so the work for that new field is not bounded by this test. |
+| The planted bugs of the wait for a search, and of an old folder's stop | As strict | By reading. Each makes the same change to its line, which has moved or grown. |
+| N20's stand-ins have `owed_from`; `script_captions` and `issue` take an optional value | As strict | By reading. No assertion changed. |
