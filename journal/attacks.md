@@ -548,3 +548,26 @@ At dcf39357, by someone who wrote none of them. Each story had four real nodes, 
 
 **Only read:** N42's own story, N47, R71, and N20's exports. **Not tried:** a standby gateway, and captions and outputs under N61's wait.
 Two leads are left. A restored meeting that the register closes never counts as still being saved. And a talker's erasure may get its 200 up to a second before the register has it.
+## The fixes to the archive's commands, expiry and keepers
+
+Real processes at dcf39357, four or six nodes. Each find has a control that passes.
+
+**What broke.**
+- N102: `archive retain` without `--yes` destroyed all 312 frames of a room whose old sound was only on a silent server. One other had been wiped, and one had been away. It repeated.
+- N100: a meeting was deleted while one server was off, and the other two then lost their disks. The proxy dropped the order once all three answered, and history served all 319 frames. It repeated.
+- N103: O42 needs no lost gateway's disk. It is enough that the room was off at the deletion, or that the disk was full then. With O42's other faults, none of 572 and of 558 live frames was archived.
+- N104: `archive delete` printed nothing for over two minutes while another program took all room that came free on all three servers. The command of aa78d870 does the same.
+
+**What held.**
+- The stories of N44, N62, N65 and N66. With N62's faults, an erased talker was neither in history nor in an export.
+- N40: the dates that the refusal prints took 96 frames, and nothing more when they were given again.
+- N41: the trial's folder was refused, and alder kept all 413 frames once it had been emptied. A later plain `micmesh host` on birch was refused too, with either token.
+- O60: three deletions at once, on disks that another program had filled once, left exactly the 525 of 1,012 frames that none had named.
+- B15: on five full disks the files were rewritten by the reserve. With all three servers wiped, the stations gave back all 430 other frames, and none of the 96 erased.
+- O40, N44: a retention took part of a meeting and was lifted. After another meeting and a restart of everything, none of 614 frames was lost, and none came back.
+- O42: with the gateway a year behind and its `deleted-until` written, all 584 frames were archived.
+- Q9: after 135 later meetings and a lost or restored folder, only the meeting that was due expired.
+- O70: the pause was withheld and in doubt. `settle` kept it or erased it, and took nothing on either side.
+
+**Only read:** N63's wrong date, O40's and O71's wrong dates, and O41. **Not tried:** servers with wrong dates, full annals, and a real power cut.
+One lead is left. A second machine that has the archive's token, and is started without `--hosts`, may copy the room into two more folders that no erasure reaches.

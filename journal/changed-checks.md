@@ -308,3 +308,16 @@ Each was compared with the case that first showed its bug. No test that was alre
 | The hostile gateway's report has `earlier_streams` | As strict | By reading. It is empty, so the work for that new field is not bounded by this test. |
 | The planted bugs of the wait for a search, and of an old folder's stop | As strict | By reading. Each makes the same change to its line, which has moved or grown. |
 | N20's stand-ins have `owed_from`; `script_captions` and `issue` take an optional value | As strict | By reading. No assertion changed. |
+## The tests that the fixes to the archive's commands, expiry and keepers changed
+
+All by reading.
+
+| Change | Verdict | Why |
+|---|---|---|
+| Three tests delete by dates, not by `+SECONDS` (N40) | As strict | The spans and the assertions are the same, and one also demands the refusal. |
+| `test_safeguards.py` and `tests/life/room.py` give `Known.erasures` (O40) | As strict | It is what the leader now passes on. No assertion changed. |
+| `tests/life/disks.py` counts `put_note` as a write (Q9) | Stricter | A disk's faults reach the annals too. |
+| Q9's expected failure passes, and has a case of 256 meetings | Stricter | Its earlier cases stay. |
+| B15's expected failure is now of a disk that refuses every write | Justified | Its body is the same, and its bench has no reserve. A disk that stays full has a new test, with a real folder. |
+| O71's test uses a stream that has a term | Justified | A gateway's streams have one. It no longer shows that keepers erase expired sound of a stream with none, and they do not. |
+| Three planted bugs follow their lines, and those of destroying run `test_expiry` too | As strict | Each plants the same fault. |
