@@ -571,3 +571,22 @@ Real processes at dcf39357, four or six nodes. Each find has a control that pass
 
 **Only read:** N63's wrong date, O40's and O71's wrong dates, and O41. **Not tried:** servers with wrong dates, full annals, and a real power cut.
 One lead is left. A second machine that has the archive's token, and is started without `--hosts`, may copy the room into two more folders that no erasure reaches.
+
+## The fixes to tokens, captions, enrolment and the library
+At dcf39357 and b4b9b0cf, by someone who wrote none of them. Each story had three to six real nodes, a gateway, three servers and the proxy. Each find was repeated, and passed with its trigger left out.
+
+**What broke.**
+- N134: one microphone that was 40 to 70 dB fainter for a second took every talker in `Pipeline` from 8 to 17 dB to under 3, and they had not recovered 50 s later. `separate` lost the sound before it too. It is older than U52's fix.
+- N131: after a `chmod` or a backup by hard links, X51's fix took a restart for a restore, and replaced the attendees' code. With the archive away too, the chair's page had no Mute button.
+- N132: a token that the proxy made with a slow clock, before its gateway had answered, got all 319 frames from before its issue once the clock was right.
+- N130: a restore of only the files that differed brought back a replaced code, while the archive was away.
+
+**What held.** Each was run once.
+- N21 and N22 in Chromium, N26, N30, N27 with 20 clients in two breaks, and N24 in 12 aimed tries. In 12 more openings, no first frame of the new meeting was early enough for N24's bound to drop its words.
+- N23: a gateway that restarted ten minutes behind gave no token the past, also with a client that reconnected meanwhile.
+- X51: plain restarts kept codes and tokens. After a whole restore with no archive, `micmesh meeting mute` worked, and an old token was served 1.3 s after the servers started.
+- N45 and D11: a gateway with only its key approved a node while the others were off. With the archive, the revoked node stayed out. Without, it was a member until another came on, as D11 says. No other node was lost.
+- N25: 13 inputs on one clock scored as before, and three sets of phones with broken ones were refused. N28: six recordings of three talkers came in order. N31: `Pipeline` kept both rows through six minutes of hiss.
+
+**Only read:** U53, U52 at a head, N32 on real nodes, and U50. In the simulated tests of room time, no master gave way unless it had been halted.
+One lead is left. After N134's dropout, real nodes degraded 22% of their active frames for 32 s, against none in the control. That was one run, and no SNR was measured.

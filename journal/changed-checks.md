@@ -321,3 +321,13 @@ All by reading.
 | B15's expected failure is now of a disk that refuses every write | Justified | Its body is the same, and its bench has no reserve. A disk that stays full has a new test, with a real folder. |
 | O71's test uses a stream that has a term | Justified | A gateway's streams have one. It no longer shows that keepers erase expired sound of a stream with none, and they do not. |
 | Three planted bugs follow their lines, and those of destroying run `test_expiry` too | As strict | Each plants the same fault. |
+
+## The tests of tokens, captions, enrolment and the library, and N6
+| Change | Verdict | Why |
+|---|---|---|
+| N6: the audit takes a stream with no takeover as a chain of one | Stricter in one way, and **weaker than the measures** in another (N133) | Such a stream now answers for its filtered talker too. But it is also excused from the talker in all its sound, which the measures allow only across takeovers. A planted stream that mutes that talker has 28 misses by them, and now no breach. The old figure is only a count, and `micmesh check` still has the old rule. |
+| X51's expected failure asks for 503, not 401 | Justified | The token is refused either way, and a proxy with no archive cannot know of the revocation. A lost folder and a disk that is rolled back stay expected failures. |
+| U53's expected failure, which asked for a later start, became a test of the words shown | Justified, but narrower | It asks what a reader sees, live and in the transcript. Its recogniser is scripted to repeat the words exactly, and U53's page says that a real one leaves up to four. |
+| U50's expected failure passes with five halts | Stricter | By reading. It keeps its assertion, and adds two. |
+| D11's expected failure has three cases | Stricter | By reading. The case with no archive is the old one, and still an expected failure. |
+| Stand-ins have `sure`, `earlier_streams`, a role, and one more argument of `Admission` | As strict | By reading. No assertion changed. |
