@@ -270,6 +270,22 @@ def test_a_talker_who_came_and_went_beyond_the_gateways_last_node_gets_a_stream(
         assert_all_is_saved(room)
 
 
+def test_an_outage_is_fetched_from_the_node_that_was_nearest_though_all_have_rebooted_in_turn() -> None:
+    """Node 0 hears the talker best, and is off when they leave."""
+    with StubbedRoom(nodes=8, talkers=0) as room:
+        room.cast.append(ScriptedTalker(6, 20, math.inf))
+        room.run(2)
+        room.strike(do="kill", target="gateway", for_s=30)
+        room.run(14)
+        for nodes, for_s in ((range(4), 5), (range(4, 8), 1)):
+            for node in nodes:
+                room.strike(do="kill", target=node, for_s=for_s)
+            room.run(11)
+        room.run(6)
+        references = [it.reference for it, _ in room.frames if 7 < it.captured_at - STARTED_AT < 13]
+        assert len(references) > 90 and references.count(0) > 0.8 * len(references)
+
+
 def test_a_node_that_is_heard_and_never_answers_holds_nothing_up_for_good(monkeypatch: pytest.MonkeyPatch) -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         room.run(1)

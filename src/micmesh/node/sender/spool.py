@@ -119,7 +119,8 @@ class AudioSpool:
             for base, it in streams
             if base == self._time.time_base
         ]
-        return [*self._shifted(streams, _APPEND_SLOTS), *outlived], self._shifted(stays, 0)
+        unshifted = [it for base, it in stays if base == self._time.time_base]
+        return [*self._shifted(streams, _APPEND_SLOTS), *outlived], [*self._shifted(stays, 0), *unshifted]
 
     def _shifted(self, recalled: list[tuple[int, Lifetime]], longer_slots: int) -> list[Lifetime]:
         shifted = ((it, round(self._shifts[base])) for base, it in recalled if base in self._shifts)
