@@ -84,6 +84,9 @@ One went from 80 to 0, and another from 44 to 115.
 | The last two, and a first form of the first | The whole mesh, in four such rooms with the audit's faults (7500 to 7502, 7506): misses | 40 | 16 |
 
 The causes were found in these same rooms, and misses come in runs: one of the four went from 7 to 12, and a panel with a roving microphone (7211) from 1 to 20, by a double.
+Afterwards 17 fresh rooms were played at aa78d87 and at e5e6756, which has other fixes too (seeds 7900 to 7916: 16 nodes, 50 s, and two of four talkers swap seats). They missed 127 of 20,704 frames, and then 105 of 20,624: 1.3 ± 0.6 fewer in a room.
+Gain changed by 0.0 ± 0.2 dB, and `degraded_share` by 0.1 points. `leak_db` rose by 10 ± 3 dB, from a mean of -39, though all the sound that leaked rose by only 5%. Most of that was in doubts, and why was not traced.
+
 **No fresh day was run, so the aim of half the misses has not been shown.** The scripts were not committed.
 
 ## Not measured
