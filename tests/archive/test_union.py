@@ -364,6 +364,14 @@ def test_nearly_full_servers_finish_erasing_a_stream_wherever_they_run_out_of_ro
         assert {it for it in server.events("fir") if isinstance(it, Frame)} == spared
 
 
+def test_a_deletion_gives_up_soon_on_servers_whose_writes_hang() -> None:
+    """Each write that gets no answer costs a timeout."""
+    rig, unanswered = _scrubbed_room(), AsyncMock(return_value=None)
+    with patch.multiple(MemoryReplica, put=unanswered, put_deletion=unanswered), pytest.raises(ArchiveUnreachableError):
+        at_once(scrub.entomb(rig.union, [Tombstone(0, rig.now)]))
+    assert unanswered.await_count <= 9
+
+
 def test_a_request_that_two_full_servers_refuse_again_and_again_does_not_fill_the_third() -> None:
     rig, full = Rig(), AsyncMock(return_value=False)
     with patch.object(rig.union.replicas[0], "put", full), patch.object(rig.union.replicas[1], "put", full):
