@@ -3,9 +3,10 @@
 import asyncio
 import gc
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
-from micmesh.client.live import Client
+from micmesh.client.live import Client, UnreachableError
 from micmesh.events import Event
 from micmesh.lab.runs.run_writer import RunWriter
 
@@ -27,8 +28,11 @@ async def record(
     received: list[tuple[Event, float]] = []
 
     async def follow(room: str) -> None:
-        async for event in client.events(room, from_start=True, clear=clear):
-            received.append((event, unix_s()))
+        while True:
+            with suppress(UnreachableError):  # only at the first contact, which an overloaded machine can hold up
+                async for event in client.events(room, from_start=True, clear=clear):
+                    received.append((event, unix_s()))
+                return
 
     def take() -> list[tuple[Event, float]]:
         batch = received.copy()
