@@ -590,3 +590,24 @@ At dcf39357 and b4b9b0cf, by someone who wrote none of them. Each story had thre
 
 **Only read:** U53, U52 at a head, N32 on real nodes, and U50. In the simulated tests of room time, no master gave way unless it had been halted.
 One lead is left. After N134's dropout, real nodes degraded 22% of their active frames for 32 s, against none in the control. That was one run, and no SNR was measured.
+
+## Outages, partitions and inherited frames
+
+At 4e175334 and 52558900, by someone who wrote none of these fixes. Each room had eight real nodes, one or two gateways, three servers and the proxy. The host was short of processor time, so sound slipped in many runs, and what was lost or misdated near a slip was not counted.
+
+**What broke.** Three fixes left a remainder. None is known to be worse than before.
+- N145, of N7: keepers tell of ended streams for 4 s, and then forget them. A gateway that restarted while it caught up lost all that it had not begun to fetch: 149 s of a lecture. Two runs of two.
+- N147, of N8: if the gateway restarts as the partition ends, whoever came and went beyond its nodes is in no stream. Two runs of three.
+- N146, of N4: after a rolling reboot the speech is fetched, but 15 s of it came from a far microphone. Nodes recall the streams on their disks, and not where the talkers were. Two runs of three.
+
+**What held.** No frame that had its `saved` was lost or changed in any run.
+- N1: its own story, and three takeovers with wiped disks after 100 s without the archive. All 8,947 live frames were archived.
+- N2, N3, N8 and N10: their own stories, N8's with one node and with two. N3's first words were in the stream wherever the story was its own. With half the nodes on the gateway's side, a talker lacked their first 3 s, once; that was not traced.
+- C7: twelve lost bursts at an unheard gateway, once with a wipe after them, and once with a mute among them and a close. Every live frame was archived, and stitched readers had no jump.
+- X21 and V70: two jams of 20 s at 300 kbps gave three known talkers no stranger's stream.
+- N9: 534 resets crashed nothing, though the log has 99 tracebacks of tasks that nobody awaited.
+- T10: a standby that was 0.15 s behind set its clock once, and its takeover had no jump; before the fix it had one of 0.14 s. A standby that is ahead could not be tried, since under `faketime` it does not take over, before the fix or after.
+- Two random runs, with 48 faults, 26 takeovers and 11,795 frames. One ended during a slip, and so was not live at its end.
+
+**Only read:** C17, X12, A11, L12, O1 and O72.
+Two things are as they were before these fixes. A client that is cut off just after `joined`, and resumes without `epoch=`, gets no `groups` until the next plan. A rolling reboot while somebody speaks in an outage gives up to 11 s of their sound twice.

@@ -331,3 +331,13 @@ All by reading.
 | U50's expected failure passes with five halts | Stricter | By reading. It keeps its assertion, and adds two. |
 | D11's expected failure has three cases | Stricter | By reading. The case with no archive is the old one, and still an expected failure. |
 | Stand-ins have `sure`, `earlier_streams`, a role, and one more argument of `Admission` | As strict | By reading. No assertion changed. |
+
+## The tests of outages, jams and inherited frames
+| Change | Verdict | Why |
+|---|---|---|
+| A talker who came and went must begin at 2.4 to 3.2 s, not 3.2 to 4 s (N3) | Justified | The old bounds demanded the bug. The window is as wide, and the bounds of the end are the same. |
+| X21's expected failure passes through a new helper | As strict | Its old body was run against the new code, and passes too. A restart and a test of no second stream were added. |
+| The forger of `test_hostile_radio` sends the first part of a long announcement | As strict | By reading. Before, such a draw ended the test with an error. No forged announcement of several parts is put together, now or before. |
+| `split_with_no_archive` patches `trim_s` out (T10) | Justified | By reading. The standby would otherwise lose the wrong clock that those tests are about. No assertion changed. |
+| The expected failures of C7, C17, X12, A11 and L12 pass | As strict, or stricter | By reading. Each keeps what it asserted, and C7's and C17's ask more. |
+| N8's new test lost its case of two nodes, in the commit after it | Narrower, for no need | That case was run against the later code, and passes. So does the story with real processes. |
