@@ -601,6 +601,7 @@ At 4e175334 and 52558900, by someone who wrote none of these fixes. Each room ha
 - N146, of N4: after a rolling reboot the speech is fetched, but 15 s of it came from a far microphone. Nodes recall the streams on their disks, and not where the talkers were. Two runs of three.
 
 **What held.** No frame that had its `saved` was lost or changed in any run.
+- N7: with no second restart, 44 streams that were born in an outage of six minutes lacked 0.5 s of speech in all.
 - N1: its own story, and three takeovers with wiped disks after 100 s without the archive. All 8,947 live frames were archived.
 - N2, N3, N8 and N10: their own stories, N8's with one node and with two. N3's first words were in the stream wherever the story was its own. With half the nodes on the gateway's side, a talker lacked their first 3 s, once; that was not traced.
 - C7: twelve lost bursts at an unheard gateway, once with a wipe after them, and once with a mute among them and a close. Every live frame was archived, and stitched readers had no jump.
