@@ -12,7 +12,7 @@ from micmesh.proxy import tokens
 from micmesh.proxy.admission import Admission
 from micmesh.proxy.meetings import Meetings
 from micmesh.proxy.tokens import Grant
-from micmesh.web.access import HISTORY_FROM, Access
+from micmesh.web.access import HISTORY_FROM, Access, RefusalError
 from tests.gateway.scripted_room import ScriptedRoom, venue
 from tests.proxy.test_access import SECRET
 from tests.proxy.test_lasting_access import issue
@@ -76,3 +76,11 @@ def test_a_token_that_is_made_before_a_gateway_has_answered_hears_nothing_from_b
     grant = Grant("AV", "audio", "aspen", _true_time() - 600, round(_true_time() + 7200), "0" * 12)
     since = Door(tmp_path).history_from(replace(grant, ahead_s=meetings.leads_s("aspen")))
     assert _true_time() - 60 < since < _true_time() + 0.1
+
+
+def test_a_token_of_unknown_date_is_not_dated_by_a_guess_at_the_rooms_clock(tmp_path: Path) -> None:
+    grant = Grant("AV", "audio", "aspen", _true_time() - 600, round(_true_time() + 7200), "0" * 12)
+    (meetings := Meetings(tmp_path)).clocks["aspen"].now()
+    admission = Admission(Access(), ["aspen"], meetings, Mock(), (), Mock(), Mock())
+    with pytest.raises(RefusalError, match="has yet to tell its time"):
+        asyncio.run(admission.history(replace(grant, ahead_s=meetings.leads_s("aspen")), "aspen"))
