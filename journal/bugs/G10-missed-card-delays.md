@@ -1,6 +1,6 @@
 # G10: The survey misses some late cards, and fits the rest only roughly
 
-State: partly fixed
+State: open
 
 Found by: the review of 0b20f5c, in its part on time.
 
@@ -14,9 +14,7 @@ wrong by about 7 ms, so a change of reference can make a stream jump.
 nothing. To subtract it would misdate prompt cards, so it is not used; no real card was at hand. (2) Other tests for lateness, on 150 rooms. With
 cards up to 45 ms late, today's finds 74 and raises no false alarm. Others found 75 or 76 with none, 99 with 2, and 118 with 5. So the limit stays. (3) Eight seconds of sound in place of three fit no better ([late-cards.md](../late-cards.md)).
 
-Fewer rooms are now missed. Far lags gather evidence slowly, so three seconds often left a late room looking nearly prompt, and some that had been suspected were then told 0. While the fit explains 5% more than no delays do,
-the survey listens on, for up to ten seconds. A suspicion stands through such a doubt, and a fit that spreads 16 nodes by 12 ms needs no more than that 5%. Of 133 rooms with cards up to 80 ms late (seeds 6306, 7600 to 7618, and from 7700) it misses 2, where it missed 8.
-All eight were among the 114 on which the limits were chosen. No prompt room raised an alarm. The first minute of panel 6306 had 23 jumps and -11.3 dB, and now has none and -0.9 dB; but it misses the 1 dB promise in 61 frames of 775, where it missed 4 of 250.
+(4) Listening for up to ten seconds while lateness was in doubt missed 2 of 133 late rooms, where three seconds miss 8. But it took prompt cards in halls for late ones, so it was undone: [N175](N175-prompt-cards-taken-for-late.md).
 
 **No system can find them all.** *A shared delay:* in one history every card is prompt, and a word is spoken at noon. In the other every card is 30 ms late, reports nothing, and the word is spoken 30 ms before noon.
 Every node gets the same samples at the same times, and nodes make no sound of their own. The right dates differ by 30 ms, where 10 are allowed.
@@ -25,7 +23,7 @@ differ by 5 ms. Talkers at more places would narrow that, but only after frames 
 Of the pairs among a talker's four nearest nodes, 2.9% would still jump by more than the promise allows, against 7.6%. So it would not keep the promise, and every stream would jump or end for it once.
 An operator who knows the delays gives them as `--card-delay-ms`, and then nothing is guessed. [clocks.md](../clocks.md) has what is left in ten rooms.
 
-**Test.** `tests/node/test_card_survey.py::test_late_cards_are_found_in_a_hall_whose_first_seconds_leave_doubt`. The expected failures `tests/lab/test_sound.py::test_frames_of_late_sound_cards_say_when_they_were_captured[aspen-34]` and
+**Test.** The expected failures `tests/lab/test_sound.py::test_frames_of_late_sound_cards_say_when_they_were_captured[aspen-34]` and
 `tests/node/test_card_survey.py::test_late_cards_are_found_closely_enough_for_a_stream_to_change_its_reference`
 
-**Cost.** One option of `micmesh node`. It is the only remedy for a delay that all cards share. One prompt room in 12 is surveyed for longer, which only its coordinator notices.
+**Cost.** One option of `micmesh node`. It is the only remedy for a delay that all cards share.

@@ -95,7 +95,6 @@ def test_the_largest_room_is_surveyed_in_turns_that_are_short_enough_for_a_coord
     monkeypatch.setattr(LagEvidence, "hear", hear)
     monkeypatch.setattr(LagEvidence, "delays_ms", lambda _, known_ms: np.zeros(len(known_ms)))
     monkeypatch.setattr(LagEvidence, "shows_lateness", lambda *_: False)
-    monkeypatch.setattr(LagEvidence, "leaves_doubt", lambda *_: False)
     survey, told_ms, compared = CardSurvey(), dict[int, int](), list[int]()
     for slot in range(0, 600, 4):
         for node in range(250):
@@ -124,19 +123,6 @@ def raises_alarm(newcomers: Collection[int], nodes: Collection[int] = range(24))
             survey.note(node, Sketches(slot, sketches, None, 0, 0, True, None if node in newcomers else 0))
         alarm |= survey.refresh(slot + 4)
     return alarm
-
-
-def test_late_cards_are_found_in_a_hall_whose_first_seconds_leave_doubt() -> None:
-    survey, nodes = CardSurvey(), [node for node in range(24) if node != DESK]
-    delays = np.random.default_rng(23).integers(0, 80 * RATE_HZ // 1000, len(nodes)).tolist()
-    for slot in range(0, 152, 4):
-        for node, delay in zip(nodes, delays, strict=True):
-            blocks = hall().mic(node, slot * BLOCK - delay, (slot + 4) * BLOCK - delay).reshape(4, BLOCK)
-            survey.note(node, Sketches(slot, tuple(sketch(blocks)), None, 0, 0))
-        survey.refresh(slot + 4)
-        if news := survey.take_news():
-            break
-    assert news and np.std([delay / 16 - news.delays_ms[node] for node, delay in zip(nodes, delays, strict=True)]) < 12
 
 
 def test_the_desks_node_and_another_that_join_a_room_of_prompt_cards_end_no_streams() -> None:

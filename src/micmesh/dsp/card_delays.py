@@ -23,8 +23,6 @@ _BLUR_MS = 2.5  # the travel between neighbours
 _NEAR_MS = 12  # and between most nodes that clearly agree
 _LATE_SPREAD_MS = 8.5  # the median deviation of fitted delays: 10 to 23 for late cards, and up to 6 for prompt ones
 _LATE_SHARE = 0.8  # prompt cards leave more than this of the evidence near no lag at all
-_PROMPT_SHARE = 0.95  # and mostly more than this
-_WIDE_SPREAD_MS, _MANY_NODES = 12.0, 16  # no travel of sound has spread so many fitted delays so far
 _FEWEST_WITH_A_DESK = 3  # linked nodes, since loudspeakers make a pair agree that is far apart
 _LEAST_EVIDENCE = 10.0  # about one clear pair's
 _SPREAD_MS = 23.0  # the standard deviation of cards that are up to 80 ms late
@@ -67,29 +65,20 @@ class LagEvidence:
 
     def shows_lateness(self, delays_ms: Floats, nodes: NDArray[np.bool_]) -> bool:
         """Whether those nodes' fitted delays are more than the travel of sound would give to prompt cards."""
-        linked_ms, prompt_share = self._weigh(delays_ms, nodes)
-        if len(linked_ms) < (_FEWEST_WITH_A_DESK if self._is_far_the_clearest().any() else 1):
-            return False
-        spread_ms = np.median(np.abs(linked_ms - np.median(linked_ms)))
-        is_wide = spread_ms >= _WIDE_SPREAD_MS and len(linked_ms) >= _MANY_NODES
-        return bool(spread_ms >= _LATE_SPREAD_MS and prompt_share < (_PROMPT_SHARE if is_wide else _LATE_SHARE))
-
-    def leaves_doubt(self, delays_ms: Floats, nodes: NDArray[np.bool_]) -> bool:
-        """Whether more sound may yet show lateness. Far lags gather evidence slowly, and a fit without it is narrow."""
-        linked_ms, prompt_share = self._weigh(delays_ms, nodes)
-        return len(linked_ms) >= _MANY_NODES and prompt_share < _PROMPT_SHARE
-
-    def _weigh(self, delays_ms: Floats, nodes: NDArray[np.bool_]) -> tuple[Floats, float]:
-        """The delays of those that clearly agree with some node, and the evidence for no delays over that for these."""
         is_placed = ~self._is_far_the_clearest()
         nodes = nodes & is_placed
         evidence = self._both_ways()[nodes] * is_placed[:, None]
         evidence *= evidence.max(axis=2, keepdims=True) > (_CLEAR - _NOTABLE) / _POINTS_A_MS
+        linked_ms, fitted_ms = delays_ms[nodes][evidence.any(axis=(1, 2))], delays_ms - delays_ms[nodes, None]
+        if len(linked_ms) < (1 if is_placed.all() else _FEWEST_WITH_A_DESK):
+            return False
+        if np.median(np.abs(linked_ms - np.median(linked_ms))) < _LATE_SPREAD_MS:
+            return False
         if_prompt, if_late = (
             np.sum(evidence * (np.abs(_LAGS_MS - lags_ms) <= _NEAR_MS)) + _LEAST_EVIDENCE
-            for lags_ms in (0, (delays_ms - delays_ms[nodes, None])[..., None])
+            for lags_ms in (0, fitted_ms[..., None])
         )
-        return delays_ms[nodes][evidence.any(axis=(1, 2))], float(if_prompt / if_late)
+        return bool(if_prompt < _LATE_SHARE * if_late)
 
     def delays_ms(self, known_ms: Floats) -> Floats:
         """Every node's delay. `known_ms` is NaN, except for nodes whose sketches already allow for their own.
