@@ -138,3 +138,18 @@ def test_a_desks_node_and_a_few_scattered_ones_are_not_taken_for_late_cards() ->
 def test_no_small_room_with_a_desk_is_taken_for_late_cards() -> None:
     nodes = 11, 15, 14, 2, 3, 1, DESK
     assert not raises_alarm(nodes, nodes)
+
+
+@pytest.mark.parametrize("seed", [17701, 17708])
+def test_prompt_cards_at_tables_that_stand_far_apart_are_not_taken_for_late_ones(seed: int) -> None:
+    keys = {"nodes": 16, "talkers": 3, "at_once": 1.0, "size_m": [22, 16, 4], "rt60_s": 0.5}
+    scene = Scene.load(render(parse({"seed": seed, "duration_s": 16, "room": [keys]}))["aspen"])
+    survey, told_ms = CardSurvey(), dict[int, int]()
+    for slot in range(0, 240, 4):
+        for node in range(16):
+            blocks = scene.mic(node, slot * BLOCK, (slot + 4) * BLOCK).reshape(4, BLOCK)
+            survey.note(node, Sketches(slot, tuple(sketch(blocks)), None, 0, 0, True, told_ms.get(node)))
+        survey.refresh(slot + 4)
+        if news := survey.take_news():
+            told_ms |= news.delays_ms
+    assert told_ms == dict.fromkeys(range(16), 0)
