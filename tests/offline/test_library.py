@@ -185,6 +185,7 @@ def test_a_tone_is_resampled_within_70_db_in_blocks_of_any_size(from_hz: int, to
         (NOISE * 1j, {}, "real numbers"),
         (NOISE, {"rate_hz": 16}, "rate_hz"),
         (NOISE, {"caution": -1}, "caution"),
+        (NOISE, {"caution": "1"}, "caution"),
     ],
 )
 def test_bad_input_gets_a_clear_answer(microphones: Any, options: dict[str, Any], problem: str) -> None:

@@ -64,8 +64,8 @@ class Stages:
     """The devices must be in step, and the same in every slot. `caution` is the guard's."""
 
     def __init__(self, caution: float) -> None:
-        if not caution >= 0:
-            raise ValueError(f"caution must be 0 or more, not {caution}")
+        if not (np.asarray(caution).dtype.kind in "biuf" and np.ndim(caution) == 0 and caution >= 0):
+            raise ValueError(f"caution must be a number, 0 or more, not {caution!r}")
         serials = count(1)
         self._finder, self._talkers = PlaceFinder(serials.__next__), Talkers(serials.__next__)
         self._filter = _Filter(caution)
