@@ -107,6 +107,7 @@ def test_a_revoked_token_stays_revoked_after_a_restore_while_the_archive_is_away
 
 
 _UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X51: such a folder shows no restore")
+_FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N161: only the lost folder knew of it")
 
 
 @pytest.mark.parametrize("folder", ["restored", *(pytest.param(it, marks=_UNSEEN) for it in ("lost", "rolled back"))])
@@ -161,6 +162,33 @@ def test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder(serv
 
     leaked, now = asyncio.run(story())
     assert now != leaked
+
+
+@pytest.mark.parametrize("what", ["code", pytest.param("token", marks=_FORGOTTEN)])
+def test_what_was_withdrawn_while_the_archive_was_away_does_not_come_back_with_a_restore(
+    what: str, servers: Servers, tmp_path: Path
+) -> None:
+    async def story() -> int:
+        async with door(room := ScriptedRoom("fir"), state := tmp_path / "state", servers) as access:
+            owner, link = Client(access.url, SECRET), await issue(access.url)
+            await owner.request("POST", *_MEETINGS, body={"title": "Board", "retention_days": 30})
+            code = (await owner.request("GET", *_MEETINGS, "current", "invitation"))["code"]
+            while not (state / "tokens-seal").exists():
+                await asyncio.sleep(0.1)
+            back_up(state, tmp_path / "backup")
+        async with venue(room, SECRET, state=state, lab_opens_at=None) as access:  # with no archive
+            await (owner := Client(access.url, SECRET)).request("POST", *_MEETINGS, "current", "invitation")
+            await owner.request("DELETE", "tokens", link["id"])
+        async with door(room, tmp_path / "backup", servers) as access, asyncio.timeout(60):
+            while True:
+                asking = (
+                    seated(access.url, code) if what == "code" else status(access.url, "GET meetings", link["token"])
+                )
+                if (answer := await asking) != 503:
+                    return answer
+                await asyncio.sleep(0.2)
+
+    assert asyncio.run(story()) == 401
 
 
 def test_replacing_a_code_again_and_again_fills_no_archive(servers: Servers, tmp_path: Path) -> None:

@@ -46,6 +46,8 @@ class TokenApi:
         self._is_sealed = self._is_as_it_was_written()
         self.is_current = self._is_sealed or not (path.exists() or self._seal.exists())  # or else it may be a backup
         self._old_codes = set() if self.is_current else {it.code for it in meetings.all() if it.closed_at is None}
+        is_a_copy = not self.is_current and self._is_another_file()
+        self._restored = {it.code: it for it in meetings.all() if is_a_copy and it.closed_at is None}  # by code
         self._secret = secret
         self._started_at_s = time.monotonic()
         self._writing = asyncio.Lock()
@@ -61,15 +63,27 @@ class TokenApi:
 
     def may_be_replaced(self, meeting: Meeting) -> bool:
         """Whether its code is one from a folder that may be a copy, and the register has yet to be heard."""
-        return meeting.code in self._old_codes and meeting.room in self._meetings.unchecked
+        is_unchecked = meeting.code in self._old_codes and meeting.room in self._meetings.unchecked
+        return is_unchecked or meeting.code in self._restored
 
     async def save_what_is_unsaved(self) -> None:
         """Revocations that a full disk has refused, or that the archive has told of."""
+        await self._replace_restored_codes()
         if (codes := self._meetings.replaced_codes()) != self._register.codes:
             self._register.codes, self._is_sealed = codes, False
         if len(self.revoked) != self._saved_revocations or self.is_current > self._is_sealed:
             with suppress(RefusalError):
                 await self._save()
+
+    async def _replace_restored_codes(self) -> None:
+        """The register cannot vouch for them: it lacks a replacement that was made while the archive was away."""
+        for code, meeting in list(self._restored.items()):
+            if meeting.room not in self._meetings.unchecked:
+                del self._restored[code]
+                if meeting.code == code and meeting.closed_at is None:
+                    meeting.replace_code()
+                    with suppress(OSError):
+                        await self._meetings.save(meeting)
 
     async def _list(self, _: web.Request) -> web.StreamResponse:
         return json_response({"tokens": self._current()})
@@ -100,7 +114,14 @@ class TokenApi:
 
     def _identity(self) -> bytes:
         """Of the file itself. No copy has it, since only the kernel sets a file's time of change."""
-        return str(self._path.stat().st_ctime_ns).encode()
+        stat = self._path.stat()
+        return f"{stat.st_ctime_ns} {stat.st_ino} {stat.st_mtime_ns}".encode()
+
+    def _is_another_file(self) -> bool:
+        """Than the one that was sealed. A `chmod` or a new hard link changes only a file's time of change."""
+        with suppress(OSError):
+            return self._seal.read_bytes().split()[1:] != self._identity().split()[1:]
+        return False
 
     def _is_as_it_was_written(self) -> bool:
         with suppress(OSError):

@@ -1,0 +1,18 @@
+# N161: A code that was replaced while the archive was away came back with a restore
+
+State: partly fixed
+
+Found by: a tester of N131's fix.
+
+**How it showed.** The proxy's folder was backed up, the archive went, and the attendees' code was replaced. The folder was restored. Once the archive was back, the old code let its holders in.
+
+**Cause.** Since N131 ([X51](X51-a-restore-revives-tokens.md)), a restored code was replaced only if the register had counted a replacement. The register had never heard of this one.
+
+**Fix.** The seal also has the inode of the tokens' file, and the time at which it was written. A `chmod` or a new hard link changes neither. If they differ, each open meeting gets a new code once the register has been heard.
+
+**Open:** a token that was revoked in the outage still comes back. So does a code, if a snapshot or a backup by hard links brings back the very same file. Only the folder that is gone knew of those orders.
+A fix is left to try for the case that a gateway has stayed up, as in X51: it could hold them too.
+
+**Test.** `tests/proxy/test_lasting_access.py::test_what_was_withdrawn_while_the_archive_was_away_does_not_come_back_with_a_restore`. Its case `token` is the expected failure.
+
+**Cost.** After every restore or move of the folder in a meeting, attendees need the new code. **Format:** `tokens-seal` has three numbers.
