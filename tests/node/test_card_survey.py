@@ -140,9 +140,17 @@ def test_no_small_room_with_a_desk_is_taken_for_late_cards() -> None:
     assert not raises_alarm(nodes, nodes)
 
 
-@pytest.mark.parametrize("seed", [17701, 17708])
-def test_prompt_cards_at_tables_that_stand_far_apart_are_not_taken_for_late_ones(seed: int) -> None:
-    keys = {"nodes": 16, "talkers": 3, "at_once": 1.0, "size_m": [22, 16, 4], "rt60_s": 0.5}
+_TOO_FAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N176: travel between tables looks like delay")
+
+
+@pytest.mark.parametrize(
+    ("seed", "talkers", "size_m"),
+    [(17701, 3, [22, 16, 4]), (17708, 3, [22, 16, 4]), pytest.param(17831, 2, [30, 20, 5], marks=_TOO_FAR)],
+)
+def test_prompt_cards_at_tables_that_stand_far_apart_are_not_taken_for_late_ones(
+    seed: int, talkers: int, size_m: list[int]
+) -> None:
+    keys = {"nodes": 16, "talkers": talkers, "at_once": 1.0, "size_m": size_m, "rt60_s": 0.5}
     scene = Scene.load(render(parse({"seed": seed, "duration_s": 16, "room": [keys]}))["aspen"])
     survey, told_ms = CardSurvey(), dict[int, int]()
     for slot in range(0, 240, 4):
