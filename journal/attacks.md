@@ -612,3 +612,19 @@ At 4e175334 and 52558900, by someone who wrote none of these fixes. Each room ha
 
 **Only read:** C17, X12, A11, L12, O1 and O72.
 Two things are as they were before these fixes. A client that is cut off just after `joined`, and resumes without `epoch=`, gets no `groups` until the next plan. A rolling reboot while somebody speaks in an outage gives up to 11 s of their sound twice.
+
+## The fixes to the guard, heads, fallbacks and late cards
+At 44535de3, by someone who wrote none of them. Each find was repeated with real processes, and passed with its trigger left out.
+
+**What broke.** Both are plain use: 16 nodes with prompt cards, at tables in a hall of 22 by 16 m.
+- [N175](bugs/N175-prompt-cards-taken-for-late.md): G10's longer survey took the cards for late ones. Streams ended, and `captured_at` was up to 35 ms wrong. The gain was -3.6 and -1.0 dB, against 5.6 with that change undone. At 88705aec, which undoes it, two runs kept all four promises, with gains of 1.2 and 5.0 dB on a busy machine.
+- [N176](bugs/N176-a-plain-hall-is-taken-for-late-cards.md): the older survey does the same, less often. Given 110 prompt rooms of 16 to 36 nodes, most of them halls, it told delays in 19 of 360 starts, and the longer one in 82.
+
+**What held.**
+- U52, with real processes and 10% loss: when a reference turned to hiss, or to digital silence, the next node's signal went out from that frame on. With digital silence 4 frames of the next 2 s were still the dead node's, as its page allows. On virtual time no reference was taken for dead in eight rooms with no dead microphone, nor behind noise gates, nor when its gain fell by 20 dB.
+- A7, in six rooms of 12 on virtual time, with and without its change and X4's: two gave the same figures. The gain rose by 0.6 dB in two, and fell by 0.4 and 2.6 in the others; the last has a roving microphone, and 10% loss. A change of seats missed the 1 dB promise in 25 frames either way. Each was run once.
+- X5: the echoing room's test is deterministic. Three runs on an overloaded machine gave the same plans, byte for byte, and six more seeds of the radio gave three streams too.
+- N146, once, with real processes: the speech from before the reboots came from the nearest node.
+
+**Only read:** O1 and O2. X4's new branch was taken just twice in twelve rooms, so it is hardly tested.
+Two leads are left. `micmesh check` reported `order_degraded` for one of those silent frames, though the node had recorded only zeros. And on virtual time, 89% of the frames were degraded in a room whose every microphone had a noise gate, also before these fixes.

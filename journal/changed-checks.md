@@ -341,3 +341,12 @@ All by reading.
 | `split_with_no_archive` patches `trim_s` out (T10) | Justified | By reading. The standby would otherwise lose the wrong clock that those tests are about. No assertion changed. |
 | The expected failures of C7, C17, X12, A11 and L12 pass | As strict, or stricter | By reading. Each keeps what it asserted, and C7's and C17's ask more. |
 | N8's new test lost its case of two nodes, in the commit after it | Narrower, for no need | That case was run against the later code, and passes. So does the story with real processes. |
+
+## The tests of the guard, fallbacks and the survey
+| Change | Verdict | Why |
+|---|---|---|
+| The guard's test of a small risk first lets it hear its talker (A7) | Justified | Its old loud case fails on the new code, as it should: a new head now opens at 1.2% whatever the level, and so lets more of others' sound in. That rule has its own test, and the old assertion stands for a head that knows its talker. |
+| The largest room's survey stubs `leaves_doubt` (G10) | Narrower, and undone with N175 | With doubt, only 192 of its 250 nodes were told in the test's time. |
+| X4's expected failure passes for lost frames, and has a case of coarse ones | As strict | By reading. The case `lost` is the old body, with the same assertion. |
+| U50's expected failure passes, and a halt of 4 ms is a new one | Stricter | Its old body was run against the new code, and passes. |
+| X21's expected failure; N3's bounds; the forger's first part | Agreed, by a second reader | X21's old body passes. N3's talker begins at 3.2 s, so a stream that starts later lacks words. The forger drops only parts that used to end the test with an error. |
