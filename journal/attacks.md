@@ -628,3 +628,21 @@ At 44535de3, by someone who wrote none of them. Each find was repeated with real
 
 **Only read:** O1 and O2. X4's new branch was taken just twice in twelve rooms, so it is hardly tested.
 Two leads are left. `micmesh check` reported `order_degraded` for one of those silent frames, though the node had recorded only zeros. And on virtual time, 89% of the frames were degraded in a room whose every microphone had a noise gate, also before these fixes.
+## The second fixes of erasures, restores and tokens
+At c0ba5f72 and 9bf7d312, by someone who wrote none of them, with real nodes, a gateway, three servers and the proxy. Each find was repeated, and passed with its trigger left out.
+
+**What broke.** In the first two, a proxy has been replaced, and its meeting's hours run out while the spare holds the next one.
+- N160: if it reached only the archive, it adopted the spare's open meeting as closed, and destroyed what came later: 22 and 26 frames. If the gateway was cut from the archive for 23 s then, it destroyed about 625 of 1,200, in two runs of three.
+- N163: if the spare reached no archive, and the old proxy got that back 5 or 15 s before the gateway, it destroyed 546 and 522 of about 1,050 frames.
+- N162: N132's token got 701 of the 818 frames from before its issue, if its client was waiting when the gateway first answered.
+- N161: since N131's fix, a code that was replaced while the archive was away came back with a restore.
+
+At 88705aec the stories of N161 and N162 pass, in one run each.
+
+**What held,** in one run each.
+- The first finders' stories of N100, N102, N115, N116, N117 and N118, and at 88705aec those of N48, N130 and N131.
+- N104's story: the deletion gave up after 78 s, and took nothing.
+- A split with the old proxy and the archive on one side, and the gateway and the spare on the other, healed at once: none of 921 frames was destroyed.
+
+**Only read:** N69 and O73. **Not tried:** a standby gateway.
+One lead is left. A replaced proxy counts an adopted meeting's retention from its adoption, so with a very short one it may order the spare to erase a meeting that is still open.

@@ -350,3 +350,13 @@ All by reading.
 | X4's expected failure passes for lost frames, and has a case of coarse ones | As strict | By reading. The case `lost` is the old body, with the same assertion. |
 | U50's expected failure passes, and a halt of 4 ms is a new one | Stricter | Its old body was run against the new code, and passes. |
 | X21's expected failure; N3's bounds; the forger's first part | Agreed, by a second reader | X21's old body passes. N3's talker begins at 3.2 s, so a stream that starts later lacks words. The forger drops only parts that used to end the test with an error. |
+## The second fixes of erasures, restores and tokens
+| Change | Verdict | Why |
+|---|---|---|
+| X51's former expected failure asks for 503, not 401 | Justified | The token is refused, and only the archive could say why. With the archive up, 401 is still asked. |
+| X51's tests ask `GET meetings`, not `GET rooms` (N131) | Narrower, as the fix is | A token that may be revoked now sees the rooms' status. A new assertion shows that it gets no title; none shows that it gets no names. |
+| X51's test asks for 503 to the old code, not for a new code (N131) | **Weaker** (N161) | Nothing showed that a code which the register never saw replaced stays out. N161's test now does. |
+| `split_with_no_archive` patches out `trim_s` (T10) | As strict, and needed | With the stitcher's slew planted out, 505 of 507 frames are given with the patch, which fails the test. Without the patch all 507 are, and the fault would pass. |
+| The hostile gateway's test has a real report, not a `Mock` | As strict | It fails when `_MOST_COMPARED` is lifted. `earlier_streams` and `began_at` are empty, so it does not bound the work for those. |
+| The audit excuses only streams that a takeover joins (N133) | Stricter | By reading; its 15 planted cases pass. Any other stream answers for both talkers, by the worse margin. |
+| N61's test has one more assertion (N117) | Stricter | By reading. |
