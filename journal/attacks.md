@@ -627,6 +627,7 @@ At 44535de3, by someone who wrote none of them. Each find was repeated with real
 - N146, once, with real processes: the speech from before the reboots came from the nearest node.
 
 **Only read:** O1 and O2. X4's new branch was taken just twice in twelve rooms, so it is hardly tested.
+**Not settled:** A7 with a roving microphone and a desk. In three of five such rooms the gain fell by 2.6 to 4.8 dB, and the five had 68 misses against 10. In the two worst, undoing the tracker's part changed nothing. But a loss of 2.5% in place of 2% took one of them from 48 misses to none, and to 1.1 dB ahead, so it may be chance.
 Two leads are left. `micmesh check` reported `order_degraded` for one of those silent frames, though the node had recorded only zeros. And on virtual time, 89% of the frames were degraded in a room whose every microphone had a noise gate, also before these fixes.
 ## The second fixes of erasures, restores and tokens
 At c0ba5f72 and 9bf7d312, by someone who wrote none of them, with real nodes, a gateway, three servers and the proxy. Each find was repeated, and passed with its trigger left out.
