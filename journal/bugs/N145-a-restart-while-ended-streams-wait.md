@@ -1,6 +1,6 @@
 # N145: A restart of the gateway, as it began to catch up, lost the ended streams that it had not begun
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of N7's fix
 
@@ -13,5 +13,8 @@ A successor leaves out as much of such a stream as the archive or its own journa
 
 **Test.** `tests/gateway/test_owed_sound.py::test_a_restart_while_ended_streams_wait_their_turn_loses_none_and_repeats_none`.
 
-**Cost.** Keepers tell again after a takeover. A successor fetches such a stream a second time if it cannot know that it was fetched: the announcement, its journal
-and the archive's summary of the last 256 streams must all lack it, as when the archive is away and the disk is new. That was found by reading, and has not been run.
+**Cost.** Keepers tell again after a takeover, and some speech can come twice where it was lost before.
+
+**What remains.** If the successor has an empty disk and the archive is away, it cannot know which of those streams were finished, and fetches again those
+whose birth `needed_from_slot` had not passed: 2 of 8 in the test's last case. By reading, so it does if they are older than the summary's last 256 streams.
+A fix is left to try: announce the birth of the oldest stream that is not yet begun, and let nodes forget by that.
