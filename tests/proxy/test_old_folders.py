@@ -854,6 +854,46 @@ def test_a_proxy_whose_hours_ran_out_while_it_was_replaced_destroys_no_later_mee
     venue.play(story)
 
 
+_NO_WITNESS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N163: its stop outbids the only evidence")
+
+
+@pytest.mark.parametrize(
+    ("adopts", "is_ordered"), [(True, True), (False, False), pytest.param(False, True, marks=_NO_WITNESS)]
+)
+def test_a_replaced_proxy_that_reaches_only_the_archive_destroys_no_later_meeting(
+    venue: VirtualVenue, adopts: bool, is_ordered: bool
+) -> None:
+    """It adopts that meeting if the register has it. Its own is closed by an order, or else by its hours."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open(hours=12 if is_ordered else 0.005)
+        cut_off = venue.folder, venue.meetings, venue.reconciler, venue.api
+        venue.folder = venue.back_up()
+        with nullcontext() if adopts else patch.object(Eraser, "_note", AsyncMock()):
+            await venue.start_the_proxy()
+            await venue.switch("close")
+            await venue.open()
+            await asyncio.sleep(20)
+            await venue.stop_the_proxy()
+        venue.folder, venue.meetings, venue.reconciler, venue.api = cut_off
+        venue.gateway_answers = False
+        own = venue.meetings.find(ROOM, "current")
+        if is_ordered:
+            venue.meetings.close(own)
+        if adopts:
+            venue.meetings.registered(ROOM, await venue.archive.register(ROOM))
+            venue.meetings.follow_the_register(ROOM)
+        with patch.object(Eraser, "_note", AsyncMock()):
+            venue._running = asyncio.create_task(venue.reconciler.run())
+            await asyncio.sleep(2)
+            await venue.speak("702")
+            await asyncio.sleep(40)
+        assert own.closed_at and venue.whole == {"702"} and venue.troubles
+
+    venue.play(story)
+
+
 def test_a_gateway_tells_the_archive_by_which_order_the_room_listens() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         room.gateway.listening.set(ListeningState(7, "board", room.now), room.now)
