@@ -286,6 +286,17 @@ def test_an_outage_is_fetched_from_the_node_that_was_nearest_though_all_have_reb
         assert len(references) > 90 and references.count(0) > 0.8 * len(references)
 
 
+def test_a_gateway_with_too_few_nodes_tells_its_successor_to_look_back_to_when_it_lost_the_rest() -> None:
+    with StubbedRoom(nodes=10, talkers=0) as room:
+        room.run(3)
+        cut_slot = leader_of(room)._streams.now_slot
+        room.strike(do="partition", target="any", count=2, with_gateway=True, for_s=10)
+        room.run(9)
+        assert 0 < leader_of(room)._progress(room.now).needed_from_slot <= cut_slot
+        room.run(15)
+        assert leader_of(room)._progress(room.now).needed_from_slot > cut_slot + 20 / SLOT_S
+
+
 def test_a_node_that_is_heard_and_never_answers_holds_nothing_up_for_good(monkeypatch: pytest.MonkeyPatch) -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         room.run(1)
