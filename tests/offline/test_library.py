@@ -90,6 +90,12 @@ def test_a_broken_channel_of_one_recorder_is_borne_and_the_lags_of_the_others_ar
     assert np.ptp(found.positions[NODES, 0] + starts) < 0.006 * RATE_HZ
 
 
+def test_a_microphone_that_is_faint_for_a_second_takes_no_gain_from_the_talkers_afterwards() -> None:
+    sounds = recorded(RATE_HZ)
+    sounds[3, 11 * RATE_HZ // 2 : 13 * RATE_HZ // 2] *= 1e-3
+    assert least_gain_db(micmesh.separate(sounds, rate_hz=RATE_HZ, in_step=True), RATE_HZ) > 4
+
+
 def test_whoever_speaks_first_comes_first_though_another_speaks_to_the_end() -> None:
     images = np.array([[room().image(talker, node, 0, room().samples) for node in NODES] for talker in range(2)])
     images[0, :, 7 * RATE_HZ :] = images[1, :, : 8 * RATE_HZ] = 0

@@ -10,6 +10,10 @@ from micmesh.dsp.tracking.sketch import BAND_OF_BIN, BANDS, SILENCE_DB, Sketched
 _FLOOR_RISE_DB_PER_S = 0.4
 _USUAL_SLOTS, _BUSY_SLOTS = 600, 120  # how many are remembered
 _AUDIBLE_DB = 6.0  # the floor is a minimum, so steady noise is about this far above it
+_DROPOUT_DB = 25.0  # a node's floor falls by more than this, beyond the room's fall, at a mute switch or a loose plug
+_RECENT_WINDOWS = 8  # a dropout's fall takes no longer, and a node is back once it has been as loud for so long
+_SETTLED_SLOTS = round(5 / SLOT_S)  # until then a floor may be a near talker's level, and fall at their first pause
+_HELD_WINDOWS = 120  # after 30 s, a dropout may be a gain that was turned down
 
 
 def quantile(values: Floats, share: float, axis: int = 0) -> Floats:
@@ -42,6 +46,9 @@ class LevelHistory:
     def __init__(self) -> None:
         self._floors_db, self._usual_db = np.zeros((2, 0, BANDS), np.float32)
         self._busy, self._slots = np.zeros((2, 0), np.float32)
+        self._recent_floors_db, self._recent_lows_db = np.zeros((2, _RECENT_WINDOWS, 0, BANDS), np.float32)
+        self._before_dropout_db = np.zeros((0, BANDS), np.float32)  # the floors; NaN for a node that is in none
+        self._dropout_windows = np.zeros(0, int)
 
     def window(self, sketched: Sketched, fresh_slots: int) -> Window:
         """Learns from the last `fresh_slots`. Digital silence is a gap in a recording, and teaches nothing."""
@@ -50,17 +57,41 @@ class LevelHistory:
         levels_db = np.where(heard[..., None], sketched.levels_db[-fresh_slots:], np.nan)
         lows_db = np.fmin.reduce(np.maximum(levels_db[1:], levels_db[:-1]))
         self._floors_db = np.fmin(self._floors_db + np.float32(_FLOOR_RISE_DB_PER_S * SLOT_S * fresh_slots), lows_db)
+        self._undo_dropouts(lows_db)
         self._slots += heard.sum(axis=0)
         slots = np.maximum(self._slots, 1)
         surprises_db = levels_db - quantile(levels_db, 0.5, axis=1)[:, None] - self._usual_db
         self._usual_db += np.nansum(surprises_db, axis=0) / np.minimum(slots, _USUAL_SLOTS)[:, None]
         self._busy += np.nansum(10 ** (total_db(levels_db) / 10) - self._busy, axis=0) / np.minimum(slots, _BUSY_SLOTS)
-        return Window(
-            sketched, self._floors_db, self._usual_db, 10 * np.log10(np.where(self._busy > 0, self._busy, np.nan))
-        )
+        is_held = (self._dropout_windows > 0) & (self._dropout_windows <= _HELD_WINDOWS)
+        floors_db = np.where(is_held[:, None], self._before_dropout_db, self._floors_db)
+        return Window(sketched, floors_db, self._usual_db, 10 * np.log10(np.where(self._busy > 0, self._busy, np.nan)))
+
+    def _undo_dropouts(self, lows_db: Floats) -> None:
+        """Notes dropouts, and gives a node that is back its old floor. With the dropout's it would seem the nearest."""
+        earlier_db = self._recent_floors_db[0]
+        falls_db = quantile(earlier_db - self._floors_db, 0.5, axis=1)
+        may_drop = (self._slots > _SETTLED_SLOTS) & (self._dropout_windows == 0)
+        has_dropped = may_drop & (falls_db - quantile(falls_db, 0.5) > _DROPOUT_DB)
+        self._before_dropout_db[has_dropped] = earlier_db[has_dropped]
+        self._recent_lows_db = np.concatenate([self._recent_lows_db[1:], lows_db[None]])
+        least_db = np.fmin.reduce(self._recent_lows_db)
+        is_back = quantile(self._before_dropout_db - least_db, 0.5, axis=1) < _AUDIBLE_DB
+        self._floors_db[is_back] = np.fmin(self._before_dropout_db, least_db)[is_back]
+        self._before_dropout_db[is_back] = np.nan
+        self._dropout_windows = (self._dropout_windows + 1) * np.isfinite(self._before_dropout_db[:, 0])
+        self._recent_floors_db = np.concatenate([self._recent_floors_db[1:], self._floors_db[None]])
 
     def _widen(self, nodes: int) -> None:
         if more := nodes - len(self._slots):
-            self._floors_db = np.pad(self._floors_db, ((0, more), (0, 0)), constant_values=np.nan)
+            self._floors_db, self._before_dropout_db = (
+                np.pad(it, ((0, more), (0, 0)), constant_values=np.nan)
+                for it in (self._floors_db, self._before_dropout_db)
+            )
+            self._recent_floors_db, self._recent_lows_db = (
+                np.pad(it, ((0, 0), (0, more), (0, 0)), constant_values=np.nan)
+                for it in (self._recent_floors_db, self._recent_lows_db)
+            )
             self._usual_db = np.pad(self._usual_db, ((0, more), (0, 0)))
             self._busy, self._slots = np.pad(self._busy, (0, more)), np.pad(self._slots, (0, more))
+            self._dropout_windows = np.pad(self._dropout_windows, (0, more))

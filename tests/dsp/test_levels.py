@@ -1,0 +1,48 @@
+"""A node's noise floor, through a dropout of its microphone."""
+
+import numpy as np
+import pytest
+
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.dsp.tracking.levels import LevelHistory
+from micmesh.dsp.tracking.sketch import BANDS, BINS, Sketched
+from micmesh.dsp.tracking.track import REFRESH_SLOTS
+
+
+def floors_db(*spells: tuple[float, list[float]]) -> list[float]:
+    """By node, after those spells of so many seconds at such levels."""
+    history = LevelHistory()
+    for seconds, levels_db in spells:
+        by_node = np.tile(np.array(levels_db, np.float32), (REFRESH_SLOTS, 1))
+        phasors = np.zeros((BINS, *by_node.shape), np.complex64)
+        sketched = Sketched(phasors, np.repeat(by_node[..., None], BANDS, axis=2), by_node, by_node, by_node)
+        for _ in range(round(seconds / SLOT_S / REFRESH_SLOTS)):
+            window = history.window(sketched, REFRESH_SLOTS)
+    return [float(it) for it in window.floors_db[:, 0]]
+
+
+USUAL, DROPPED = [-60.0, -60.0, -60.0], [-110.0, -60.0, -60.0]
+
+
+@pytest.mark.parametrize(("away_s", "back_s"), [(1, 0.25), (20, 0.25), (1, 40), (60, 3)])
+def test_a_node_that_is_back_from_a_dropout_has_its_old_floor(away_s: float, back_s: float) -> None:
+    assert floors_db((6, USUAL), (away_s, DROPPED), (back_s, USUAL)) == pytest.approx(USUAL, abs=1)
+
+
+def test_a_floor_follows_a_gain_that_stays_down() -> None:
+    assert floors_db((6, USUAL), (32, DROPPED)) == pytest.approx(DROPPED, abs=1)
+
+
+def test_floors_follow_at_once_when_the_whole_room_falls_quiet() -> None:
+    assert floors_db((6, [-20.0] * 3), (0.25, USUAL)) == pytest.approx(USUAL, abs=1)
+
+
+def test_a_near_talkers_first_pause_is_no_dropout() -> None:
+    assert floors_db((3, [-20.0, -55.0, -55.0]), (0.25, USUAL)) == pytest.approx(USUAL, abs=1)
+
+
+@pytest.mark.xfail(strict=True, reason="N134: a shallow, an early or a long dropout still lowers the floor")
+@pytest.mark.parametrize(("before_s", "away_s", "level_db"), [(6, 1, -80.0), (3, 1, -110.0), (6, 60, -110.0)])
+def test_a_node_has_its_old_floor_at_once_after_any_dropout(before_s: float, away_s: float, level_db: float) -> None:
+    dropped = [level_db, *USUAL[1:]]
+    assert floors_db((before_s, USUAL), (away_s, dropped), (0.5, USUAL)) == pytest.approx(USUAL, abs=1)
