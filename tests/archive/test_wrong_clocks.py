@@ -248,6 +248,21 @@ def test_nothing_expires_while_only_a_silent_server_may_know_that_the_retention_
     assert frames_on_disk(room) == frames_read(room) == 300
 
 
+def test_expired_sound_raises_the_alarm_behind_older_sound_that_was_stored_under_a_late_date() -> None:
+    """The gateway's clock has stood still since, so only the servers' date shows it."""
+    room, ahead_s = ScriptedRoom("fir"), 2.0 * DAY_S
+    for server in room.archive.servers:
+        server.now_s = lambda: room.now + ahead_s
+    at_once(room.archive.open("fir").publish(Rules(retention=Retention(room.now, DAY_S))))
+    for _ in range(2):
+        said, client = meeting("fir", room.now + 60), room.archive.connect("fir")
+        room.now = said.now
+        assert all(client.exchange(request)[1].stored for request in said.requests)
+        ahead_s = 0
+    ahead_s = 2.0 * DAY_S
+    assert at_once(Expiry(cared_for(room)).is_held_up())
+
+
 def test_sound_that_the_dates_withhold_can_be_deleted(servers: Servers) -> None:
     """Or a longer retention would bring it back."""
     asyncio.run(store(servers, meeting("fir", time.time() - 80).requests))

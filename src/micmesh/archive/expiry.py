@@ -53,11 +53,13 @@ class Expiry:
         await mend(self._union, page, deep=False)
 
     async def is_held_up(self) -> bool:
-        """Whether the oldest sound that is kept has long expired, by this machine's date or by the servers'."""
+        """Whether any sound that is kept has long expired, by this machine's date or by the servers'."""
         union = self._union
         own, theirs = (it - union.rules.retention.seconds - _PATIENCE_S for it in (union.unix_s(), union.servers_told))
-        oldest = await anext(sound_before(union, max(own, theirs), self._first_page), None)
-        return oldest is not None and (oldest.earliest < own or oldest.dated_at < theirs)
+        async for label in sound_before(union, max(own, theirs), self._first_page):
+            if label.earliest < own or label.dated_at < theirs:  # the oldest may have been stored under a wrong date
+                return True
+        return False
 
 
 async def sound_before(union: Union, at: float, first_page: int = 0) -> AsyncGenerator[Label, None]:
