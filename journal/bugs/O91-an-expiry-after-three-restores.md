@@ -7,7 +7,9 @@ Found by: [the seeded stories of whole meetings](../life.md), played by a develo
 **How it showed.** In seed 85219 the proxy's folder is restored twice during a meeting, and a year after its close from a backup that lacks it. Every machine's date is wrong meanwhile. When all faults were over and every doubt
 had been settled, 96 of its frames were still on a disk, though the meeting should have expired.
 
-**Cause.** It has not been traced, nor has it been shown that the story's own reckoning of the expiry is right.
+Seed 78139 ends alike. There a meeting that the folder lacked was given no length, since another had come to have the same opening time, and it expired with none of its sound.
+
+**Cause.** Seed 85219 has not been traced, nor has it been shown that the story's own reckoning of the expiry is right.
 
 **Fix.** None has been tried, so a fix is left to try. `python -m tests.life 85219` tells the story step by step.
 
