@@ -87,8 +87,24 @@ The causes were found in these same rooms, and misses come in runs: one of the f
 Afterwards 17 fresh rooms were played at aa78d87 and at e5e6756, which has other fixes too (seeds 7900 to 7916: 16 nodes, 50 s, and two of four talkers swap seats). They missed 127 of 20,704 frames, and then 105 of 20,624: 1.3 ± 0.6 fewer in a room.
 Gain changed by 0.0 ± 0.2 dB, and `degraded_share` by 0.1 points. `leak_db` rose by 10 ± 3 dB, from a mean of -39, though all the sound that leaked rose by only 5%. Most of that was in doubts, and why was not traced.
 
-**No fresh day was run, so the aim of half the misses has not been shown.** The scripts were not committed.
+The scripts were not committed. The 40 rooms of the first table were then played once more, without words, just after N175's fix.
+
+| | 0b20f5c | 1ac415f | With the third batch |
+|---|--:|--:|--:|
+| Misses, in all | 294 | 191 | 189 |
+| By identity | 195 | 112 | 84 |
+| `snr_checked`, in all | 128,711 | 128,868 | 128,773 |
+| Ghost streams, in all | 22 | 16 | 17 |
+| Unlinked changes, in all | 9 | 8 | 5 |
+| Wrong links, in all | 0 | 1 | 0 |
+| `degraded_share`, mean, % | 0.99 | 1.13 | 1.02 |
+| `gain_db` | 9.3 | 9.7 | 9.7 |
+| `leak_db` | -23.6 | -22.6 | -21.7 |
+| `kbps_mean` | 2,619 | 2,633 | 2,576 |
+
+**The third batch did not lower the total, which is 64% of 0b20f5c's, and 1 frame in 680.** Two of these rooms had been used in tracing, and only totals could be compared. Leak rose by a further 0.9 dB.
+No other promise was broken. The five rooms with a roving microphone gained 6.4, 2.5, 2.4, 1.0 and **-5.7 dB** (panel 6116, not traced), and hold 46 of the misses.
 
 ## Not measured
 
-Tidy days, processor time, real processes, whole halls, and a whole day at any commit after 1ac415f. The one later change to identity left the scores of 22 replayed rooms as they were.
+Tidy days, processor time, real processes, whole halls, and word errors after 1ac415f.

@@ -72,6 +72,9 @@ The stories and the oracle changed up to 047defe, and again from 20a2f18 to 374d
 | d89eabf6 | 77000 to 77449 | 0 | |
 | with M72 | 100 to 176, and on to 199 once mended | 1 | M73, in seed 176 |
 | 9f136dde | 79000 to 79119 | 0 | |
+| with one fix after another, from aa78d87 | some 2,100, from 80000 | 7 seen | O70, O72, O73, O91, and three of O71's kind |
+| **a58268e2, less N145's fix** | **78000 to 78999** | **3** | O62, O63 and O91's kind. Each kept sound that should have gone, and none destroyed any. |
 
-So the last run of a thousand stories did not all pass: one destroyed 28 frames with no order. That was fixed in cbd76f8c, where its seed passes, and 450 fresh stories have passed since, but not a thousand.
+So no run of a thousand stories has passed whole. The last saved 667,600 frames and destroyed none without an order, but three of its stories kept sound too long. O63 has been fixed since.
+Testers with real processes found ways to destroy sound that these stories had missed: see [the attacks](attacks.md).
 The stories that hung before 701ada4 were not all traced; Q8 and Q13 explain two.

@@ -1,6 +1,6 @@
 # N117: One late frame stopped all live sound while an erasure waited for the archive
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of N61's fix
 
@@ -13,3 +13,7 @@ Found by: a tester of N61's fix
 **Test.** The end of `tests/proxy/test_old_folders.py::test_no_client_hears_a_talker_who_was_erased_in_an_outage_as_the_gateway_catches_up`.
 
 **Cost.** That gap says `deleted`, also for others' speech that the search then spares. A live client, and so the captions, lacks the outage up to the order. History has what was spared.
+
+**What remains.** That gap is a wrong answer, and the frame's `saved` follows it. [The check of the promises](../promise-checks.md) met it on seed 870002, in 93 frames that the archive keeps. The fix stays, since an erased talker
+was heard before N61's fix, and all live sound stopped before this one. A fix is left to try: hold back only the late streams until the search ends, and let the present ones go on.
+`test_no_client_is_told_that_a_late_frame_is_deleted_before_the_search_has_said_so` is expected to fail.

@@ -5,7 +5,7 @@ import pytest
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.levels import LevelHistory
-from micmesh.dsp.tracking.sketch import BANDS, BINS, Sketched
+from micmesh.dsp.tracking.sketch import BANDS, BINS, SILENCE_DB, Sketched
 from micmesh.dsp.tracking.track import REFRESH_SLOTS
 
 
@@ -27,6 +27,11 @@ USUAL, DROPPED = [-60.0, -60.0, -60.0], [-110.0, -60.0, -60.0]
 @pytest.mark.parametrize(("away_s", "back_s"), [(1, 0.25), (20, 0.25), (1, 40), (60, 3)])
 def test_a_node_that_is_back_from_a_dropout_has_its_old_floor(away_s: float, back_s: float) -> None:
     assert floors_db((6, USUAL), (away_s, DROPPED), (back_s, USUAL)) == pytest.approx(USUAL, abs=1)
+
+
+def test_a_node_that_has_been_off_for_long_is_in_no_dropout_when_it_returns() -> None:
+    off = [float(SILENCE_DB), *USUAL[1:]]
+    assert floors_db((6, USUAL), (120, off), (3, USUAL)) == pytest.approx(USUAL, abs=1)
 
 
 def test_a_floor_follows_a_gain_that_stays_down() -> None:

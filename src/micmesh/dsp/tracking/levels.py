@@ -80,7 +80,8 @@ class LevelHistory:
         self._floors_db[is_back] = np.fmin(self._before_dropout_db, least_db)[is_back]
         self._before_dropout_db[is_back] = np.nan
         self._dropout_windows = (self._dropout_windows + 1) * np.isfinite(self._before_dropout_db[:, 0])
-        self._recent_floors_db = np.concatenate([self._recent_floors_db[1:], self._floors_db[None]])
+        heard_floors_db = np.where(np.isnan(lows_db), np.nan, self._floors_db)  # an absent node's floor only rises
+        self._recent_floors_db = np.concatenate([self._recent_floors_db[1:], heard_floors_db[None]])
 
     def _widen(self, nodes: int) -> None:
         if more := nodes - len(self._slots):
