@@ -73,7 +73,7 @@ The stories and the oracle changed up to 047defe, and again from 20a2f18 to 374d
 | with M72 | 100 to 176, and on to 199 once mended | 1 | M73, in seed 176 |
 | 9f136dde | 79000 to 79119 | 0 | |
 | with one fix after another, from aa78d87 | some 2,100, from 80000 | 7 seen | O70, O72, O73, O91, and three of O71's kind |
-| **a58268e2, less N145's fix** | **78000 to 78999** | **3** | O62, O63 and O91's kind. Each kept sound that should have gone, and none destroyed any. |
+| **a58268e2, less N145's fix** | **78000 to 78999; real, 88000 to 88029** | **3; 0** | O62, O63 and O91's kind. Each kept sound that should have gone, and none destroyed any. |
 
 So no run of a thousand stories has passed whole. The last saved 667,600 frames and destroyed none without an order, but three of its stories kept sound too long. O63 has been fixed since.
 Testers with real processes found ways to destroy sound that these stories had missed: see [the attacks](attacks.md).

@@ -1,83 +1,80 @@
 # Bugs
 
 One file for each bug that was known at 0b20f5c or has been found since: how it showed, its cause, its fix, its test and what the fix cost.
-A bug that was found twice has two ids. Letters A to L are of the review of 0b20f5c, and later letters came of mending those.
+A bug that was found twice has two ids. Letters A to L are of the review of 0b20f5c, and later letters came of mending those. N is for what testers found with real processes.
 What is open or partly fixed is in the README's [known issues](../../README.md#known-issues), worst first.
 
-## Open: 27
+## Open: 9
 
 | Id | What happened |
 |---|---|
-| [A7](A7-the-1-db-promise-is-missed.md) | The 1 dB promise is missed |
-| [B13, A3](B13-A3-live-frames-in-a-jam.md) | In a jam, live frames are on no disk but the gateway's |
-| [C7, A6](C7-A6-frames-wait-for-the-lease.md) | Frames are withheld though the gateway has them |
 | [C10](C10-a-plan-that-was-never-told.md) | A client without `epoch=` misses a plan that was stored and never told |
-| [F4](F4-one-voice-becomes-two-people.md) | One voice that goes to and fro becomes two people |
-| [F6](F6-a-passthrough-can-miss.md) | A passthrough can miss the 1 dB promise |
 | [G10](G10-missed-card-delays.md) | The survey misses some late cards, and fits the rest only roughly |
-| [L12](L12-over-4-mbps-for-a-second.md) | A room can offer over 4,000 kbps in its worst second |
-| [Q9](Q9-a-forgotten-meeting-never-expires.md) | A meeting that the proxy's folder lacks never expires |
-| [Q10](Q10-a-waiting-erasure-leaves-the-voice.md) | While an erasure waits, the voice is still in the others' streams |
-| [Q16](Q16-a-restored-meeting-expires-late.md) | A meeting that is open in a restored folder can expire late |
-| [Q30](Q30-a-restore-forgets-what-a-keeper-has.md) | A restore forgets the deletion of sound that only an absent keeper has |
+| [N176](N176-a-plain-hall-is-taken-for-late-cards.md) | A large hall of prompt cards is sometimes taken for one of late cards |
+| [O62](O62-a-stream-deleted-before-its-search.md) | An erased talker stays in the others' streams if their own stream is deleted first |
+| [O91](O91-an-expiry-after-three-restores.md) | A meeting's sound outlived its retention after three restores and wrong dates |
 | [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
-| [Q40](Q40-a-gateway-takes-new-frames-for-expired.md) | A gateway whose date is behind takes its new frames for expired, and saves none |
 | [R31](R31-a-seam-where-room-time-began-anew.md) | A stitched stream skips or repeats up to 32 ms where every node has rebooted in an outage |
-| [R32](R32-a-missed-mute-is-heard-until-it-is-answered.md) | A missed mute can be heard live until its order is answered |
-| [T11](T11-a-stream-goes-on-after-its-takeover.md) | In a split room, a stream goes on after its takeover |
 | [X2](X2-the-plans-before-the-first-frame.md) | A client that asks for the whole history without `epoch=` misses the first plans |
-| [X3](X3-a-kill-is-dated-before-it-lands.md) | The audit blames a gateway for a frame that left while it was being killed |
-| [X4](X4-the-best-microphone-coordinates.md) | A fallback is far below the best microphone |
-| [X5](X5-too-many-streams-in-an-echoing-room.md) | Three talkers get up to eight streams, and their heads are overloaded |
-| [X11](X11-no-end-for-a-successor-without-frames.md) | A resumed client gets the link of a successor that has no frames, and never its `end` |
-| [X12](X12-a-successor-dated-by-a-fresh-clock.md) | A successor's first frames are misdated if the announcement has gone |
-| [X20](X20-a-link-into-the-next-meeting.md) | A gateway that was away at a close links a talker into the next meeting |
-| [X21](X21-nobody-is-found-in-a-jam.md) | Speech is lost if every node reboots in a jam |
-| [Y14](Y14-sound-from-before-any-gateway-is-misdated.md) | Sound from long before a time base's first gateway is misdated |
-| [Z40](Z40-speech-twice-after-a-reboot-and-a-cut.md) | Speech comes twice if the gateway is cut off just after every node has rebooted |
+| [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 
-## Partly fixed: 36
+## Partly fixed: 51
 
 | Id | What happened |
 |---|---|
 | [A1](A1-every-node-reboots-in-an-outage.md) | Speech was lost when every node rebooted while the gateway was away |
 | [A2](A2-a-mute-in-an-outage.md) | A mute while the gateway was away lost the speech from before it |
+| [A7](A7-the-1-db-promise-is-missed.md) | The 1 dB promise is missed |
 | [A11](A11-wiped-keepers-and-booted-leaders.md) | A `saved` named a wiped node, and a rebooted node led with an old epoch |
-| [B4](B4-one-date-expired-the-archive.md) | One wrong date expired a room's whole archive |
 | [B15](B15-erasing-on-a-full-disk.md) | A keeper with a full disk lost a whole file by erasing one frame |
 | [C1, A5, K7](C1-A5-K7-late-frames-at-a-takeover.md) | Readers dropped frames that came late at a takeover |
 | [C2, A4](C2-A4-streams-that-a-client-never-named.md) | A resumed client was never sent whole saved streams |
-| [C8, A9](C8-A9-a-resting-head-keeps-its-streams.md) | A head rested for up to 72 s, and kept its streams meanwhile |
-| [D8](D8-two-crystals-confirm-room-time.md) | A stolen node could move the room's calendar, and stop the room for good |
-| [D13](D13-no-meeting-no-history.md) | An `audio` token heard past meetings once the proxy had lost its folder |
+| [C7, A6](C7-A6-frames-wait-for-the-lease.md) | Frames are withheld though the gateway has them |
+| [D8](D8-two-crystals-confirm-room-time.md) | Stolen nodes could move the room's calendar, and stop the room for good |
+| [D11](D11-rosters-remember-removals.md) | A change to an old roster let a revoked node back in |
+| [E1](E1-a-tone-is-not-clipping.md) | A tone of 3 s turned the room's filtering off for five minutes |
 | [E7](E7-a-recording-given-twice.md) | A recording that was there twice ruined `micmesh separate` |
-| [E11](E11-nearly-16-khz.md) | Sound at nearly 16 kHz was dated seconds wrongly |
-| [F1](F1-a-successor-judged-by-its-fallbacks.md) | The checkers gave a successor to the wrong talker |
-| [F2](F2-a-head-in-doubt-muted.md) | The guard muted frames that it knew to be risky |
+| [F4](F4-one-voice-becomes-two-people.md) | One voice that went to and fro became two people |
+| [F6](F6-a-passthrough-can-miss.md) | A passthrough can miss the 1 dB promise |
 | [G1, A10](G1-A10-where-the-talker-was.md) | Old sound was fetched from where the talker is now |
 | [G2](G2-dropped-samples.md) | After a card dropped samples, 1.6 s of sound were given as another moment's |
 | [G3, A13](G3-A13-clocks-kept-their-errors.md) | A clock kept its error for ever |
-| [G6](G6-card-delays-and-power-cuts.md) | Late cards lost their delays in a power cut |
 | [G8](G8-the-survey-misfires.md) | The survey took prompt cards for late ones |
 | [G11](G11-the-rate-of-room-time.md) | Room time's rate ran away while masters kept dying |
 | [H2, A12](H2-A12-a-link-was-never-told.md) | A talker was recognised, and nobody was told |
-| [H5, E5](H5-E5-a-knock-stopped-captions.md) | One knock took a talker out of the captions for minutes |
 | [I9](I9-back-to-a-lower-term.md) | Epochs fell when the proxy went back to an older leader |
 | [L1](L1-neighbours-lose-their-streams.md) | In an echoing hall, people who sit still lose their streams |
 | [L2](L2-late-senders-taken-for-a-queue.md) | A room stayed at congestion level 5 after an overload |
+| [L6](L6-strangers-at-enrolment-and-ports.md) | A stranger could be approved, take new nodes, or race for a port |
 | [L11](L11-breaches-that-were-not-traced.md) | Breaches with no known cause |
+| [L12](L12-over-4-mbps-for-a-second.md) | A room can offer over 4,000 kbps in its worst second |
 | [L13](L13-what-the-checkers-did-not-see.md) | The checkers were blind to lost speech and to splits |
-| [M10](M10-a-verdict-took-another-meeting.md) | `settle --erase` destroyed more than the person had decided |
-| [M31](M31-clocks-that-leap-together.md) | Clocks that were set on together expired a meeting that had just closed |
-| [Q15](Q15-retention-of-sound-dated-behind.md) | `archive retain` destroys sound that a gateway has dated too early |
+| [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
+| [N62, N66](N62-a-tombstone-on-a-silent-server.md) | A deleted meeting was served while the only server with its tombstone was off |
+| [N117](N117-a-late-frame-stopped-the-present.md) | One late frame stopped all live sound while an erasure waited for the archive |
+| [N134](N134-a-dropout-lowers-the-floor.md) | One microphone that was faint for a second took away the gain of all talkers |
+| [N145](N145-a-restart-while-ended-streams-wait.md) | A restart of the gateway, as it began to catch up, lost the ended streams that it had not begun |
+| [N161](N161-withdrawn-in-an-outage-and-restored.md) | A code that was replaced while the archive was away came back with a restore |
+| [N163](N163-hours-that-ran-out-with-no-witness.md) | A replaced proxy that got the archive back first destroyed a meeting that no register had |
+| [O42](O42-new-sound-under-an-old-deletion.md) | New sound with an old date falls under an old deletion |
+| [O72](O72-an-end-before-its-stream.md) | An `end` that was dated before its stream hid that stream's frames from a reading of the whole archive |
 | [S2](S2-a-flood-from-the-operators-address.md) | A mute waits behind TLS greetings from the operator's own address |
-| [S11](S11-a-recorded-announcement-sets-the-clock-back.md) | A stolen node's recording of an announcement sets the room's clock back |
 | [T10](T10-two-clocks-at-a-plain-link.md) | Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ |
+| [T11](T11-a-stream-goes-on-after-its-takeover.md) | In a split room, a stream goes on after its takeover |
+| [U50](U50-a-suspended-machine.md) | A machine that was suspended took the room's time back |
+| [U52](U52-a-microphone-that-dies.md) | A microphone that dies in mid-speech takes two seconds of its talker with it |
+| [V70](V70-a-stream-waited-for-its-best-microphone.md) | A stream waited for its best microphone without end |
+| [W70](W70-alike-voices-became-one-person.md) | Two people whose voices are alike were taken for one |
+| [X4](X4-the-best-microphone-coordinates.md) | A fallback is far below the best microphone |
+| [X5](X5-too-many-streams-in-an-echoing-room.md) | Three talkers got up to eight streams, and their heads were overloaded |
+| [X21](X21-nobody-is-found-in-a-jam.md) | Speech is lost if every node reboots in a jam |
+| [X51](X51-a-restore-revives-tokens.md) | Restoring the proxy's folder brings back revoked tokens and replaced codes |
+| [X57](X57-live-frames-with-no-copy.md) | A gateway that dies takes along the live frames that have no copy yet |
 | [Y10](Y10-erased-sound-was-fetched.md) | Sound that was erased while the gateway was away reached live clients |
 | [Y12](Y12-a-second-takeover-in-a-split.md) | A split made a second takeover while the archive was away |
-| [Z1](Z1-a-drop-while-a-node-starts.md) | A drop in a node's first seconds misdated up to 38 s of its sound |
+| [Z40](Z40-speech-twice-after-a-reboot-and-a-cut.md) | Speech comes twice if the gateway is cut off just after every node has rebooted |
 
-## Fixed: 144
+## Fixed: 277
 
 | Id | What happened |
 |---|---|
@@ -85,6 +82,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [B1, D3](B1-D3-orders-dated-by-a-wrong-clock.md) | A gateway that booted with its clock behind misdated every order |
 | [B2, D1](B2-D1-a-restore-erased-later-meetings.md) | Restoring the proxy's folder erased every meeting since the backup |
 | [B3, D2](B3-D2-one-date-expired-meetings.md) | One wrong date expired every meeting |
+| [B4](B4-one-date-expired-the-archive.md) | One wrong date expired a room's whole archive |
 | [B5](B5-a-tombstone-reached-the-future.md) | One clock that was ahead erased all future sound |
 | [B6, K8](B6-K8-delete-deleted-nothing.md) | `archive delete` said that it had deleted, and had not |
 | [B7](B7-a-second-erasure-took-the-others.md) | A second erasure of a talker took the others' speech |
@@ -93,6 +91,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [B10](B10-commands-passed-undone-work.md) | Commands exited with 0 though their job was not done |
 | [B11, E2](B11-E2-a-full-archive.md) | A full archive could not delete, and one failed write stopped saving for good |
 | [B12](B12-keepers-lacked-the-audio.md) | Behind a delay, a frame took over 1 s to reach two keepers |
+| [B13, A3](B13-A3-live-frames-in-a-jam.md) | In a jam, live frames are on no disk but the gateway's |
 | [B14](B14-own-scrub-cursor.md) | One server that took no writes stopped the scrub of all three |
 | [B16](B16-spread-no-other-room.md) | Spreading the archive removed copies of another room |
 | [B17](B17-note-the-day-again.md) | A server that had lost its note of a day passed the scrub |
@@ -102,6 +101,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [C4](C4-frames-before-their-link.md) | A successor's frames came before its link |
 | [C5](C5-a-takeover-was-too-sure.md) | A takeover repeated over 1 s |
 | [C6](C6-gateways-deposed-each-other.md) | Two gateways deposed each other for as long as a room was split |
+| [C8, A9](C8-A9-a-resting-head-keeps-its-streams.md) | A head rested for up to 72 s, and kept its streams meanwhile |
 | [C9](C9-a-term-from-the-future.md) | A clock that was ahead made epochs fall later |
 | [C11](C11-a-vanished-stream-never-ended.md) | A stream that had vanished never ended |
 | [C12](C12-whole-streams-twice.md) | The Python client got whole streams twice |
@@ -109,33 +109,38 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [C14](C14-a-loop-of-links.md) | `same_talker` links formed a loop |
 | [C15](C15-epoch-0-read-the-whole-archive.md) | `epoch=0` read the whole archive before any live frame |
 | [C16](C16-a-break-before-the-first-frame.md) | A client that reconnected before its first frame missed speech |
+| [C17](C17-sound-that-waits-for-room-time.md) | A node drops sound that has waited over 30 s for room time |
 | [D4](D4-expired-sound-stayed-in-memory.md) | An expired meeting's last minute was served without end |
 | [D5](D5-guard-the-gateways-port.md) | With no token, anyone could block a mute or crash a gateway |
 | [D6, K2, K3, L15](D6-K2-K3-L15-a-missed-mute-was-replayed.md) | A missed mute was replayed and exported |
 | [D7](D7-no-nodes-confirmed-a-mute.md) | A mute was confirmed by 0 of 0 nodes |
 | [D9](D9-a-recorded-order-switched-microphones-on.md) | A stolen node switched the microphones on with a recorded order |
 | [D10](D10-voices-outlived-the-close.md) | Voices outlived the close |
-| [D11](D11-rosters-remember-removals.md) | A change to an old roster let a revoked node back in |
 | [D12](D12-believe-a-gateway-less.md) | Whoever ran one room's gateway could harm every room |
+| [D13](D13-no-meeting-no-history.md) | An `audio` token heard past meetings once the proxy had lost its folder |
 | [D14](D14-nodes-kept-a-deleted-meeting.md) | Nodes kept two minutes of a deleted meeting |
 | [D15](D15-strangers-work-in-turns.md) | With no token, anyone could make every room 2 s late |
-| [E1](E1-a-tone-is-not-clipping.md) | A tone of 3 s turned the room's filtering off for five minutes |
 | [E3, E4](E3-E4-a-network-that-goes-away.md) | A network that went away ended every node, and a new interface left a station deaf |
 | [E6](E6-a-folder-that-is-not-ascii.md) | The archive could not start under a folder named Büro |
 | [E8](E8-a-late-launcher-and-flaky-tests.md) | A launcher that rejoined late hung, and four tests failed on a busy machine |
 | [E9](E9-another-scale.md) | `Pipeline` found nobody in 16-bit values held as floats |
 | [E10](E10-an-empty-key.md) | A first start on a full disk spoiled every later start |
+| [E11](E11-nearly-16-khz.md) | Sound at nearly 16 kHz was dated seconds wrongly |
 | [E12](E12-a-paused-node-exits.md) | A node that was paused for over 5 s could exit when it resumed |
 | [E13](E13-seconds-of-sound.md) | `sound_s` was twice the truth, and a `.raw` file gave a traceback |
 | [E14](E14-no-signal-no-way-back.md) | After a jam, a small room stayed degraded for good |
 | [E15](E15-a-full-scratch-disk.md) | A full `TMPDIR` ended `micmesh separate` with a bus error |
+| [F1](F1-a-successor-judged-by-its-fallbacks.md) | The checkers gave a successor to the wrong talker |
+| [F2](F2-a-head-in-doubt-muted.md) | The guard muted frames that it knew to be risky |
 | [F3](F3-an-unheard-double-stayed.md) | A double that no head had reported on stayed for ever |
 | [G4](G4-the-past-was-misdated.md) | A gateway that had been away misdated the past |
 | [G5](G5-old-blocks-cut-again.md) | A node that was long paused gave sound of the wrong moment |
+| [G6](G6-card-delays-and-power-cuts.md) | Late cards lost their delays in a power cut |
 | [G7](G7-a-click-in-an-early-copy.md) | A frame that was sent ahead could end in a click |
 | [G9](G9-false-alarms-of-the-checker.md) | The checker failed frames that were right |
 | [H1](H1-outage-words-under-wrong-names.md) | What was said in an outage was repeated under other people's names |
 | [H4](H4-a-guessed-link-erased-a-talker.md) | A guessed link overruled a name, or erased another person |
+| [H5, E5](H5-E5-a-knock-stopped-captions.md) | One knock took a talker out of the captions for minutes |
 | [H6](H6-everybody-under-one-name.md) | A room that could not be separated went under one person's name |
 | [H7](H7-names-lost-with-a-late-gateway.md) | Names were lost if the gateway came back after the nodes |
 | [H8](H8-the-pages-transcript-repeats.md) | The page's transcript had a takeover's repeat twice |
@@ -170,20 +175,91 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [L3](L3-a-server-takes-all-memory.md) | One flipped bit made an archive server take all memory |
 | [L4](L4-decoded-again.md) | A rescued frame that was decoded again could fail a whole export |
 | [L5](L5-an-idle-rooms-time-went-back.md) | An idle room's time could go back after a blackout |
-| [L6](L6-strangers-at-enrolment-and-ports.md) | A stranger could be approved, take new nodes, or race for a port |
 | [L7](L7-the-survey-of-a-large-room.md) | The survey of sound cards held up a large room's coordinator |
 | [L8](L8-false-rot-after-an-erasure.md) | An erasure raised the alarm that a disk was damaged |
 | [L9](L9-a-new-meeting-got-the-last-ones-talkers.md) | A meeting that opened while the gateway was away got the last meeting's talkers |
 | [L10](L10-a-frozen-recogniser.md) | A frozen recogniser was not noticed, and captions waited for a dead archive |
-| [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
 | [M1](M1-an-erasure-after-an-outage-took-everyone.md) | Erasing a talker just after an outage took everyone's unsaved speech |
+| [M10](M10-a-verdict-took-another-meeting.md) | `settle --erase` destroyed more than the person had decided |
 | [M11](M11-only-a-hundred-were-withheld.md) | Of over 100 spans to withhold, the oldest were served |
 | [M12](M12-an-upgrade-expired-a-room-that-was-behind.md) | An upgrade expired the meetings of a room whose clock had been behind |
 | [M13](M13-an-old-tombstone-took-the-future.md) | An old tombstone of the whole room still took its future |
 | [M14](M14-archive-delete-left-sound.md) | `archive delete` left sound that it had been told to delete |
 | [M15](M15-a-restored-meeting-swallowed-the-next.md) | With the proxy's date behind, a restored meeting took in the next one |
 | [M30](M30-an-erasure-given-again.md) | An erasure that was given again destroyed a stream that nobody had named |
+| [M31](M31-clocks-that-leap-together.md) | Clocks that were set on together expired a meeting that had just closed |
 | [M32](M32-a-forgotten-meeting-that-went-on.md) | After a restore, what was said in a forgotten meeting was erased as a missed stop |
+| [M50](M50-withheld-for-good-after-a-restart.md) | A meeting that a wrong date had withheld stayed withheld |
+| [M51](M51-a-new-gateway-served-deleted-sound.md) | A new gateway served deleted sound that keepers handed over |
+| [M52](M52-withheld-sound-could-not-be-deleted.md) | `archive delete` refused sound that the dates withheld |
+| [M53](M53-hours-that-only-the-dates-ended.md) | Hours that only the dates had ended destroyed what was said next |
+| [M54](M54-a-stop-by-a-clock-that-had-stepped.md) | A missed close took the meeting itself, whose clock had been set on unseen |
+| [M55](M55-a-deletion-answered-before-the-gateway-knew.md) | A deletion was answered before the gateway had been told |
+| [M56](M56-a-search-took-withheld-sound-for-speech.md) | Erasing a talker took a whole meeting that the dates withheld |
+| [M70](M70-an-unseen-step-dates-sound-into-the-next-meeting.md) | An unseen step of the clock dated one meeting's sound into the next, which destroyed it |
+| [M71](M71-a-register-deletes-another-rooms-meeting.md) | One room's register deleted a meeting of another room |
+| [M72](M72-the-count-leaps-when-a-server-returns.md) | The room's count leapt when a server came back, and dates then destroyed new sound |
+| [M73](M73-a-short-retention-withholds-new-sound.md) | A short retention withheld new sound that was dated a little behind |
+| [N1](N1-inherited-frames-were-never-copied.md) | While the archive was away, inherited frames were never copied again |
+| [N2](N2-a-gateway-that-is-heard-but-deaf.md) | A talker who came and went while the gateway was heard but deaf was in no stream |
+| [N3](N3-first-words-in-an-outage.md) | A stream that began and ended in an outage lacked its first words |
+| [N5](N5-a-stall-after-a-close.md) | After a mute or a close, 6 s without progress lost all the sound that was yet to be fetched |
+| [N6](N6-a-stream-with-no-takeover-judged-by-its-fallbacks.md) | The audit gave a stream with no takeover to the wrong talker, by its fallbacks |
+| [N7](N7-only-forty-ended-streams.md) | Of the streams that came and went in a long outage, only the last 40 were fetched |
+| [N8](N8-a-talker-beyond-the-gateways-last-nodes.md) | Whoever came and went beyond the gateway's last few nodes was in no stream |
+| [N9](N9-a-reset-crashed-the-gateway.md) | A reset of its connection to an archive server could crash the gateway |
+| [N10](N10-an-older-plan-just-after-joining.md) | A client that resumed without `epoch=` just after joining was taken back to an older plan |
+| [N20, N43](N20-a-transcript-from-an-outage-is-called-whole.md) | A transcript or an export that was asked for in a gateway's outage was called whole |
+| [N21](N21-anybodys-words-in-a-talkers-lane.md) | The room's page showed words that may be anybody's under a talker's name |
+| [N22](N22-erased-words-stay-with-captions-off.md) | Erased words stayed on the room's page if its captions had been switched off |
+| [N23](N23-a-step-of-the-proxys-clock-moves-a-tokens-past.md) | A step of the proxy's clock let a token hear the past, or silenced it |
+| [N24](N24-the-last-words-in-the-next-meeting.md) | The next meeting's attendees were shown the last words of the one before |
+| [N25](N25-a-stray-made-recordings-pass-for-in-step.md) | One broken microphone made unsynchronised recordings pass for being in step |
+| [N26](N26-a-deleted-streams-captions-stay-after-a-takeover.md) | After a takeover, a deleted stream's words stayed in the captions |
+| [N27](N27-clients-gave-up-at-a-429.md) | Clients that shared a token gave up for good after a break in the network |
+| [N28](N28-talkers-out-of-order.md) | `micmesh.separate` put first whoever spoke last |
+| [N29](N29-streams-of-an-outage-had-no-talker.md) | Streams of an outage had no talker if the room had been muted and unmuted meanwhile |
+| [N30](N30-an-empty-phrase.md) | Transcripts called a plugged-in recogniser with no samples |
+| [N31, N32](N31-N32-hiss-made-a-room-inseparable.md) | Minutes of silence made a room inseparable |
+| [N40](N40-a-deletion-given-again.md) | A deletion that was given again destroyed the next span too |
+| [N41](N41-another-archives-folder.md) | Another archive's folder brought its deletions along |
+| [N42](N42-a-proxy-that-was-replaced.md) | A proxy that had been replaced destroyed its replacement's meeting |
+| [N44](N44-expired-sound-came-back.md) | Expired sound came back from the keepers once the retention was set longer |
+| [N45](N45-an-approval-revoked-the-others.md) | An approval on a replaced gateway revoked the nodes that were off |
+| [N46](N46-a-restore-undoes-an-erasure.md) | A restored folder gave an erased talker their name and a withheld stream back |
+| [N47](N47-a-verdict-timed-out.md) | `meeting settle --erase` said that it could not reach micmesh, while it destroyed the sound |
+| [N48](N48-a-doubt-after-the-close.md) | A doubt after a meeting's close refused all its exports, and another meeting's streams became its talkers |
+| [N60](N60-a-restart-forgets-that-a-stop-was-reckoned.md) | A restarted proxy forgot that it had only reckoned a stop's time, and destroyed the sound before it |
+| [N61](N61-erased-in-an-outage.md) | A talker who was erased in an outage was sent to clients as the gateway caught up |
+| [N63](N63-retain-goes-by-the-archivists-date.md) | `archive retain` destroyed sound without `--yes` if the archivist's date was early |
+| [N64](N64-the-first-second-of-a-doubted-mute.md) | The first second of a missed mute was kept and served, if the room's clock then stepped |
+| [N65](N65-released-sound-stayed-a-gap.md) | Sound that was withheld and released stayed a gap in the gateway's memory |
+| [N67](N67-an-erasure-while-the-radio-is-out.md) | Erasing a talker while the gateway heard no node took everybody's speech of the outage |
+| [N69](N69-a-deletion-beside-anothers-doubt.md) | A deletion was called done while a step of the clock had dated the meeting's sound into the next |
+| [N100](N100-a-deletion-that-every-server-lacks.md) | The proxy dropped a deletion once three servers answered, though none had its tombstone |
+| [N102](N102-a-retention-beside-a-silent-server.md) | `archive retain` destroyed sound without `--yes` if only a silent server had it |
+| [N104](N104-a-deletion-hung-on-full-disks.md) | `archive delete` was silent for minutes while another program kept all three disks full |
+| [N115](N115-hours-that-ran-out-at-a-replaced-proxy.md) | A replaced proxy whose meeting's hours ran out destroyed its replacement's meeting |
+| [N116](N116-a-suspected-streams-successor.md) | After a restore, the successor of an erased talker's stream was served |
+| [N132](N132-a-token-from-before-the-gateway-answered.md) | A token that the proxy made before its gateway had answered could still hear the past |
+| [N133](N133-the-audit-excused-too-much.md) | The audit excused a stream with no takeover, which the promise does not |
+| [N146](N146-stays-after-a-rolling-reboot.md) | After a rolling reboot in an outage, speech was saved from a far microphone |
+| [N147](N147-a-restart-as-a-partition-ends.md) | A gateway that restarted as a short partition ended forgot who had spoken beyond its few nodes |
+| [N160](N160-an-adopted-meeting-was-given-an-end.md) | A replaced proxy that adopted its replacement's open meeting destroyed the rest of it |
+| [N162](N162-a-waiting-token-was-dated-by-a-guess.md) | A token of unknown date heard the past if its client was waiting when the gateway first answered |
+| [N175](N175-prompt-cards-taken-for-late.md) | An attempt at G10 took prompt cards in a hall for late ones |
+| [N190](N190-an-absent-node-was-taken-for-a-dropout.md) | A node that had been off for over a minute was taken for a microphone that drops out |
+| [O1](O1-an-empty-signal-ended-a-head.md) | An empty signal ended a head |
+| [O2](O2-a-stop-that-was-dated-anew.md) | A restored proxy erased the last frames of a meeting that it stopped by itself |
+| [O40](O40-an-expiry-takes-new-sound-by-its-date.md) | The room's retention erased new sound that had an old date |
+| [O41](O41-keepers-bring-back-expired-sound.md) | Keepers that had been off brought back sound that had expired |
+| [O60](O60-full-servers-keep-both-copies.md) | Full servers kept the old copies beside the erased ones, and could not finish erasing |
+| [O61](O61-the-recorder-gave-up-on-a-busy-machine.md) | The lab's recorder crashed if an overloaded machine held up its first connection |
+| [O63](O63-expired-sound-with-no-alarm.md) | Expired sound was kept with no alarm |
+| [O70](O70-a-missed-mute-outlived-a-restore.md) | What was said in a missed mute could be exported, if its erasure went with the proxy's folder |
+| [O71](O71-a-term-that-expired-unnoted.md) | After O40's fix, keepers were not told of every term whose sound had expired |
+| [O73](O73-a-close-by-a-folder-that-was-muted.md) | What was said after a missed close was served, if an old folder took the room for muted |
+| [O90](O90-a-caution-that-is-no-number.md) | A `caution` that was no number raised TypeError |
 | [Q1](Q1-a-deletion-took-the-next-meeting.md) | `archive delete --all` destroyed what the room said next |
 | [Q2](Q2-a-restored-meeting-ended-too-early.md) | A restored meeting was deleted with 200, and its sound stayed |
 | [Q3](Q3-a-backup-switched-the-microphones-on.md) | A backup switched the microphones on after a confirmed close |
@@ -192,11 +268,17 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [Q6](Q6-an-erasure-took-a-strangers-word.md) | Erasing a talker took another's word between two holes |
 | [Q7](Q7-a-reboot-went-back-under-a-tombstone.md) | After a boot with an early date, new speech fell under the last tombstone |
 | [Q8](Q8-an-erasure-read-a-whole-year.md) | Erasing a talker read the archive 17,000 times |
+| [Q9](Q9-a-forgotten-meeting-never-expires.md) | A meeting that the proxy's folder lacks never expires |
+| [Q10](Q10-a-waiting-erasure-leaves-the-voice.md) | While an erasure waits, the voice is still in the others' streams |
 | [Q11](Q11-an-export-by-a-guessed-time.md) | An export by a guessed time held sound from before its meeting |
 | [Q12](Q12-hours-that-ended-early.md) | A meeting whose hours ended early lost what was said next |
 | [Q13](Q13-a-proxy-that-would-not-stop.md) | A proxy did not stop while an erasure waited for the archive |
 | [Q14](Q14-a-forgotten-meeting-went-on.md) | Deleting a restored meeting took the end of a forgotten one |
+| [Q15](Q15-retention-of-sound-dated-behind.md) | `archive retain` destroys sound that a gateway has dated too early |
+| [Q16](Q16-a-restored-meeting-expires-late.md) | A meeting that is open in a restored folder can expire late |
 | [Q17](Q17-two-stories-left-sound-readable.md) | Two stories left sound readable that an order had demanded |
+| [Q30](Q30-a-restore-forgets-what-a-keeper-has.md) | A restore forgets the deletion of sound that only an absent keeper has |
+| [Q40](Q40-a-gateway-takes-new-frames-for-expired.md) | A gateway whose date is behind takes its new frames for expired, and saves none |
 | [R1](R1-a-stale-stop-hid-later-speech.md) | A stop that came after its end hid what had been said since |
 | [R2](R2-the-other-gateway-replayed-an-erased-pause.md) | A gateway replayed a pause that had been erased while it was cut off |
 | [R10](R10-a-short-mute-was-kept.md) | A mute that ended before its gateway was found silent was kept |
@@ -206,22 +288,70 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [R14](R14-a-standby-withheld-what-was-kept.md) | A standby went on withholding sound that a person had decided to keep |
 | [R15](R15-a-slow-stop-hid-what-followed.md) | A stop that was under 3 s late hid what had been said since its end |
 | [R30](R30-a-node-denied-sound-that-was-held-up.md) | Nodes denied sound that was only held up, and it was never fetched |
+| [R32](R32-a-missed-mute-is-heard-until-it-is-answered.md) | A missed mute could be heard live until its order was answered |
+| [R50](R50-an-undated-plan-cut-a-stream-short.md) | A plan that was made without room time cut a stream short |
+| [R51](R51-a-few-nodes-never-found-anyone.md) | A few nodes that had outlived the rest never found anyone again |
+| [R52](R52-a-wrong-clock-misplaced-a-missed-mute.md) | A gateway's wrong clock made the nodes erase a whole outage |
+| [R70](R70-one-streams-pcm-had-an-earlier-meeting.md) | One stream's PCM gave an earlier meeting's sound to the next one's listeners |
+| [R71](R71-a-nameless-stream-outlived-an-erasure.md) | An erased talker's speech from a jam stayed in a nameless stream |
+| [R72](R72-a-lone-node-stayed-blind.md) | A room with one node was blind for good |
 | [S1](S1-reports-in-small-parts.md) | One gateway's report of thousands of streams stalled every room |
 | [S10](S10-a-whep-offer-probes-and-stalls.md) | A WHEP offer could make the host probe any address, or hold up all of a room's outputs |
+| [S11](S11-a-recorded-announcement-sets-the-clock-back.md) | A stolen node's recording of an announcement set the room's clock back |
 | [S12](S12-hosts-that-are-no-names.md) | A slip in `--hosts` gave a traceback, or a wait without end |
 | [S13](S13-an-unmute-that-was-held-up.md) | An unmute that was held up undid the mute that was pressed after it |
+| [S50](S50-a-status-that-said-all-was-well.md) | A room's status said that all was well when it was not |
+| [S51](S51-orders-to-a-named-gateway-were-refused.md) | A gateway with no token, reached by a name, served clients and refused every order |
+| [S52](S52-a-stolen-gateway-steered-the-pages.md) | A stolen gateway could turn a technician's click against another room |
+| [S53](S53-a-false-stream-id-ended-the-proxy.md) | A stolen gateway's stream id could end the proxy, or leave its room beyond orders |
+| [S54](S54-a-date-beyond-all-orders.md) | A stolen gateway's date left its room beyond orders for good |
+| [S55](S55-erased-words-stayed-on-a-page.md) | Erased words stayed on an open transcript, and in an export that was being made |
+| [S56](S56-a-page-deleted-another-meeting.md) | A page deleted another meeting than the one that it showed |
+| [S57](S57-one-server-counted-as-three.md) | One archive server under several names counted as several |
+| [S58](S58-a-flood-ended-a-lab-run.md) | Idle connections ended a run of the lab |
+| [S59](S59-an-offer-that-bundled-nothing.md) | A WHEP offer that bundled a medium which it lacked was answered, and logged a traceback |
+| [S60](S60-a-room-in-the-lobbys-groups.md) | One room in 2,048 raised `enrolment_attacked` for good |
+| [S70](S70-early-frames-after-a-stop.md) | Frames that were stored early after a mute or a close stayed in the archive |
+| [S71](S71-first-words-behind-a-hole.md) | A talker who began in an outage lost those words at a second restart |
+| [S72](S72-codes-filled-every-archive.md) | One room's operator could stop every room's erasures for good |
+| [S73](S73-a-thiefs-archive-stopped-its-successor.md) | What a stolen gateway left in its archive stopped every honest successor |
 | [T1](T1-an-older-plan-after-the-greeting.md) | A fresh client that resumed at once was taken back to an older plan |
 | [T2](T2-owed-sound-from-before-a-client-joined.md) | A resumed client missed owed sound from before it had joined |
 | [T3](T3-saves-of-owed-sound.md) | A client that named only frames missed the `saved` events of owed sound |
 | [T12](T12-a-plan-that-no-summary-has.md) | A client with `epoch=` missed a plan that was stored as the archive went away |
 | [T13](T13-an-older-plan-when-the-archive-returns.md) | A client without `epoch=` was taken back to an older plan when the archive returned |
+| [T50](T50-what-a-power-cut-took-back.md) | A power cut could take back an export, a revocation or an erasure |
+| [T51](T51-a-year-of-meetings-stalled-the-proxy.md) | After a year of meetings the proxy made every room seconds late |
+| [U51](U51-a-card-that-stops.md) | A reference whose card had stopped kept its place |
+| [U53](U53-words-twice-where-two-spoke-in-an-outage.md) | Where two spoke at once in an outage, a few words were shown twice |
 | [V10](V10-a-good-server-was-blamed.md) | The alarm blamed the one archive server that worked |
 | [V11](V11-no-way-to-hear-a-doubt.md) | On one machine, the owner had no way to hear what is in doubt |
 | [V12](V12-roles-that-never-left-memory.md) | Every head and coordinator that a node had been stayed in its memory |
+| [V50](V50-a-rooms-folder-under-another-name.md) | `micmesh host` ran a room's folder under another name |
+| [V51](V51-limits-with-no-alarm.md) | A room could pass its limits with no alarm |
+| [W50](W50-first-words-matched-anybody.md) | A stream born of one word was given to the next stranger |
+| [W51](W51-a-head-muted-a-place-that-the-tracker-heard.md) | A head muted a place that the tracker heard |
+| [W52](W52-a-stream-was-muted-as-it-moved.md) | A stream was muted as it moved |
 | [X1](X1-the-audit-stops-at-a-damaged-export.md) | The audit gives no verdict on a run that has lost frames |
+| [X3](X3-a-kill-is-dated-before-it-lands.md) | The audit blames a gateway for a frame that left while it was being killed |
 | [X10](X10-a-restart-in-a-mute-repeats-speech.md) | A gateway that restarts in a mute publishes earlier speech again, and links nobody |
+| [X11](X11-no-end-for-a-successor-without-frames.md) | A resumed client gets the link of a successor that has no frames, and never its `end` |
+| [X12](X12-a-successor-dated-by-a-fresh-clock.md) | A successor's first frames are misdated if the announcement has gone |
+| [X20](X20-a-link-into-the-next-meeting.md) | A gateway that was away at a close links a talker into the next meeting |
+| [X50](X50-a-revocation-on-a-full-disk.md) | A revocation on a full disk is undone by any later restart |
+| [X52](X52-the-access-log-on-a-full-disk.md) | The access log lacks what was done while the disk was full |
+| [X53](X53-the-proxy-sets-a-new-rooms-clock.md) | A proxy whose clock is ahead sets a new room's clock as far ahead |
+| [X54](X54-refusals-with-other-statuses.md) | Two refusals have statuses that the API does not list |
+| [X55](X55-a-node-that-starts-on-a-busy-machine.md) | A node that starts on a busy machine exits, and blames the sound's rate |
+| [X56](X56-a-frame-behind-a-burst-of-saved.md) | A frame grows old, unmarked, behind a burst of `saved` |
+| [X70](X70-a-stand-in-placed-by-its-neighbours.md) | The audit looked for a stand-in's frame in the wrong place |
 | [Y1](Y1-a-useless-leader-kept-the-room.md) | A leader that could serve nobody kept the room from its standby |
 | [Y2](Y2-an-end-after-a-takeover.md) | After a split, a stream that had been taken over also got an `end` |
 | [Y3](Y3-every-talker-from-node-0.md) | A stream that no node remembered was fetched from node 0 |
 | [Y11](Y11-a-leader-that-no-node-heard.md) | A leader that its standby heard, and no node did, kept the room |
 | [Y13](Y13-three-faults-of-the-explorer.md) | The explorer hid a wrong `end`, and raised two false alarms |
+| [Y14](Y14-sound-from-before-any-gateway-is-misdated.md) | Sound from long before a time base's first gateway is misdated |
+| [Y50](Y50-the-lease-outlasts-the-archive.md) | Frames that are published as the archive fails may have one copy |
+| [Y70](Y70-a-takeover-trusts-a-rolled-back-archive.md) | A takeover trusted servers that had lost the last announcement |
+| [Y71](Y71-hours-of-rescued-frames-stall-a-gateway.md) | Hours of rescued frames stall a gateway that has no keepers |
+| [Z1](Z1-a-drop-while-a-node-starts.md) | A drop in a node's first seconds misdated up to 38 s of its sound |
