@@ -647,3 +647,19 @@ At 88705aec the stories of N161 and N162 pass, in one run each.
 
 **Only read:** N69 and O73. **Not tried:** a standby gateway.
 One lead is left. A replaced proxy counts an adopted meeting's retention from its adoption, so with a very short one it may order the spare to erase a meeting that is still open.
+
+## The last fixes: dropouts, restarts, replaced proxies and codes
+At 001c3501, by someone who wrote none of them.
+
+**What broke.** [N190](bugs/N190-a-node-that-was-off-is-taken-for-a-dropout.md), which N134's fix brought: a real node that was off for 90 s was its talker's reference again 45 s after its boot, in two runs. It took 12 s with that fix undone, and 9 s after an absence of 40 s.
+
+**What held,** with real processes, in one run each.
+- The first finders' stories of N160 and N163 destroyed none of 585 and 1,162 frames. N161's old code stayed out, and N162's token got 503.
+- N161 with a restore by `cp -a`, over the folder or in its place. A plain restart of the proxy kept the code.
+- N147: the gateway kept one node, and restarted as the partition ended. The speech beyond it had its stream.
+- With one proxy, hours that ran out while the gateway was dead left no doubt. While it was cut off from the proxy, they left the doubt and the alarm that N163's page gives as its cost, over about 1 s of sound. The export was given.
+
+**What held without them.** N145: all 70 streams of a stubbed room were fetched, with a restart after 36. N134: a noise of 30 to 45 dB that stops beside one microphone changed nothing in three rooms of the library. O90: 13 kinds of `caution` were taken, or got a ValueError.
+
+**Only read,** and their own tests run: O61 and O63.
+Three leads are left, all by reading. After a mute of over a minute, the first few nodes to be heard again may meet N190. A restore by `cp -a` that happens to get the old inode back would pass N161's seal. And a proxy that dies between writing its tokens and their seal takes its folder for a copy, and changes the attendees' code.

@@ -360,3 +360,11 @@ All by reading.
 | The hostile gateway's test has a real report, not a `Mock` | As strict | It fails when `_MOST_COMPARED` is lifted. `earlier_streams` and `began_at` are empty, so it does not bound the work for those. |
 | The audit excuses only streams that a takeover joins (N133) | Stricter | By reading; its 15 planted cases pass. Any other stream answers for both talkers, by the worse margin. |
 | N61's test has one more assertion (N117) | Stricter | By reading. |
+
+## The last fixes: dropouts, restarts, replaced proxies and codes
+The fixes of N134, N145, N147, N160 to N163, O61, O63 and O90 changed no checker, and only added to the older tests. By reading:
+
+| Change | Verdict | Why |
+|---|---|---|
+| N145's own new test got cases with no archive | Slightly narrower in one case | The assertions are the same. A kept disk after four streams is now tried only with the archive away, and is given 8 s more. |
+| N134's expected failure names no exception | Loose | Any error would satisfy it, and not only a failed assertion. |

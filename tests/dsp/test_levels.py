@@ -51,3 +51,12 @@ def test_a_near_talkers_first_pause_is_no_dropout() -> None:
 def test_a_node_has_its_old_floor_at_once_after_any_dropout(before_s: float, away_s: float, level_db: float) -> None:
     dropped = [level_db, *USUAL[1:]]
     assert floors_db((before_s, USUAL), (away_s, dropped), (0.5, USUAL)) == pytest.approx(USUAL, abs=1)
+
+
+_TAKEN_FOR_A_DROPOUT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N190: its risen floor is held")
+
+
+@pytest.mark.parametrize("away_s", [40, pytest.param(90, marks=_TAKEN_FOR_A_DROPOUT)])
+def test_a_node_that_was_not_heard_for_a_while_has_its_true_floor_when_it_is_back(away_s: float) -> None:
+    spells = (6, USUAL), (away_s, [np.nan, *USUAL[1:]]), (5, USUAL)
+    assert floors_db(*spells) == pytest.approx(USUAL, abs=1)
