@@ -20,6 +20,7 @@ Each seed is written down beforehand and played once, and every run is on this p
 | 6a475fe | [850003](#seed-850003-at-6a475fe) | 10 | 12 | 44 | 103,799 | 0 |
 | 57b24ba | [860001](#seed-860001-at-57b24ba) | 10 | 16 | 40 | 100,314 | 0 |
 | aa78d87 | [870001](#seed-870001-at-aa78d87) | 10 | 6 | 50 | 99,614 | 0 |
+| 001c350 | [870002](#seed-870002-at-001c350) | 10 | 12 | 44 | 101,616 | 60 reported, all within an erasure |
 
 Ten rooms show less than 55 do. A promise that broke in one or two of the 55 could well hold in ten by chance.
 
@@ -283,10 +284,10 @@ Heads rested 121 times in the first two parts, and never in the large room. All 
 
 | Promise | Rooms | Count | Bug |
 |---|--:|---|---|
-| P24: every live frame ends up in the archive | 2 of 10 | 625 frames. Other streams have all their moments. | 620 are N1, new. 5 are [X57](bugs/X57-live-frames-with-no-copy.md). |
-| P45: a plain link repeats little | 1 of 10 | 4 links repeated 9.6 s to live clients. They are the refetch of those 620. | N1 |
+| P24: every live frame ends up in the archive | 2 of 10 | 625 frames. Other streams have all their moments. | 620 are [N1](bugs/N1-inherited-frames-were-never-copied.md), new. 5 are [X57](bugs/X57-live-frames-with-no-copy.md). |
+| P45: a plain link repeats little | 1 of 10 | 4 links repeated 9.6 s to live clients. They are the refetch of those 620. | [N1](bugs/N1-inherited-frames-were-never-copied.md) |
 | P28: no `saved` is passed over | 1 of 10 | 6 times, over all readers, for X57's frames. The five that were read said so, with `skips`. | X57 |
-| P13: never 1 dB below the best microphone | 6 of 10 | 46 of 19,333 frames in the audits, and 1 of 6,302 in the large room | 39 are N6, new: a false alarm. The rest are [A7](bugs/A7-the-1-db-promise-is-missed.md). |
+| P13: never 1 dB below the best microphone | 6 of 10 | 46 of 19,333 frames in the audits, and 1 of 6,302 in the large room | 39 are [N6](bugs/N6-a-stream-with-no-takeover-judged-by-its-fallbacks.md), new: a false alarm. The rest are [A7](bugs/A7-the-1-db-promise-is-missed.md). |
 | P12: a fallback is the best microphone | 5 of 9 | 14 of 776 seconds were over 6 dB below it, and the worst 10.5 dB | [X4](bugs/X4-the-best-microphone-coordinates.md) |
 | P10: no frame is withheld | 10 of 10 | 7,074 frames in 366 spells, up to 55 s old, or 11 s without N1's refetch | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) |
 
@@ -312,4 +313,52 @@ Nothing was played at an earlier commit for comparison. Frames were lost much as
 
 ### What this run does not cover
 
-The same as 850001. None of its rooms had a talker who came and went while the gateway was away. Stories that had one, at the same commit, lost speech in four ways (P23; N2 to N5).
+The same as 850001. None of its rooms had a talker who came and went while the gateway was away. Stories that had one, at the same commit, lost speech in four ways (P23): [N2](bugs/N2-a-gateway-that-is-heard-but-deaf.md), [N3](bugs/N3-first-words-in-an-outage.md), N4 and [N5](bugs/N5-a-stall-after-a-close.md).
+N4, a rolling reboot in an outage, has no page of its own: [N2](bugs/N2-a-gateway-that-is-heard-but-deaf.md) has its fix, and [N146](bugs/N146-stays-after-a-rolling-reboot.md) the rest.
+
+## Seed 870002, at 001c350
+
+There were 331 faults, 218 takeovers and 102,012 frames. The large room had the storm. The run had 8 of a machine's 32 cores, and other work filled the rest: the load average was 13 to 74.
+Heads rested 258 times in the first two parts, and never in the large room. All three parts gave their own verdicts.
+
+### What was broken, worst first
+
+| Promise | Rooms | Count | Bug |
+|---|--:|---|---|
+| P5 and P77: a saved frame is never lost | 1 of 10 | 60 frames were called saved, and the archive lacks them. All lie within a talker's erasure. | [N117](bugs/N117-a-late-frame-stopped-the-present.md) |
+| P7: no gap | 1 of 10 | 411 `deleted` gaps, over all readers, for 93 frames of the other three talkers. The archive has those. | N117 |
+| P50: resuming misses nothing | 1 of 9 | 3 clients each missed up to 28 frames of each of those streams | N117 |
+| P52: a `gap` comes only in history | 1 of 9 | 342 of those gaps | N117 |
+| P24: every live frame ends up in the archive | 3 of 10 | 12 frames. Other streams have all their moments. | [X57](bugs/X57-live-frames-with-no-copy.md) |
+| P28: no `saved` is passed over | 2 of 10 | 18 times, over all readers, for such frames. Each said so, with `skips`. | X57 |
+| P43: a takeover keeps the talker | 1 of 10 | 1 successor carries another talker, in the room of jams and wipes | Not traced |
+| P20: a fault costs no right answer | 1 of 10 | That successor | Not traced |
+| P13: never 1 dB below the best microphone | 8 of 10 | 150 of 11,166 frames in the audits, and none of 2,193 in the storm | [A7](bugs/A7-the-1-db-promise-is-missed.md) is open; the single misses were not traced |
+| P12: a fallback is the best microphone | 2 of 9 | 2 of 503 seconds were over 6 dB below it, and the worst 10.3 dB | [X4](bugs/X4-the-best-microphone-coordinates.md) is open; these were not traced |
+| P10: no frame is withheld | 10 of 10 | 10,297 frames in 467 spells, up to 16 s old | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) |
+
+- The first four rows are one event. A talker was erased just after a gateway had restarted. Live clients got a `deleted` gap for every stream's 2.9 s before the order, and then `saved` for most of those frames.
+  No client got the 60, so the checkers could not date them, or excuse them. Dated by their seq, 18 are the erased talker's own from before the order, and 42 lie in a moment that the meeting lists as erased.
+  So the order took them, and no fault did. The verdict stands as the checkers gave it.
+- P24's frames all left in the last 0.1 s before their gateway was wiped. P25 excuses them.
+- P43's predecessor had no filtered frame of clear speech, so the audit went by its other sound. The successor's few such frames have the same talker as the later streams of its track.
+- Of P13's misses, 140 are muted frames, and 103 are in three streams. The audits have 243 by the old rule.
+- Of P10's frames, 7,677 were catching up, 2,077 were in a fault of the radio, 495 followed struck nodes, 31 waited for the lease, and 17 had no fault.
+
+### What held
+
+No frame changed, no label was wrong, no epoch fell, and no process crashed. No stretch of speech that a living node had recorded was missing, and no takeover or plain link left a gap.
+Mutes held in the 2 rooms that had them, and tokens in 1. Both erasures were answered 503, so P63 says little. Only 6 rooms were calm for long enough to judge P48.
+
+- **Broken in 870001, and held here:** P45.
+- **Held in 870001, and broken here:** P5, P7, P20, P43, P50, P52 and P77.
+- P17 held by its check, but the storm's worst second offered 4,464 kbps ([L12](bugs/L12-over-4-mbps-for-a-second.md)). That room's gain was -8.2 dB, and 31% of its frames were late.
+
+### Did a fix cause any of it?
+
+Yes: the gaps are the cost that N117's fix names, and that fix came after 870001. Nothing was played at an earlier commit for comparison.
+P13's share in the audits rose from 0.2% to 1.3%, and heads rested twice as often. The rooms differ, so this run cannot say whether a fix did either.
+
+### What this run does not cover
+
+The same as 850001, and whatever has changed since 001c350.
