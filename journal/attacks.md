@@ -651,7 +651,7 @@ One lead is left. A replaced proxy counts an adopted meeting's retention from it
 ## The last fixes: dropouts, restarts, replaced proxies and codes
 At 001c3501, by someone who wrote none of them.
 
-**What broke.** [N190](bugs/N190-a-node-that-was-off-is-taken-for-a-dropout.md), which N134's fix brought: a real node that was off for 90 s was its talker's reference again 45 s after its boot, in two runs. It took 12 s with that fix undone, and 9 s after an absence of 40 s.
+**What broke.** [N190](bugs/N190-an-absent-node-was-taken-for-a-dropout.md), which N134's fix brought: a real node that was off for 90 s was its talker's reference again 45 s after its boot, in two runs. It took 12 s with that fix undone, and 9 s after an absence of 40 s.
 
 **What held,** with real processes, in one run each.
 - The first finders' stories of N160 and N163 destroyed none of 585 and 1,162 frames. N161's old code stayed out, and N162's token got 503.

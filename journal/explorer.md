@@ -51,3 +51,7 @@ pass now, three of them only because the model no longer strikes that fault.
 **No run of 5,000 has yet passed whole.** Seed 103395 cuts the coordinator off for two hours, and takes 20 minutes to play.
 Its breach was not kept, and it has not been played again. Look first at room time: when a partition heals, the surer of
 two masters prevails, however far they have drifted apart.
+
+## After the testers' fixes
+
+At 459704e, 200 brief schedules from seed 790000, 60 lasting ones from 791000 and 60 splits from 792000 broke no promise. That is far short of 2,500 of each.

@@ -1,4 +1,4 @@
-# N116: After a restore, the successor of an erased talker's stream was served
+# N116, N118: After a restore, the successor of an erased talker's stream was served
 
 State: fixed
 
@@ -13,3 +13,5 @@ Found by: a tester of N46's fix.
 **Test.** `tests/proxy/test_destroying.py::test_an_erased_talkers_stream_that_is_fetched_after_a_restore_is_withheld`.
 
 **Cost.** Such a stream needs a verdict of its own.
+
+**N118** is the same with no restore, after an erasure in an outage that named no stream. The same tester found it, and its story passes with this fix.

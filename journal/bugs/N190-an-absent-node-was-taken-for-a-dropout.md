@@ -10,6 +10,6 @@ Found by: a tester of N134's fix, with real processes.
 
 **Fix.** A fall counts only from a floor that the node had while it was heard.
 
-**Test.** `tests/dsp/test_levels.py::test_a_node_that_has_been_off_for_long_is_in_no_dropout_when_it_returns`
+**Test.** `tests/dsp/test_levels.py::test_a_node_that_was_not_heard_for_a_while_has_its_true_floor_when_it_is_back`
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# N42: A proxy that had been replaced destroyed its replacement's meeting
+# N42, N68: A proxy that had been replaced destroyed its replacement's meeting
 
 State: fixed
 
@@ -14,3 +14,5 @@ so that holds even if the replacement never reached the archive.
 **Test.** In `tests/proxy/test_old_folders.py`: `test_a_proxy_that_was_replaced_destroys_no_meeting_of_its_replacements`, and the two after it.
 
 **Cost.** One more look at the servers for each missed stop, and one more write of their state for each unmute. The replaced proxy raises `erasure_held`, and has a gateway that it reaches withhold that sound, until it is stopped or the doubt is settled.
+
+**N68** was found by a tester of the fixes to deletion. A folder that lacked an unmute destroyed all 613 frames that had been saved since. With this fix none is destroyed, and they are in doubt.

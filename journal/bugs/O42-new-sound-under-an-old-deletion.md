@@ -1,4 +1,4 @@
-# O42: New sound with an old date falls under an old deletion
+# O42, N103: New sound with an old date falls under an old deletion
 
 State: partly fixed
 

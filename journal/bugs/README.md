@@ -56,7 +56,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [N145](N145-a-restart-while-ended-streams-wait.md) | A restart of the gateway, as it began to catch up, lost the ended streams that it had not begun |
 | [N161](N161-withdrawn-in-an-outage-and-restored.md) | A code that was replaced while the archive was away came back with a restore |
 | [N163](N163-hours-that-ran-out-with-no-witness.md) | A replaced proxy that got the archive back first destroyed a meeting that no register had |
-| [O42](O42-new-sound-under-an-old-deletion.md) | New sound with an old date falls under an old deletion |
+| [O42, N103](O42-new-sound-under-an-old-deletion.md) | New sound with an old date falls under an old deletion |
 | [O72](O72-an-end-before-its-stream.md) | An `end` that was dated before its stream hid that stream's frames from a reading of the whole archive |
 | [S2](S2-a-flood-from-the-operators-address.md) | A mute waits behind TLS greetings from the operator's own address |
 | [T10](T10-two-clocks-at-a-plain-link.md) | Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ |
@@ -68,7 +68,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [X4](X4-the-best-microphone-coordinates.md) | A fallback is far below the best microphone |
 | [X5](X5-too-many-streams-in-an-echoing-room.md) | Three talkers got up to eight streams, and their heads were overloaded |
 | [X21](X21-nobody-is-found-in-a-jam.md) | Speech is lost if every node reboots in a jam |
-| [X51](X51-a-restore-revives-tokens.md) | Restoring the proxy's folder brings back revoked tokens and replaced codes |
+| [X51, N130, N131](X51-a-restore-revives-tokens.md) | Restoring the proxy's folder brings back revoked tokens and replaced codes |
 | [X57](X57-live-frames-with-no-copy.md) | A gateway that dies takes along the live frames that have no copy yet |
 | [Y10](Y10-erased-sound-was-fetched.md) | Sound that was erased while the gateway was away reached live clients |
 | [Y12](Y12-a-second-takeover-in-a-split.md) | A split made a second takeover while the archive was away |
@@ -201,7 +201,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [M72](M72-the-count-leaps-when-a-server-returns.md) | The room's count leapt when a server came back, and dates then destroyed new sound |
 | [M73](M73-a-short-retention-withholds-new-sound.md) | A short retention withheld new sound that was dated a little behind |
 | [N1](N1-inherited-frames-were-never-copied.md) | While the archive was away, inherited frames were never copied again |
-| [N2](N2-a-gateway-that-is-heard-but-deaf.md) | A talker who came and went while the gateway was heard but deaf was in no stream |
+| [N2, N4](N2-a-gateway-that-is-heard-but-deaf.md) | A talker who came and went while the gateway was heard but deaf was in no stream |
 | [N3](N3-first-words-in-an-outage.md) | A stream that began and ended in an outage lacked its first words |
 | [N5](N5-a-stall-after-a-close.md) | After a mute or a close, 6 s without progress lost all the sound that was yet to be fetched |
 | [N6](N6-a-stream-with-no-takeover-judged-by-its-fallbacks.md) | The audit gave a stream with no takeover to the wrong talker, by its fallbacks |
@@ -223,7 +223,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [N31, N32](N31-N32-hiss-made-a-room-inseparable.md) | Minutes of silence made a room inseparable |
 | [N40](N40-a-deletion-given-again.md) | A deletion that was given again destroyed the next span too |
 | [N41](N41-another-archives-folder.md) | Another archive's folder brought its deletions along |
-| [N42](N42-a-proxy-that-was-replaced.md) | A proxy that had been replaced destroyed its replacement's meeting |
+| [N42, N68](N42-a-proxy-that-was-replaced.md) | A proxy that had been replaced destroyed its replacement's meeting |
 | [N44](N44-expired-sound-came-back.md) | Expired sound came back from the keepers once the retention was set longer |
 | [N45](N45-an-approval-revoked-the-others.md) | An approval on a replaced gateway revoked the nodes that were off |
 | [N46](N46-a-restore-undoes-an-erasure.md) | A restored folder gave an erased talker their name and a withheld stream back |
@@ -240,7 +240,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [N102](N102-a-retention-beside-a-silent-server.md) | `archive retain` destroyed sound without `--yes` if only a silent server had it |
 | [N104](N104-a-deletion-hung-on-full-disks.md) | `archive delete` was silent for minutes while another program kept all three disks full |
 | [N115](N115-hours-that-ran-out-at-a-replaced-proxy.md) | A replaced proxy whose meeting's hours ran out destroyed its replacement's meeting |
-| [N116](N116-a-suspected-streams-successor.md) | After a restore, the successor of an erased talker's stream was served |
+| [N116, N118](N116-a-suspected-streams-successor.md) | After a restore, the successor of an erased talker's stream was served |
 | [N132](N132-a-token-from-before-the-gateway-answered.md) | A token that the proxy made before its gateway had answered could still hear the past |
 | [N133](N133-the-audit-excused-too-much.md) | The audit excused a stream with no takeover, which the promise does not |
 | [N146](N146-stays-after-a-rolling-reboot.md) | After a rolling reboot in an outage, speech was saved from a far microphone |

@@ -1,4 +1,4 @@
-# X51: Restoring the proxy's folder brings back revoked tokens and replaced codes
+# X51, N130, N131: Restoring the proxy's folder brings back revoked tokens and replaced codes
 
 State: partly fixed
 

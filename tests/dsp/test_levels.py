@@ -5,7 +5,7 @@ import pytest
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.levels import LevelHistory
-from micmesh.dsp.tracking.sketch import BANDS, BINS, SILENCE_DB, Sketched
+from micmesh.dsp.tracking.sketch import BANDS, BINS, Sketched
 from micmesh.dsp.tracking.track import REFRESH_SLOTS
 
 
@@ -29,11 +29,6 @@ def test_a_node_that_is_back_from_a_dropout_has_its_old_floor(away_s: float, bac
     assert floors_db((6, USUAL), (away_s, DROPPED), (back_s, USUAL)) == pytest.approx(USUAL, abs=1)
 
 
-def test_a_node_that_has_been_off_for_long_is_in_no_dropout_when_it_returns() -> None:
-    off = [float(SILENCE_DB), *USUAL[1:]]
-    assert floors_db((6, USUAL), (120, off), (3, USUAL)) == pytest.approx(USUAL, abs=1)
-
-
 def test_a_floor_follows_a_gain_that_stays_down() -> None:
     assert floors_db((6, USUAL), (32, DROPPED)) == pytest.approx(DROPPED, abs=1)
 
@@ -53,10 +48,7 @@ def test_a_node_has_its_old_floor_at_once_after_any_dropout(before_s: float, awa
     assert floors_db((before_s, USUAL), (away_s, dropped), (0.5, USUAL)) == pytest.approx(USUAL, abs=1)
 
 
-_TAKEN_FOR_A_DROPOUT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N190: its risen floor is held")
-
-
-@pytest.mark.parametrize("away_s", [40, pytest.param(90, marks=_TAKEN_FOR_A_DROPOUT)])
+@pytest.mark.parametrize("away_s", [40, 90])
 def test_a_node_that_was_not_heard_for_a_while_has_its_true_floor_when_it_is_back(away_s: float) -> None:
     spells = (6, USUAL), (away_s, [np.nan, *USUAL[1:]]), (5, USUAL)
     assert floors_db(*spells) == pytest.approx(USUAL, abs=1)
