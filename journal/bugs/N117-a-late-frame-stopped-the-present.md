@@ -1,6 +1,6 @@
 # N117: One late frame stopped all live sound while an erasure waited for the archive
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of N61's fix
 
@@ -8,12 +8,9 @@ Found by: a tester of N61's fix
 
 **Cause.** [N61](N61-erased-in-an-outage.md)'s fix held a client's whole feed behind any late frame that a search covers, and a search needs the archive.
 
-**Fix.** A live client gets a `gap` for such a frame at once, and the present goes on.
+**Fix.** At first a live client got a `deleted` gap for such a frame at once. That was a wrong answer: [the check of the promises](../promise-checks.md) met 93 frames that the archive keeps, each followed by its `saved`.
+Now the client waits while the search can soon end, and then gets just what was spared. If the archive is away, or 15 s have passed since the last such frame, it gets a gap that says `unsure`, no `saved` for it, and the present.
 
-**Test.** The end of `tests/proxy/test_old_folders.py::test_no_client_hears_a_talker_who_was_erased_in_an_outage_as_the_gateway_catches_up`.
+**Test.** `tests/gateway/test_late_frames.py`, and the end of `tests/proxy/test_old_folders.py::test_no_client_hears_a_talker_who_was_erased_in_an_outage_as_the_gateway_catches_up`.
 
-**Cost.** That gap says `deleted`, also for others' speech that the search then spares. A live client, and so the captions, lacks the outage up to the order. History has what was spared.
-
-**What remains.** That gap is a wrong answer, and the frame's `saved` follows it. [The check of the promises](../promise-checks.md) met it on seed 870002, in 93 frames that the archive keeps. The fix stays, since an erased talker
-was heard before N61's fix, and all live sound stopped before this one. A fix is left to try: hold back only the late streams until the search ends, and let the present ones go on.
-`test_no_client_is_told_that_a_late_frame_is_deleted_before_the_search_has_said_so` is expected to fail.
+**Cost.** Live sound waits for the search, by at most 15 s more than the catching up takes. After an `unsure` gap, the captions lack the outage up to the order, and history has what was spared. Nothing else could be sent then: a stream is in order, and only the archive knows where the erased voice is.

@@ -26,9 +26,7 @@ from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.messages import ListeningState
 from micmesh.proxy.admission import Admission
 from micmesh.proxy.eraser import Eraser
-from micmesh.tombstones import Tombstone
 from micmesh.web.access import RefusalError
-from tests.gateway.scripted_room import ScriptedRoom
 from tests.proxy.virtual_venue import DAY_S, ROOM, VirtualVenue
 
 
@@ -944,13 +942,3 @@ def test_no_client_hears_a_talker_who_was_erased_in_an_outage_as_the_gateway_cat
         assert len(got) == 1, "the present does not wait for the archive"
 
     venue.play(story)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N117: a late frame that may yet stay is called deleted")
-def test_no_client_is_told_that_a_late_frame_is_deleted_before_the_search_has_said_so() -> None:
-    room = ScriptedRoom()
-    room.begin("702")
-    room.advance()
-    late = replace(next(it for it in room.history if isinstance(it, Frame)), captured_at=room.now - 10)
-    room.recent.note_a_search([Tombstone(room.now - 20, room.now - 5)], room.now)
-    assert not any(isinstance(it, Gap) for it in asyncio.run(room.recent.once_searched([late], 0, lambda: room.now)))

@@ -11,11 +11,12 @@ from aiohttp import WSCloseCode, WSMsgType, web
 
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK
-from micmesh.events import End, Event, Frame, plan_id_of, to_audio, to_message
+from micmesh.events import End, Event, Frame, plan_id_of, stream_of, to_audio, to_message
 from micmesh.gateway.api.catch_up import CatchUp
 from micmesh.gateway.api.clear import clear_runs
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed, Past
+from micmesh.gateway.api.late_frames import LateFrames
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.clear import ClearFrames
@@ -103,10 +104,12 @@ class LiveApi:
 
     async def _stream_audio(self, stream: str, history_from: float) -> Messages:
         """A stream that is being published late may be of an earlier meeting."""
-        asked_at = self._unix_s()
-        async for run in self._recent.follow(self._recent.position_at(math.inf)):
-            own: list[Event] = [event for _, event in run if isinstance(event, Frame | End) and event.stream == stream]
-            own = await self._recent.once_searched(own, asked_at, self._unix_s)
+        asked_at, recent = self._unix_s(), self._recent
+        late = LateFrames(recent, lambda: recent.knows_the_past and self._past.steady_since < math.inf, self._unix_s)
+        async for run in recent.follow(recent.position_at(math.inf)):
+            entries = await late.screened([(at, it) for at, it in run if stream_of(it) == stream])
+            own: list[Event] = [event for _, event in entries if isinstance(event, Frame | End)]
+            own = await recent.once_searched(own, asked_at, self._unix_s)
             yield [event.pcm for event in own if isinstance(event, Frame) and event.captured_at >= history_from]
             if own and isinstance(own[-1], End):
                 return

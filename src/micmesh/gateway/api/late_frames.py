@@ -1,0 +1,52 @@
+"""What a connected client is shown of sound that is fetched late, while an erased talker is searched for in it."""
+
+import asyncio
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from micmesh.archive.summary import Record
+from micmesh.events import Frame, Gap, Saved
+from micmesh.gateway.api.recent import SEARCH_POLL_S, Recent
+
+_PATIENCE_S = 15.0  # after the last such frame; a search that can end takes less
+
+
+class LateFrames:
+    """The present of every stream waits behind them, so they wait only while the search can soon be over."""
+
+    def __init__(self, recent: Recent, archive_answers: Callable[[], bool], unix_s: Callable[[], float]) -> None:
+        self._recent = recent
+        self._archive_answers = archive_answers
+        self._unix_s = unix_s
+        self._asked_at = unix_s()
+        self._has_waited = False
+        self._gaps: dict[tuple[str, int], Gap] = {}  # until their `saved` have passed
+
+    async def screened(self, entries: list[Record]) -> list[Record]:
+        """With a gap for each frame that has been erased meanwhile, and an `unsure` one for each that yet may be."""
+        has_waited = False
+        while (unsure := self._unsure(entries)) and self._may_end_soon():
+            has_waited = self._has_waited = True
+            await asyncio.sleep(SEARCH_POLL_S)
+        self._has_waited &= self._recent.is_searching(self._unix_s())
+        self._gaps |= {key: replace(gap, unsure=True) for key, gap in unsure.items()}
+        if has_waited:
+            self._gaps |= self._recent.gaps_of(event for _, event in entries)
+        return [self._screened(it) for it in entries] if self._gaps else entries
+
+    def _unsure(self, entries: list[Record]) -> dict[tuple[str, int], Gap]:
+        """Once it has waited, no frame is live to this client."""
+        if not self._recent.is_searching(self._unix_s()):
+            return {}
+        new = (it for _, it in entries if isinstance(it, Frame) and it.emitted_at >= self._asked_at)
+        return self._recent.searched_of(it for it in new if self._has_waited or self._recent.is_fetched(it))
+
+    def _may_end_soon(self) -> bool:
+        return self._archive_answers() and self._unix_s() < self._recent.search_grew_at + _PATIENCE_S
+
+    def _screened(self, entry: Record) -> Record:
+        at, event = entry
+        if isinstance(event, Saved):
+            return at, self._gaps.pop((event.stream, event.seq), event)
+        return (at, self._gaps.get((event.stream, event.seq), event)) if isinstance(event, Frame) else entry

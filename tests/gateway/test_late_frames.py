@@ -1,0 +1,70 @@
+"""A talker is erased while the gateway fetches an outage, and a client is listening."""
+
+import asyncio
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from micmesh import vital
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.events import Event, Frame, Gap, Saved, from_message, to_message
+from micmesh.gateway.api.feed import Feed
+from micmesh.tombstones import Tombstone
+from tests.gateway.scripted_room import ScriptedRoom
+from tests.proxy.virtual_venue import VirtualVenue
+
+
+def heard(folder: Path, search_s: float, *, archive_is_up: bool = True) -> list[Event]:
+    """Frames 1 to 10 come late, the search finds the erased voice in 4 and 5, and frame 11 is of the present."""
+    room, got, venue = ScriptedRoom(), list[Event](), VirtualVenue(folder)
+    room.begin("702")
+    room.advance()
+    room.store()
+    first, began_at = next(it for it in room.history if isinstance(it, Frame)), room.now
+
+    def now() -> float:
+        return began_at + 10 + venue.elapsed_s
+
+    async def read() -> None:
+        async for run in Feed(room.recent, room, None, now).runs():
+            got.extend(it for it in run if isinstance(it, Frame | Gap | Saved))
+
+    async def story() -> None:
+        async with vital.alongside(read()):
+            await asyncio.sleep(1)
+            got.clear()
+            room.archive_is_up, span = archive_is_up, Tombstone(began_at, began_at + 5)
+            room.recent.note_a_search([span], now())
+            frames = [
+                replace(first, seq=it, captured_at=began_at + it * SLOT_S, emitted_at=now()) for it in range(1, 11)
+            ]
+            room.recent.extend(frames, now())
+            await asyncio.sleep(0.1)
+            frames.append(replace(first, seq=11, captured_at=now() - 0.2, emitted_at=now()))
+            room.recent.extend(frames[-1:], now())
+            room.recent.extend([Saved(room.name, "702", it.seq, it.digest, (1, 2)) for it in frames], now())
+            await asyncio.sleep(search_s)
+            assert bool(got) == (search_s > 15 or not archive_is_up), "the present waits only while that is of use"
+            room.recent.withhold([Tombstone(began_at + 4.5 * SLOT_S, began_at + 5.5 * SLOT_S)])
+            room.recent.note_a_search([span], float("-inf"))
+            await asyncio.sleep(1)
+
+    venue.play(story)
+    return [from_message(to_message(it)) for it in got]
+
+
+def test_a_listener_gets_every_late_frame_that_an_erasure_spares_and_no_other(tmp_path: Path) -> None:
+    got = heard(tmp_path, 4)
+    spared = [1, 2, 3, *range(6, 12)]
+    assert [it.seq for it in got if isinstance(it, Frame)] == spared == [it.seq for it in got if isinstance(it, Saved)]
+    assert [it for it in got if isinstance(it, Gap)] == [Gap("aspen", "702", 4, 5, "deleted")]
+
+
+@pytest.mark.parametrize(("search_s", "archive_is_up"), [(1, False), (20, True)])
+def test_if_the_search_cannot_end_the_gap_says_that_it_is_unsure_and_no_saved_belies_it(
+    tmp_path: Path, search_s: float, archive_is_up: bool
+) -> None:
+    got = heard(tmp_path, search_s, archive_is_up=archive_is_up)
+    assert got[0] == Gap("aspen", "702", 1, 10, "deleted", unsure=True)
+    assert [(type(it), getattr(it, "seq", None)) for it in got[1:]] == [(Frame, 11), (Saved, 11)]
