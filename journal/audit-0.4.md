@@ -224,7 +224,7 @@ match two different people. With late frames as silence, each run's mean gain wa
 ### Promises that the audit does not check
 
 These come from holding the requirements, the README and `docs/` against the code in `audit/`. They add to
-[its own list](../audit/PROMISES.md#not-checked-here). The project's other tests were not searched for them.
+[its own list](../audit/PROMISES.md#what-no-run-shows). The project's other tests were not searched for them.
 `benchmarks/beyond_the_audit.py`, at e12f4ca, read the five clients' records of the same runs for the first seven.
 
 | Promise | What the audit does | In these records |

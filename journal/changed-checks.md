@@ -340,7 +340,7 @@ All by reading.
 | The forger of `test_hostile_radio` sends the first part of a long announcement | As strict | By reading. Before, such a draw ended the test with an error. No forged announcement of several parts is put together, now or before. |
 | `split_with_no_archive` patches `trim_s` out (T10) | Justified | By reading. The standby would otherwise lose the wrong clock that those tests are about. No assertion changed. |
 | The expected failures of C7, C17, X12, A11 and L12 pass | As strict, or stricter | By reading. Each keeps what it asserted, and C7's and C17's ask more. |
-| N8's new test lost its case of two nodes, in the commit after it | Narrower, for no need | That case was run against the later code, and passes. So does the story with real processes. |
+| N8's new test lost its case of two nodes, in the commit after it | Narrower, for no need, and put back | That case was run against the later code, and passes. So does the story with real processes. |
 
 ## The tests of the guard, fallbacks and the survey
 | Change | Verdict | Why |

@@ -10,6 +10,6 @@ Found by: a tester of partitions, with real processes.
 
 **Fix.** Any time in which the gateway's coordinator is blind, and has too few nodes to find anyone, counts for those reports. A side that can find talkers is left as it was, since it has streams of its own for them.
 
-**Test.** `tests/gateway/test_outages.py::test_a_talker_who_came_and_went_beyond_the_gateways_last_node_gets_a_stream`
+**Test.** `tests/gateway/test_outages.py::test_a_talker_who_came_and_went_beyond_the_gateways_last_few_nodes_gets_a_stream`
 
 **Cost.** None.

@@ -258,12 +258,13 @@ def test_a_node_that_rebooted_while_a_talker_spoke_unattended_does_not_cut_their
         assert len(links(room)) == first
 
 
-def test_a_talker_who_came_and_went_beyond_the_gateways_last_node_gets_a_stream() -> None:
+@pytest.mark.parametrize("kept", [1, 2])
+def test_a_talker_who_came_and_went_beyond_the_gateways_last_few_nodes_gets_a_stream(kept: int) -> None:
     with StubbedRoom(nodes=10, talkers=1) as room:
         room.cast.append(ScriptedTalker(7, 10, math.inf))
         room.run(3)
         (old,) = map(plan_id_of, streams(room))
-        room.strike(do="partition", target="any", with_gateway=True, for_s=10)
+        room.strike(do="partition", target="any", count=kept, with_gateway=True, for_s=10)
         room.run(20)
         times_s = [frame.captured_at - STARTED_AT for frame, _ in room.frames if plan_id_of(frame.stream) != old]
         assert times_s and times_s[0] < 8 and 9.8 < times_s[-1] < 11

@@ -912,10 +912,12 @@ def test_no_client_hears_a_talker_who_was_erased_in_an_outage_as_the_gateway_cat
     async def read() -> None:
         recent, clock = venue.room.recent, venue.room.clock
         if as_pcm:
-            async for blocks in LiveApi._stream_audio(Mock(_recent=recent, _unix_s=clock), "701-2", 0):
+            async for blocks in LiveApi._stream_audio(
+                Mock(_recent=recent, _past=venue.room, _unix_s=clock), "701-2", 0
+            ):
                 got.extend(blocks)
         else:
-            async for run in Feed(recent, Mock(steady_since=-math.inf), None, clock).runs():
+            async for run in Feed(recent, venue.room, None, clock).runs():
                 got.extend(it for it in run if isinstance(it, Frame))
 
     async def story() -> None:
