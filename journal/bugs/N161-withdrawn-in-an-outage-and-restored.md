@@ -10,9 +10,11 @@ Found by: a tester of N131's fix.
 
 **Fix.** The seal also has the inode of the tokens' file, and the time at which it was written. A `chmod` or a new hard link changes neither. If they differ, each open meeting gets a new code once the register has been heard.
 
-**Open:** a token that was revoked in the outage still comes back. So does a code, if a snapshot or a backup by hard links brings back the very same file. Only the folder that is gone knew of those orders.
-A fix is left to try for the case that a gateway has stayed up, as in X51: it could hold them too.
+The gateways hold revocations and the counts of codes too, as X51 tells. A folder that is a copy serves older tokens only once the archive and a gateway have answered, and every gateway has been asked.
 
-**Test.** `tests/proxy/test_lasting_access.py::test_what_was_withdrawn_while_the_archive_was_away_does_not_come_back_with_a_restore`. Its case `token` is the expected failure.
+**Open:** if no gateway was on at the order, or each has lost its disk since, the token still comes back. So does a code, if a snapshot or a backup by hard links brings back the very same file.
+No fix is possible: every disk that knew of the order is gone. To refuse the order until a second disk has it would only leave the token working.
+
+**Test.** `tests/proxy/test_lasting_access.py::test_what_was_withdrawn_while_the_archive_was_away_does_not_come_back_with_a_restore`. Its case of a token and a wiped gateway is the expected failure.
 
 **Cost.** After every restore or move of the folder in a meeting, attendees need the new code. **Format:** `tokens-seal` has three numbers.

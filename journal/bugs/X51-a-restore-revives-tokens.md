@@ -16,14 +16,19 @@ While the archive is away, the proxy tells a restore by the file of its tokens: 
 a token from before the start gets 503 until the archive has answered, and may only mute, and see the rooms' status with no title or name. The attendees' code waits in the same way.
 A tester broke the first form of this twice. It gave a new code at once, also after a mere `chmod`, and left a page no **Mute** button (N131). And it missed a restore of only the files that had changed, if only a code had (N130).
 
-**Open:** a whole disk that is rolled back, as by a snapshot, has the same times as before. A folder that is lost looks like a first start. While the archive is away, either serves the tokens that were revoked.
-Holding them back in a new folder was tried, and shut out everybody who starts a proxy before its archive.
-A fix is left to try for the case that a gateway has stayed up: it could hold the revocations too. If none has, nothing tells those from a restart or a first start, whose tokens must work.
+A folder that is lost looks like a first start, and a disk that is rolled back, as by a snapshot, like a restart. So every gateway holds the revocations too, on its disk, and how often its room's code was replaced.
+An order is passed on before it is answered. After any start, older tokens wait until the archive or a gateway has answered, and the attendees' code until its room's gateway has.
+
+**Open:** with such a folder and no archive, a revoked token is served if every gateway that answers has lost its disk too, or was off since the order. No fix is possible: all that the proxy can reach is then,
+byte for byte, as at a first start or a restart, whose tokens must work. Holding them back in a new folder was tried, and shut out everybody who starts a proxy before its archive.
 
 **Test.** `tests/proxy/test_lasting_access.py::test_a_revoked_token_stays_revoked_when_the_proxys_folder_is_restored` and
 `test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder`.
 N130 and N131 have `tests/proxy/test_lasting_access.py::test_a_code_is_held_back_after_a_restore_and_outlasts_what_only_looks_like_one`.
-The expected failures are the cases `lost` and `rolled back` of `tests/proxy/test_lasting_access.py::test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mutes`.
+The gateways' part has `test_with_no_archive_a_folder_that_shows_no_restore_brings_back_no_token_and_no_code`.
+The expected failures, in which the gateway is wiped, are the cases `lost` and `rolled back` of `tests/proxy/test_lasting_access.py::test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mutes`.
 
 **Cost.** **Format:** a server's rules have the new field `revoked`, with 25 bytes for each revocation, which every look at the server reads. After a restore, attendees need the new code.
 The folder has the new file `tokens-seal`. After a restore, an upgrade, a `chmod` or a backup by hard links, older tokens and the attendees' code wait for the archive at the next start. The venue's secret does not, and can make new ones.
+**Protocol and format:** a gateway has the request `PUT withdrawn`, which the proxy makes every 2 s, and the file `KEY.withdrawn.json`, with the last 20,000 revocations.
+A proxy that starts while the archive and every gateway are away serves older tokens only a mute. A silent gateway delays the answer to a revocation by 0.8 s.

@@ -22,6 +22,7 @@ from micmesh.gateway.api.listening import listening_routes
 from micmesh.gateway.api.live import LiveApi
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import Recent
+from micmesh.gateway.api.withdrawals import Withdrawals
 from micmesh.gateway.clear import ClearFrames
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.repair_budget import RepairBudget
@@ -79,6 +80,7 @@ class ScriptedRoom:
         self.requests: list[Request] = []  # all that the archive has taken
         self.deaf_nodes: set[int] = set()
         self.history: list[Event] = []
+        self.withdrawals = Withdrawals(name)  # they outlast a restart, as on a gateway's disk
         self.pages_read = 0
         self.recovers = True  # keepers offer what a gateway left unsaved
         self._next_seq: dict[str, int] = {}
@@ -202,6 +204,7 @@ class ScriptedRoom:
     async def serving(self, access: Access) -> AsyncIterator[None]:
         api = LiveApi(self.name, self.recent, self.monitor, self, lambda: self.now, self.clear)
         routes = [*api.routes(), *listening_routes(self.name, self.listening, self.recent, self.clock)]
+        routes += self.withdrawals.routes()
         async with http_protocol(routes, access) as protocol, listening(protocol, access):
             yield
 

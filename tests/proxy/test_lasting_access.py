@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+import time
 from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 
@@ -10,10 +11,12 @@ import pytest
 
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.client import Client
+from micmesh.gateway.api.withdrawals import Withdrawals
+from micmesh.proxy.tokens import id_in
 from micmesh.web.access import Access
 from tests.archive.servers import TOKEN, Servers
-from tests.gateway.scripted_room import ScriptedRoom, venue
-from tests.proxy.test_access import SECRET, status, token
+from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
+from tests.proxy.test_access import MAY, SECRET, status, token
 
 _MEETINGS = "rooms", "fir", "meetings"
 _TIME_TO_WRITE_S = 3
@@ -25,6 +28,11 @@ def door(room: ScriptedRoom, state: Path, servers: Servers) -> AbstractAsyncCont
 
 def back_up(state: Path, backup: Path) -> None:
     shutil.copytree(state, backup, ignore=shutil.ignore_patterns("*.draft"))
+
+
+def wipe(room: ScriptedRoom) -> None:
+    """Its gateway loses what it held for the proxy."""
+    room.withdrawals = Withdrawals(room.name)
 
 
 async def issue(url: str, role: str = "staff") -> dict[str, str]:
@@ -52,6 +60,7 @@ def test_a_code_is_held_back_after_a_restore_and_outlasts_what_only_looks_like_o
             if change != "a chmod":
                 await owner.request("POST", *_MEETINGS, "current", "invitation")
             await asyncio.sleep(_TIME_TO_WRITE_S)
+        wipe(room)
         for old in backup.rglob("*.json"):
             if change == "a chmod":
                 (state / old.relative_to(backup)).chmod(0o600)
@@ -89,6 +98,7 @@ async def revoked_and_restored(servers: Servers, folder: Path, servers_away: int
         back_up(folder / "state", folder / "backup")
         await Client(access.url, SECRET).request("DELETE", "tokens", link["id"])
         await asyncio.sleep(_TIME_TO_WRITE_S)
+    wipe(room)
     for index in range(servers_away):
         servers.kill(index)
     async with door(room, folder / "backup", servers) as access:
@@ -106,8 +116,8 @@ def test_a_revoked_token_stays_revoked_after_a_restore_while_the_archive_is_away
     assert asyncio.run(revoked_and_restored(servers, tmp_path, servers_away=3)) == 503
 
 
-_UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X51: such a folder shows no restore")
-_FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N161: only the lost folder knew of it")
+_UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X51: it looks like a first start, or a restart")
+_FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N161: no disk that knew of it is left")
 
 
 @pytest.mark.parametrize("folder", ["restored", *(pytest.param(it, marks=_UNSEEN) for it in ("lost", "rolled back"))])
@@ -117,16 +127,23 @@ def test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mute
     """And a proxy that has only restarted serves every token. The revocation is one that only the archive has."""
 
     async def story() -> None:
-        async with door(room := ScriptedRoom("fir"), state := tmp_path / "state", servers) as access:
+        async with door(room := ScriptedRoom("fir", time.time()), state := tmp_path / "state", servers) as access:
             owner, link = Client(access.url, SECRET), await issue(access.url)
             await owner.request("POST", *_MEETINGS, body={"title": "Board", "retention_days": 30})
             code = (await owner.request("GET", *_MEETINGS, "current", "invitation"))["code"]
             while not (state / "tokens-seal").exists():
                 await asyncio.sleep(0.1)
+            room.now = time.time()
+            room.begin("1")
+            room.advance(8)
+            while not (await owner.request("GET", *_MEETINGS, "current"))["talkers"]:
+                await asyncio.sleep(0.1)
+            await owner.request("PATCH", *_MEETINGS, "current", "talkers", "1", body={"name": "Byron"})
             back_up(state, tmp_path / "restored")
         async with door(room, tmp_path / "elsewhere", servers) as access:
             await Client(access.url, SECRET).request("DELETE", "tokens", link["id"])
             await asyncio.sleep(_TIME_TO_WRITE_S)
+        wipe(room)
         for index in range(3):
             servers.kill(index)
         other = token("operate", "fir")
@@ -138,8 +155,13 @@ def test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mute
                 assert await status(access.url, "GET meetings", link["token"]) == 503
                 assert await status(access.url, "GET meetings", (await issue(access.url))["token"]) == 200
                 if folder != "lost":
-                    shown = (await Client(access.url, link["token"]).request("GET", "rooms"))["meetings"]["fir"]
-                    assert shown["state"] != "closed" and not shown["title"]
+                    rooms, owners = [
+                        await Client(access.url, it).request("GET", "rooms") for it in (link["token"], SECRET)
+                    ]
+                    assert (shown := rooms["meetings"]["fir"])["state"] != "closed" and not shown["title"]
+                    assert all(it in str(owners) and it not in str(rooms) for it in ("Board", "Byron"))
+                    for request in {*MAY, "GET rooms/aspen/meetings/current"} - {"GET rooms/aspen/mute"}:
+                        assert await status(access.url, request.replace("aspen", "fir"), link["token"]) == 503, request
                     assert await seated(access.url, code) == 503
                     assert await status(access.url, "POST rooms/fir/meetings/current/mute", link["token"]) == 200
 
@@ -155,6 +177,7 @@ def test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder(serv
             back_up(tmp_path / "state", tmp_path / "backup")
             await owner.request("POST", *_MEETINGS, "current", "invitation")
             await asyncio.sleep(_TIME_TO_WRITE_S)
+        wipe(room)
         async with door(room, tmp_path / "backup", servers) as access:
             await asyncio.sleep(_TIME_TO_WRITE_S)
             now = await Client(access.url, SECRET).request("GET", *_MEETINGS, "current", "invitation")
@@ -164,9 +187,12 @@ def test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder(serv
     assert now != leaked
 
 
-@pytest.mark.parametrize("what", ["code", pytest.param("token", marks=_FORGOTTEN)])
+@pytest.mark.parametrize(
+    ("what", "is_wiped"),
+    [("code", False), ("code", True), ("token", False), pytest.param("token", True, marks=_FORGOTTEN)],
+)
 def test_what_was_withdrawn_while_the_archive_was_away_does_not_come_back_with_a_restore(
-    what: str, servers: Servers, tmp_path: Path
+    what: str, is_wiped: bool, servers: Servers, tmp_path: Path
 ) -> None:
     async def story() -> int:
         async with door(room := ScriptedRoom("fir"), state := tmp_path / "state", servers) as access:
@@ -179,6 +205,8 @@ def test_what_was_withdrawn_while_the_archive_was_away_does_not_come_back_with_a
         async with venue(room, SECRET, state=state, lab_opens_at=None) as access:  # with no archive
             await (owner := Client(access.url, SECRET)).request("POST", *_MEETINGS, "current", "invitation")
             await owner.request("DELETE", "tokens", link["id"])
+        if is_wiped:
+            wipe(room)
         async with door(room, tmp_path / "backup", servers) as access, asyncio.timeout(60):
             while True:
                 asking = (
@@ -189,6 +217,53 @@ def test_what_was_withdrawn_while_the_archive_was_away_does_not_come_back_with_a
                 await asyncio.sleep(0.2)
 
     assert asyncio.run(story()) == 401
+
+
+@pytest.mark.parametrize("folder", ["lost", "rolled back"])
+@pytest.mark.parametrize("has_a_gateway", [True, False])
+def test_with_no_archive_a_folder_that_shows_no_restore_brings_back_no_token_and_no_code(
+    folder: str, has_a_gateway: bool, tmp_path: Path
+) -> None:
+    """The gateway restarts too, or stays off. The folder is left alone, as a snapshot would bring it back."""
+
+    async def story() -> None:
+        room, state, file = ScriptedRoom("fir"), tmp_path / "state", tmp_path / "fir.key.withdrawn.json"
+        room.withdrawals = Withdrawals("fir", file)
+        async with venue(room, SECRET, state=state, lab_opens_at=None) as access:
+            owner, link, other = Client(access.url, SECRET), await issue(access.url), await issue(access.url)
+            await owner.request("POST", *_MEETINGS, body={"title": "Board", "retention_days": 30})
+            code = (await owner.request("GET", *_MEETINGS, "current", "invitation"))["code"]
+        back_up(state, tmp_path / "since")
+        async with venue(room, SECRET, state=tmp_path / "since", lab_opens_at=None) as access:
+            await (owner := Client(access.url, SECRET)).request("DELETE", "tokens", link["id"])
+            await owner.request("POST", *_MEETINGS, "current", "invitation")
+        while not (file.exists() and json.loads(file.read_text())["codes"]):
+            await asyncio.sleep(0.1)
+        room.withdrawals, inner, outer = Withdrawals("fir", file), free_access(SECRET), free_access(SECRET)
+        async with (
+            room.serving(inner if has_a_gateway else free_access(SECRET)),
+            proxy({"fir": inner.url}, outer, state=state if folder != "lost" else tmp_path / "new", lab_opens_at=None),
+        ):
+            answers = [await status(outer.url, "GET meetings", it["token"]) for it in (link, other)]
+            assert answers == ([401, 200] if has_a_gateway else [503, 503])
+            assert folder == "lost" or await seated(outer.url, code) == (401 if has_a_gateway else 503)
+
+    asyncio.run(asyncio.wait_for(story(), 60))
+
+
+def test_a_gateway_is_given_more_revocations_than_fit_one_request_and_can_add_none(tmp_path: Path) -> None:
+    async def story() -> None:
+        room, file, spared = ScriptedRoom(), tmp_path / "held.json", token("audio")
+        file.write_text(json.dumps({"revoked": [f"{id_in(spared)}.{id_in(spared)}"]}))
+        room.withdrawals = Withdrawals(room.name, file)
+        (tmp_path / "tokens.json").write_text(json.dumps({"revoked": [f"{it:012x}" for it in range(1200)]}))
+        async with venue(room, SECRET, state=tmp_path) as access:
+            while len(json.loads(file.read_text())["revoked"]) < 1201:
+                await asyncio.sleep(0.1)
+            await Client(access.url, SECRET).request("DELETE", "tokens", "f" * 12)
+            assert await status(access.url, "GET rooms", spared) == 200
+
+    asyncio.run(asyncio.wait_for(story(), 60))
 
 
 def test_replacing_a_code_again_and_again_fills_no_archive(servers: Servers, tmp_path: Path) -> None:

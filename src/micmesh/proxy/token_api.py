@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -45,7 +46,11 @@ class TokenApi:
         self._path, self._seal = path, path.with_name(f"{path.stem}-seal")
         self._is_sealed = self._is_as_it_was_written()
         self.is_current = self._is_sealed or not (path.exists() or self._seal.exists())  # or else it may be a backup
-        self._old_codes = set() if self.is_current else {it.code for it in meetings.all() if it.closed_at is None}
+        self.is_checked = False  # against the archive or a gateway; a disk that is rolled back shows nothing by itself
+        self.checked_rooms: set[str] = set()  # whose gateways have said how often a code was replaced
+        self.pass_on: Callable[[], Awaitable[None]] | None = None  # gives the gateways a new revocation
+        self._first_codes = {it.code for it in meetings.all() if it.closed_at is None}
+        self._old_codes = set() if self.is_current else self._first_codes
         is_a_copy = not self.is_current and self._is_another_file()
         self._restored = {it.code: it for it in meetings.all() if is_a_copy and it.closed_at is None}  # by code
         self._secret = secret
@@ -57,13 +62,14 @@ class TokenApi:
         return [web.get("/v1/tokens", self._list), web.post("/v1/tokens", self._issue), revoke]
 
     def may_be_revoked(self, grant: Grant) -> bool:
-        """In a time that the folder, being a copy, does not know of. A token made since the start is not."""
+        """In a time that the folder, which may be old, does not know of. A token made since the start is not."""
         age_s, up_s = time.time() - grant.issued_at, time.monotonic() - self._started_at_s
-        return not (self.is_current or -_DATED_WITHIN_S < age_s <= up_s)
+        return not ((self.is_current and self.is_checked) or -_DATED_WITHIN_S < age_s <= up_s)
 
     def may_be_replaced(self, meeting: Meeting) -> bool:
-        """Whether its code is one from a folder that may be a copy, and the register has yet to be heard."""
+        """Whether its code is one from the folder, and a gateway has yet to be heard, or for a copy the register."""
         is_unchecked = meeting.code in self._old_codes and meeting.room in self._meetings.unchecked
+        is_unchecked |= meeting.code in self._first_codes and meeting.room not in self.checked_rooms
         return is_unchecked or meeting.code in self._restored
 
     async def save_what_is_unsaved(self) -> None:
@@ -107,6 +113,8 @@ class TokenApi:
             raise RefusalError(404, "a token's id is the 12 characters that the access log has as `token`")
         self.revoked.add(id)
         await asyncio.shield(self._save())
+        if self.pass_on:
+            await self.pass_on()
         return await self._list(request)
 
     def _current(self) -> list[Grant]:
