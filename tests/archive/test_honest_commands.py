@@ -108,13 +108,24 @@ def test_an_export_mentions_what_was_deleted(servers: Servers, tmp_path: Path, c
     assert "as deleted: 100 frames" in capsys.readouterr().out
 
 
-@pytest.mark.parametrize("words", ["verify", "scrub", "retain --days 36500", "delete --stream 2 --yes"])
+@pytest.mark.parametrize(
+    "words", ["verify", "verify --start +1", "scrub", "retain --days 36500", "delete --stream 2 --yes"]
+)
 def test_no_command_passes_a_server_that_it_could_not_reach(servers: Servers, capsys: Printed, words: str) -> None:
     asyncio.run(fill_with(servers, meeting("fir").requests))
     servers.kill(2)
     action, *options = words.split()
     assert archive_command(action, servers, *options) != 0
     assert f"{servers.urls[2]} does not answer" in capsys.readouterr().err
+
+
+def test_verifying_a_span_compares_the_servers_copies_of_it(servers: Servers, capsys: Printed) -> None:
+    asyncio.run(fill_with(servers, meeting("fir").requests))
+    assert archive_command("verify", servers, "--start", "+1", "--stop", "+3") == 0
+    servers.kill(2, wipe=True)
+    asyncio.run(servers.restart(2))
+    assert archive_command("verify", servers, "--start", "+1", "--stop", "+3") == 1
+    assert f"{servers.urls[2]} has no good copy" in capsys.readouterr().out
 
 
 def test_a_list_names_a_silent_server_and_one_empty_server_is_not_taken_for_an_empty_archive(
