@@ -59,7 +59,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         if action in ("show", "name", "merge", "export"):
             add("--id", default="latest", help="of the meeting (default: the room's latest)")
         if action in ("erase", "delete"):
-            add("--id", help="of the meeting (default: the one that is open)")
+            add("--id", help="of the meeting; --yes needs it (default: the one that is open)")
             add("--yes", action="store_true", help="do it; this cannot be undone")
         if action == "open":
             add("--title", required=True)
@@ -104,11 +104,21 @@ async def _act(client: Client, arguments: argparse.Namespace) -> bool:
         return True
     if arguments.action == "export":
         return await _export(client, path, arguments.out, gated=not arguments.ungated)
+    if getattr(arguments, "yes", False) or getattr(arguments, "erase", False):
+        await _require_an_id(client, path, arguments.action)
     _show(meeting := await _change(client, path, arguments))
     if arguments.action in ("mute", "close"):
         return bool(meeting["confirmed"])
     is_unswept = meeting["erasing"] or meeting.get("unswept_servers")
     return not (arguments.action in ("erase", "delete", "settle") and is_unswept)
+
+
+async def _require_an_id(client: Client, path: tuple[str, ...], action: str) -> None:
+    """Another meeting may have opened since the operator looked, and its talkers have the same numbers."""
+    if path[-1] in ("current", "latest"):
+        meeting = await client.request("GET", *path)
+        care = ", and close it first" * (action == "delete" and meeting["state"] != "closed")
+        raise InputError(f"nothing was done: if you mean {meeting['title']!r}, give --id {meeting['id']}{care}")
 
 
 async def _change(client: Client, path: tuple[str, ...], arguments: argparse.Namespace) -> dict[str, Any]:
@@ -129,13 +139,17 @@ async def _change(client: Client, path: tuple[str, ...], arguments: argparse.Nam
             return await client.request("PATCH", *path, *talker, body={key: getattr(arguments, key)})
         case "erase" | "delete":
             if not arguments.yes:
-                raise InputError(f"this would erase {await _what_would_go(client, path, talker)}; add --yes to do so")
+                meeting = await client.request("GET", *path)
+                what = await _what_would_go(client, (*path[:-1], meeting["id"]), meeting, talker)
+                raise InputError(f"this would erase {what}; add --yes and --id {meeting['id']} to do so")
             return await client.request("DELETE", *path, *talker, **({"streams": arguments.streams} if talker else {}))
     return await client.request("POST", *path, arguments.action)
 
 
-async def _what_would_go(client: Client, path: tuple[str, ...], talker: tuple[str, ...]) -> str:
-    title = (meeting := await client.request("GET", *path))["title"]
+async def _what_would_go(
+    client: Client, path: tuple[str, ...], meeting: dict[str, Any], talker: tuple[str, ...]
+) -> str:
+    title = meeting["title"]
     if not talker:
         return f"all of {title!r} for good"
     cost = await client.request("GET", *path, *talker, "erasure")
