@@ -3,6 +3,7 @@
 import shlex
 import sys
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -121,6 +122,17 @@ def test_it_tells_its_version(capsys: pytest.CaptureFixture[str]) -> None:
     with pytest.raises(SystemExit):
         main(["--version"])
     assert capsys.readouterr().out == f"micmesh {__version__}\n"
+
+
+def test_gateways_whose_keys_differ_only_after_a_dot_have_a_journal_each(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("micmesh.commands.gateway.log_as_json", lambda level: None)
+    monkeypatch.setattr("micmesh.commands.gateway.stations.open_radio", Mock())
+    monkeypatch.setattr("micmesh.commands.gateway.serve", AsyncMock(return_value=0))
+    for room, key in {"aspen": "venue.aspen", "birch": "venue.birch", "cedar": "venue.key", "fir": "venue"}.items():
+        assert main(["gateway", room, "--key", str(tmp_path / key), "--archive", "nats://127.0.0.1:1"]) == 0
+    assert sum(it.is_dir() for it in tmp_path.iterdir()) == 4 and (tmp_path / "venue.journal").is_dir()
 
 
 def test_a_key_is_random_and_private(desk: Path, tmp_path: Path) -> None:

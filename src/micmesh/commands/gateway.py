@@ -81,12 +81,17 @@ def run(arguments: argparse.Namespace) -> int:
     radio = stations.open_radio(arguments, keys.roster.gateway, clock.local_s)
     log_as_json(stations.log_level(arguments))
     uvloop.run(_try_archive(urls, room, token))
-    devices = Devices(clock, radio, FolderDisk(key.with_suffix(".journal")), stations.log_note)
+    devices = Devices(clock, radio, FolderDisk(_journal_of(key)), stations.log_note)
     lobby = Lobby(lobby_radio, roster_file)
     serving = partial(serve, lobby=lobby, archive_urls=urls, archive_token=token, standby=arguments.standby)
     while correction_s := uvloop.run(serving(room, keys, devices, access)):
         clock.booted_at += correction_s
     return 0
+
+
+def _journal_of(key: Path) -> Path:
+    """No two keys share one, even if they differ only after a dot."""
+    return key.with_suffix(".journal") if key.suffix == ".key" else key.with_name(f"{key.name}-journal")
 
 
 def _read_keys(key: Path, room: str) -> tuple[Keyring, RosterFile]:
