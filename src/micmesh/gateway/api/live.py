@@ -16,6 +16,7 @@ from micmesh.gateway.api.catch_up import CatchUp
 from micmesh.gateway.api.clear import clear_runs
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed, Past
+from micmesh.gateway.api.history_limit import HistoryLimit
 from micmesh.gateway.api.late_frames import LateFrames
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import Recent
@@ -98,9 +99,10 @@ class LiveApi:
     async def _events(
         self, cursor: Cursor | None, history_from: Callable[[str], float]
     ) -> AsyncGenerator[list[Event], None]:
+        limit = HistoryLimit(history_from)
         async with aclosing(Feed(self._recent, self._past, cursor, self._unix_s).runs()) as runs:
             async for run in runs:
-                yield [it for it in run if not (isinstance(it, Frame) and it.captured_at < history_from(it.stream))]
+                yield limit.applied_to(run)
 
     async def _stream_audio(self, stream: str, history_from: float) -> Messages:
         """A stream that is being published late may be of an earlier meeting."""
