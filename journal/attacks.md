@@ -663,3 +663,10 @@ At 001c3501, by someone who wrote none of them.
 
 **Only read,** and their own tests run: O61 and O63.
 Three leads are left, all by reading. After a mute of over a minute, the first few nodes to be heard again may meet N190. A restore by `cp -a` that happens to get the old inode back would pass N161's seal. And a proxy that dies between writing its tokens and their seal takes its folder for a copy, and changes the attendees' code.
+
+## Six suspicions from reading the commands and the live API
+
+Five were bugs, and are fixed: O150 to O154.
+
+**Held:** `meeting delete` with no `--id` takes only the open meeting, which the proxy refuses to delete. With all three servers wiped at once, on virtual time, a gateway that stayed up stored every `groups` again.
+If its disk went too, the keepers gave the frames back and new `groups` came, but the earlier ones were gone. No node keeps those, and they are never called saved.

@@ -11,9 +11,11 @@ got the room's first `groups`, which named no stream. 0b20f5c does the same.
 sends the same query, and its epochs must not fall.
 
 **Fix.** None is possible for that query: one answer must serve both clients. One that gives `epoch=`, as the Python client does, gets every plan.
+Sending every plan was tried. It passed this bug's test, and took the other client back to an older epoch.
+Holding plans back until the first frame would not help: a fresh client must get the current plan, and a room may never have a frame.
 [C10](C10-a-plan-that-was-never-told.md) is of the same kind.
 
 **Test.** `tests/gateway/test_saying_what_one_has.py::test_a_client_that_asks_for_the_whole_history_gets_the_plans_from_before_the_first_frame`, which is an
-expected failure without `epoch=`.
+expected failure without `epoch=`. The other client has `tests/gateway/test_resuming.py::test_a_client_that_left_before_the_first_frame_is_not_taken_back_to_an_earlier_plan`.
 
 **Cost.** None.

@@ -501,6 +501,26 @@ def test_a_client_gets_a_plan_that_was_stored_and_never_told(says: dict[str, str
     asyncio.run(story())
 
 
+def test_a_client_with_no_epoch_gets_the_plan_of_a_successor_that_has_no_frame_and_then_no_older_one(
+    loop: asyncio.Runner,
+) -> None:
+    """Its second query is that of a client which lacks the dead gateway's last plan (C10). One answer serves both."""
+    visitor = Visitor(room := ScriptedRoom(), "from")
+    room.begin("1")
+    room.advance(40)
+    room.regroup()
+    room.store()
+    loop.run(visitor.visit(10))
+    room.store()
+    room.restart()
+    room.store()
+    for _ in range(2):
+        loop.run(visitor.visit(0))
+        epochs = [it.epoch for it in visitor.got if isinstance(it, Groups)]
+        assert epochs == sorted(epochs) and epochs[-1] == 3
+        assert visitor.progress.query()["from"] == "1:50"
+
+
 def test_a_client_that_names_its_epoch_gets_a_plan_that_was_stored_just_as_the_archive_went_away() -> None:
     """The gateway never had the archive's answer, and went on for 20 s before it died."""
 
