@@ -131,19 +131,27 @@ def _serve(
 
 
 def _attend(lobby: Radio, enrolment: Enrolment, roster_file: RosterFile) -> None:
+    """The roster is written on another thread, so that a slow disk holds up neither joining nor a new room key."""
     lobby.tune(Tune(frozenset(), frozenset({TO_NODES})))
-    chores_at_s = 0.0
+    chores_at_s, must_keep = 0.0, threading.Event()
+    vital.start_thread("roster", partial(_keep_the_roster, enrolment, roster_file, must_keep))
     while True:
         now_s, held = time.monotonic(), enrolment.signed_roster
         for send in enrolment.step(now_s, lobby.receive()):
             lobby.send(send)
         if now_s >= chores_at_s or enrolment.signed_roster is not held:
             chores_at_s, enrolment.battery_percent = now_s + HELLO_EVERY_S, battery_percent()
-            try:
-                roster_file.keep(enrolment.signed_roster)
-            except OSError as error:
-                _log.warning("cannot keep the roster", extra={"problem": str(error)})
+            must_keep.set()
         select.select([lobby], (), (), _LOBBY_STEP_S)
+
+
+def _keep_the_roster(enrolment: Enrolment, roster_file: RosterFile, must_keep: threading.Event) -> None:
+    while must_keep.wait():
+        must_keep.clear()
+        try:
+            roster_file.keep(enrolment.signed_roster)
+        except OSError as error:
+            _log.warning("cannot keep the roster", extra={"problem": str(error)})
 
 
 class _Identifier:

@@ -79,10 +79,10 @@ class FleetApi:
         ]
 
     def enrolling(self) -> AbstractAsyncContextManager[None]:
-        return vital.alongside(self._serve_lobby())
+        return vital.alongside(self._serve_lobby(), self._keep_saving())
 
     async def _serve_lobby(self) -> None:
-        registrar, tried = self._registrar, b""
+        registrar = self._registrar
         while self._lobby:
             for send in registrar.step(now := self._unix_s(), self._lobby.radio.receive()):
                 self._lobby.radio.send(send)
@@ -91,8 +91,14 @@ class FleetApi:
                 self._monitor.alarms.report(Alarm.BATTERY_LOW, f"low battery: {', '.join(sorted(low)[:5])}", now)
             if registrar.forgery_at_s == now:
                 self._monitor.alarms.report(Alarm.ENROLMENT_ATTACKED, "someone sends false enrolment messages", now)
-            if tried != registrar.signed_roster:
-                tried = registrar.signed_roster
+            await asyncio.sleep(_STEP_S)
+
+    async def _keep_saving(self) -> None:
+        """The lobby does not wait for this, or a slow disk would keep a revocation from the nodes."""
+        tried = b""
+        while self._lobby:
+            if tried != self._registrar.signed_roster:
+                tried = self._registrar.signed_roster
                 await self._save(self._lobby)
             await asyncio.sleep(_STEP_S)
 
