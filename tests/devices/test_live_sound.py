@@ -237,3 +237,29 @@ def test_a_drop_of_one_piece_cannot_be_told_in_time_from_a_machine_that_is_busy_
             card.play(0, held_s)
         arrivals_s.append([at_s for at_s, _ in card.sound._deliveries])
     assert arrivals_s[0] == pytest.approx(arrivals_s[1], abs=1e-9, rel=0)
+
+
+class Frozen(Card):
+    """Its machine stands still for 95 s. Then its pipe hands over all that it owes, so many times as fast as usual."""
+
+    def __init__(self, patch: pytest.MonkeyPatch, at_s: float, speed: float) -> None:
+        self._frozen_at_s, self._speed = at_s, speed
+        super().__init__(patch)
+
+    def play(self, seconds: float, held_s: float = 0) -> None:
+        until_s = self.now_s + seconds
+        while True:
+            since_s = self._pieces * self._piece_s - self._frozen_at_s
+            super().play(0, max(95 - since_s * (1 - 1 / self._speed), 0) if since_s >= 0 else 0)
+            if self.now_s >= until_s:
+                return
+
+
+@pytest.mark.parametrize(("at_s", "speed"), [(0, 4), (2, 4), (2, 2), (10, 4), (10, 2)])
+def test_a_node_that_was_frozen_with_its_pipe_waits_for_it_to_catch_up_and_gives_no_old_sound_as_new(
+    monkeypatch: pytest.MonkeyPatch, at_s: float, speed: float
+) -> None:
+    card = Frozen(monkeypatch, at_s, speed)
+    while card.now_s < 500 + 220:
+        card.listen(1)
+    assert len(card.errors_s) > 1000 and max(card.errors_s) < CAPTURED_AT_S
