@@ -16,6 +16,8 @@ cards up to 45 ms late, today's finds 74 and raises no false alarm. Others found
 
 (4) Listening for up to ten seconds while lateness was in doubt missed 2 of 133 late rooms, where three seconds miss 8. But it took prompt cards in halls for late ones, so it was undone: [N175](N175-prompt-cards-taken-for-late.md).
 
+Since [N176](N176-a-plain-hall-is-taken-for-late-cards.md)'s fix, 12% of large rooms with cards up to 80 ms late are missed, where 7% were, and 55% with cards up to 45 ms late, where 44% were.
+
 **No system can find them all.** *A shared delay:* in one history every card is prompt, and a word is spoken at noon. In the other every card is 30 ms late, reports nothing, and the word is spoken 30 ms before noon.
 Every node gets the same samples at the same times, and nodes make no sound of their own. The right dates differ by 30 ms, where 10 are allowed.
 *One card's delay:* while one talker has spoken, or two, a microphone can be moved 1.7 m further from both, along a hyperbola, with a card that is 5 ms prompter and more gain. Where echoes are weak its speech is the same, and its right dates

@@ -134,18 +134,27 @@ def test_a_desks_node_and_a_few_scattered_ones_are_not_taken_for_late_cards() ->
     assert not any(raises_alarm(nodes, nodes) for nodes in rooms)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="G8: nodes far apart can still look like late cards")
 def test_no_small_room_with_a_desk_is_taken_for_late_cards() -> None:
     nodes = 11, 15, 14, 2, 3, 1, DESK
     assert not raises_alarm(nodes, nodes)
 
 
-_TOO_FAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N176: travel between tables looks like delay")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="G8: with no neighbours, travel is the same as delay")
+def test_prompt_microphones_that_all_stand_seven_metres_apart_are_not_taken_for_late_ones() -> None:
+    """They stand in a line from the talker. Four late cards on one table would give the very same samples."""
+    survey, alarm, random = CardSurvey(), False, np.random.default_rng(0)
+    heard = [np.roll(sound()[0], node * 7 * RATE_HZ // 343) for node in range(4)]
+    for slot in range(0, 152, 4):
+        for node, samples in enumerate(heard):
+            blocks = samples[slot * BLOCK :][: 4 * BLOCK].reshape(4, BLOCK) + random.normal(0, 1e-4, (4, BLOCK))
+            survey.note(node, Sketches(slot, tuple(sketch(blocks.astype(np.float32))), None, 0, 0))
+        alarm |= survey.refresh(slot + 4)
+    assert not alarm
 
 
 @pytest.mark.parametrize(
     ("seed", "talkers", "size_m"),
-    [(17701, 3, [22, 16, 4]), (17708, 3, [22, 16, 4]), pytest.param(17831, 2, [30, 20, 5], marks=_TOO_FAR)],
+    [(17701, 3, [22, 16, 4]), (17708, 3, [22, 16, 4]), (17831, 2, [30, 20, 5])],
 )
 def test_prompt_cards_at_tables_that_stand_far_apart_are_not_taken_for_late_ones(
     seed: int, talkers: int, size_m: list[int]
@@ -157,7 +166,7 @@ def test_prompt_cards_at_tables_that_stand_far_apart_are_not_taken_for_late_ones
         for node in range(16):
             blocks = scene.mic(node, slot * BLOCK, (slot + 4) * BLOCK).reshape(4, BLOCK)
             survey.note(node, Sketches(slot, tuple(sketch(blocks)), None, 0, 0, True, told_ms.get(node)))
-        survey.refresh(slot + 4)
+        assert not survey.refresh(slot + 4)
         if news := survey.take_news():
             told_ms |= news.delays_ms
     assert told_ms == dict.fromkeys(range(16), 0)

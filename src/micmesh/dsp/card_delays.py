@@ -23,7 +23,10 @@ _BLUR_MS = 2.5  # the travel between neighbours
 _NEAR_MS = 12  # and between most nodes that clearly agree
 _LATE_SPREAD_MS = 8.5  # the median deviation of fitted delays: 10 to 23 for late cards, and up to 6 for prompt ones
 _LATE_SHARE = 0.8  # prompt cards leave more than this of the evidence near no lag at all
-_FEWEST_WITH_A_DESK = 3  # linked nodes, since loudspeakers make a pair agree that is far apart
+_NEIGHBOURS_MS = 3  # a metre of travel
+_IN_STEP_SHARE = 0.45  # of the best agreement is within that: about 0.9 for prompt cards, and 0.2 for late ones
+_LAG_WITH_FAINTNESS = 0.8  # their correlation: about 0.9 for travel, and 0.2 for late cards
+_FEWEST_LINKED = 3  # nodes, since loudspeakers make a pair agree that is far apart
 _LEAST_EVIDENCE = 10.0  # about one clear pair's
 _SPREAD_MS = 23.0  # the standard deviation of cards that are up to 80 ms late
 _RANGE_MS, _EDGE = 80, 0.15  # and what each millisecond of a wider range costs in log likelihood
@@ -70,7 +73,9 @@ class LagEvidence:
         evidence = self._both_ways()[nodes] * is_placed[:, None]
         evidence *= evidence.max(axis=2, keepdims=True) > (_CLEAR - _NOTABLE) / _POINTS_A_MS
         linked_ms, fitted_ms = delays_ms[nodes][evidence.any(axis=(1, 2))], delays_ms - delays_ms[nodes, None]
-        if len(linked_ms) < (1 if is_placed.all() else _FEWEST_WITH_A_DESK):
+        if len(linked_ms) < _FEWEST_LINKED or _neighbours_are_in_step(evidence):
+            return False
+        if self._later_nodes_are_fainter(evidence, nodes):
             return False
         if np.median(np.abs(linked_ms - np.median(linked_ms))) < _LATE_SPREAD_MS:
             return False
@@ -101,6 +106,13 @@ class LagEvidence:
         louder_db = np.nan_to_num(above_noise_db - quantile(above_noise_db, 0.5))
         return np.asarray(_EARLIER_MS_A_DB * louder_db.clip(-3, 10))
 
+    def _later_nodes_are_fainter(self, evidence: Floats, nodes: NDArray[np.bool_]) -> bool:
+        """Travel makes a sound both later and fainter. A card's delay does not."""
+        above_noise_db, weights = np.nan_to_num(self._above_noise_db()), evidence.max(axis=2)
+        fainter_db, later_ms = above_noise_db[nodes, None] - above_noise_db, _LAGS_MS[evidence.argmax(axis=2)]
+        most = np.sqrt(np.sum(weights * fainter_db**2) * np.sum(weights * later_ms**2))
+        return bool(np.sum(weights * fainter_db * later_ms) > _LAG_WITH_FAINTNESS * most)
+
     def _is_far_the_clearest(self) -> NDArray[np.bool_]:
         """A mixing desk's node agrees well with nodes at any distance, so its lags say nothing of their cards."""
         above_noise_db = np.nan_to_num(self._above_noise_db())
@@ -113,6 +125,12 @@ class LagEvidence:
     def _both_ways(self) -> Floats:
         """(a, b, lag), with no lag in the middle."""
         return np.concatenate([self._later.transpose(1, 0, 2)[..., :0:-1], self._later], axis=2)
+
+
+def _neighbours_are_in_step(evidence: Floats) -> bool:
+    """Whether the pairs that agree best do so with hardly any lag. However far apart tables are, prompt cards do."""
+    in_step = evidence[..., np.abs(_LAGS_MS) <= _NEIGHBOURS_MS].max(axis=2)
+    return bool(np.sum(in_step**2) >= _IN_STEP_SHARE * np.sum(evidence.max(axis=2) ** 2))
 
 
 def _correlate(phasors: Spectra) -> Floats:
