@@ -327,7 +327,7 @@ All by reading.
 |---|---|---|
 | N6: the audit takes a stream with no takeover as a chain of one | Stricter in one way, and **weaker than the measures** in another (N133) | Such a stream now answers for its filtered talker too. But it is also excused from the talker in all its sound, which the measures allow only across takeovers. A planted stream that mutes that talker has 28 misses by them, and now no breach. The old figure is only a count, and `micmesh check` still has the old rule. |
 | X51's expected failure asks for 503, not 401 | Justified | The token is refused either way, and a proxy with no archive cannot know of the revocation. A lost folder and a disk that is rolled back stay expected failures. |
-| U53's expected failure, which asked for a later start, became a test of the words shown | Justified, but narrower | It asks what a reader sees, live and in the transcript. Its recogniser is scripted to repeat the words exactly, and U53's page says that a real one leaves up to four. |
+| U53's expected failure, which asked for a later start, became a test of the words shown | Justified, but narrower | It asks what a reader sees, live and in the transcript. Its recogniser is scripted to repeat the words exactly, and U53's page says that a real one leaves up to four. The first test has since been put back beside it, and passes. |
 | U50's expected failure passes with five halts | Stricter | By reading. It keeps its assertion, and adds two. |
 | D11's expected failure has three cases | Stricter | By reading. The case with no archive is the old one, and still an expected failure. |
 | Stand-ins have `sure`, `earlier_streams`, a role, and one more argument of `Admission` | As strict | By reading. No assertion changed. |

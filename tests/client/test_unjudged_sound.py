@@ -10,7 +10,7 @@ import pytest
 
 from micmesh.archive.export import export
 from micmesh.archive.spans import Span
-from micmesh.client import transcript
+from micmesh.client import attribution, transcript
 from micmesh.client.captions import Caption, Captioner, caption
 from micmesh.common import RATE_HZ, Samples
 from micmesh.events import SOMEONE, Frame, Saved, Talkers
@@ -96,6 +96,7 @@ def test_words_from_before_a_second_person_joined_in_are_not_shown_again_with_th
     recognised: str, shown: str, is_live: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """Two words alike may be the second person's own, and so may any that they say at another moment."""
+    monkeypatch.setattr(attribution, "_SAME_LEAD", 1)  # as among echoes, where the sound does not show the repeat
     first, second = voice(7), 3 * voice(7, from_s=21)
     second[: 2 * RATE_HZ] = 0
     frames, captions = fetched_in_turn(first, first + second), list[Caption]()
@@ -117,6 +118,13 @@ def test_words_from_before_a_second_person_joined_in_are_not_shown_again_with_th
             written.receive(frame)
         written.close()
     assert [it.text for it in captions if it.final and it.text] == [sentence, shown]
+
+
+def test_a_second_persons_phrase_begins_where_they_joined_in() -> None:
+    first, second = voice(7), 3 * voice(7, from_s=21)
+    second[: 2 * RATE_HZ] = 0
+    again = [it for it in final_captions(fetched_in_turn(first, first + second)) if it.stream == "2"]
+    assert STARTED_AT + 1.3 < again[0].start < STARTED_AT + 2.1 and again[-1].end > STARTED_AT + 6.5
 
 
 def test_words_that_the_first_stream_to_catch_up_could_not_give_come_from_the_next() -> None:

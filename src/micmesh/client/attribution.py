@@ -25,6 +25,9 @@ _FEWEST_REPEATED = 3  # words in a row. Two people who speak at once may well sa
 _SAME_MOMENT_S = 2.5  # a word's time is only guessed, from its place in its phrase
 _PITCH_BINS = slice(6, 160)  # 100 to 2,500 Hz, where harmonics tell two voices apart
 _SAME_SOUND = 0.5  # correlation of two spectrograms
+_SAME_LEAD = 0.7  # likewise, of only their first windows. At 0.6 a second person's first words were sometimes lost
+_SHORTEST_LEAD = 8  # windows
+_LIKENESS_A_WINDOW = 0.001  # prefers the longer of two leads that are about as alike
 _ACTIVE_PER_DB = 0.02  # when the heads are equally sure, the nearer microphone wins
 
 
@@ -90,8 +93,7 @@ class Claims:
                 firsts = np.round((starts - start) * RATE_HZ).astype(int)
                 if (is_shared := (firsts >= 0) & (firsts <= len(samples) - _WINDOW)).sum() > 1:
                     own = _magnitudes(samples[firsts[is_shared, None] + np.arange(_WINDOW)])
-                    if _pattern(own) @ _pattern(magnitudes[is_shared].astype(float)) > _SAME_SOUND:
-                        yield from firsts[is_shared].tolist()
+                    yield from firsts[is_shared][: _alike_windows(own, magnitudes[is_shared].astype(float))].tolist()
 
 
 class ShownWords:
@@ -116,6 +118,15 @@ class ShownWords:
                     if abs(at - its_at) < _SAME_MOMENT_S and start < its_at < end and its_start < at < its_end:
                         repeated.update(range(first, first + count))
         return " ".join(word for index, word in enumerate(text.split()) if index not in repeated)
+
+
+def _alike_windows(one: Floats, other: Floats) -> int:
+    """How many are the same sound: all, or those before a second person joined in, or none."""
+    if _pattern(one) @ _pattern(other) > _SAME_SOUND:
+        return len(one)
+    likeness = {count: _pattern(one[:count]) @ _pattern(other[:count]) for count in range(_SHORTEST_LEAD, len(one))}
+    lead = max(likeness, key=lambda count: likeness[count] + _LIKENESS_A_WINDOW * count, default=0)
+    return lead if lead and likeness[lead] > _SAME_LEAD else 0
 
 
 def _bare(text: str) -> list[str]:
