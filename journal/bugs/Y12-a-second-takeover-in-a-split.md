@@ -19,4 +19,4 @@ have died. In the second case it must lead, since live audio needs only two node
 with two nodes and no proxy, `tests/proxy/test_leaders.py::test_a_standby_is_told_that_the_room_is_served_only_while_its_leader_publishes`, and seed 731091 of `tests/lab/test_fuzz.py::test_a_random_split_breaks_no_promise`.
 
 **Cost.** A gateway that was started with `--standby`, and hears one node of several, serves no client until it hears a second.
-One in a minority takes over up to 6 s after the other side has fallen silent. The proxy asks the leader one more question a second.
+One in a minority stands 3 s after the other side has fallen silent. The proxy asks the leader one more question a second.

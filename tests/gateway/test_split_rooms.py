@@ -240,7 +240,7 @@ def test_a_standby_in_a_minority_takes_over_with_no_archive_once_the_other_side_
         room.strike(do="partition", target="archive", count=3, for_s=40)
         room.run(6)
         room.strike(do="kill", target="gateway")
-        room.run(12)
+        room.run(9)
         assert max(frame.captured_at for frame, _ in room.frames) > room.now - 1
 
 
