@@ -283,7 +283,7 @@ Each was compared with the case that first showed its bug. No test that was alre
 |---|---|---|
 | C7's expected failure became three tests | As strict together; now stricter | The unheard case lost its 4 s bound, which an expected failure keeps for a lost slot. The wait was measured only until playout gave a frame up, and is now measured to the client. |
 | Four links became four takeovers and two plain links | Justified; the old check is back too | That standby cannot tell a frozen leader from one that goes on with the archive, so this is a cost of C7's fix. A second case freezes the leader 3 s after the archive fails, and still allows only four links. |
-| The simulator tells a standby of its leader, as the proxy does | Justified, but it explores less | Its proxy is never cut off, and its word lapses up to 1 s sooner than the real one's. Three tests run without it. So did 77 drawn splits, once: see [the attacks](attacks.md). |
+| The simulator tells a standby of its leader, as the proxy does | Explored less; now stricter than before | Its proxy was never cut off. The explorer now plays each room that has a standby both with that word and without it. |
 | A standby in a minority has 12 s to be live, not 9 | Was weaker; it has 9 s again | It needed 10.6 s, since it added its own 3 s of patience to the 2 s of the proxy. Both together are now 3 s. |
 | Two tests waited for the archive before they wiped a gateway | Was weaker; now as strict | Y50's fix makes the wait needless, and it is gone. |
 | A takeover after the archive was forsworn | Was empty; now as strict | No takeover came in its 4 s, so nothing was checked. It now requires two, and catches its planted bug. |

@@ -230,6 +230,17 @@ def test_a_random_split_breaks_no_promise(seed: int) -> None:
     assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
 
 
+def test_the_explorer_also_plays_a_standby_that_no_proxy_tells_of_its_leader() -> None:
+    """The second takeover is Y12, which only the proxy's word prevents."""
+    faults = (
+        Fault(4, "partition", "any", count=2, for_s=20, with_gateway=True),
+        Fault(8, "partition", "archive", count=3, for_s=18),
+    )
+    split = Schedule(1, tuple(ScheduledFault(it.at_s, it) for it in faults), nodes=8, standby_gateway=True)
+    verdict = play(split)
+    assert verdict.trace[0].startswith("no proxy") and verdict.broken[0].startswith("order_takeover")
+
+
 @pytest.mark.parametrize("is_fetched", [True, False])
 def test_the_explorer_asks_for_speech_that_no_stream_leads_to(is_fetched: bool) -> None:
     def at_the_present(streams: Streams, _: object) -> int:

@@ -51,7 +51,7 @@ class Verdict:
 
 
 class Trial:
-    def __init__(self, schedule: Schedule) -> None:
+    def __init__(self, schedule: Schedule, tells_the_standby: bool = True) -> None:
         self._schedule = schedule
         self._random = Random(schedule.seed)
         room = Room(name=ROOM, nodes=schedule.nodes, standby_gateway=schedule.standby_gateway)
@@ -60,7 +60,7 @@ class Trial:
         self.archive = VirtualArchive(world, scenario)
         self._damage = Damage(world, self.archive.memory, ROOM, schedule.nodes)
         self.promises = Promises(self._damage)
-        self._client = VirtualClient(self._hear)
+        self._client = VirtualClient(self._hear, tells_the_standby)
         self._machines: dict[int, Gateways] = {}
         self._nodes: dict[int, Node] = {}
         self._has_talkers: dict[int, bool] = {}  # by station, whether its last plan names any
@@ -70,7 +70,7 @@ class Trial:
         self._waiting: list[ScheduledFault] = []
         self._calm_from_s = max((scheduled.at_s for scheduled in schedule.faults), default=FIRST_FAULT_S)
         self._archive_calm_from_s = self._longest_s = 0.0
-        self._trace: list[str] = []
+        self._trace = [] if tells_the_standby else ["no proxy tells the standby of its leader"]
         world.before_effect.append(self._watch)
         world.after_sync.append(self._damage.see_sync)
         for scheduled in schedule.faults:
@@ -274,4 +274,9 @@ class Trial:
 
 
 def play(schedule: Schedule) -> Verdict:
-    return Trial(schedule).run()
+    """A room with a standby is played again without the proxy's word, which may not reach it."""
+    verdict = Trial(schedule).run()
+    if verdict.broken or not schedule.standby_gateway:
+        return verdict
+    untold = Trial(schedule, tells_the_standby=False).run()
+    return untold if untold.broken else verdict

@@ -8,7 +8,8 @@ from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
 
 
 class VirtualClient:
-    def __init__(self, receive: Callable[[Event], None]) -> None:
+    def __init__(self, receive: Callable[[Event], None], tells_the_standby: bool = True) -> None:
+        self.tells_the_standby = tells_the_standby  # that the room is being served, as the proxy would
         self.term = 0  # of the gateway that it follows, which is the newest to have led, as the proxy would have it
         self.served_at_s = -math.inf  # when that gateway last published a frame, in true time
         self._receive = receive
