@@ -287,6 +287,38 @@ def test_an_outage_is_fetched_from_the_node_that_was_nearest_though_all_have_reb
         assert len(references) > 90 and references.count(0) > 0.8 * len(references)
 
 
+def reboot_in_halves(room: StubbedRoom, off_s: float, rounds: int) -> None:
+    """From 16 s on, in an outage of the gateway that ends when they are all back."""
+    room.run(2)
+    room.strike(do="kill", target="gateway", for_s=18 + 2 * rounds * (off_s + 3))
+    room.run(14)
+    for nodes in (range(3), range(3, 6)) * rounds:
+        for node in nodes:
+            room.strike(do="kill", target=node, for_s=off_s)
+        room.run(off_s + 3)
+    room.run(12)
+
+
+@pytest.mark.parametrize(("off_s", "rounds", "leaves_s"), [(1, 1, 26), (5, 1, 28), (1, 3, 29)])
+def test_a_talker_who_spoke_through_a_rolling_reboot_in_an_outage_is_fetched_to_their_end(
+    off_s: float, rounds: int, leaves_s: float
+) -> None:
+    with StubbedRoom(talkers=0) as room:
+        room.cast.append(ScriptedTalker(6, leaves_s, math.inf))
+        reboot_in_halves(room, off_s, rounds)
+        slots = {round((it.captured_at - STARTED_AT) / SLOT_S) for it, _ in room.frames}
+        assert len(slots) * SLOT_S > leaves_s - 6 and max(slots) * SLOT_S == pytest.approx(leaves_s, abs=1)
+
+
+def test_a_stream_that_ended_before_a_rolling_reboot_in_an_outage_does_not_repeat_the_next_talker() -> None:
+    with StubbedRoom(talkers=0) as room:
+        room.cast.extend([ScriptedTalker(-math.inf, 12, math.inf), ScriptedTalker(12, math.inf, math.inf)])
+        reboot_in_halves(room, off_s=1, rounds=1)
+        first = plan_id_of(room.frames[0][0].stream)
+        last_at = max(it.captured_at for it, _ in room.frames if plan_id_of(it.stream) == first)
+        assert last_at - STARTED_AT == pytest.approx(12, abs=0.5)
+
+
 def test_a_gateway_with_too_few_nodes_tells_its_successor_to_look_back_to_when_it_lost_the_rest() -> None:
     with StubbedRoom(nodes=10, talkers=0) as room:
         room.run(3)

@@ -11,7 +11,7 @@ with no gateway there, and where the talkers were, are noted beside their audio,
 import math
 import re
 import struct
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 import msgspec
 import numpy as np
@@ -53,9 +53,11 @@ class AudioSpool:
         time: Timekeeper,
         files: Mapping[str, bytes],
         stays: Callable[[int], list[Lifetime]] | None = None,
+        ended: Callable[[], Iterable[Lifetime]] = tuple,
     ) -> None:
-        """`stays` tells where talkers have been, up to a slot."""
+        """`stays` tells where talkers have been, up to a slot, and `ended` which streams have ended unattended."""
         self._stays = stays
+        self._ended = ended
         self._link = link
         self._time = time
         self._segments: dict[tuple[int, int], dict[int, bytes]] = {}  # by time base and number, then by slot
@@ -114,18 +116,15 @@ class AudioSpool:
             return [], []
         streams, stays = ([(key[0], it) for key, it in kind.items()] for kind in (self._recalled, self._recalled_stays))
         self._recalled, self._recalled_stays = {}, {}
-        outlived = [  # by room time
-            replace(it, ended_slot=it.ended_slot + _APPEND_SLOTS, may_go_on=True)
-            for base, it in streams
-            if base == self._time.time_base
-        ]
+        outlived = [_with_a_margin(it) for base, it in streams if base == self._time.time_base]  # by room time
+        over = [replace(_with_a_margin(it), may_go_on=False) for it in self._shifted(streams)]
         unshifted = [it for base, it in stays if base == self._time.time_base]
-        return [*self._shifted(streams, _APPEND_SLOTS), *outlived], [*self._shifted(stays, 0), *unshifted]
+        return [*over, *outlived], [*self._shifted(stays), *unshifted]
 
-    def _shifted(self, recalled: list[tuple[int, Lifetime]], longer_slots: int) -> list[Lifetime]:
+    def _shifted(self, recalled: list[tuple[int, Lifetime]]) -> list[Lifetime]:
         shifted = ((it, round(self._shifts[base])) for base, it in recalled if base in self._shifts)
-        return [  # another node may have written for a little longer
-            replace(it, born_slot=max(it.born_slot - shift, 0), ended_slot=it.ended_slot - shift + longer_slots)
+        return [
+            replace(it, born_slot=max(it.born_slot - shift, 0), ended_slot=it.ended_slot - shift)
             for it, shift in shifted
             if 0 < it.ended_slot - shift < self._first_slot
         ]
@@ -155,9 +154,10 @@ class AudioSpool:
             self._write()
             return
         for group in plan.published if plan else ():
-            if group.nodes and self._attended_slot - _APPEND_SLOTS < group.born_slot <= slot:
+            is_unattended = self._attended_slot - _APPEND_SLOTS < group.born_slot <= slot
+            if group.nodes and (is_unattended or (self._time_base, group.stream) in self._recalled):
                 self._unattended[group.stream] = Lifetime(
-                    group.stream, group.born_slot, slot, group.nodes[:_NODES_NAMED], group.lead_slots
+                    group.stream, group.born_slot, slot, group.nodes[:_NODES_NAMED], group.lead_slots, may_go_on=True
                 )
         first = max(self._next_slot, self._needed_from_slot, slot - _SEGMENT_SLOTS)
         self._next_slot = max(first, min(first + _SLOTS_A_STEP, slot - _CUT_LAG_SLOTS))
@@ -234,7 +234,8 @@ class AudioSpool:
         records = dict(frames)
         if key[0] in self._dates:
             records[_DATE_SLOT] = _DATE.pack(self._dates[key[0]])
-        lifetimes = [it for it in self._unattended.values() if it.ended_slot >= key[1] * _SEGMENT_SLOTS]
+        known = self._unattended | {it.stream: it for it in self._ended()}
+        lifetimes = [it for it in known.values() if it.ended_slot >= key[1] * _SEGMENT_SLOTS]
         if lifetimes and key[0] == self._time_base:
             records[_STREAMS_SLOT] = msgspec.msgpack.encode(lifetimes[-_MOST_STREAMS:])
         if self._stays and key[0] == self._time_base:
@@ -247,6 +248,11 @@ class AudioSpool:
         self._write()
         del self._segments[key]
         self._link.emit(Remove(_name(*key)))
+
+
+def _with_a_margin(lifetime: Lifetime) -> Lifetime:
+    """Another node may have written for a little longer."""
+    return replace(lifetime, ended_slot=lifetime.ended_slot + lifetime.may_go_on * _APPEND_SLOTS)
 
 
 def _name(time_base: int, number: int) -> str:
