@@ -366,5 +366,5 @@ The fixes of N134, N145, N147, N160 to N163, O61, O63 and O90 changed no checker
 
 | Change | Verdict | Why |
 |---|---|---|
-| N145's own new test got cases with no archive | Slightly narrower in one case | The assertions are the same. A kept disk after four streams is now tried only with the archive away, and is given 8 s more. |
+| N145's own new test got cases with no archive | Was narrower; now stricter | A kept disk after four streams was tried only with the archive away, and given 8 s more. The case is back, and every case has the first 20 s. |
 | N134's expected failure names no exception | Loose | Any error would satisfy it, and not only a failed assertion. |

@@ -1,6 +1,6 @@
 # N145: A restart of the gateway, as it began to catch up, lost the ended streams that it had not begun
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of N7's fix
 
@@ -8,13 +8,10 @@ Found by: a tester of N7's fix
 
 **Cause.** Nodes told of those streams for 4 s, and then forgot them. Those that waited their turn were only in the gateway's memory.
 
-**Fix.** A node remembers each until an announcement's `needed_from_slot` has passed its birth, and tells every new term again.
+**Fix.** A node remembers each until an announcement's `unbegun_from_slot` has passed its birth, and tells every new term again.
 A successor leaves out as much of such a stream as the archive or its own journal has.
+At first nodes forgot by `needed_from_slot`, which lags, so a successor with an empty disk and no archive fetched 2 of 8 streams twice.
 
 **Test.** `tests/gateway/test_owed_sound.py::test_a_restart_while_ended_streams_wait_their_turn_loses_none_and_repeats_none`.
 
-**Cost.** Keepers tell again after a takeover, and some speech can come twice where it was lost before.
-
-**What remains.** If the successor has an empty disk and the archive is away, it cannot know which of those streams were finished, and fetches again those
-whose birth `needed_from_slot` had not passed: 2 of 8 in the test's last case. By reading, so it does if they are older than the summary's last 256 streams.
-A fix is left to try: announce the birth of the oldest stream that is not yet begun, and let nodes forget by that.
+**Cost.** Keepers tell again after a takeover, and an announcement is 5 bytes longer.

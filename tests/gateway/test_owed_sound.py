@@ -510,12 +510,9 @@ def test_every_stream_that_came_and_went_in_an_outage_is_fetched_though_one_data
         assert all(max(it) - min(it) > 3 and len(it) == len(set(it)) for it in times_s)
 
 
-FETCHED_TWICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N145: only the archive knows of them")
-
-
 @pytest.mark.parametrize(
     ("begun", "disk", "no_archive_s"),
-    [(1, "kept", 0), (4, "empty", 0), (4, "kept", 8), pytest.param(4, "empty", 8, marks=FETCHED_TWICE)],
+    [(1, "kept", 0), (4, "kept", 0), (4, "empty", 0), (4, "kept", 8), (4, "empty", 8)],
 )
 def test_a_restart_while_ended_streams_wait_their_turn_loses_none_and_repeats_none(
     begun: int, disk: str, no_archive_s: float
@@ -530,7 +527,7 @@ def test_a_restart_while_ended_streams_wait_their_turn_loses_none_and_repeats_no
         if no_archive_s:
             room.strike(do="kill", target="archive", count=3, for_s=no_archive_s)
         room.strike(do="kill", target="gateway", for_s=1, disk=disk)
-        room.run(20 + no_archive_s)
+        room.run(20)
         assert len(times_s := times_by_talker(room)) == 8 and not any(map(holes_s, times_s))
         assert all(3 < max(it) - min(it) > len(it) * SLOT_S - 1.1 for it in times_s)  # a takeover may repeat 1 s
 
