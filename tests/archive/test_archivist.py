@@ -38,7 +38,8 @@ def archive(*words: object) -> int:
 
 
 def meeting_file(folder: Path, talkers: dict[int, Talker]) -> Path:
-    (path := folder / "meeting.json").write_bytes(msgspec.json.encode(Meeting("m", "aspen", "", 0, 1, talkers=talkers)))
+    closed = Meeting("m", "aspen", "", 0, 1, closed_at=time.time(), talkers=talkers)
+    (path := folder / "meeting.json").write_bytes(msgspec.json.encode(closed))
     return path
 
 

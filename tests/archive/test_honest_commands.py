@@ -25,7 +25,7 @@ from micmesh.commands.cli import main
 from micmesh.common import InputError
 from micmesh.events import Frame
 from micmesh.proxy.eraser import Eraser
-from micmesh.proxy.meetings import Meeting, Talker
+from micmesh.proxy.meetings import Meeting, Meetings, Talker
 from micmesh.tombstones import Tombstone
 from tests.archive.fir import (
     MEETINGS,
@@ -99,6 +99,18 @@ def test_an_export_through_the_proxy_has_what_is_left_and_says_what_is_not(
     assert "DAMAGED, and silent in the export: 1:0-" in capsys.readouterr().err
     with ZipFile(tmp_path / "board.zip") as packed:
         assert {"meeting-b0a2d/MISSING.txt", "meeting-b0a2d/mixdown.flac"} <= set(packed.namelist())
+
+
+def test_an_export_of_a_meeting_that_is_still_open_is_not_called_whole(
+    servers: Servers, tmp_path: Path, capsys: Printed
+) -> None:
+    """Its gateway may be away, or may be catching up."""
+    asyncio.run(store(servers, meeting("fir", began := time.time() - 80).requests))
+    asyncio.run((meetings := Meetings(tmp_path)).save(opened := meetings.open("fir", "Board", 30, None, at=began - 1)))
+    assert archive_command("export", servers, "--meeting", meetings.path_of(opened), "--out", tmp_path / "out") == 1
+    assert (
+        "STILL OPEN" in capsys.readouterr().out and not json.loads((tmp_path / "out/export.json").read_text())["whole"]
+    )
 
 
 def test_an_export_mentions_what_was_deleted(servers: Servers, tmp_path: Path, capsys: Printed) -> None:
