@@ -140,6 +140,20 @@ def test_verifying_a_span_compares_the_servers_copies_of_it(servers: Servers, ca
     assert f"{servers.urls[2]} has no good copy" in capsys.readouterr().out
 
 
+def test_scrubbing_two_servers_does_not_make_them_vouch_for_the_third(servers: Servers, tmp_path: Path) -> None:
+    """One of the two has lagged, and the other has a new disk."""
+    requests = meeting("fir").requests
+    asyncio.run(fill_with(servers, requests[:20]))
+    servers.kill(0)
+    asyncio.run(store(servers, requests[20:]))
+    servers.kill(1, wipe=True)
+    servers.kill(2)
+    asyncio.run(servers.restart(0, 1))
+    with patch.dict("os.environ", MICMESH_ARCHIVE_TOKEN=TOKEN):
+        main(["archive", "scrub", ",".join(servers.urls[:2]), "fir"])
+    assert archive_command("export", servers, "--out", tmp_path / "out") != 0
+
+
 def test_a_list_names_a_silent_server_and_one_empty_server_is_not_taken_for_an_empty_archive(
     servers: Servers, monkeypatch: pytest.MonkeyPatch, capsys: Printed
 ) -> None:

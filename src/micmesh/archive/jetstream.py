@@ -14,7 +14,6 @@ from micmesh.archive.writer import Writer
 
 T = TypeVar("T")
 
-REPLICAS = 3
 _STRAGGLER_S = 0.15  # at first use, how long the last server is waited for once a majority has connected
 
 
