@@ -78,6 +78,34 @@ def test_one_streams_pcm_has_no_sound_that_is_published_late_from_before_a_clien
     uvloop.run(story())
 
 
+def test_a_listener_of_pcm_is_not_told_that_a_stream_is_gone_while_its_talker_goes_on() -> None:
+    async def status_of(room: ScriptedRoom, stream: str) -> int:
+        async with room.serving(access := free_access()), aiohttp.ClientSession(access.url) as session:
+            try:
+                await (await session.ws_connect(f"/v1/rooms/aspen/streams/{stream}/pcm")).close()
+            except aiohttp.WSServerHandshakeError as refusal:
+                return refusal.status
+            return 101
+
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1-1")
+        room.advance(8)
+        room.restart()
+        assert await status_of(room, "1-1") == 503
+        room.archive_is_up = False
+        room.advance(8)
+        room.restart()
+        room.advance(8)
+        assert await status_of(room, "1-1") == 101
+        room.advance(500)
+        assert await status_of(room, "2-1") == 404
+        room.end("1")
+        assert await status_of(room, "1-1") == await status_of(room, "1-3") == 404
+
+    uvloop.run(story())
+
+
 def test_the_client_rides_out_a_gateway_restart() -> None:
     async def story() -> None:
         room, inner, outer = ScriptedRoom(), free_access(), free_access()

@@ -944,3 +944,15 @@ def test_no_client_hears_a_talker_who_was_erased_in_an_outage_as_the_gateway_cat
         assert len(got) == 1, "the present does not wait for the archive"
 
     venue.play(story)
+
+
+def test_an_erasure_that_must_wait_for_the_archive_reaches_the_gateway_before_its_answer(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701", "702")
+        with patch.object(Eraser, "entomb", AsyncMock(side_effect=InputError("saving has yet to catch up"))):
+            assert await venue.erase(meeting, "701") == 503
+            assert "701" in {it.stream for it in venue.room.recent.withheld}
+
+    venue.play(story)

@@ -90,3 +90,22 @@ def test_captions_go_on_after_a_long_break_though_the_archive_is_away() -> None:
                     pass
 
     asyncio.run(story())
+
+
+def test_captions_go_on_though_the_gateway_waits_for_the_archive(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The break is short, so the client resumes. It lacks more than the gateway has in memory."""
+    monkeypatch.setattr(supervised, "LONGEST_BREAK_S", 1.0)
+
+    async def story() -> None:
+        async with talking() as (room, link), asyncio.timeout(60):
+            follow, lines = partial(Client(link.url).events, "aspen"), asyncio.Queue[Caption]()
+            async with vital.alongside(caption_the_present(follow, lambda _: "words", lines.put_nowait, print, 1)):
+                await lines.get()
+                link.cut()
+                room.advance(round(90 / SLOT_S))
+                room.archive_is_up, back_at = False, room.now
+                link.mend()
+                while (await lines.get()).end < back_at:
+                    pass
+
+    asyncio.run(story())

@@ -24,7 +24,7 @@ async def caption_the_present(
     beat: Callable[[], None],
     threads: int,
 ) -> None:
-    """Follows the room afresh whenever it has been out of reach. There is no `beat` while a recognition hangs."""
+    """Follows the room afresh after each long break. There is no `beat` while a recognition hangs."""
     began_s: list[float] = []  # of the recognitions that are under way
 
     def timed(samples: Samples) -> str:
@@ -43,4 +43,17 @@ async def caption_the_present(
     async with vital.alongside(keep_beating()):
         while True:
             with suppress(UnreachableError):
-                return await caption(follow(), timed, show, threads=threads)
+                return await caption(_until_a_break(follow()), timed, show, threads=threads)
+
+
+async def _until_a_break(events: AsyncIterator[Event]) -> AsyncIterator[Event]:
+    """A gateway that waits for the archive answers pings and sends nothing. In a quiet room, nothing is lost."""
+    while True:
+        try:
+            async with asyncio.timeout(LONGEST_BREAK_S):
+                event = await anext(events, None)
+        except TimeoutError:
+            raise UnreachableError("the room has sent nothing") from None
+        if event is None:
+            return
+        yield event

@@ -22,6 +22,7 @@ from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.clear import ClearFrames
 from micmesh.gateway.versions import as_sent
+from micmesh.terms import term_of
 from micmesh.web.access import HISTORY_FROM, HISTORY_OF, TOO_SLOW, DropError, RefusalError
 from micmesh.web.server import CLOSING_S, accept_websocket, json_response, limit_buffers, require_room
 
@@ -29,6 +30,7 @@ Messages = AsyncGenerator[Iterable[Event | bytes], None]
 
 STUCK_S = 10.0
 _LINGER_S = 300.0  # how long a dropped client has to read its backlog, and the reason at the end of it
+_TAKEOVER_S = 30.0  # by then every stream that goes on has had a frame
 _TAP_IDLE_S = 3.0
 _LONGEST_FILL_SLOTS = 50
 _SILENCE = bytes(2 * BLOCK)
@@ -81,9 +83,20 @@ class LiveApi:
         while stream in successors:  # a listener who reconnects after a takeover still names the old stream
             stream = successors.pop(stream)
         live = sorted(self._recent.live)
+        may_go_on = stream not in live and self._may_go_on(stream)
+        if may_go_on:  # with the archive away, a link may be unknown
+            stream = next((it for it in live if plan_id_of(it) == plan_id_of(stream)), stream)
         if stream not in live:
-            raise RefusalError(404, f"no stream {stream!r} is live; the live ones are {', '.join(live) or 'none'}")
+            text = f"no stream {stream!r} is live; the live ones are {', '.join(live) or 'none'}"
+            if may_go_on and self._unix_s() < (self._recent.opened_at or math.inf) + _TAKEOVER_S:
+                raise RefusalError(503, f"{text}. The gateway has just taken over, so try again")
+            raise RefusalError(404, text)
         return await self._send(request, self._stream_audio(stream, _history_from(request)(stream)))
+
+    def _may_go_on(self, stream: str) -> bool:
+        """Whether that may be an earlier gateway's stream, or a successor, and is not known to have ended."""
+        extent = self._recent.extents.get(stream)
+        return term_of(stream) > 0 and not (extent and extent.ended) and stream not in self._recent.frameless
 
     async def _node_pcm(self, request: web.Request) -> web.StreamResponse:
         require_room(request, self._room)
