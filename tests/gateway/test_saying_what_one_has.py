@@ -18,6 +18,7 @@ from micmesh.client import Client
 from micmesh.client.progress import Progress
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Event, Frame, Gap, Groups, Joined, SameTalker, Saved, from_message
+from micmesh.gateway.api.history_limit import HistoryLimit
 from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.tombstones import Tombstone
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected
@@ -45,6 +46,29 @@ class Visitor:
         async with connected(self._room, query) as received:
             await live(self._room, slots)
         self.got += filter(self.progress.record, received)
+
+
+@pytest.mark.parametrize("saved_until", [5, 8])
+def test_a_client_that_reconnects_gets_no_saved_for_frames_that_its_token_may_not_have(
+    loop: asyncio.Runner, saved_until: int
+) -> None:
+    room, progress, got = ScriptedRoom(), Progress(from_start=True), list[Event]()
+    room.begin("1")
+    room.advance(20)
+    room.end("1")
+    room.store()
+    had = [it for it in room.history if isinstance(it, Frame | Saved)]
+    got += filter(progress.record, (it for it in had if it.seq < (8 if isinstance(it, Frame) else saved_until)))
+
+    async def visit() -> None:
+        async with connected(room, progress.query()) as received:
+            await live(room, 4)
+        limit = HistoryLimit(lambda _: room.now)
+        got.extend(filter(progress.record, (it for event in received for it in limit.applied_to([event]))))
+
+    for _ in range(3):
+        loop.run(visit())
+    assert seqs(got, "1") == saves(got, "1") == [*range(8)]
 
 
 def fetch_owed_sound(room: ScriptedRoom, stream: str) -> None:
