@@ -11,8 +11,12 @@ Found by: a tester of U52's fix, with the library.
 **Fix.** A floor that falls by 25 dB more than the room's, within 2 s, shows a dropout. The net is given the old floor for up to 30 s, and the floor is put back once the node has been as loud as before for 2 s.
 That case now has 11.6 and 13.4 dB. In a second room, `separate` had 9.3 dB for one talker, against 17.3 with no dropout and -2.3 at the best microphone; what costs that is not known. It was not measured on real nodes.
 
-**Open:** a dropout of under 25 dB still lowers the floor, and one of 20 dB took one talker's gain in one room. So does one in the first 5 s that a tracker hears of a node, and one of over 30 s does for 2 s after its end. Those cannot be told by
-levels alone from a near talker's pause, or from a gain that was turned down. A fix is left to try: train the net on rooms with dropouts.
+A dropout that is shallower, or in a node's first 5 s, is mended later: a floor is raised once its node has stayed 10 dB above it for 8 s, beyond the room's own rise.
+In 12 rooms with a dropout at 2 s, the talkers' SNR from 20 s on was 2.3 dB, and is now 17.6, against 18.6 with none. One of the 24 talkers still had only 4 dB.
+With no dropout this rule never acted, in those 12 rooms or in 21 real ones of a minute, 5 of them with a desk.
+
+**Open:** after such a dropout the floor is wrong for 8 s, and after one of over 30 s for 2 s. An attempt at a shorter wait failed: sound microphones stayed up to 21 dB above their floors for 2 s, and 16 dB for 4 s or 6 s.
+No rule on levels can act at once, since a near talker who goes on after a first pause has the same levels. The net has not been trained on dropouts.
 
 **Test.** `tests/offline/test_library.py::test_a_microphone_that_is_faint_for_a_second_takes_no_gain_from_the_talkers_afterwards`, and `tests/dsp/test_levels.py`.
 The expected failure is `tests/dsp/test_levels.py::test_a_node_has_its_old_floor_at_once_after_any_dropout`.

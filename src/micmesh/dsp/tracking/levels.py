@@ -13,6 +13,9 @@ _AUDIBLE_DB = 6.0  # the floor is a minimum, so steady noise is about this far a
 _DROPOUT_DB = 25.0  # a node's floor falls by more than this, beyond the room's fall, at a mute switch or a loose plug
 _RECENT_WINDOWS = 8  # a dropout's fall takes no longer, and a node is back once it has been as loud for so long
 _SETTLED_SLOTS = round(5 / SLOT_S)  # until then a floor may be a near talker's level, and fall at their first pause
+_LONG_WINDOWS = 32  # in 8 s even a near talker pauses
+_LEAST_HEARD_WINDOWS = 24  # of those
+_STALE_DB = 10.0  # if a node has stayed so far above its floor for so long, beyond the room's rise. Sound ones reach 6
 _HELD_WINDOWS = 120  # after 30 s, a dropout may be a gain that was turned down
 
 
@@ -47,6 +50,7 @@ class LevelHistory:
         self._floors_db, self._usual_db = np.zeros((2, 0, BANDS), np.float32)
         self._busy, self._slots = np.zeros((2, 0), np.float32)
         self._recent_floors_db, self._recent_lows_db = np.zeros((2, _RECENT_WINDOWS, 0, BANDS), np.float32)
+        self._long_lows_db = np.zeros((_LONG_WINDOWS, 0, BANDS), np.float32)
         self._before_dropout_db = np.zeros((0, BANDS), np.float32)  # the floors; NaN for a node that is in none
         self._dropout_windows = np.zeros(0, int)
 
@@ -57,6 +61,7 @@ class LevelHistory:
         levels_db = np.where(heard[..., None], sketched.levels_db[-fresh_slots:], np.nan)
         lows_db = np.fmin.reduce(np.maximum(levels_db[1:], levels_db[:-1]))
         self._floors_db = np.fmin(self._floors_db + np.float32(_FLOOR_RISE_DB_PER_S * SLOT_S * fresh_slots), lows_db)
+        self._raise_stale_floors(lows_db)
         self._undo_dropouts(lows_db)
         self._slots += heard.sum(axis=0)
         slots = np.maximum(self._slots, 1)
@@ -66,6 +71,15 @@ class LevelHistory:
         is_held = (self._dropout_windows > 0) & (self._dropout_windows <= _HELD_WINDOWS)
         floors_db = np.where(is_held[:, None], self._before_dropout_db, self._floors_db)
         return Window(sketched, floors_db, self._usual_db, 10 * np.log10(np.where(self._busy > 0, self._busy, np.nan)))
+
+    def _raise_stale_floors(self, lows_db: Floats) -> None:
+        """A floor that its node no longer comes near was left by a dropout, however shallow or early that was."""
+        self._long_lows_db = np.concatenate([self._long_lows_db[1:], lows_db[None]])
+        is_known = np.isfinite(self._long_lows_db[..., 0]).sum(axis=0) >= _LEAST_HEARD_WINDOWS
+        rises_db = np.where(is_known[:, None], np.fmin.reduce(self._long_lows_db) - self._floors_db, np.nan)
+        rises_db -= quantile(rises_db, 0.5)
+        is_stale = quantile(rises_db, 0.5, axis=1) > _STALE_DB
+        self._floors_db[is_stale] += np.maximum(rises_db[is_stale], 0)
 
     def _undo_dropouts(self, lows_db: Floats) -> None:
         """Notes dropouts, and gives a node that is back its old floor. With the dropout's it would seem the nearest."""
@@ -89,9 +103,9 @@ class LevelHistory:
                 np.pad(it, ((0, more), (0, 0)), constant_values=np.nan)
                 for it in (self._floors_db, self._before_dropout_db)
             )
-            self._recent_floors_db, self._recent_lows_db = (
+            self._recent_floors_db, self._recent_lows_db, self._long_lows_db = (
                 np.pad(it, ((0, 0), (0, more), (0, 0)), constant_values=np.nan)
-                for it in (self._recent_floors_db, self._recent_lows_db)
+                for it in (self._recent_floors_db, self._recent_lows_db, self._long_lows_db)
             )
             self._usual_db = np.pad(self._usual_db, ((0, more), (0, 0)))
             self._busy, self._slots = np.pad(self._busy, (0, more)), np.pad(self._slots, (0, more))
