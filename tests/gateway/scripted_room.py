@@ -224,7 +224,8 @@ class ScriptedRoom:
             self._publish([event])
 
     def _exchange(self, records: list[Record]) -> bool:
-        answer = at_once(self._writer.exchange(request := Request(self._term, tuple(records))))
+        request = Request(self._term, tuple(records), listens_under=self.listening.listened_under)
+        answer = at_once(self._writer.exchange(request))
         self.requests += [request] if records and answer.stored else []
         if answer.known:
             self.recent.learn(answer.known)

@@ -854,12 +854,7 @@ def test_a_proxy_whose_hours_ran_out_while_it_was_replaced_destroys_no_later_mee
     venue.play(story)
 
 
-_NO_WITNESS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N163: its stop outbids the only evidence")
-
-
-@pytest.mark.parametrize(
-    ("adopts", "is_ordered"), [(True, True), (False, False), pytest.param(False, True, marks=_NO_WITNESS)]
-)
+@pytest.mark.parametrize(("adopts", "is_ordered"), [(True, True), (False, False), (False, True)])
 def test_a_replaced_proxy_that_reaches_only_the_archive_destroys_no_later_meeting(
     venue: VirtualVenue, adopts: bool, is_ordered: bool
 ) -> None:

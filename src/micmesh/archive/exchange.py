@@ -21,7 +21,7 @@ class Request:
     originals: tuple[Original, ...] = ()  # of those
     announced: Announced = UNANNOUNCED
     claims: int = 0  # a candidate's term, which shuts out lower ones as a leader's does
-    listens_under: int = 0  # the revision of the order by which the room listens, for a proxy that has been replaced
+    listens_under: int = 0  # the revision of the last order to listen, for a proxy that has been replaced
 
 
 class Holds:

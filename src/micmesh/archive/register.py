@@ -11,9 +11,11 @@ from micmesh.events import STREAM_ID
 
 REGISTERED = 128  # meetings; every look at a server reads them all
 _MOST_ERASED = 32  # streams in one entry
+_MOST_DEFERRED = 8  # pauses in one entry
 
 _UnixTime: TypeAlias = Annotated[float, Meta(ge=0, le=2**36)]
 _Erased: TypeAlias = tuple[Annotated[str, Meta(pattern=STREAM_ID)], _UnixTime]
+_Span: TypeAlias = tuple[_UnixTime, _UnixTime]
 
 
 class Entry(Struct, array_like=True, frozen=True):
@@ -27,6 +29,7 @@ class Entry(Struct, array_like=True, frozen=True):
     is_gone: bool = False  # and no more of that sound is watched for, or in doubt
     codes: Annotated[int, Meta(ge=0, lt=2**52)] = 0  # how often its attendees' code has been replaced
     erased: Annotated[tuple[_Erased, ...], Meta(max_length=_MOST_ERASED)] = ()  # streams that are or may be, and until
+    deferred: Annotated[tuple[_Span, ...], Meta(max_length=_MOST_DEFERRED)] = ()  # pauses whose erasure had to wait
 
     def __lt__(self, other: "Entry") -> bool:
         return astuple(self)[:5] < astuple(other)[:5]
@@ -42,7 +45,7 @@ def newest(entries: Iterable[Entry], most: int = REGISTERED) -> tuple[Entry, ...
         codes = max(last.codes, entry.codes)
         erased = () if is_gone and until >= entry.closed_at else last_erased([*last.erased, *entry.erased])
         merged = replace(entry, retention_days=days, deleted_until=until, is_gone=is_gone, codes=codes)
-        found[entry.meeting] = replace(merged, erased=erased)
+        found[entry.meeting] = replace(merged, erased=erased, deferred=last_deferred([*last.deferred, *entry.deferred]))
     return tuple(sorted(found.values())[-most:])
 
 
@@ -50,6 +53,16 @@ def last_erased(erased: Iterable[tuple[str, float]]) -> tuple[_Erased, ...]:
     """Each stream once, and only as many as an entry holds."""
     latest = dict(sorted(erased))
     return tuple(sorted(latest.items(), key=lambda it: it[::-1])[-_MOST_ERASED:])
+
+
+def last_deferred(pauses: Iterable[_Span]) -> tuple[_Span, ...]:
+    """Each pause once. If an entry cannot hold them all, the first stands for several, and what lies between them."""
+    spans = list[_Span]()
+    for start, stop in sorted(it for it in pauses if it[0] < it[1]):
+        first, last = spans.pop() if spans and start <= spans[-1][1] else (start, stop)
+        spans.append((first, max(last, stop)))
+    early, late = spans[: 1 - _MOST_DEFERRED], spans[1 - _MOST_DEFERRED :]
+    return ((early[0][0], early[-1][1]), *late) if early else tuple(late)
 
 
 def ended_at(meeting: str, open_at: float, entries: Collection[Entry]) -> float:

@@ -24,7 +24,7 @@ from micmesh.proxy.access_log import AccessLog
 from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.proxy.erasures import Doubt, Erasure, narrowed
 from micmesh.proxy.gateways import Gateways
-from micmesh.proxy.meetings import DAY_S, Meeting, Meetings
+from micmesh.proxy.meetings import DAY_S, REPLACED_WITHIN_S, Meeting, Meetings
 from micmesh.terms import began_at, term_of
 from micmesh.tombstones import Tombstone
 from micmesh.web.status import ListeningReport
@@ -58,6 +58,7 @@ class Eraser:
         self._checked: set[str] = set()  # and has answered
         self._entombing = defaultdict[str, asyncio.Lock](asyncio.Lock)  # by meeting
         self._entombed = defaultdict[str, set[Erasure]](set)  # by meeting: those that only await a sweep
+        self._signs: dict[str, float] = {}  # by meeting: the gateway's last sign of life, when it was last vetted
         self._waiting: dict[str, tuple[float, str]] = {}  # by meeting: since when its erasures have waited, and why
         self._withheld = defaultdict[str, set[Tombstone]](set)  # by room: given to gateways, and not entombed
         self._searched = defaultdict[str, set[Tombstone]](set)  # by room: likewise, the spans that clients wait for
@@ -139,8 +140,15 @@ class Eraser:
             self._entombed[meeting.id].update(due)
             self._withheld[meeting.room].difference_update(tombstones)
 
+    def deferred(self, meeting: Meeting) -> list[Erasure]:
+        """Those that wait for a sign of the gateway. The archive had none of their sound when it was last asked."""
+        since = self._signs.get(meeting.id, math.inf) + REPLACED_WITHIN_S
+        return [it for it in meeting.erasures if it.needs_a_sign and it.stop > since]
+
     async def require_seen(self, meeting: Meeting) -> None:
         """Raises InputError if the gateway may have sound that no tombstone names, or a restore could forget that."""
+        if any(not it.is_missed for it in self.deferred(meeting)):
+            raise InputError("the gateway does not answer, and may have sound that the archive lacks")
         if meeting.deleted and meeting.closed_at:
             await self._require_a_known_clock(meeting, meeting.closed_at, math.inf)
         if meeting.watched and meeting.room in self._gateways:
@@ -155,7 +163,7 @@ class Eraser:
         """Gives the sweep of a short meeting the time to finish."""
         with suppress(TimeoutError):
             async with asyncio.timeout(_SWEPT_WITHIN_S):
-                while meeting.erasures or self._entombing[meeting.id].locked():
+                while meeting.erasures != self.deferred(meeting) or self._entombing[meeting.id].locked():
                     await asyncio.sleep(_SWEPT_POLL_S)
 
     def unswept_servers(self, room: str) -> int:
@@ -178,10 +186,13 @@ class Eraser:
         """Those that may become tombstones now. Wherever another meeting's sound may be, they name their streams."""
 
         def due() -> list[Erasure]:
-            return [it for it in meeting.dated_erasures if not it.is_voice and it not in self._entombed[meeting.id]]
+            done = self._entombed[meeting.id].union(self.deferred(meeting))
+            return [it for it in meeting.dated_erasures if not it.is_voice and it not in done]
 
+        await self._defer(meeting)  # first, since a gateway notes its revision before it stores any sound
         if any(it.stream is None for it in due()):  # another proxy may have replaced this one, and held meetings since
             self._meetings.registered(meeting.room, await self._archive.register(meeting.room))
+            self._meetings.note_obeyed(meeting.room, self._archive.listened_under[meeting.room])
         for missed in [it for it in due() if it.is_missed]:
             await self._require_a_known_clock(meeting, missed.start, missed.stop)
         for guess in [it for it in due() if it.is_guess and it.start < it.stop]:
@@ -201,6 +212,18 @@ class Eraser:
         empty = {it for it in due() if it.start >= it.stop}  # a tombstone of one moment would still take a frame
         meeting.erasures = [it for it in meeting.erasures if it not in empty]
         return [it for it in due() if not it.is_guess]
+
+    async def _defer(self, meeting: Meeting) -> None:
+        """Soon after a gateway's last answer or saved sound, the room may have begun to listen for another proxy."""
+        room, answered_at = meeting.room, self._meetings.answered_at.get(meeting.room) or meeting.answered_at
+        if not (answered_at and room in self._gateways):
+            return
+        sign_at = max(answered_at, self._signs.get(meeting.id, 0.0))
+        if any(it.needs_a_sign and it.stop > sign_at + REPLACED_WITHIN_S for it in meeting.dated_erasures):
+            heard = await self._archive.heard(room, sign_at, self._meetings.clocks[room].now())
+            sign_at = max([sign_at, *(last for _, last in heard.values())])
+        self._signs[meeting.id] = sign_at
+        meeting.defer_from(sign_at + REPLACED_WITHIN_S)
 
     async def _require_a_known_clock(self, meeting: Meeting, start: float, stop: float) -> None:
         """Of the sound in a span whose start is only reckoned. Only a new term can have another clock."""
@@ -267,6 +290,7 @@ class Eraser:
                 raise InputError("the proxy cannot write to its folder")
             register = await self._archive.register(room, news, stop)  # first, since a gateway may await the stop
             self._meetings.registered(room, register)
+            self._meetings.note_obeyed(room, self._archive.listened_under[room])
             if len(register) >= REGISTERED:  # or it has every meeting
                 self._meetings.read_the_annals(room, await self._archive.annals(room, [*entries, *news]))
             self._meetings.noted(news)

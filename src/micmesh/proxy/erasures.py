@@ -26,6 +26,11 @@ class Erasure(Struct, frozen=True, omit_defaults=True):
     is_whole_pause: bool = False  # by a gateway's order, so later orders do not cut it short
     reckoned_from: float = 0.0  # the room's clock has stepped since, so this may hold an earlier meeting's sound
 
+    @property
+    def needs_a_sign(self) -> bool:
+        """Of the gateway, since it would take whatever the room has heard by another proxy's order."""
+        return self.stream is None and not (self.is_guess or self.is_confirmed)
+
 
 class Doubt(Struct, frozen=True):
     """Sound that is withheld, and kept, until a person says whether it is to go."""
@@ -58,6 +63,7 @@ class BlindSpan(Struct):
     is_checked: bool = False  # against the archive's register
     is_misdated: bool = False  # the meeting's orders in it were dated by a guess, and may be of any time in it
     missed_stop: tuple[int, float] | None = None  # the folder's last, with its revision, if it may have been missed
+    is_anothers: bool = False  # this proxy ran, but the room has obeyed another
 
     @property
     def is_vouched(self) -> bool:

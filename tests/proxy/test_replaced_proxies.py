@@ -1,0 +1,194 @@
+"""A proxy goes on after it has been replaced. Its replacement held a meeting, and never reached the archive."""
+
+import asyncio
+from pathlib import Path
+from unittest.mock import AsyncMock, patch
+
+import pytest
+
+from micmesh.archive.exchange import Request
+from micmesh.archive.moments import Moments
+from micmesh.archive.register import last_deferred
+from micmesh.archive.writer import Writer
+from micmesh.proxy.eraser import Eraser
+from micmesh.proxy.meetings import Meeting
+from micmesh.web.access import RefusalError
+from tests.proxy.virtual_venue import ROOM, VirtualVenue
+
+
+@pytest.fixture
+def venue(tmp_path: Path) -> VirtualVenue:
+    return VirtualVenue(tmp_path)
+
+
+async def replace_in_a_meeting(venue: VirtualVenue) -> Meeting:
+    """The first proxy has stream 701 in its meeting, and stays stopped. The room listens for the next, and has 702."""
+    await venue.start_the_proxy()
+    await venue.open()
+    await venue.speak("701")
+    cut_off = venue.folder, venue.meetings, venue.reconciler, venue.api
+    venue.folder = venue.back_up()
+    with patch.object(Eraser, "_note", AsyncMock()):
+        await venue.start_the_proxy()
+        await venue.switch("close")
+        await venue.open()
+        await asyncio.sleep(10)
+        await venue.speak("702")
+        await venue.stop_the_proxy()
+    venue.folder, venue.meetings, venue.reconciler, venue.api = cut_off
+    venue.gateway_answers = False
+    return venue.meetings.find(ROOM, "current")
+
+
+def go_on(venue: VirtualVenue) -> None:
+    venue._running = asyncio.create_task(venue.reconciler.run())
+
+
+@pytest.mark.parametrize("reaches", ["the archive", "the gateway", "both, after a restart"])
+@pytest.mark.parametrize("stop", ["mute", "close"])
+def test_a_stop_at_a_replaced_proxy_destroys_no_later_meeting(venue: VirtualVenue, stop: str, reaches: str) -> None:
+    async def story() -> None:
+        await replace_in_a_meeting(venue)
+        await venue.switch(stop)
+        await venue.speak("703")
+        venue.gateway_answers = reaches != "the archive"
+        await venue.start_the_proxy() if "restart" in reaches else go_on(venue)
+        await asyncio.sleep(40)
+        assert venue.whole == {"701", "702", "703"} and venue.troubles
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("reaches_the_gateway", ["never", "before the close", "after the close"])
+def test_a_deletion_at_a_replaced_proxy_takes_only_its_own_meeting(
+    venue: VirtualVenue, reaches_the_gateway: str
+) -> None:
+    async def story() -> None:
+        meeting = await replace_in_a_meeting(venue)
+        venue.gateway_answers = reaches_the_gateway == "before the close"
+        go_on(venue)
+        await asyncio.sleep(3)
+        await venue.switch("close")
+        venue.gateway_answers = reaches_the_gateway != "never"
+        await asyncio.sleep(3)
+        assert await venue.delete(meeting.id) == 409
+        await asyncio.sleep(15)
+        assert venue.on_disk == venue.whole == {"702"} and venue.troubles
+
+    venue.play(story)
+
+
+def test_a_gateway_that_has_found_the_stop_in_the_archive_still_tells_of_the_other_proxy(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        meeting = await replace_in_a_meeting(venue)
+        await venue.switch("close")
+        await venue.speak("703")
+        venue.room.listening.set(meeting.listening, venue.clock("gateway"), is_hearsay=True)
+        venue.gateway_answers, venue.room.archive_is_up = True, False
+        go_on(venue)
+        await venue.open()
+        venue.room.archive_is_up = True
+        await asyncio.sleep(40)
+        assert venue.whole == {"701", "702", "703"} and venue.troubles
+
+    venue.play(story)
+
+
+def test_a_missed_mute_is_erased_again_once_the_room_obeys_only_this_proxy(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await replace_in_a_meeting(venue)
+        await venue.switch("close")
+        venue.gateway_answers = True
+        go_on(venue)
+        await asyncio.sleep(3)
+        meeting = await venue.open()
+        venue.gateway_answers = False
+        await venue.switch("mute")
+        await venue.speak("703")
+        await asyncio.sleep(15)
+        assert venue.on_disk == {"701", "702"} and not venue.doubts(meeting)
+
+    venue.play(story)
+
+
+def test_a_revision_that_a_stolen_gateway_has_noted_far_ahead_puts_no_deletion_in_doubt(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await Writer(venue.room.archive.open(ROOM)).exchange(Request(1, listens_under=2**51))
+        assert await venue.delete(await venue.hold("701")) == 200 and not venue.on_disk
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("is_back", ["the archive", "the gateway"])
+@pytest.mark.parametrize("order", ["delete", "open"])
+def test_a_replaced_proxy_destroys_no_later_meeting_that_only_the_gateway_knows_of(
+    venue: VirtualVenue, order: str, is_back: str
+) -> None:
+    """The gateway and the replacement are on one side of a cut, and the archive and the first proxy on the other."""
+
+    async def story() -> None:
+        with patch.object(venue.room, "store"):
+            meeting = await replace_in_a_meeting(venue)
+            go_on(venue)
+            await venue.switch("close")
+            await venue.speak("703")
+            await (venue.open() if order == "open" else venue.delete(meeting.id))
+            await asyncio.sleep(3)
+        venue.gateway_answers = is_back == "the gateway"
+        await asyncio.sleep(3)
+        venue.room.store()
+        await asyncio.sleep(15)
+        assert venue.whole >= {"702", "703"} and venue.troubles
+
+    venue.play(story)
+
+
+def test_a_deletion_is_called_done_only_when_a_gateway_that_has_long_been_silent_is_back(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        venue.gateway_answers = False
+        await asyncio.sleep(20)
+        with patch.object(venue.room, "store"):
+            await venue.speak("702")
+        await venue.switch("close")
+        assert await venue.delete(meeting) == 503 and not venue.on_disk
+        venue.gateway_answers = True
+        await asyncio.sleep(3)
+        venue.room.store()
+        assert not venue.on_disk and not venue.troubles
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("folder", ["kept", "restored", "lost"])
+def test_a_missed_mute_whose_erasure_waits_for_the_gateway_is_never_read(venue: VirtualVenue, folder: str) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        empty, meeting = venue.back_up(), await venue.open()
+        backup, venue.gateway_answers = venue.back_up(), False
+        with patch.object(venue.room, "store"):
+            await venue.switch("mute")
+            await asyncio.sleep(20)
+            await venue.speak("702")
+            await venue.switch("unmute")
+            with pytest.raises(RefusalError, match="waits for the gateway"):
+                await venue.api.settle_for_reading(venue.meetings.find(ROOM, meeting))
+            await asyncio.sleep(2)
+        if folder != "kept":
+            await venue.start_the_proxy(empty if folder == "lost" else backup)
+        venue.gateway_answers = True
+        await asyncio.sleep(3)
+        venue.room.store()
+        await asyncio.sleep(15)
+        assert not venue.on_disk if folder == "kept" else venue.withheld == {"702"} and meeting in venue.troubles
+
+    venue.play(story)
+
+
+def test_a_register_that_cannot_hold_every_pause_still_covers_them_all() -> None:
+    pauses = [(10.0 * it, 10.0 * it + 5) for it in range(20)]
+    assert len(held := last_deferred(pauses)) == 8 and not Moments(pauses).without(Moments(held))
+    assert last_deferred([*held, *pauses]) == held
