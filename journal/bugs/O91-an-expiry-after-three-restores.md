@@ -1,18 +1,19 @@
-# O91: A meeting's sound outlived its retention after three restores and wrong dates
+# O91: A meeting's sound outlived its retention after restores and wrong dates
 
-State: open
+State: fixed
 
 Found by: [the seeded stories of whole meetings](../life.md), played by a developer.
 
-**How it showed.** In seed 85219 the proxy's folder is restored twice during a meeting, and a year after its close from a backup that lacks it. Every machine's date is wrong meanwhile. When all faults were over and every doubt
-had been settled, 96 of its frames were still on a disk, though the meeting should have expired.
+**How it showed.** In seeds 85219, 78139, 89596 and 89859 the proxy's folder came to lack a meeting. Long after its retention, its frames were on the disks, and were neither withheld nor in doubt.
 
-Seed 78139 ends alike. There a meeting that the folder lacked was given no length, since another had come to have the same opening time, and it expired with none of its sound.
+**Cause.** The register had too little to age the meeting by, so the proxy guessed.
 
-**Cause.** Seed 85219 has not been traced, nor has it been shown that the story's own reckoning of the expiry is right.
+- It had the close only by the room's clock. That was a year ahead in 85219. In 89596 the proxy took it to be ahead, since its own date was behind.
+- In 89859 nobody had closed the meeting, and each new folder counted from its own adoption.
+- In 78139 the next meeting's opening was a guess, which had been moved to this one's opening. So this one was given no length, and expired with none of its sound.
 
-**Fix.** None has been tried, so a fix is left to try. `python -m tests.life 85219` tells the story step by step.
+**Fix.** The register has the proxy's and the servers' dates of the close, or of the first adoption. It marks an opening that is a guess, and no meeting ends at one.
 
-**Test.** The expected failure is `tests/life/test_life.py::test_a_meeting_expires_though_three_restores_and_wrong_dates_come_between`.
+**Test.** `tests/proxy/test_forgotten_meetings.py`.
 
-**Cost.** None.
+**Cost.** **Format:** an entry has the new fields `closing` and `is_misdated`, which take 20 bytes. The expiry of a meeting that nobody closed puts a misdated one that follows it in doubt.

@@ -43,7 +43,7 @@ async def _store_one_copy(union: Union, segment: Segment) -> None:
 _BY_THE_DATES: Any = partialmethod(Expiry.remove, is_ordered=True)
 
 REMOVALS = {
-    "an old folder's erasures are vetted": Removal("destroyed", 59, "proxy.meetings.Meetings.unsure", lambda *_: []),
+    "an old folder's erasures are vetted": Removal("destroyed", 164, "proxy.meetings.Meetings.unsure", lambda *_: []),
     "no date alone expires a meeting": Removal("destroyed", 26, "proxy.ageing.Age", _by_the_date),
     "a guessed link widens no erasure": Removal("destroyed", 11, "proxy.meetings.Erasure", _sure),
     "orders go by the room's clock": Removal("", 4, "proxy.room_clock.RoomClock.now", lambda _: time.time()),

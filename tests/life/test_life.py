@@ -41,7 +41,6 @@ def test_a_story_that_once_destroyed_sound_with_no_order_keeps_every_promise(see
     _require_no_breach(seed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O91: an expired meeting's sound stays on the disks")
 def test_a_meeting_expires_though_three_restores_and_wrong_dates_come_between() -> None:
     _require_no_breach(85219)
 

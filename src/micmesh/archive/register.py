@@ -30,6 +30,8 @@ class Entry(Struct, array_like=True, frozen=True):
     codes: Annotated[int, Meta(ge=0, lt=2**52)] = 0  # how often its attendees' code has been replaced
     erased: Annotated[tuple[_Erased, ...], Meta(max_length=_MOST_ERASED)] = ()  # streams that are or may be, and until
     deferred: Annotated[tuple[_Span, ...], Meta(max_length=_MOST_DEFERRED)] = ()  # pauses whose erasure had to wait
+    closing: tuple[_UnixTime, _UnixTime] = 0.0, 0.0  # the proxy's date and the servers' when it ended, or 0
+    is_misdated: bool = False  # `opened_at` is a guess, and may lie within an earlier meeting
 
     def __lt__(self, other: "Entry") -> bool:
         return astuple(self)[:5] < astuple(other)[:5]
@@ -42,9 +44,11 @@ def newest(entries: Iterable[Entry], most: int = REGISTERED) -> tuple[Entry, ...
         last = found.get(entry.meeting, entry)
         until, is_gone = max((it.deleted_until, it.is_gone) for it in (last, entry))
         days = last.retention_days if entry.retention_days is None else entry.retention_days
-        codes = max(last.codes, entry.codes)
+        codes, is_misdated = max(last.codes, entry.codes), last.is_misdated or entry.is_misdated
+        closing = max(last.closing, entry.closing) if last.revision == entry.revision else entry.closing
         erased = () if is_gone and until >= entry.closed_at else last_erased([*last.erased, *entry.erased])
         merged = replace(entry, retention_days=days, deleted_until=until, is_gone=is_gone, codes=codes)
+        merged = replace(merged, closing=closing, is_misdated=is_misdated)
         found[entry.meeting] = replace(merged, erased=erased, deferred=last_deferred([*last.deferred, *entry.deferred]))
     return tuple(sorted(found.values())[-most:])
 
@@ -66,7 +70,8 @@ def last_deferred(pauses: Iterable[_Span]) -> tuple[_Span, ...]:
 
 
 def ended_at(meeting: str, open_at: float, entries: Collection[Entry]) -> float:
-    """Its own close, or the next opening since it was last known to be open. It may have gone on after another."""
+    """Its own close, or the next sure opening since it was last known to be open. It may have gone on after another."""
     own = max((it for it in entries if it.meeting == meeting), default=Entry(0, meeting, open_at))
-    openings = (it.opened_at for it in entries if it.revision > own.revision and it.opened_at >= open_at)
+    later = (it for it in entries if it.revision > own.revision and it.opened_at >= open_at)
+    openings = (it.opened_at for it in later if not it.is_misdated)
     return own.closed_at or min(openings, default=math.inf)

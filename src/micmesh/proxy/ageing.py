@@ -25,6 +25,16 @@ class Closing(Struct, frozen=True):
         """Only the room's clock saw it. If that is ahead, the dates count from now."""
         return Closing(date, date) if date <= time.time() else Closing(time.time())
 
+    @staticmethod
+    def noted(dates: tuple[float, float], closed_at: float) -> "Closing":
+        """As the register has it. Today's date has no say, since it may be wrong."""
+        by_proxy, by_servers = (min(it or closed_at, closed_at) for it in dates)
+        return Closing(by_proxy, by_servers) if any(dates) else Closing.at(closed_at)
+
+    @property
+    def dates(self) -> tuple[float, float]:
+        return max(self.by_proxy, 0.0), max(self.by_servers or 0.0, 0.0)
+
 
 class Age(NamedTuple):
     sure_s: float  # a proxy has run for so long since the close

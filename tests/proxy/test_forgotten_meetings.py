@@ -1,0 +1,82 @@
+"""A meeting that the proxy's folder lacks expires by what the register has, whatever the clocks have done."""
+
+import asyncio
+from pathlib import Path
+
+import pytest
+
+from tests.proxy.virtual_venue import DAY_S, HOUR_S, YEAR_S, VirtualVenue
+
+
+@pytest.fixture
+def venue(tmp_path: Path) -> VirtualVenue:
+    return VirtualVenue(tmp_path)
+
+
+@pytest.mark.parametrize("folder", ["lacks it", "has it open"])
+def test_a_meeting_of_a_room_whose_clock_was_ahead_is_withheld_by_the_date_of_its_close(
+    venue: VirtualVenue, folder: str
+) -> None:
+    async def story() -> None:
+        venue.ahead_s["gateway"] = YEAR_S
+        await venue.start_the_proxy()
+        empty, meeting = venue.back_up(), await venue.open(days=1)
+        backup = venue.back_up()
+        await venue.speak("701")
+        await venue.switch("close")
+        await asyncio.sleep(3)
+        await venue.switch_off_for(2 * DAY_S)
+        await venue.start_the_proxy(empty if folder == "lacks it" else backup)
+        assert venue.whole == venue.withheld == {"701"} and meeting in venue.troubles
+
+    venue.play(story)
+
+
+def test_a_meeting_that_is_adopted_while_the_proxys_date_is_behind_keeps_its_age(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        empty, meeting = venue.back_up(), await venue.hold("701", days=0.5 / 24)
+        await venue.switch_off_for(HOUR_S)
+        venue.ahead_s["proxy"] = -DAY_S
+        await venue.start_the_proxy(empty)
+        venue.ahead_s["proxy"] = 0
+        await asyncio.sleep(3)
+        assert venue.whole == venue.withheld == {"701"} and meeting in venue.troubles
+
+    venue.play(story)
+
+
+def test_a_meeting_that_nobody_closed_ages_from_its_first_adoption(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        empty, meeting = venue.back_up(), await venue.open(days=1)
+        await venue.speak("701")
+        await venue.start_the_proxy(empty)
+        await venue.switch_off_for(2 * DAY_S)
+        await venue.start_the_proxy(empty)
+        assert venue.whole == venue.withheld == {"701"} and meeting in venue.troubles
+
+    venue.play(story)
+
+
+def test_an_opening_whose_time_was_guessed_does_not_end_a_forgotten_meeting(venue: VirtualVenue) -> None:
+    """The guess cannot be put right after a restart, and is moved to the forgotten meeting's own opening."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.hold("700")
+        backup, meeting = venue.back_up(), await venue.open(days=60 / DAY_S)
+        await venue.speak("701")
+        venue.gateway_answers = False
+        await venue.start_the_proxy(backup)
+        await venue.open()
+        venue.ahead_s["proxy"] = YEAR_S
+        await venue.start_the_proxy()
+        await venue.switch("close")
+        venue.gateway_answers = True
+        await asyncio.sleep(120)
+        assert "701" in venue.withheld and meeting in venue.troubles
+        await venue.settle(meeting, erase=True)
+        assert venue.on_disk == {"700"}
+
+    venue.play(story)
