@@ -95,6 +95,6 @@ if __name__ == "__main__":
     parser.add_argument("--rule", nargs=3, type=float, metavar=("ACTIVE", "BEFORE_S", "AFTER_S"))
     arguments = parser.parse_args()
     if arguments.rule:
-        moments._MAY_SPEAK, moments._BEFORE_S, moments._AFTER_S = arguments.rule
+        moments._MAY_SPEAK, moments.BEFORE_S, moments.AFTER_S = arguments.rule
     totals = sum((measure(run, not arguments.no_words) for run in arguments.runs), Counter[str]())
     print(json.dumps({name: round(value, 1) for name, value in totals.items()}))

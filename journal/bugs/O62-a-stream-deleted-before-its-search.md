@@ -1,6 +1,6 @@
 # O62: An erased talker stays in the others' streams if their own stream is deleted first
 
-State: open
+State: fixed
 
 Found by: [the seeded stories of whole meetings](../life.md), played by a developer.
 
@@ -8,8 +8,8 @@ Found by: [the seeded stories of whole meetings](../life.md), played by a develo
 
 **Cause.** Only a talker's own frames show when they spoke. The search takes those that were deleted for silence, since otherwise it would erase everybody for all that time.
 
-**Fix.** None has been tried. A fix is left to try: put the others' sound in that span in doubt, so that a person decides.
+**Fix.** The others' sound from the time of that stream is put in doubt, so that a person decides. That holds too if the stream was deleted before the order.
 
-**Test.** The expected failure is `tests/life/test_life.py::test_a_talker_is_erased_from_the_other_streams_though_their_own_is_deleted_before_the_search`.
+**Test.** `tests/proxy/test_deleted_streams.py`.
 
-**Cost.** None so far.
+**Cost.** Such an erasure is answered with 409, and the meeting cannot be exported until the doubt is settled.

@@ -61,6 +61,5 @@ def test_the_stories_notice_a_safeguard_that_is_taken_out(safeguard: str) -> Non
     assert any(map(shows_it, (removal.seed, *range(_MOST_SEEDS))))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O62: a deleted stream no longer shows when it spoke")
 def test_a_talker_is_erased_from_the_other_streams_though_their_own_is_deleted_before_the_search() -> None:
     _require_no_breach(78076)

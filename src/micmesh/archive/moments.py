@@ -19,7 +19,7 @@ Moment: TypeAlias = tuple[float, float]  # its start and its stop, in Unix time
 
 _MAY_SPEAK = 0.1  # of a frame's `active`; journal/erasure.md has what this and the margins cost and save
 _SPEAKS = 0.5
-_BEFORE_S, _AFTER_S = 0.5, 0.5
+BEFORE_S, AFTER_S = 0.5, 0.5
 _JOINED_WITHIN_S = 0.5
 _SAME_TIME_S = 0.03  # `captured_at` jitters, so a shorter gap is none
 _SAVING_LAGS_S = 5.0  # one stream may be saved so far behind another
@@ -106,9 +106,7 @@ class SpeechFinder:
         spoken, found, tracks = list[Moment](), list(unsaved.spans), defaultdict[int, list[Moment]](list)
         for stream in self._frames.keys() & set(streams):
             frames = self._frames[stream]
-            spoken += [
-                (first - _BEFORE_S, last + _AFTER_S) for _, first, last, active in frames if active >= _MAY_SPEAK
-            ]
+            spoken += [(first - BEFORE_S, last + AFTER_S) for _, first, last, active in frames if active >= _MAY_SPEAK]
             seq, first, last, _ = min(frames)
             found.append((first - (seq + self._unsaved_before(stream, links)) * (last - first), first))
             tracks[plan_id_of(stream)] += [it[1:3] for it in frames]

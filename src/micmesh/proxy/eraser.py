@@ -14,12 +14,13 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from micmesh import vital
-from micmesh.archive.moments import Moments, is_nameless
+from micmesh.archive.moments import AFTER_S, BEFORE_S, Moment, Moments, is_nameless
 from micmesh.archive.register import REGISTERED
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
 from micmesh.archive.summary import FRAME_S, REMEMBERED
 from micmesh.common import InputError
+from micmesh.events import plan_id_of
 from micmesh.proxy.access_log import AccessLog
 from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.proxy.erasures import Doubt, Erasure, narrowed
@@ -41,6 +42,7 @@ _PATIENCE_S = 300.0  # an erasure or an expiry that is held up for longer raises
 _MOST_WITHHELD = 100  # tombstones in one request
 _MOST_SUSPECTED = 1024  # streams of one meeting; a stolen gateway can store any number
 _MAY_BE_EARLIER = "may be of an earlier meeting, even a deleted one, or of a pause, since the room's clock has stepped"
+_MAY_BE_THEIRS = "may have an erased talker's voice, whose own stream was deleted before it could show when they spoke"
 
 _log = logging.getLogger(__name__)
 
@@ -255,6 +257,8 @@ class Eraser:
             voice = [it for it in meeting.erasures if replace(it, stream=first.stream) == first]
             streams = [str(it.stream) for it in voice]
             speech = await self._reader.speech(meeting.room, Span(first.start, first.stop), streams)
+            unsearched = await self._unsearched(meeting, first, streams)
+            meeting.hold_back(Doubt(it, _MAY_BE_THEIRS) for it in unsearched if not meeting.deleted)
             meeting.erased = Moments([*meeting.erased, *speech.moments]).spans
             meeting.erasures = [
                 *(Erasure(*moment) for moment in speech.moments),
@@ -264,6 +268,25 @@ class Eraser:
             for stream in speech.linked if not meeting.deleted else ():
                 meeting.suspect_unless_named(stream, first.stop)
             await self.save(meeting)
+
+    async def _unsearched(self, meeting: Meeting, voice: Erasure, streams: Iterable[str]) -> list[Erasure]:
+        """Where others have sound, and an archivist has deleted the talker's own frames.
+
+        A search's own tombstones begin at the opening, or where the last ended, and come with the talker's moments.
+        """
+        room, plan_ids, spans = meeting.room, set(map(plan_id_of, streams)), list[Moment]()
+        theirs = [it for it in await self._archive.tombstones(room) if it.stream and plan_id_of(it.stream) in plan_ids]
+        searched_until = {meeting.opened_at}
+        for tombstone in sorted(theirs, key=lambda it: it.start):
+            searched_until |= {tombstone.stop} if tombstone.start in searched_until else set()
+        for deleted in (it for it in theirs if it.start not in searched_until and it.overlaps(voice.start, voice.stop)):
+            start, stop = max(deleted.start, voice.start), min(deleted.stop, voice.stop)
+            if extent := (await self._archive.summary(room, stop)).streams.get(str(deleted.stream)):
+                start = max(start, extent.began_at)
+                stop = min(stop, extent.whole.reached_at + FRAME_S) if extent.ended else stop
+            spans += [(max(start - BEFORE_S, voice.start), min(stop + AFTER_S, voice.stop))] * (start < stop)
+        heard = {span: await self._archive.heard(room, *span) for span in Moments(spans).spans}
+        return [Erasure(*span) for span, its in heard.items() if not plan_ids.issuperset(map(plan_id_of, its))]
 
     async def _require_saved(self, meeting: Meeting, until: float) -> None:
         """A search takes whatever the archive lacks for the talker's speech, so it waits for what is on its way."""
