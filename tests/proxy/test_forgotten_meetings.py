@@ -80,3 +80,27 @@ def test_an_opening_whose_time_was_guessed_does_not_end_a_forgotten_meeting(venu
         assert venue.on_disk == {"700"}
 
     venue.play(story)
+
+
+def test_a_deletion_spares_a_forgotten_meeting_that_is_dated_in_the_time_that_the_clock_had_skipped(
+    venue: VirtualVenue,
+) -> None:
+    async def story() -> None:
+        venue.ahead_s["gateway"] = -YEAR_S
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        venue.ahead_s["gateway"] = 0
+        venue.replace_the_gateway()
+        await asyncio.sleep(5)
+        await venue.stop_the_proxy()
+        venue.ahead_s["gateway"] = HOUR_S - YEAR_S
+        venue.replace_the_gateway()
+        await venue.speak("702")  # for a proxy that had an older folder, and no archive
+        venue.ahead_s["gateway"] = 0
+        venue.replace_the_gateway()
+        await venue.start_the_proxy()
+        await venue.delete(meeting)
+        assert venue.on_disk == venue.whole == {"702"} and meeting in venue.troubles
+
+    venue.play(story)
