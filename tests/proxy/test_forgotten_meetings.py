@@ -104,3 +104,29 @@ def test_a_deletion_spares_a_forgotten_meeting_that_is_dated_in_the_time_that_th
         assert venue.on_disk == venue.whole == {"702"} and meeting in venue.troubles
 
     venue.play(story)
+
+
+def test_a_meeting_that_is_unmuted_from_a_backup_is_not_destroyed_by_another_folders_expiry(
+    venue: VirtualVenue,
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        empty, meeting = venue.back_up(), await venue.open(days=60 / DAY_S)
+        await venue.speak("701")
+        await venue.switch("mute")
+        await asyncio.sleep(2)
+        backup = venue.back_up()
+        await venue.start_the_proxy(empty)
+        await asyncio.sleep(70)
+        assert venue.whole == {"701"} and meeting in venue.troubles
+        venue.room.archive_is_up = False
+        await venue.start_the_proxy(backup)
+        await venue.switch("unmute")
+        venue.room.archive_is_up = True
+        await asyncio.sleep(70)
+        assert venue.whole == {"701"} and not venue.troubles
+        await venue.switch("close")
+        await asyncio.sleep(70)
+        assert not venue.on_disk
+
+    venue.play(story)

@@ -32,6 +32,7 @@ class Entry(Struct, array_like=True, frozen=True):
     deferred: Annotated[tuple[_Span, ...], Meta(max_length=_MOST_DEFERRED)] = ()  # pauses whose erasure had to wait
     closing: tuple[_UnixTime, _UnixTime] = 0.0, 0.0  # the proxy's date and the servers' when it ended, or 0
     is_misdated: bool = False  # `opened_at` is a guess, and may lie within an earlier meeting
+    has_expired: bool = False  # that is why it was deleted, and no archivist has ordered it
 
     def __lt__(self, other: "Entry") -> bool:
         return astuple(self)[:5] < astuple(other)[:5]
@@ -48,7 +49,8 @@ def newest(entries: Iterable[Entry], most: int = REGISTERED) -> tuple[Entry, ...
         closing = max(last.closing, entry.closing) if last.revision == entry.revision else entry.closing
         erased = () if is_gone and until >= entry.closed_at else last_erased([*last.erased, *entry.erased])
         merged = replace(entry, retention_days=days, deleted_until=until, is_gone=is_gone, codes=codes)
-        merged = replace(merged, closing=closing, is_misdated=is_misdated)
+        has_expired = until > 0 and all(it.has_expired for it in (last, entry) if it.deleted_until)
+        merged = replace(merged, closing=closing, is_misdated=is_misdated, has_expired=has_expired)
         found[entry.meeting] = replace(merged, erased=erased, deferred=last_deferred([*last.deferred, *entry.deferred]))
     return tuple(sorted(found.values())[-most:])
 
