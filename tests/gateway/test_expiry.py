@@ -21,11 +21,13 @@ def stored(room: StubbedRoom) -> set[tuple[str, int]]:
     return {(it.stream, it.seq) for it in events if isinstance(it, Frame)}
 
 
-def a_meeting(room: StubbedRoom) -> None:
+def a_meeting(room: StubbedRoom) -> float:
+    """Returns when it closed."""
     room.gateway.listening.set(ListeningState(1, "m", began := room.now, None), began)
     room.run(5)
     room.gateway.listening.set(ListeningState(2, "", began, closed := room.now), closed)
     room.run(3)
+    return closed
 
 
 def expire(room: StubbedRoom) -> None:
@@ -35,13 +37,15 @@ def expire(room: StubbedRoom) -> None:
     at_once(Expiry(union).remove(is_ordered=True))
 
 
-def record_with_last_years_date(room: StubbedRoom, gateways_disk: str = "empty") -> set[tuple[str, int]]:
-    """The archive is away, and no node or proxy remembers the room's time. Then the power fails, and all is well."""
+def record_with_last_years_date(
+    room: StubbedRoom, gateways_disk: str = "empty", nodes_disks: str = "empty"
+) -> set[tuple[str, int]]:
+    """The archive is away, and every station has rebooted. Then the power fails, and all is well."""
     room.world.clocks_ahead_s.update(dict.fromkeys(SEATS, -YEAR_S))
     room._room._client.term, before = 0, len(room.frames)
     room.strike(do="kill", target="archive", count=3, for_s=20)
     room.strike(do="kill", target="gateway", for_s=1, disk=gateways_disk)
-    room.strike(do="kill", target="any", count=NODES, for_s=1, disk="empty")
+    room.strike(do="kill", target="any", count=NODES, for_s=1, disk=nodes_disks)
     room.run(18)
     recorded = {(it.stream, it.seq) for it, _ in room.frames[before:] if not it.lost}
     room.run(1)
@@ -52,6 +56,13 @@ def record_with_last_years_date(room: StubbedRoom, gateways_disk: str = "empty")
     if len(recorded) < 100:
         pytest.fail("the room was meant to record")
     return recorded
+
+
+def release_the_sound(room: StubbedRoom, *stations: int) -> None:
+    """As journals, keepers and spools have some minutes after a meeting."""
+    for files in (room.world.disks[it].files for it in stations):
+        for name in [it for it in files if it != "deleted-until"]:
+            del files[name]
 
 
 def test_new_sound_that_is_dated_before_sound_that_has_expired_is_saved() -> None:
@@ -87,14 +98,21 @@ def test_a_gateway_notes_a_deletion_once_its_disk_has_room_again() -> None:
         assert record_with_last_years_date(room, "kept") <= stored(room)
 
 
-@_FORGOTTEN
 def test_a_gateway_that_was_off_at_a_deletion_puts_no_new_sound_under_it() -> None:
     with StubbedRoom(nodes=NODES, talkers=1) as room:
-        a_meeting(room)
+        closed_at = a_meeting(room)
         room.strike(do="kill", target="gateway", for_s=1)
-        room.world.disks[GATEWAY_ID].files.clear()  # as its journal is three minutes after a meeting
-        room._room.archive.memory.delete("stubbed", [Tombstone(0, room.now)])
+        release_the_sound(room, GATEWAY_ID)
+        room._room.archive.memory.delete("stubbed", [Tombstone(0, closed_at)])
         assert record_with_last_years_date(room, "kept") <= stored(room)
+
+
+def test_a_gateway_with_an_empty_disk_learns_from_the_nodes_how_far_the_last_meeting_reached() -> None:
+    with StubbedRoom(nodes=NODES, talkers=1) as room:
+        closed_at = a_meeting(room)
+        room._room.archive.memory.delete("stubbed", [Tombstone(0, closed_at)])
+        release_the_sound(room, *range(NODES))
+        assert record_with_last_years_date(room, nodes_disks="kept") <= stored(room)
 
 
 def test_a_standby_notes_how_far_the_deletions_reach() -> None:
@@ -102,7 +120,7 @@ def test_a_standby_notes_how_far_the_deletions_reach() -> None:
         a_meeting(room)
         room._room.archive.memory.delete("stubbed", [Tombstone(0, deleted_at := room.now)])
         room.run(5)
-        assert [room.world.processes[it].station.core._deleted.until for it in SEATS] == [deleted_at] * 2  # type: ignore[attr-defined]
+        assert [room.world.processes[it].station.core._reached.until for it in SEATS] == [deleted_at] * 2  # type: ignore[attr-defined]
 
 
 @pytest.mark.parametrize("keepers_late_s", [12.1, 12.9])

@@ -15,7 +15,7 @@ _ALIKE_S = 0.3
 class ClockWitnesses:
     def __init__(self, link: Link) -> None:
         self._dating = Dating(link)
-        self._least_behind_s: dict[int, float] = {}  # by node that has rebooted: as the audio on its disk shows
+        self._least_behind_s: dict[int, float] = {}  # by node that has rebooted: as the dates on its disk show
         self._behind_s: dict[int, float] = {}  # by node: how far it finds this gateway's clock behind
         self._overheard_s: float | None = None  # the same by the last announcement that was no recording
 

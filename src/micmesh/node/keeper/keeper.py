@@ -59,7 +59,7 @@ class Keeper:
     def __init__(
         self, link: Link, files: Mapping[str, bytes], earliest_unix_s: Callable[[float], float | None] = lambda _: None
     ) -> None:
-        """`earliest_unix_s` is the spool's."""
+        """`earliest_unix_s` is by the dates on the node's disk."""
         self._link = link
         self._wal = WriteAheadLog(link, files, _SYNC_EVERY_S)
         self._offers = Offers(link, self._wal)

@@ -1,4 +1,4 @@
-"""Keeps on a gateway's disk how far the room's deletions reach, for a start at which the archive is away.
+"""Keeps on a station's disk how far the room's meetings and deletions reach, for a start with the archive away.
 
 A tombstone names sound by its date. A gateway that boots with an old date would put new sound under one.
 """
@@ -7,29 +7,33 @@ import math
 import struct
 from collections.abc import Iterable, Mapping
 
-from micmesh.gateway.failover.calendar import deleted_until
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Erase, ErasedSpan
+from micmesh.protocol.messages import Erase, Listening, ListeningState
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Append, Synced
-from micmesh.tombstones import Tombstone
 
+LAST_DATE = 2**32  # in the year 2106
 _FILE = "deleted-until"
 _DATE = struct.Struct(">d")
-_TOKEN = 0  # which the journal does not use
+_TOKEN = 0  # which no other file uses
 _RETRY_AFTER_S = 5.0
 
 
-class DeletedDate:
+class ReachedDate:
     def __init__(self, link: Link, files: Mapping[str, bytes]) -> None:
         self.until: float = max((it for (it,) in _DATE.iter_unpack(files.get(_FILE, b""))), default=0.0)
         self._link = link
         self._write_at_s = math.inf
 
-    def note(self, tombstones: Iterable[Tombstone | ErasedSpan]) -> None:
-        if (until := deleted_until(tombstones)) > self.until:
+    def note(self, dates: Iterable[float]) -> None:
+        if (until := max((it for it in dates if it < LAST_DATE), default=0.0)) > self.until:
             self.until = until
             self._write()
+
+    def note_stop(self, state: ListeningState) -> None:
+        """The meeting may be deleted while this station is off. A room that has not listened may yet mend its date."""
+        if state.stop is not None and state.start < state.stop and not state.is_guessed:
+            self.note([state.stop])
 
     def synced(self, result: Synced, now_s: float) -> None:
         if result.token == _TOKEN and not result.ok:
@@ -41,9 +45,12 @@ class DeletedDate:
         return self._write_at_s
 
     def receive(self, heard: Heard) -> None:
-        """A standby does not look at the archive, but hears the leader's orders."""
-        if isinstance(heard.message, Erase) and heard.sender == GATEWAY_ID:
-            self.note(heard.message.tombstones)
+        """Nodes and a standby do not look at the archive, but hear the leader's orders."""
+        match heard.message:
+            case Erase(tombstones) if heard.sender == GATEWAY_ID:
+                self.note(it.stop for it in tombstones if it.stream is None)
+            case Listening(state) if heard.sender == GATEWAY_ID:
+                self.note_stop(state)
 
     def _write(self) -> None:
         self._write_at_s = math.inf
