@@ -219,6 +219,24 @@ def test_a_deleted_meeting_that_a_silent_server_still_has_is_not_called_gone(
     assert "1 of the archive's servers does not answer" in capsys.readouterr().err
 
 
+def test_the_tombstone_of_a_stream_reaches_no_further_than_that_stream(servers: Servers) -> None:
+    """Nodes erase its whole span, though they may have the only copy of what others have said since."""
+    asyncio.run(store(servers, (room := meeting("fir")).requests))
+    times = [it.captured_at for it in room.history if isinstance(it, Frame) and it.stream == "2"]
+    assert archive_command("delete", servers, "--stream", "2", "--yes") == 0
+    (tombstone,) = asyncio.run(Archivist(servers.urls, TOKEN).tombstones("fir"))
+    assert times[0] - 0.1 < tombstone.start <= times[0] and times[-1] < tombstone.stop < times[-1] + 0.1
+    assert {it.stream for it in asyncio.run(stored(servers.urls)) if isinstance(it, Frame)} == {"1"}
+
+
+def test_the_deletion_of_a_stream_whose_end_is_not_saved_is_not_called_done(servers: Servers, capsys: Printed) -> None:
+    (room := ScriptedRoom("fir")).begin("1")
+    room.advance(50)
+    asyncio.run(store(servers, room.requests))
+    assert archive_command("delete", servers, "--stream", "1", "--yes") == 1
+    assert "lacks the end of 1" in capsys.readouterr().err
+
+
 def test_a_deletion_that_was_cut_short_is_finished_by_giving_it_again(servers: Servers) -> None:
     asyncio.run(fill_with(servers, meeting("fir").requests))
     asyncio.run(Archivist(servers.urls, TOKEN).entomb("fir", [Tombstone(0, time.time(), "2")]))
