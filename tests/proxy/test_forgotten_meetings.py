@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.proxy.virtual_venue import DAY_S, HOUR_S, YEAR_S, VirtualVenue
+from tests.proxy.virtual_venue import DAY_S, HOUR_S, ROOM, YEAR_S, VirtualVenue
 
 
 @pytest.fixture
@@ -128,5 +128,30 @@ def test_a_meeting_that_is_unmuted_from_a_backup_is_not_destroyed_by_another_fol
         await venue.switch("close")
         await asyncio.sleep(70)
         assert not venue.on_disk
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("backed_up", ["open", "muted"])
+def test_a_restored_meeting_that_the_register_closes_is_not_called_saved_before_a_gateway_says_so(
+    venue: VirtualVenue, backed_up: str
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.switch("mute" if backed_up == "muted" else "unmute")
+        await asyncio.sleep(3)
+        backup = venue.back_up()
+        await venue.switch("unmute")
+        await venue.speak("701")
+        venue.gateway_answers = False
+        await venue.switch("close")
+        await asyncio.sleep(3)
+        await venue.start_the_proxy(backup)
+        restored = venue.meetings.find(ROOM, meeting)
+        assert restored.closed_at and restored.is_saving
+        venue.gateway_answers = True
+        await asyncio.sleep(3)
+        assert not restored.is_saving
 
     venue.play(story)
