@@ -1,6 +1,7 @@
-"""Only a talker's own frames show when they spoke. If those have been deleted, a person decides on the others'."""
+"""A talker's erasure takes no frames for silence that have been deleted, or that only a silent server has."""
 
 import asyncio
+import math
 from pathlib import Path
 
 import pytest
@@ -51,5 +52,27 @@ def test_a_deleted_stream_that_nobody_spoke_beside_leaves_no_doubt(venue: Virtua
             await venue.speak(stream)
         await venue.archive.delete(ROOM, [Tombstone(0, venue.clock("gateway"), "701")])
         assert await venue.erase(meeting, "701") == 200 and venue.whole == {"700", "702"}
+
+    venue.play(story)
+
+
+def test_a_suspected_stream_stays_withheld_while_only_a_silent_server_has_its_sound(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        behind, wiped, silent = venue.room.archive.servers
+        await venue.speak("701")
+        await venue.erase(meeting, "701")
+        behind.answers_from_s = math.inf
+        await venue.speak("702")
+        behind.answers_from_s, silent.answers_from_s = -math.inf, math.inf
+        behind.lose_power("kept")
+        wiped.lose_power("empty")
+        held = venue.meetings.find(ROOM, meeting)
+        held.suspect(held.talker_of("702"), venue.clock("gateway"))
+        await asyncio.sleep(5)
+        silent.answers_from_s = -math.inf
+        await asyncio.sleep(5)
+        assert "702" in venue.withheld and venue.doubts(meeting)
 
     venue.play(story)

@@ -230,7 +230,7 @@ class Eraser:
     async def _require_a_known_clock(self, meeting: Meeting, start: float, stop: float) -> None:
         """Of the sound in a span whose start is only reckoned. Only a new term can have another clock."""
         if start > (followed_at := self._meetings.clocks[meeting.room].followed_at or meeting.answered_at or math.inf):
-            heard = await self._archive.heard(meeting.room, start, stop)
+            heard = await self._archive.heard(meeting.room, start, stop, is_final=True)
             if any(began_at(term_of(it)) > followed_at - _TERM_DATED_WITHIN_S for it in heard):
                 raise InputError("a new gateway has saved sound by a clock that the proxy has yet to read")
 
@@ -243,7 +243,7 @@ class Eraser:
         meeting.erasures = [it for it in meeting.erasures if it != guess]
 
     async def _has_sound(self, room: str, erasure: Erasure) -> bool:
-        heard = await self._archive.heard(room, erasure.start, erasure.stop)
+        heard = await self._archive.heard(room, erasure.start, erasure.stop, is_final=erasure.is_voice)
         return erasure.stream in heard if erasure.stream else bool(heard)
 
     async def _find_moments(self, meeting: Meeting) -> None:
