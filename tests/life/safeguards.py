@@ -52,8 +52,8 @@ REMOVALS = {
     "a missed stop is erased": Removal("", 25, "proxy.meetings.Meeting.settle_stop", _nothing),
     "the disks are swept": Removal("kept", 0, "archive.segment.Segment.redacted", lambda segment, _: segment),
     "no date alone expires a room": Removal("destroyed", 331, "archive.expiry.Expiry.remove", _BY_THE_DATES),
-    "history waits for a search": Removal("readable", 8, "gateway.api.recent.Recent.awaits_a_search", _nothing),
+    "history waits for a search": Removal("readable", 37, "gateway.api.recent.Recent.awaits_a_search", _nothing),
     "keepers erase": Removal("kept by a keeper", 0, "protocol.wal.WriteAheadLog.erase", _nothing),
-    "a forgotten meeting expires": Removal("kept", 9, "proxy.meetings.Meetings.follow_the_register", lambda *_: []),
+    "a forgotten meeting expires": Removal("kept", 22, "proxy.meetings.Meetings.follow_the_register", lambda *_: []),
     "meetings expire": Removal("kept", 7, "proxy.meetings.Meetings.expire_if_sure", _nothing),
 }

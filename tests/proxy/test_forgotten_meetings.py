@@ -2,9 +2,11 @@
 
 import asyncio
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
+from micmesh.proxy.eraser import Eraser
 from tests.proxy.virtual_venue import DAY_S, HOUR_S, ROOM, YEAR_S, VirtualVenue
 
 
@@ -153,5 +155,21 @@ def test_a_restored_meeting_that_the_register_closes_is_not_called_saved_before_
         venue.gateway_answers = True
         await asyncio.sleep(3)
         assert not restored.is_saving
+
+    venue.play(story)
+
+
+def test_a_restore_just_after_a_talkers_erasure_is_answered_does_not_bring_their_name_back(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.hold("701")
+        await venue.order("PATCH", "/{talker}", {"name": "Ada"}, meeting=meeting, talker="701")
+        backup = venue.back_up()
+        with patch.object(Eraser, "_keep_noting", lambda *_: asyncio.sleep(HOUR_S)):  # its next turn comes too late
+            await venue.start_the_proxy()
+            assert await venue.erase(meeting, "701") == 200
+            await venue.stop_the_proxy()
+        await venue.start_the_proxy(backup)
+        assert "Ada" not in venue.meetings.find(ROOM, meeting).names.values()
 
     venue.play(story)

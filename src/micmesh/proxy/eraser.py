@@ -161,6 +161,11 @@ class Eraser:
             if _is_behind(report, meeting, until) or archived_until < min(report.heard_until, until) - FRAME_S:
                 raise InputError("saving has yet to catch up")
 
+    async def try_to_note(self, room: str) -> None:
+        """Tells the register of the orders so far. If that fails, it is tried again every second."""
+        with suppress(InputError):
+            await self._note(room)
+
     async def await_sweep(self, meeting: Meeting) -> None:
         """Gives the sweep of a short meeting the time to finish."""
         with suppress(TimeoutError):
@@ -320,8 +325,7 @@ class Eraser:
 
     async def _keep_noting(self, room: str) -> None:
         while True:
-            with suppress(InputError):
-                await self._note(room)
+            await self.try_to_note(room)
             for meeting in self._meetings.follow_the_register(room):
                 await self.save(meeting)
             self.tried_to_check.add(room)
