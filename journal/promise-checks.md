@@ -21,6 +21,7 @@ Each seed is written down beforehand and played once, and every run is on this p
 | 57b24ba | [860001](#seed-860001-at-57b24ba) | 10 | 16 | 40 | 100,314 | 0 |
 | aa78d87 | [870001](#seed-870001-at-aa78d87) | 10 | 6 | 50 | 99,614 | 0 |
 | 001c350 | [870002](#seed-870002-at-001c350) | 10 | 12 | 44 | 101,616 | 60 reported, all within an erasure |
+| 7ca1e0c | [880001](#seed-880001-at-7ca1e0c) | 10 | 18 | 38 | 106,815 | 483 reported, all within an erasure |
 
 Ten rooms show less than 55 do. A promise that broke in one or two of the 55 could well hold in ten by chance.
 
@@ -362,3 +363,60 @@ P13's share in the audits rose from 0.2% to 1.3%, and heads rested twice as ofte
 ### What this run does not cover
 
 The same as 850001, and whatever has changed since 001c350.
+
+## Seed 880001, at 7ca1e0c
+
+There were 304 faults, 216 takeovers and 106,343 frames. The large room had the storm. The run had 8 of a machine's 32 cores, and other work filled the rest: the load average was 45 to 53 whenever it was read, after the first minute.
+Heads rested 379 times in the first two parts, and never in the large room. All three parts gave their own verdicts.
+
+### What was broken, worst first
+
+| Promise | Rooms | Count | Bug |
+|---|--:|---|---|
+| P5 and P77: a saved frame is never lost | 1 of 10 | 483 frames were called saved, and the archive lacks them. All lie within a talker's erasure. | [N117](bugs/N117-a-late-frame-stopped-the-present.md) |
+| P7: no gap | 1 of 10 | 30 `deleted` gaps, over all readers, for the first frames of one of those streams. The archive has 9 of its frames. | N117 |
+| P50: resuming misses nothing | 2 of 9 | 4 clients each missed 6 of those frames. In another room, clients that had been away never got two takeovers' links. | N117; N200, new |
+| P52: a `gap` comes only in history | 1 of 9 | 1 gap, for 9 frames of the erased talker, at the moment of the order | N117 |
+| P43: a takeover keeps the talker | 1 of 10 | 1 stream in the storm, counted at its start and at its end | [A7](bugs/A7-the-1-db-promise-is-missed.md), as far as it was traced |
+| P20: a fault costs no right answer | 2 of 10 | That stream, and those two links | A7; N200 |
+| P4: a saved frame is on two nodes | 2 of 10 | 362 frames were first called saved on a node that had lost them: 326 by 0.7 to 1.5 s before, and 36 by 5.8 s. The archive has them. | [A11](bugs/A11-wiped-keepers-and-booted-leaders.md), which says "a second or two" |
+| P24: every live frame ends up in the archive | 2 of 10 | 9 frames. Other streams have all their moments. | [X57](bugs/X57-live-frames-with-no-copy.md) |
+| P28: no `saved` is passed over | 1 of 10 | Once for each of 3 readers, for 2 such frames. The steady client's said so, with `skips`. | X57 |
+| P29: `saved` comes soon | 1 of 10 | 42 frames waited 53 s, which was just over the limit | Rescue began 26 s after the takeover, on overloaded cores; see N202 |
+| P45: a plain link repeats little | 1 of 10 | 3 links repeated 5.5 s | [A8](bugs/A8-gaps-and-repeats-at-plain-links.md) says that a successor in doubt may |
+| P15: a talker's streams are linked | 1 of 9 | 3 talkers, after all but one node had rebooted while the gateway was away | [H2](bugs/H2-A12-a-link-was-never-told.md) |
+| P40: a late frame is marked | 1 of 10 | 3 degraded frames of one slot reached a client that had just resumed after 414 ms, without `late` | Not traced; it resembles [X56](bugs/X56-a-frame-behind-a-burst-of-saved.md) |
+| P48: live again within 30 s | 5 of 8 | 15 streams, in the five aimed rooms, whose heads rested 44 to 67 times each | [C8](bugs/C8-A9-a-resting-head-keeps-its-streams.md) |
+| P13: never 1 dB below the best microphone | 7 of 10 | 27 of 9,685 frames in the audits, and 62 of 1,958 in the storm | A7 is open; the single misses were not traced |
+| P12: a fallback is the best microphone | 6 of 9 | 25 of 848 seconds were over 6 dB below it, 15 of them in one room of jams | [X4](bugs/X4-the-best-microphone-coordinates.md) is open; these were not traced |
+| P10: no frame is withheld | 10 of 10 | 10,717 frames in 476 spells, up to 11 s old | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) |
+
+- The first four rows, but for N200, are one event. A talker was erased 4 s after a takeover, and the answer was 503. The gateway then fetched two nameless streams from an earlier jam. Clients got a `deleted` gap for each frame, and then its `saved`.
+  No client got the 483, so the checkers could not date them, or excuse them. By the archive's own gaps and frames they are from 116.2 to 132.4 s, and the meeting lists 116.2 to 134.2 s as erased.
+  So the order took them, and no fault did. The verdict stands as the checkers gave it.
+- N200: three gateways led in one outage of the archive. The second took four streams over in doubt, and two of those links were in no announcement or record when it was killed. A later gateway took those two streams over again. It has been repeated with a script of its own.
+- P4's 36 frames had been rescued at 44.5 s, and their `saved` waited behind a hole until 56.8 s. Their keeper, which was in a group, was wiped at 51.0 s. By reading, a keeper that has been retired and dropped is never taken for gone (`replica_set.py:65`), so `save_anew` does not save them again. That was seen once, and not staged.
+- P43's stream lasted 23 s of the storm, kept its talker's microphone, and has no filtered frame. In its bare microphone a neighbour is louder. The streams before and after it filter the same talker.
+- P45's gateway was wiped and nearly every node rebooted, after the archive had stopped 5.5 s before the gateway. The successor went on from the archive's last frame, and keepers then handed over the rest.
+- P40's frames were published at 194 ms, and the steady client had them 3 ms later. The resuming client got them in the same instant as 689 `saved` that followed them.
+- P24's 6 frames that the steady client had left at most 0.22 s before their gateway was wiped. P25 excuses all 9.
+- Of P13's 62 in the storm, the checker puts 58 down to identity.
+- Of P10's frames, 7,663 were catching up, 2,689 were in a fault of the radio, 232 followed struck nodes, 46 waited for the lease, and 87 had no fault.
+
+### What held
+
+No frame changed, no digest or list of nodes was wrong, no epoch fell, and no process crashed. No stretch of speech that a living node had recorded was missing, and no takeover or plain link left a gap.
+Mutes and erasures held in the 2 rooms that had them, and tokens in 1. One erasure was answered 503 and one 202. Only 8 rooms were calm for long enough to judge P48.
+
+- **Broken in 870002, and held here:** none.
+- **Held in 870002, and broken here:** P4, P15, P29, P40, P45 and P48.
+- P17 held by its check, but the storm's worst second offered 4,006 kbps ([L12](bugs/L12-over-4-mbps-for-a-second.md)). That room's gain was -7.4 dB, and 31% of its frames were late.
+
+### Did a fix cause any of it?
+
+The first four rows are again the cost that N117's fix names. Since 001c350 only two lines of `dsp/tracking/levels.py` have changed, so the six promises that are newly broken come of other rooms and a busier host: heads rested 379 times, against 258.
+Nothing was played at an earlier commit for comparison.
+
+### What this run does not cover
+
+The same as 850001. It did not show N201, which a tester's own faults found at the same commit: after an erasure is answered 503, connected clients can be sent the talker's past for up to a second (P63).

@@ -3,6 +3,7 @@
 import math
 from functools import cache, partial
 from random import Random
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from micmesh.gateway.playout.stream import MOST_DRIFT
 from micmesh.lab.emulation.channel import Partition
 from micmesh.lab.scenario import Radio
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.timesync import timekeeper
 from micmesh.protocol.timesync.clock import CountClock
 from micmesh.protocol.timesync.follower import Follower
 from micmesh.protocol.timesync.kalman import MinDelayKalman
@@ -522,3 +524,14 @@ def test_clocks_stay_together_while_the_master_dies_again_and_again() -> None:
 )
 def test_clocks_stay_together_in_every_such_storm() -> None:
     assert all(after_masters_died_every_five_seconds(seed)[1] < 2e-3 for seed in range(4, 12))
+
+
+def test_nodes_that_are_upgraded_one_by_one_do_not_keep_an_older_versions_young_time_base() -> None:
+    """That began at a count of 1,000."""
+    with patch.multiple(timekeeper, _FIRST_COUNT_S=1000.0, _LEAST_COUNT_S=0.0, _CORRECTED_BY_S=1006.0):
+        room = settled_room(seed=1)
+    for station in [GATEWAY_ID, *NODES]:
+        room.boot(station)
+        room.run_to(room.now_s + 5)
+    room.run_to(room.now_s + 20)
+    assert_agreed(room)
