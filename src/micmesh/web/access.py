@@ -14,6 +14,7 @@ from micmesh.common import InputError, is_loopback, room_secret
 
 TOO_SLOW = 4408  # a WebSocket close code
 LAPSED = 4401  # another: the token or the code is good no longer
+LINGER_S = 300.0  # how long a dropped client has to read its backlog, and the reason at the end of it
 HISTORY_FROM = "Micmesh-History-From"  # a header from the proxy: the Unix time of the oldest frame to send
 HISTORY_OF = "Micmesh-History-Of"  # another: an earlier time, and the plan ids of the streams for which that holds
 MOST_REVOCATIONS_HELD = 20_000  # by a gateway

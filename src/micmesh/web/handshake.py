@@ -10,6 +10,8 @@ from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager
 from typing import cast
 
+from micmesh.web.access import LINGER_S
+
 _MOST_BYTES = 65_536  # of the handshake, and of a request that follows it at once
 
 
@@ -47,7 +49,9 @@ class Turnstile(asyncio.Protocol):
         await self._wait_for_news()
         async with turn():
             self._require_open()
-            upgrade = asyncio.create_task(loop.start_tls(raw, served, context, server_side=True))
+            upgrade = asyncio.create_task(
+                loop.start_tls(raw, served, context, server_side=True, ssl_shutdown_timeout=LINGER_S)
+            )
             upgrade.add_done_callback(self._on_done)
         try:
             await asyncio.sleep(0)  # in which the event loop puts TLS in this protocol's place, and reads nothing

@@ -23,13 +23,12 @@ from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.clear import ClearFrames
 from micmesh.gateway.versions import as_sent
 from micmesh.terms import term_of
-from micmesh.web.access import HISTORY_FROM, HISTORY_OF, TOO_SLOW, DropError, RefusalError
+from micmesh.web.access import HISTORY_FROM, HISTORY_OF, LINGER_S, TOO_SLOW, DropError, RefusalError
 from micmesh.web.server import CLOSING_S, accept_websocket, json_response, limit_buffers, require_room
 
 Messages = AsyncGenerator[Iterable[Event | bytes], None]
 
 STUCK_S = 10.0
-_LINGER_S = 300.0  # how long a dropped client has to read its backlog, and the reason at the end of it
 _TAKEOVER_S = 30.0  # by then every stream that goes on has had a frame
 _TAP_IDLE_S = 3.0
 _LONGEST_FILL_SLOTS = 50
@@ -174,7 +173,7 @@ class LiveApi:
             code, reason = drop.code, str(drop)
             self._monitor.totals.dropped_clients += 1
             _log.warning("client dropped", extra={"room": self._room, "reason": reason})
-            asyncio.get_running_loop().call_later(_LINGER_S, transport.abort)
+            asyncio.get_running_loop().call_later(LINGER_S, transport.abort)
         except ConnectionError:
             return
         except Exception:
