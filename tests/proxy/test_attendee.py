@@ -3,6 +3,7 @@
 import asyncio
 import json
 import socket
+import time
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -16,7 +17,7 @@ from micmesh.proxy import programs
 from micmesh.proxy.caption_board import TICK_S, Caption, CaptionBoard
 from micmesh.proxy.meetings import Meeting
 from micmesh.tombstones import Tombstone
-from tests.gateway.scripted_room import ScriptedRoom, venue
+from tests.gateway.scripted_room import ScriptedRoom, until_connected, venue
 from tests.gateway.test_live_api import UPGRADE
 from tests.proxy.browser import CHROMIUM, browser, look_at
 from tests.proxy.recognisers import script_captions
@@ -47,6 +48,54 @@ class Reader:
             self.drafts.pop(stream, None)
         for stream, (kept, rest) in message.get("drafts", {}).items():
             self.drafts[stream] = self.drafts.get(stream, "")[:kept] + rest
+
+
+@pytest.mark.parametrize("erased", ["nothing", "before the restart", "after the restart", "after the first new line"])
+def test_a_phone_keeps_its_lines_across_a_restart_of_the_proxy_unless_one_may_have_been_erased(erased: str) -> None:
+    """It drops them when it is sent another edition. The new board has none of them."""
+    meeting, old, new = Meeting("m", "aspen", "Board", 0, 1), CaptionBoard(), CaptionBoard()
+    old.tick(None)
+    old.add(Caption(10, 12, "1", "before", True))
+    old.tick(meeting)
+    editions = {json.loads(old.snapshot())["edition"]}
+    for step in ("before the restart", "after the restart", "a new line", "after the first new line"):
+        new.tombstones = [Tombstone(9, 13)] if step == erased else new.tombstones
+        if step == "a new line":
+            new.add(Caption(20, 22, "1", "after", True))
+        if (message := json.loads(new.tick(meeting) or b"{}")).get("reset"):
+            editions.add(message["edition"])
+    assert (len(editions) == 1) == (erased == "nothing")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N224: a new recogniser begins at the present")
+def test_a_phrase_that_is_spoken_while_the_proxy_restarts_is_captioned(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(Path(__file__).parents[2])  # where the child process finds the recogniser
+
+    room, recogniser = ScriptedRoom(now=time.time()), "tests.proxy.recognisers:Stopwatch"
+
+    def speak(stream: str) -> None:
+        room.now = max(room.now, time.time() + 1)
+        room.begin(stream)
+        room.advance(32)
+        room.end(stream)
+
+    async def captioned_up_to(stream: str) -> set[str]:
+        async with venue(room, state=tmp_path, recogniser=recogniser) as access, aiohttp.ClientSession() as session:
+            phone, streams = await session.ws_connect(await feed_url(Client(access.url))), set[str]()
+            await until_connected(room)
+            speak(stream)
+            while stream not in streams:
+                streams |= {line[0] for line in (await phone.receive_json()).get("lines", [])}
+            return streams
+
+    async def story() -> set[str]:
+        await captioned_up_to("1")
+        speak("2")
+        return await captioned_up_to("3")
+
+    assert "2" in asyncio.run(story())
 
 
 def test_eight_talkers_whose_drafts_never_settle_take_under_10_kbps_and_lose_no_line() -> None:
