@@ -16,14 +16,17 @@ Two more such rooms of three readers, given to the tracker alone, went from 9 an
 
 The test's own room then got a fourth stream in one run of five, by which sketches the radio lost: that talker had been seen to sway less than the others. So everybody is allowed the median sway of the room's talkers.
 
-**Open:** sway is allowed for only once it has been measured. So in a still room a far talker who leans only between turns, or whose coordinator is new, still gets a second track, and a
-second stream until their voice is matched. A fix is left to try: hand the measure on in a track's snapshot.
+A track's snapshot carries its sway, so a new coordinator allows for it too.
+
+**Open:** sway is allowed for only once it has been measured. So in a still room a far talker who leans only between turns still gets a second track, and a second stream until their voice is matched.
+No fix is possible in the tracker: such a lean gives it the same paths as a neighbour's first turn. The test's cases `still` and `leaning only between turns` have the same hearings, and opposite answers.
+Only the voice tells them apart, which is [F4](F4-one-voice-becomes-two-people.md).
 
 **Test.** `tests/audit/test_echoing_room.py::test_talkers_who_sway_and_turn_in_an_echoing_room_have_one_stream_each`, and `tests/dsp/test_tracker.py::test_a_far_talker_who_was_seen_to_sway_may_begin_again_a_few_samples_off`.
-The room's sway has `::test_a_far_talker_may_sway_as_far_as_the_rooms_other_talkers_do`. The factor of three was chosen with the first test's room among ten.
-The expected failure is the case `leaning only between turns` of that last test.
+The room's sway has `::test_a_far_talker_may_sway_as_far_as_the_rooms_other_talkers_do`, and the snapshot has the test after it. The factor of three was chosen with the first test's room among ten.
+The expected failure is the case `leaning only between turns` of the second test.
 
 **Cost.** A swaying far talker is less well told from a neighbour: of four rooms with nodes at one end, one found six tracks for eight people, where it had found seven.
 The room's sway changed nothing in 24 rooms given to the tracker alone. In nine with nodes at one end it cost 0.1 dB, and took the changes of track from 4 to 2.
-A new coordinator measures the sway afresh.
+Protocol: a `TrackSnapshot` is one byte longer. Its effect on whole rooms under faults was not measured.
 The overload was not run again as real processes. Under faults, one room of swaying talkers still had doubles, from [another cause](A7-the-1-db-promise-is-missed.md).

@@ -1,12 +1,15 @@
 """What the tracker decides, given the odds. Here they come from a table."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 from itertools import count
 
 import numpy as np
 import pytest
 
 from micmesh.dsp.primitives.units import Floats
+from micmesh.dsp.tracking.nets import VOICE_SIZE
+from micmesh.dsp.tracking.snapshot import Snapshot, encode
 from micmesh.dsp.tracking.tdoa import TdoaVector
 from micmesh.dsp.tracking.track import REFRESH_SLOTS, Track
 from micmesh.dsp.tracking.tracker import MOST_TRACKS, Tracker
@@ -38,7 +41,7 @@ class TableTracker(Tracker):
 def detection(place: int, evidence: float, slot: int) -> Track:
     paths = TdoaVector(20.0 * place * np.arange(NODES), np.full(NODES, 0.5))
     scores_db = -3.0 * np.arange(NODES)
-    return Track(paths, 1, scores_db, np.ones(NODES), np.zeros(NODES), np.ones(1), evidence, 1, slot, slot)
+    return Track(paths, 1, scores_db, np.ones(NODES), np.zeros(NODES), np.ones(VOICE_SIZE), evidence, 1, slot, slot)
 
 
 def place_of(track: Track) -> int:
@@ -162,3 +165,22 @@ def test_a_far_talker_may_sway_as_far_as_the_rooms_other_talkers_do(others_sway:
         tracker.odds = {(1, 1): 100}
         tracker.update([heard], slot)
     assert len(tracker.confirmed) == tracks
+
+
+def test_a_far_talker_who_was_seen_to_sway_keeps_their_track_under_a_new_coordinator() -> None:
+    def hear(tracker: TableTracker, refresh: int, delays: float) -> None:
+        heard = detection(1, 8, slot := REFRESH_SLOTS * (refresh + 1))
+        heard.paths.delays[2:] += delays * np.arange(2, NODES)
+        heard.scores_db *= 0
+        tracker.odds = {(1, 1): 100}
+        tracker.update([heard], slot)
+
+    former, successor = TableTracker(), TableTracker()
+    for refresh in range(24):
+        hear(former, refresh, 0.6 * np.sin(refresh / 4))
+    snapshot = Snapshot.decode(encode(former.confirmed[1], range(NODES)))
+    assert snapshot
+    successor.tracks = [replace(snapshot.track(snapshot.nodes, NODES, 30 * REFRESH_SLOTS), serial=100)]
+    for refresh in range(60, 68):
+        hear(successor, refresh, 1.0)
+    assert [*successor.confirmed] == [100]

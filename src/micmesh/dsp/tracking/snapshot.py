@@ -14,7 +14,7 @@ from micmesh.dsp.tracking.track import Track
 
 _MOST_NODES = 120
 _COUNTS = [(name, "<u4") for name in ("hearings", "held_hearings", "age_slots")]
-_TALKER = np.dtype([("voice", "i1", VOICE_SIZE), ("voice_step", "<u2"), ("has_mouth", "?"), *_COUNTS])
+_TALKER = np.dtype([("voice", "i1", VOICE_SIZE), ("voice_step", "<u2"), ("has_mouth", "?"), ("sway", "u1"), *_COUNTS])
 _NODE = np.dtype([("node", "<u2"), ("delay", "<i2"), ("strength", "i1"), ("score", "i1")])
 _STEPS_PER_SAMPLE, _STEPS_PER_DB, _STEPS_PER_VOICE = 16, 4, 256
 _HEARSAY_WEIGHT = 5.0  # how many hearings another coordinator's scores count as
@@ -29,7 +29,8 @@ def encode(track: Track, nodes: Sequence[int]) -> bytes:
     counts = (
         count % 2**32 for count in (track.hearings, track.held_hearings, max(track.heard_slot - track.born_slot, 0))
     )
-    talker = np.array((_bytes(track.voice * _STEPS_PER_VOICE / step), step, track.has_mouth, *counts), _TALKER)
+    sway = round(track.sway * _STEPS_PER_SAMPLE)  # under `STALE_SAMPLES`, or as another snapshot had it
+    talker = np.array((_bytes(track.voice * _STEPS_PER_VOICE / step), step, track.has_mouth, sway, *counts), _TALKER)
     paths = np.empty(len(columns), _NODE)
     paths["node"] = np.array(nodes)[columns]
     delays, strengths = track.paths
@@ -42,6 +43,7 @@ def encode(track: Track, nodes: Sequence[int]) -> bytes:
 class Snapshot(NamedTuple):
     voice: Floats
     has_mouth: bool
+    sway: float
     hearings: int
     held_hearings: int
     age_slots: int
@@ -52,11 +54,11 @@ class Snapshot(NamedTuple):
         nodes, left_over = divmod(len(data) - _TALKER.itemsize, _NODE.itemsize)
         if left_over or not 0 < nodes <= _MOST_NODES:
             return None
-        voice, step, has_mouth, hearings, *counts = np.frombuffer(data, _TALKER, count=1)[0].item()
+        talker = np.frombuffer(data, _TALKER, count=1)[0].item()
+        voice, step, has_mouth, sway, hearings, held_hearings, age_slots = talker
         paths = np.frombuffer(data, _NODE, offset=_TALKER.itemsize)
-        return cls(
-            voice * np.float32(step / _STEPS_PER_VOICE), has_mouth, max(hearings, 1), counts[0], counts[1], paths
-        )
+        voice = voice * np.float32(step / _STEPS_PER_VOICE)
+        return cls(voice, has_mouth, sway / _STEPS_PER_SAMPLE, max(hearings, 1), held_hearings, age_slots, paths)
 
     @property
     def nodes(self) -> list[int]:
@@ -70,6 +72,7 @@ class Snapshot(NamedTuple):
         by_node = TdoaVector(delays, strengths), float(self.has_mouth), scores_db, weights, shortfalls_db
         track = Track(*by_node, self.voice, _EVIDENCE, 0.5, slot - self.age_slots, slot, self.hearings, history=0)
         track.held_hearings, track.amplified = self.held_hearings, min(self.held_hearings / self.hearings, 1)
+        track.sway = self.sway
         return track
 
 
