@@ -105,6 +105,30 @@ The scripts were not committed. The 40 rooms of the first table were then played
 **The third batch did not lower the total, which is 64% of 0b20f5c's, and 1 frame in 680.** Two of these rooms had been used in tracing, and only totals could be compared. Leak rose by a further 0.9 dB.
 No other promise was broken. The five rooms with a roving microphone gained 6.4, 2.5, 2.4, 1.0 and **-5.7 dB** (panel 6116, not traced), and hold 46 of the misses.
 
+## The fourth batch
+
+**Rooms with a roving microphone** ([O130](bugs/O130-a-new-head-let-in-every-amplified-voice.md)). Each cell is one run of a real-day panel, without words: gain in dB, ghosts, and misses.
+
+| Room | The guard before the third batch | With the third batch | With O130's fix |
+|---|---|---|---|
+| 6116 | 2.1, 1, 1 | -5.7, 3, 7 | 2.0, 1, 19 |
+| 6121 | | 2.5, 1, 3 | 2.7, 0, 7 |
+| 6126 | | -0.9, 2, 10 | -0.9, 2, 10 |
+| 6131 | -5.1, 2, 1 | 1.0, 2, 26 | -5.4, 3, 33 |
+
+**Whole runs cannot tell these guards apart.** One changed frame changes what the radio loses, and so who gets which stream. A stream that is under a third its talker's counts as nobody's, which costs such a room about 3 dB, and several are near that bound.
+So the guards were also replayed on what the heads had seen, which is an exact pair. The first row has seven runs with the third batch (those four, 6111, 6136 and 6138), and the second has the five other runs of the table.
+
+| Against the third batch | Undone: misses, and frames opened at rest | O130's fix: the same |
+|---|---|---|
+| Seven runs, on four of which the fix was chosen | +9, -1,042 | 0, -914 |
+| Five more | +29, -1,254 | +20, -1,060 |
+
+The fix added 21 misses, and saved one. All 21 are in one stream of 6131, which the check gives to a neighbour because 86% of its sound is an opened rest. In 6116, the fix takes 56% of the energy out of the stream that was nobody's, all of it at rest.
+
+**Muted misses under faults.** The nine small rooms of [seed 870002](promise-checks.md#seed-870002-at-001c350) were played on virtual time, less the archive's faults. They missed 69 of 18,560 frames, and 60 of those were in two streams.
+In both, and in the two longest runs of seed 880001's large room (50 of its 62), the stream is a successor whose head never finds its talker speaking. [A7](bugs/A7-the-1-db-promise-is-missed.md) says why those count.
+
 ## Not measured
 
 Tidy days, processor time, real processes, whole halls, and word errors after 1ac415f.

@@ -18,10 +18,15 @@ and 22 under a filter that had lost its talker ([W51](W51-a-head-muted-a-place-t
 
 Three more causes were traced, in 18 calm rooms and eight under the audit's faults ([the figures](../fixes.md#the-third-batch)).
 - A doubt only opened a stream that was at rest. In a pause, or while another person spoke from its seat, it multiplied a tiny risk by five, and the frame was filtered. That was 17 misses in two runs of one change of seats. It now adds 10% to the risk.
-- A head that had not heard its talker muted loud sound at risks of up to 4.8%, for fear of leaks that it could not judge. That was seven misses in a row in one room. It now stops at 1.2%.
+- A head that had not heard its talker muted loud sound at risks of up to 4.8%, for fear of leaks that it could not judge. That was seven misses in a row in one room. It now stops at 1.2%, for the first second that it lets in ([O130](O130-a-new-head-let-in-every-amplified-voice.md)).
 - One faint hearing, to which the association net gave odds of e^2 to e^4, made a track leap, and every filter forget it. That now takes two hearings.
 
-**Open:** the first half second after a change of seats; doubles behind loudspeakers, for which no doubt is listed; an onset in a head's spell of loss; and the risks that the guard takes.
+**The long runs of muted misses under faults are not a stream that is muted while its own talker speaks.** Four were traced, with 110 misses ([the figures](../fixes.md#the-fourth-batch)). Each is a successor in which the head never hears its talker.
+Its only sound is fallbacks and an opened rest, in one case a single frame at a neighbour's first word. By all its sound it is then the neighbour's, and each silent frame in the neighbour's turn is a miss.
+To escape that, a rest would have to stay shut at every doubtful onset, or stay open once it had opened. The first misses real onsets, and the second makes the stream the neighbour's in earnest. The checks are as they were, and these misses count.
+Panel 6136's 45 are alike: a new stream's backfill has the amplified presenter, and is 57% of its sound.
+
+**Open:** the first half second after a change of seats; doubles behind loudspeakers, for which no doubt is listed; an onset in a head's spell of loss; a head that has just taken over under overload, and loses its talker for a second (13 misses in seed 880001, not reproduced); and the risks that the guard takes.
 A fix is left to try for the doubles: train the association net on more such rooms, and on rooms of a dozen nodes. The risks have a price: in a replay of 19 rooms, `--caution 2.25` saved 9 misses of 89 for 0.3 dB.
 
 **Test.** `tests/node/test_head.py::test_a_stream_that_is_about_to_change_seats_carries_its_microphone_and_not_its_old_seats_voice`, `tests/dsp/test_guard.py::test_a_head_that_has_not_heard_its_talker_takes_no_more_risk_for_a_loud_sound`

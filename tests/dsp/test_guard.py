@@ -86,6 +86,21 @@ def test_a_head_that_has_not_heard_its_talker_takes_no_more_risk_for_a_loud_soun
     assert (guard.decide(doubtful).samples is not None) == opens
 
 
+def test_a_head_that_has_not_heard_its_talker_lets_in_only_a_second_of_other_peoples_amplified_speech() -> None:
+    """Behind loudspeakers, silence has a risk of a few percent whoever speaks."""
+    guard = Guard(1)
+
+    def opened_frames(risk: float) -> int:
+        for _ in range(20):
+            guard.decide(between_turns())
+        amplified = replace(between_turns(), outlook=outlook_of([1, 1, 1], [risk] * 2), usual_energy=BLOCK * 0.03**2)
+        return sum(guard.decide(amplified).samples is not None for _ in range(100))
+
+    assert [opened_frames(0.02), opened_frames(0.02), opened_frames(0.06)] == [16, 0, 100]
+    guard.decide(estimate_at(0.03, 0))
+    assert opened_frames(0.02) == 16
+
+
 def test_a_pause_is_not_filtered_to_silence_while_its_talker_may_be_speaking_elsewhere() -> None:
     guard, quiet = Guard(1), between_turns()
     guard.decide(estimate_at(0.1, 0))
