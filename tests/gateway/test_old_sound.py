@@ -92,10 +92,20 @@ def test_the_smaller_side_of_a_room_that_split_in_an_outage_does_not_say_where_t
         assert poor_share(room, 100, 9, 32) < 0.04
 
 
-_HALF = pytest.mark.xfail(strict=True, raises=AssertionError, reason="G1: a plan that only half follow is not noted")
+@pytest.mark.parametrize(("seed", "nodes"), [(2, 4), (9, 5)])
+def test_the_old_plan_of_a_split_rooms_smaller_side_does_not_choose_the_microphone(seed: int, nodes: int) -> None:
+    """The split heals as the gateway returns, and the first plan that it hears is that side's."""
+    with StubbedRoom(nodes=10, talkers=1, seed=seed) as room:
+        room.cast[0] = ScriptedTalker(-math.inf, math.inf, moves_every_s=100)
+        room.run(8)
+        room.strike(do="kill", target="gateway", for_s=24)
+        room.run(1)
+        room.strike(do="partition", target="any", count=nodes, for_s=23)
+        room.run(33)
+        assert poor_share(room, 100, 9, 32) < 0.04
 
 
-@pytest.mark.parametrize("dead", [(1, 3, 4, 8), pytest.param((1, 3, 4, 8, 9), marks=_HALF)], ids=["four", "half"])
+@pytest.mark.parametrize("dead", [(1, 3, 4, 8), (1, 3, 4, 8, 9)], ids=["four", "half"])
 def test_a_talker_who_moved_in_an_outage_is_fetched_from_there_though_nodes_have_died(dead: tuple[int, ...]) -> None:
     """The talker moves at 20 s. At each place, two of their best three nodes are among the living."""
     with StubbedRoom(nodes=10, talkers=1) as room:
@@ -105,6 +115,19 @@ def test_a_talker_who_moved_in_an_outage_is_fetched_from_there_though_nodes_have
         room.run(2)
         for node in dead:
             room.strike(do="kill", target=node)
+        room.run(34)
+        assert poor_share(room, 20, 9, 29) < 0.04
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="G1: nodes that come back are taken for a split's end")
+def test_a_talker_who_moved_while_half_the_nodes_were_off_is_fetched_from_there() -> None:
+    with StubbedRoom(nodes=10, talkers=1) as room:
+        room.cast[0] = ScriptedTalker(-math.inf, math.inf, moves_every_s=20)
+        room.run(6)
+        room.strike(do="kill", target="gateway", for_s=24)
+        room.run(2)
+        for node in (1, 3, 4, 8, 9):
+            room.strike(do="kill", target=node, for_s=17)
         room.run(34)
         assert poor_share(room, 20, 9, 29) < 0.04
 

@@ -19,6 +19,7 @@ class PlanFollower:
         self._link = link
         self._plans: deque[Plan] = deque(maxlen=32)
         self.following = 0  # how many nodes follow the newest plan's author
+        self._most_following: dict[int, int] = {}  # by epoch, of the plans that it remembers
         self._protested_at_s = self._vouched_at_s = -math.inf
         self.heard_at_s = -math.inf  # when the newest plan's author last spoke
         self.gateway_heard_at_s: float | None = None  # when a gateway did, if one ever has
@@ -45,6 +46,10 @@ class PlanFollower:
                 return plan
         return None
 
+    def had_a_minority(self, plan: Plan) -> bool:
+        """Whether at most half as many followed it as follow the newest, as on the smaller side of a split room."""
+        return 0 < 2 * self._most_following.get(plan.epoch, 0) <= self.following
+
     def authorises(self, sender: int, frame: Frame) -> bool:
         """Whether a plan made that sender the stream's head, and gave it the nodes that the frame names."""
         plan = next((plan for plan in reversed(self._plans) if plan.epoch == frame.epoch), None)
@@ -66,6 +71,7 @@ class PlanFollower:
         """Takes a heartbeat unquestioned, as a coordinator takes its own."""
         self._append(beat.plan)
         self.following, self.congestion_level, self.doubts = beat.following, beat.congestion_level, beat.doubts
+        self._most_following[beat.plan.epoch] = max(beat.following, self._most_following.get(beat.plan.epoch, 0))
         self.heard_at_s, self.blind_from = max(self.heard_at_s, at_s), beat.blind_from
 
     def adopt(self, plan: Plan) -> None:
@@ -80,6 +86,7 @@ class PlanFollower:
     def _append(self, plan: Plan) -> None:
         if self.newest is None or plan.epoch > self.newest.epoch:
             self._plans.append(plan)
+            self._most_following = {it: self._most_following.get(it, 0) for it in self.epochs}
             groups = {str(group.stream): list(group.nodes) for group in plan.published}
             heads = {str(group.stream): group.head for group in plan.published}
             roles = {"coordinator": plan.coordinator, "heads": heads}
