@@ -27,11 +27,12 @@ A frame whose best signal the radio has dropped can be on time or the best, but 
 (6) had taken a ranking from before an outage for that of the plan after it, which brought [G1](G1-A10-where-the-talker-was.md) back for 4 s of sound. A ranking now counts only with a plan of its own time.
 
 A single lost frame stayed on the reference too. It now falls back on another group's node if the tracker ranks that over 3 dB better. Only stubbed rooms have shown this: two small rooms with 15% loss had no such frame.
+So does a head's frame that is too coarse for the promise. Two real-day panels had the same figures with that and without.
 
-**Open:** a node is in one group only, and a head's own degraded frames stay on the stream's reference, since a change is a splice. In 5 of the 9 the worst frame was a head's own. In three the tracker's ranking
-was wrong, or of another place, and in one the better nodes had just been struck. Left to try: let a head pass through a node that it borrows.
+**Open:** a degraded frame stays on the stream's reference if it is there to keep a splice from a fragile end. No fix is possible: another microphone would spoil the frame beside it, which has the 1 dB promise.
+A stream's first and last frames stay there too. In 5 of the 9 the worst frame was a head's own, of one of these kinds or coarse. In three the tracker's ranking was wrong, or of another place, and in one the better nodes had just been struck.
 
-**Test.** `tests/gateway/test_best_microphone.py`, of which the case `coarse` is an expected failure. `tests/node/test_coordinator.py::test_a_talkers_nearest_microphone_is_in_their_group_whoever_coordinates`,
+**Test.** `tests/gateway/test_best_microphone.py`, of which the case `coarse after a fragile end` is an expected failure. `tests/node/test_coordinator.py::test_a_talkers_nearest_microphone_is_in_their_group_whoever_coordinates`,
 `::test_a_coordinator_that_sends_tracks_only_once_its_signal_has_left`, `::test_a_successor_that_knows_no_place_goes_back_to_the_inherited_reference_once_it_hears_it`.
 
 **Cost.** Protocol: `Rankings.near`, which older stations ignore; rankings go twice a second, for up to 12 kbps more. In those rooms 25.0% of frames were late, against 25.5%; in the seven, 25.7% against 22.6%, which includes sound that is now fetched after jams. In a jam of 250 kbps they wait a second longer, on average.

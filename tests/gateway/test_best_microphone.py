@@ -113,11 +113,11 @@ def test_a_few_slow_answers_show_a_jam_and_a_quick_one_ends_it() -> None:
     assert not rtt.is_congested
 
 
-_OWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X4: a head's coarse frame is its own reference's")
+_SPLICE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X4: a fragile end needs its own microphone")
 
 
-@pytest.mark.parametrize("is_lost", [True, pytest.param(False, marks=_OWN)], ids=["lost", "coarse"])
-def test_two_talkers_who_share_their_best_microphone_both_have_their_fallbacks_from_it(is_lost: bool) -> None:
+@pytest.mark.parametrize("flaw", ["lost", "coarse", pytest.param("coarse after a fragile end", marks=_SPLICE)])
+def test_two_talkers_who_share_their_best_microphone_both_have_their_fallbacks_from_it(flaw: str) -> None:
     """Node 0 hears both far better than any other, and every third frame of the heads' is lost, or too coarse."""
 
     def place(_: object, scores_db: dict[int, float], slot: int) -> Place:
@@ -127,7 +127,9 @@ def test_two_talkers_who_share_their_best_microphone_both_have_their_fallbacks_f
     def hear(arrival: Arrival) -> Heard | None:
         heard = really_hear(arrival)
         if heard and isinstance(heard.message, Frame) and heard.message.slot % 3 == 0:
-            return None if is_lost else Heard(heard.sender, replace(heard.message, coarse=True), heard.at_s)
+            return None if flaw == "lost" else Heard(heard.sender, replace(heard.message, coarse=True), heard.at_s)
+        if heard and isinstance(heard.message, Frame) and heard.message.slot % 3 == 2 and "fragile" in flaw:
+            return Heard(heard.sender, replace(heard.message, fragile_end=True), heard.at_s)
         return heard
 
     with patch("micmesh.lab.fuzz.stubs.Place", place), StubbedRoom(NODES, talkers=2) as room:
