@@ -123,6 +123,7 @@ So the guards were also replayed on what the heads had seen, which is an exact p
 |---|---|---|
 | Seven runs, on four of which the fix was chosen | +9, -1,042 | 0, -914 |
 | Five more | +29, -1,254 | +20, -1,060 |
+| Three fresh panels, with the development voices (7211, 7236, 7251) | 0, -350 | 0, -325 |
 
 The fix added 21 misses, and saved one. All 21 are in one stream of 6131, which the check gives to a neighbour because 86% of its sound is an opened rest. In 6116, the fix takes 56% of the energy out of the stream that was nobody's, all of it at rest.
 

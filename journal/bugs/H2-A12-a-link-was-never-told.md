@@ -15,7 +15,9 @@ absence is never linked if every node reboots before the gateway has heard its v
 
 A voiceprint was made from such sound, and that failed. For eight talkers in two simulated rooms, the loudest 8 s of about 20 s of one microphone, as it is coded in a jam, were scored against each talker's filtered speech.
 The right talker's log likelihood ratio was -3.5 to 2.0, and a link needs 3.9. With the loudest 3 s, a wrong talker came first for five of the eight. Nothing says when in that sound its talker spoke.
-Left to try: nodes note that beside their audio. A voiceprint itself is never put on a disk, and a link on weaker evidence could give one person's words another's name.
+So the true turns were then given, which is the best that notes beside the audio could do. For 14 talkers in four of the audit's rooms, 4 to 7 s of their best microphone, coded as in a jam, were scored against their own clean sound there.
+That failed too: the ratios were -2.7 to 3.4, and none would make a link. But the right talker came first each time, by 4.6 or more.
+Left to try: such notes, with a calibration that is fitted on coded sound. A voiceprint itself is never put on a disk, and a link on weaker evidence could give one person's words another's name.
 
 **Test.** `tests/node/test_links.py::test_a_link_is_told_though_no_group_changes_afterwards`.
 The expected failure is `tests/node/test_links.py::test_a_talker_who_began_in_an_outage_is_linked_though_the_nodes_reboot_before_it_is_over`.
