@@ -13,8 +13,9 @@ calendar a year on, and no frame came again. After a first fix, two stolen nodes
 only if it agrees with that clock, or if two nodes and most of those that tell a time confirm it. The gateway stops waiting for answers early only when most of the room agrees.
 
 **Open:** thieves who are most of the nodes that a gateway hears can still move its clock. No fix is possible from the nodes alone: a gateway whose machine booted with a
-wrong date, in an honest room, hears just the same, and must follow. A fix is left to try where the proxy or the archive answers, since their dates would side with the
-gateway's own.
+wrong date, in an honest room, hears just the same, and must follow.
+An attempt failed: the gateway refused any step of over 5 s where the proxy's date sided with its own. That held five thieves of six off. But a host that is halted with its clock shows just that too,
+and `micmesh host` has gateway, proxy and archive on one. After a halt of 40 s in an honest room, all later frames were dated 40 s early, and 40 s of sound were never fetched. That is worse than the bug.
 
 **Test.** `tests/gateway/test_calendar.py::test_a_stolen_node_can_neither_move_the_calendar_nor_stop_the_room_for_good`, `::test_stolen_nodes_cannot_move_the_calendar_unless_they_are_most`.
 The expected failure is the case `most` of that last test.
