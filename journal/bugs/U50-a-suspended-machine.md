@@ -16,13 +16,17 @@ cost the nodes that were asking their room time, so a gateway's answer never pre
 A halt that ended before any node stood in looked to the others like a queue, so they coasted for some 20 s and then followed it back. But they echo beacons from before the halt, and those reach the master before they were sent.
 When a third of its followers, and at least two, have shown that, the master gives up its time. Another stands in.
 
-**Open:** a halt that is shorter than the radio's round trip and 3 ms, or after which fewer than two followers' first echoes arrive. One room of three nodes with 20% loss showed that.
-Under one hop's delay no fix is possible, since a radio that has become slower one way and quicker the other gives the same beacons and echoes. For the rest a fix is left to try: followers could put their own count in every echo.
+Those first echoes could be lost, so a follower that finds the beacons late now puts its own count in every echo. In 12 rooms, half of them of three nodes with 20% loss, a halt of 12 ms moved room time in 4 and now in none.
+One of 7 ms moved it in all 12, and now in 5.
+
+**Open:** a halt that is shorter than one hop's delay and about 4 ms, one in a room of two nodes, and a brief one within 30 s of a change of master.
+Under one hop's delay no fix is possible, since a radio that has become slower one way and quicker the other gives the same beacons and echoes. Nor can one follower outvote a master.
+An attempt at the rest failed: with a limit of 1 ms in place of 3, a halt of 4 ms still moved the time of 11 rooms in 12, and followers may be out by more than that limit.
 No real machine was suspended.
 
 **Test.** `tests/devices/test_suspension.py`, `tests/protocol/test_timekeeper.py::test_a_master_whose_clock_has_stood_still_does_not_take_the_room_back`,
 `::test_a_master_and_its_stand_in_become_one_however_far_apart_they_are`, `::test_a_gateway_whose_own_clock_is_set_ahead_takes_no_node_with_it`,
 `tests/node/test_capture_gaps.py::test_sound_from_before_the_nodes_clock_stood_still_is_not_given_as_that_of_the_halt`.
-The brief halt is `tests/protocol/test_timekeeper.py::test_a_master_whose_clock_has_stood_still_for_a_moment_is_soon_in_step`, and the expected failure `::test_a_halt_that_is_shorter_than_a_round_trip_does_not_move_room_time`.
+The brief halt is `tests/protocol/test_timekeeper.py::test_a_master_whose_clock_has_stood_still_for_a_moment_is_soon_in_step` and `::test_a_halt_that_no_first_echo_shows_does_not_move_room_time`, and the expected failure `::test_a_halt_that_is_shorter_than_a_round_trip_does_not_move_room_time`.
 
-**Cost.** A suspension costs a node what a reboot does. A stand-in whose clock leaps ahead by 0.35 to 20 s now takes the room with it.
+**Cost.** A new message, `CoastingEcho`, some 5 bytes longer than an echo. A suspension costs a node what a reboot does. A stand-in whose clock leaps ahead by 0.35 to 20 s now takes the room with it.

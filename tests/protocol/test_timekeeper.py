@@ -14,7 +14,7 @@ from micmesh.lab.scenario import Radio
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.timesync import timekeeper
 from micmesh.protocol.timesync.clock import CountClock
-from micmesh.protocol.timesync.follower import Follower
+from micmesh.protocol.timesync.follower import TOLERANCE_S, Follower
 from micmesh.protocol.timesync.kalman import MinDelayKalman
 from micmesh.protocol.timesync.master import Claim
 from tests.protocol.bare_link import BareLink
@@ -141,6 +141,23 @@ def test_a_master_whose_clock_has_stood_still_for_a_moment_is_soon_in_step(for_s
     assert_agreed(room := halted_master(for_s))
     room.run_to(60)
     assert_in_step(room, 18, NODES[1:], within_s=300e-6)
+    assert_agreed(room)
+
+
+@pytest.mark.parametrize(("nodes", "loss", "for_s"), [(8, 0.02, 0.008), (3, 0.2, 0.012)])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_halt_that_no_first_echo_shows_does_not_move_room_time(
+    seed: int, nodes: int, loss: float, for_s: float
+) -> None:
+    room = ClockRoom(seed, nodes, Radio(loss=loss))
+    room.run_to(20)
+    (master,) = room.masters()
+    room.lives[master].paused_until_s = 20 + for_s
+    room.run_to(20 + for_s - 1e-3)
+    room.lives[master].jump_s = -for_s
+    room.run_to(70)
+    rooms_s = room.lives[(master + 1) % nodes].readings
+    assert rooms_s[70] - rooms_s[20] == pytest.approx(5 * (rooms_s[20] - rooms_s[10]), abs=TOLERANCE_S)
     assert_agreed(room)
 
 

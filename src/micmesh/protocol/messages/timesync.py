@@ -42,6 +42,12 @@ class Echo(Wire, frozen=True, tag=1):
     drift_ppm: CrystalPpm = 0  # of the sender's crystal, against the count
 
 
+class CoastingEcho(Echo, frozen=True, tag=6):
+    """From a follower whose beacons come later than the radio's delay explains: by a queue, or a halt of the master."""
+
+    ahead_us: Microseconds = 0  # of its own count, over the echoed one
+
+
 class TimeRequest(Wire, frozen=True, tag=2):
     """Any beacon may be a recording, so a station takes up a time base only from an answer to this."""
 

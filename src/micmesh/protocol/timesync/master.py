@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.protocol.link import Link
-from micmesh.protocol.messages import Beacon, Echo, RateCorrection, Topic
+from micmesh.protocol.messages import Beacon, CoastingEcho, Echo, RateCorrection, Topic
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.timesync.clock import CountClock
 from micmesh.protocol.timesync.rate_correction import DriftPoll, corrected_s
@@ -69,7 +69,8 @@ class TimeMaster:
         if -_DELAY_SLACK_S < trip_s < 2:
             self._trips.append((at_s, max(trip_s, 0.0)))
         self._echoed_at_s[sender] = at_s
-        if trip_s < -_EARLY_S:
+        ahead_s = echo.ahead_us * 1e-6 if isinstance(echo, CoastingEcho) else 0.0
+        if trip_s - ahead_s < -_EARLY_S:
             self._early_at_s[sender] = at_s
         if sender != GATEWAY_ID:
             self._poll.note(sender, echo.drift_ppm, clock.count_s(at_s))
@@ -77,7 +78,7 @@ class TimeMaster:
             self.hurry(at_s)
 
     def has_stood_still(self, now_s: float) -> bool:
-        """Followers cannot tell that from a queue. But they echo beacons from before it, and those come back early."""
+        """Followers cannot tell that from a queue. But by their clocks, their echoes come before they were sent."""
         early, echoed = (
             sum(at_s > now_s - _TRIPS_FOR_S for at_s in it.values()) for it in (self._early_at_s, self._echoed_at_s)
         )
