@@ -6,7 +6,10 @@ import re
 import shutil
 import sys
 from asyncio.subprocess import PIPE
+from collections.abc import AsyncGenerator
+from contextlib import nullcontext
 from pathlib import Path
+from unittest.mock import Mock
 
 import aiohttp
 import pytest
@@ -14,7 +17,10 @@ import soundfile
 import uvloop
 
 from micmesh.client.live import DEFAULT_URL
-from micmesh.events import Frame, from_message, labels, to_message
+from micmesh.commands.listen import _frames
+from micmesh.common import InputError
+from micmesh.events import Event, Frame, from_message, labels, to_message
+from micmesh.gateway.api.history_limit import HistoryLimit
 from micmesh.lab.runs.recorder import record
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Heartbeat
@@ -116,6 +122,34 @@ def test_listen_gives_the_frames_that_its_gate_still_holds_when_the_stream_ends(
             return heard
 
     assert asyncio.run(story()) == whole("2", 70)
+
+
+@pytest.mark.parametrize("is_cut_short", [False, True])
+def test_listen_stops_and_says_so_if_the_last_sound_after_a_takeover_is_older_than_its_token_allows(
+    is_cut_short: bool,
+) -> None:
+    """The next meeting has opened during the outage. Sound from before a young token's issue is no fault."""
+    room = ScriptedRoom()
+    room.begin("1")
+    room.advance(20)
+    room.restart(repeated=0)
+    room.advance(20)
+    room.end("1")
+    withheld = "1-2" if is_cut_short else "1"
+
+    async def events(*_: object, **__: object) -> AsyncGenerator[Event, None]:
+        for event in HistoryLimit(lambda stream: room.now * (stream == withheld)).applied_to(room.history):
+            yield event
+        await asyncio.Event().wait()
+
+    async def story() -> None:
+        async for frame in _frames(Mock(events=events), "aspen", "1", gated=False, clear=False):
+            heard.append(frame)
+
+    heard = list[Frame]()
+    with pytest.raises(InputError, match="left out") if is_cut_short else nullcontext():
+        asyncio.run(asyncio.wait_for(story(), 60))
+    assert len(heard) == 20
 
 
 @pytest.mark.parametrize("code", EXAMPLES)

@@ -4,7 +4,7 @@ import logging
 import math
 from collections import defaultdict
 
-from micmesh.events import RATE_HZ, End, Event, Frame, Groups
+from micmesh.events import RATE_HZ, End, Event, Frame, Gap, Groups
 from micmesh.stitching import Stitcher, is_same_plan, middle_of
 
 _LEAST_WAIT_S = 2.0  # for missing frames, while later ones have come
@@ -17,6 +17,7 @@ _log = logging.getLogger(__name__)
 class OneTalker:
     def __init__(self, stream: str) -> None:
         self.missed_s = 0.0  # of sound that came after later sound had been given
+        self.is_cut_short = False  # sound after the first frame was withheld from the client's token
         self._stitcher = Stitcher(kept=[stream])
         self._stream = stream  # the stitched stream that is being given
         self._given_until = -math.inf
@@ -41,6 +42,8 @@ class OneTalker:
             self._was_planned |= self._is_planned
         elif isinstance(published, End) and is_same_plan(published.stream, self._stream):
             self._is_in_doubt = published.seq < 0
+        elif isinstance(published, Gap) and is_same_plan(published.stream, self._stream):
+            self.is_cut_short |= published.why == "withheld" and self._given_until > -math.inf
         return self._take(self._stitcher.stitch(published), is_last=False)
 
     def flush(self) -> list[Frame]:

@@ -2,7 +2,7 @@
 
 The stream is muted between its talker's turns, which delays it by 128 ms; --ungated gives it at once and exactly.
 It resumes by itself after a break, follows the talker into a new gateway's streams, and stops when they leave.
-It exits with an error if some of their sound came too late for its place.
+It exits with an error if some of their sound came too late for its place, or was withheld from its token.
 With no stream named, it lists the room's streams.
 
 examples:
@@ -88,3 +88,5 @@ async def _frames(client: Client, room: str, stream: str, *, gated: bool, clear:
         yield frame
     if talker.missed_s:
         raise InputError(f"{talker.missed_s:.1f} s of sound came too late to be written; an export has all of it")
+    if talker.is_cut_short:
+        raise InputError("some sound is left out, since it is older than your token allows; an export has all of it")
