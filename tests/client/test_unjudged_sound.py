@@ -130,3 +130,14 @@ def test_a_second_persons_phrase_begins_where_they_joined_in() -> None:
 def test_words_that_the_first_stream_to_catch_up_could_not_give_come_from_the_next() -> None:
     captions = final_captions(fetched_in_turn(0.6 * voice(35), voice(35)), unintelligible="1")
     assert sum(it.end - it.start for it in captions) > 33
+
+
+_TOO_ALIKE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O143: their balance hardly swings")
+
+
+@pytest.mark.parametrize("crosstalk", [0.3, 0.5, pytest.param(0.7, marks=_TOO_ALIKE)])
+def test_two_people_who_spoke_at_once_are_both_captioned_though_each_microphone_hears_both(crosstalk: float) -> None:
+    first, second = voice(7), voice(7, from_s=21)
+    captions = final_captions(fetched_in_turn(first + crosstalk * second, second + crosstalk * first))
+    for stream in "12":
+        assert sum(it.end - it.start for it in captions if it.stream == stream) > 6

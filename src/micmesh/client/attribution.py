@@ -13,6 +13,7 @@ from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.ndimage import uniform_filter1d
 
 from micmesh.common import RATE_HZ, Floats, Samples
 from micmesh.events import Frame
@@ -25,7 +26,9 @@ _FEWEST_REPEATED = 3  # words in a row. Two people who speak at once may well sa
 _SAME_MOMENT_S = 2.5  # a word's time is only guessed, from its place in its phrase
 _PITCH_BINS = slice(6, 160)  # 100 to 2,500 Hz, where harmonics tell two voices apart
 _SAME_SOUND = 0.5  # correlation of two spectrograms
-_SAME_LEAD = 0.7  # likewise, of only their first windows. At 0.6 a second person's first words were sometimes lost
+_ONE_PLACE_DB = 3.0  # the most by which the balance of two microphones varies for one talker, 29 times in 30
+_BALANCE_WINDOWS = 5  # over which levels are smoothed, since echoes blur them
+_SAME_LEAD = 0.7  # the correlation of only their first windows. At 0.6 a second person's words were sometimes lost
 _SHORTEST_LEAD = 8  # windows
 _LIKENESS_A_WINDOW = 0.001  # prefers the longer of two leads that are about as alike
 _ACTIVE_PER_DB = 0.02  # when the heads are equally sure, the nearer microphone wins
@@ -35,34 +38,43 @@ class Spectrograms:
     """The last ten seconds of each stream."""
 
     def __init__(self) -> None:
-        self._frames: dict[str, deque[tuple[float, float, Floats]]] = {}  # time, `active`, magnitudes
+        self._frames: dict[str, deque[tuple[float, float, Floats, bool]]] = {}  # time, `active`, magnitudes, is bare
 
     def add(self, frame: Frame, samples: Samples) -> None:
         if samples.any():
             frames = self._frames.setdefault(frame.stream, deque(maxlen=_KEPT_FRAMES))
-            frames.append((frame.captured_at + frame.samples / RATE_HZ / 2, frame.active, _magnitudes(samples)))
+            middle_at = frame.captured_at + frame.samples / RATE_HZ / 2
+            frames.append((middle_at, frame.active, _magnitudes(samples), frame.is_anybodys))
 
     def remove(self, stream: str) -> None:
         self._frames.pop(stream, None)
 
     def is_copy(self, stream: str, start: float, end: float) -> bool:
-        """Whether another stream has the same sound in that span, and is likelier to be its talker's."""
-        times = np.array([at for at, _, _ in self._frames.get(stream, ()) if start <= at <= end])
+        """Whether another stream has the same sound in that span, and is likelier to be its talker's.
+
+        Two streams that are bare microphones are alike even where each is near another talker.
+        """
+        times = np.array([at for at, *_ in self._frames.get(stream, ()) if start <= at <= end])
         if len(times) < 2:
             return False
-        likelihood, pattern = self._describe(stream, times)
-        others = (self._describe(other, times) for other in self._frames if other != stream)
-        return any(its > likelihood and pattern @ its_pattern > _SAME_SOUND for its, its_pattern in others)
+        likelihood, own, is_bare = self._describe(stream, times)
+        pattern = _pattern(own)
+        for other in self._frames.keys() - {stream}:
+            its_likelihood, its, is_bare_too = self._describe(other, times)
+            is_alike = its_likelihood > likelihood and pattern @ _pattern(its) > _SAME_SOUND
+            if is_alike and (not (is_bare and is_bare_too) or _is_from_one_place(own, its)):
+                return True
+        return False
 
-    def _describe(self, stream: str, times: Floats) -> tuple[float, Floats]:
-        """How likely the sound at those times is the stream's own talker, and its pattern as a unit vector."""
-        its_times, actives, magnitudes = map(np.array, zip(*self._frames[stream], strict=True))
+    def _describe(self, stream: str, times: Floats) -> tuple[float, Floats, bool]:
+        """How likely the sound at those times is the stream's own talker; its magnitudes; and if it is bare."""
+        its_times, actives, magnitudes, are_bare = map(np.array, zip(*self._frames[stream], strict=True))
         distances = abs(times[:, None] - its_times)
         rows = distances.argmin(axis=1)
         magnitudes = magnitudes[rows] * (distances.min(axis=1, keepdims=True) < 0.04)
         energies = np.square(magnitudes).sum(axis=1) + 1e-20
         likelihood = np.average(actives[rows], weights=energies) + _ACTIVE_PER_DB * 10 * np.log10(energies.sum())
-        return float(likelihood), _pattern(magnitudes)
+        return float(likelihood), magnitudes, bool(are_bare[rows].mean() > 0.5)
 
 
 class Claims:
@@ -122,11 +134,21 @@ class ShownWords:
 
 def _alike_windows(one: Floats, other: Floats) -> int:
     """How many are the same sound: all, or those before a second person joined in, or none."""
-    if _pattern(one) @ _pattern(other) > _SAME_SOUND:
+    if _pattern(one) @ _pattern(other) > _SAME_SOUND and _is_from_one_place(one, other):
         return len(one)
     likeness = {count: _pattern(one[:count]) @ _pattern(other[:count]) for count in range(_SHORTEST_LEAD, len(one))}
     lead = max(likeness, key=lambda count: likeness[count] + _LIKENESS_A_WINDOW * count, default=0)
-    return lead if lead and likeness[lead] > _SAME_LEAD else 0
+    is_alike = lead and likeness[lead] > _SAME_LEAD
+    return lead if is_alike and _is_from_one_place(one[:lead], other[:lead]) else 0
+
+
+def _is_from_one_place(one: Floats, other: Floats) -> bool:
+    """The ratio of two microphones' levels is steady for one talker, and swings between two."""
+    energies = np.square([one, other]).sum(axis=2)
+    energies = uniform_filter1d(energies[:, energies.all(axis=0)], _BALANCE_WINDOWS, axis=1) + 1e-12
+    weights = (energies / energies.sum(axis=1, keepdims=True)).mean(axis=0)
+    ratios_db = 10 * np.log10(energies[0] / energies[1])
+    return bool(weights @ (ratios_db - weights @ ratios_db) ** 2 < _ONE_PLACE_DB**2)
 
 
 def _bare(text: str) -> list[str]:
