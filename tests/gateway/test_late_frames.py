@@ -68,3 +68,30 @@ def test_if_the_search_cannot_end_the_gap_says_that_it_is_unsure_and_no_saved_be
     got = heard(tmp_path, search_s, archive_is_up=archive_is_up)
     assert got[0] == Gap("aspen", "702", 1, 10, "deleted", unsure=True)
     assert [(type(it), getattr(it, "seq", None)) for it in got[1:]] == [(Frame, 11), (Saved, 11)]
+
+
+@pytest.mark.parametrize(("slots", "archive_is_up"), [(30, False), (200, True)])
+def test_a_fresh_client_gets_the_present_while_an_erasure_waits(
+    tmp_path: Path, slots: int, archive_is_up: bool
+) -> None:
+    """It is owed a young stream from its start, and none of an old stream's past."""
+    room, got = ScriptedRoom(), list[Event]()
+    room.begin("702")
+    room.advance(slots)
+    room.archive_is_up, room.now = archive_is_up, room.now + 0.01
+    room.recent.note_a_search([Tombstone(0, room.now - 0.15)], room.now)
+
+    async def read() -> None:
+        async for run in Feed(room.recent, room, None, lambda: room.now).runs():
+            got.extend(it for it in run if isinstance(it, Frame | Gap))
+
+    async def story() -> None:
+        async with vital.alongside(read()):
+            await asyncio.sleep(1)
+            room.advance()
+            await asyncio.sleep(1)
+
+    VirtualVenue(tmp_path).play(story)
+    passed_over = [seq for it in got if isinstance(it, Gap) and it.unsure for seq in range(it.first, it.last + 1)]
+    assert passed_over == [*range(slots)] * (not archive_is_up) and all(isinstance(it, Gap) for it in got[:-1])
+    assert isinstance(got[-1], Frame) and got[-1].seq == slots

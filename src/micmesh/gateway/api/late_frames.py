@@ -23,10 +23,13 @@ class LateFrames:
         self._has_waited = False
         self._gaps: dict[tuple[str, int], Gap] = {}  # until their `saved` have passed
 
-    async def screened(self, entries: list[Record]) -> list[Record]:
-        """With a gap for each frame that has been erased meanwhile, and an `unsure` one for each that yet may be."""
+    async def screened(self, entries: list[Record], is_owed: Callable[[Frame], bool] | None = None) -> list[Record]:
+        """With a gap for each frame that has been erased meanwhile, and an `unsure` one for each that yet may be.
+
+        `is_owed` names the frames from before it came that a fresh client gets unasked. Those are late too.
+        """
         has_waited = False
-        while (unsure := self._unsure(entries)) and self._may_end_soon():
+        while (unsure := self._unsure(entries, is_owed)) and self._may_end_soon():
             has_waited = self._has_waited = True
             await asyncio.sleep(SEARCH_POLL_S)
         self._has_waited &= self._recent.is_searching(self._unix_s())
@@ -35,12 +38,17 @@ class LateFrames:
             self._gaps |= self._recent.gaps_of(event for _, event in entries)
         return [self._screened(it) for it in entries] if self._gaps else entries
 
-    def _unsure(self, entries: list[Record]) -> dict[tuple[str, int], Gap]:
-        """Once it has waited, no frame is live to this client."""
+    def _unsure(self, entries: list[Record], is_owed: Callable[[Frame], bool] | None) -> dict[tuple[str, int], Gap]:
         if not self._recent.is_searching(self._unix_s()):
             return {}
-        new = (it for _, it in entries if isinstance(it, Frame) and it.emitted_at >= self._asked_at)
-        return self._recent.searched_of(it for it in new if self._has_waited or self._recent.is_fetched(it))
+        frames = [it for _, it in entries if isinstance(it, Frame)]
+        late = [it for it in frames if it.emitted_at >= self._asked_at and self._is_late(it)]
+        earlier = [it for it in frames if it.emitted_at < self._asked_at and is_owed and is_owed(it)]
+        return self._recent.searched_of([*earlier, *late])
+
+    def _is_late(self, frame: Frame) -> bool:
+        """Once it has waited, no frame is live to this client."""
+        return self._has_waited or self._recent.is_fetched(frame)
 
     def _may_end_soon(self) -> bool:
         return self._archive_answers() and self._unix_s() < self._recent.search_grew_at + _PATIENCE_S
