@@ -115,6 +115,18 @@ def test_a_gateway_with_an_empty_disk_learns_from_the_nodes_how_far_the_last_mee
         assert record_with_last_years_date(room, nodes_disks="kept") <= stored(room)
 
 
+def test_a_gateway_that_never_learnt_of_a_pauses_erasure_puts_no_new_sound_under_it() -> None:
+    with StubbedRoom(nodes=NODES, talkers=1) as room:
+        closed_at = a_meeting(room)
+        room.run(15)
+        room.gateway.listening.set(ListeningState(3, "next", opened_at := room.now), opened_at)
+        room.run(1)
+        room.strike(do="kill", target="gateway", for_s=1)
+        release_the_sound(room, *range(NODES))
+        room._room.archive.memory.delete("stubbed", [Tombstone(closed_at, opened_at)])
+        assert record_with_last_years_date(room, nodes_disks="kept") <= stored(room)
+
+
 def test_a_standby_notes_how_far_the_deletions_reach() -> None:
     with StubbedRoom(nodes=NODES, talkers=1, standby_gateway=True) as room:
         a_meeting(room)

@@ -210,7 +210,7 @@ class Room:
                 if announcer.state.revision > self._order.revision and announcer.state.stop is None:
                     self.ledger.reach_the_nodes()
                 self._order = announcer.state
-                self._reached.note_stop(self._order)
+                self._reached.note_order(self._order, now)
                 self._listens = self._order.stop is None and (self._listens or announcer.hears_the_proxy(now))
             else:
                 announcer.set(self._order, now, is_hearsay=True)

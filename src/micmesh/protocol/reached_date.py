@@ -30,9 +30,11 @@ class ReachedDate:
             self.until = until
             self._write()
 
-    def note_stop(self, state: ListeningState) -> None:
-        """The meeting may be deleted while this station is off. A room that has not listened may yet mend its date."""
-        if state.stop is not None and state.start < state.stop and not state.is_guessed:
+    def note_order(self, state: ListeningState, unix_s: float) -> None:
+        """The pause or the meeting before it may be erased. A room that has not listened may yet mend its date."""
+        if state.stop is None and state.start <= unix_s:  # a later start is the proxy's guess
+            self.note([state.start])
+        elif state.stop is not None and state.start < state.stop and not state.is_guessed:
             self.note([state.stop])
 
     def synced(self, result: Synced, now_s: float) -> None:
@@ -49,8 +51,8 @@ class ReachedDate:
         match heard.message:
             case Erase(tombstones) if heard.sender == GATEWAY_ID:
                 self.note(it.stop for it in tombstones if it.stream is None)
-            case Listening(state) if heard.sender == GATEWAY_ID:
-                self.note_stop(state)
+            case Listening(state, sent_at) if heard.sender == GATEWAY_ID:
+                self.note_order(state, sent_at)
 
     def _write(self) -> None:
         self._write_at_s = math.inf
