@@ -237,6 +237,19 @@ def test_the_deletion_of_a_stream_whose_end_is_not_saved_is_not_called_done(serv
     assert "lacks the end of 1" in capsys.readouterr().err
 
 
+@pytest.mark.parametrize(("stop_s", "status"), [(2, 0), (8, 1)])
+def test_the_deletion_of_a_span_of_a_stream_that_lags_is_called_done_only_as_far_as_that_is_saved(
+    servers: Servers, stop_s: float, status: int
+) -> None:
+    (room := ScriptedRoom("fir")).begin("1")
+    room.advance(50)
+    del room._next_seq["1"]  # the gateway is still fetching the rest
+    room.begin("2")
+    room.advance(150)
+    asyncio.run(store(servers, room.requests))
+    assert archive_command("delete", servers, "--stream", "1", *dated(servers.urls, 0, stop_s), "--yes") == status
+
+
 def test_a_deletion_that_was_cut_short_is_finished_by_giving_it_again(servers: Servers) -> None:
     asyncio.run(fill_with(servers, meeting("fir").requests))
     asyncio.run(Archivist(servers.urls, TOKEN).entomb("fir", [Tombstone(0, time.time(), "2")]))
