@@ -18,4 +18,4 @@ If the gateway loses its memory before it reaches the archive or the old proxy, 
 **Test.** `tests/proxy/test_replaced_proxies.py`, and `tests/proxy/test_old_folders.py::test_a_replaced_proxy_that_reaches_only_the_archive_destroys_no_later_meeting`.
 
 **Cost.** If the gateway fell silent over 10 s before a close, the meeting's deletion is answered with 503, and is finished when a gateway is back. An export waits likewise for a mute that began and ended in that time.
-**Protocol and format:** `listened_under` in a gateway's report and a server's rules, `deferred` in the register, and `revisions` and `deferred` in a meeting's file.
+**Protocol and format:** `listened_under` in a gateway's report, `obeyed` in a server's rules, `deferred` in the register, and `revisions` and `deferred` in a meeting's file.

@@ -213,7 +213,7 @@ class Room:
                 self._reached.note_order(self._order, now)
                 self._listens = self._order.stop is None and (self._listens or announcer.hears_the_proxy(now))
             else:
-                announcer.set(self._order, now, is_hearsay=True)
+                announcer.overhear(self._order, now)
             for node in announcer.unmuted_nodes().keys() - (
                 {announcer.members[0].node} if self.has_a_node_off else set()
             ):

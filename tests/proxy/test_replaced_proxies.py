@@ -5,11 +5,15 @@ from pathlib import Path
 from unittest.mock import AsyncMock, patch
 
 import pytest
+from msgspec.structs import replace
 
 from micmesh.archive.exchange import Request
 from micmesh.archive.moments import Moments
 from micmesh.archive.register import last_deferred
 from micmesh.archive.writer import Writer
+from micmesh.gateway.stamps import listening_stamp
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import ListeningReply, ListeningState
 from micmesh.proxy.eraser import Eraser
 from micmesh.proxy.meetings import Meeting
 from micmesh.web.access import RefusalError
@@ -140,6 +144,40 @@ def test_a_replaced_proxy_destroys_no_later_meeting_that_only_the_gateway_knows_
         venue.room.store()
         await asyncio.sleep(15)
         assert venue.whole >= {"702", "703"} and venue.troubles
+
+    venue.play(story)
+
+
+def restart_the_gateway(venue: VirtualVenue, state: ListeningState) -> None:
+    """A node hands it that state."""
+    venue.replace_the_gateway()
+    reply = ListeningReply(state, listening_stamp(state, venue.room.keys))
+    venue.room.listening.receive(Heard(0, reply, venue.clock("gateway")))
+
+
+@pytest.mark.parametrize("then", ["the proxy stays cut off", "the proxy is back", "it restarts again"])
+def test_a_gateway_that_has_restarted_still_shows_that_another_proxy_held_a_meeting(
+    venue: VirtualVenue, then: str
+) -> None:
+    async def story() -> None:
+        with patch.object(venue.room, "store"):
+            meeting = await replace_in_a_meeting(venue)
+        held, venue.room.archive_is_up = venue.room.listening.state, False
+        restart_the_gateway(venue, replace(held, revision=held.revision + 1, meeting="", stop=venue.clock("gateway")))
+        await asyncio.sleep(1)
+        await venue.switch("close")
+        venue.room.archive_is_up = True
+        venue.room.store()
+        venue.room.listening.set(meeting.listening, venue.clock("gateway"), is_hearsay=True)
+        if then == "it restarts again":
+            restart_the_gateway(venue, meeting.listening)
+            venue.room.store()
+        venue.gateway_answers = then != "the proxy stays cut off"
+        await venue.reconciler.tell(ROOM)
+        go_on(venue)
+        await venue.delete(meeting.id)
+        await asyncio.sleep(5)
+        assert "702" in venue.whole and venue.troubles
 
     venue.play(story)
 

@@ -199,7 +199,7 @@ class Eraser:
         await self._defer(meeting)  # first, since a gateway notes its revision before it stores any sound
         if any(it.stream is None for it in due()):  # another proxy may have replaced this one, and held meetings since
             self._meetings.registered(meeting.room, await self._archive.register(meeting.room))
-            self._meetings.note_obeyed(meeting.room, self._archive.listened_under[meeting.room])
+            self._meetings.note_obeyed(meeting.room, *self._archive.obeyed[meeting.room])
         for missed in [it for it in due() if it.is_missed]:
             await self._require_a_known_clock(meeting, missed.start, missed.stop)
         for guess in [it for it in due() if it.is_guess and it.start < it.stop]:
@@ -318,7 +318,7 @@ class Eraser:
                 raise InputError("the proxy cannot write to its folder")
             register = await self._archive.register(room, news, stop)  # first, since a gateway may await the stop
             self._meetings.registered(room, register)
-            self._meetings.note_obeyed(room, self._archive.listened_under[room])
+            self._meetings.note_obeyed(room, *self._archive.obeyed[room])
             if len(register) >= REGISTERED:  # or it has every meeting
                 self._meetings.read_the_annals(room, await self._archive.annals(room, [*entries, *news]))
             self._meetings.noted(news)
