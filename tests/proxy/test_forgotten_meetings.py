@@ -4,8 +4,10 @@ import asyncio
 from pathlib import Path
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 
+from micmesh.gateway.terms import next_term
 from micmesh.proxy.eraser import Eraser
 from tests.proxy.virtual_venue import DAY_S, HOUR_S, ROOM, YEAR_S, VirtualVenue
 
@@ -171,5 +173,27 @@ def test_a_restore_just_after_a_talkers_erasure_is_answered_does_not_bring_their
             await venue.stop_the_proxy()
         await venue.start_the_proxy(backup)
         assert "Ada" not in venue.meetings.find(ROOM, meeting).names.values()
+
+    venue.play(story)
+
+
+def test_a_missed_close_whose_erasure_awaits_a_new_gateways_clock_is_withheld_after_a_restore(
+    venue: VirtualVenue,
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        backup, venue.gateway_answers = venue.back_up(), False
+        await asyncio.sleep(1)
+        await venue.switch("close")
+        venue.replace_the_gateway()
+        await venue.speak(missed := f"701-{np.base_repr(next_term(0, 1, venue.clock('gateway')), 36).lower()}")
+        await venue.open()
+        await asyncio.sleep(3)
+        await venue.switch_off_for(20)
+        venue.gateway_answers = True
+        await venue.start_the_proxy(backup)
+        await asyncio.sleep(15)
+        assert missed in venue.withheld and meeting in venue.troubles
 
     venue.play(story)

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from micmesh import vital
 from micmesh.archive.moments import AFTER_S, BEFORE_S, Moment, Moments, is_nameless
-from micmesh.archive.register import REGISTERED
+from micmesh.archive.register import REGISTERED, last_deferred
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
 from micmesh.archive.summary import FRAME_S, REMEMBERED
@@ -200,8 +200,13 @@ class Eraser:
         if any(it.stream is None for it in due()):  # another proxy may have replaced this one, and held meetings since
             self._meetings.registered(meeting.room, await self._archive.register(meeting.room))
             self._meetings.note_obeyed(meeting.room, *self._archive.obeyed[meeting.room])
-        for missed in [it for it in due() if it.is_missed]:
-            await self._require_a_known_clock(meeting, missed.start, missed.stop)
+        pauses = [(it.start, it.stop) for it in due() if it.is_missed]
+        try:
+            for start, stop in pauses:
+                await self._require_a_known_clock(meeting, start, stop)
+        except InputError:
+            meeting.deferred = last_deferred([*meeting.deferred, *pauses])
+            raise
         for guess in [it for it in due() if it.is_guess and it.start < it.stop]:
             why = "is from after a mute that the proxy only presumed, or another ended"
             await self._doubt(meeting, guess, _MAY_BE_EARLIER if guess.reckoned_from else why)
