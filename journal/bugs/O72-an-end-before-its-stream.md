@@ -1,6 +1,6 @@
 # O72: An `end` that was dated before its stream hid that stream's frames from a reading of the whole archive
 
-State: partly fixed
+State: fixed
 
 Found by: [the seeded stories of whole meetings](../life.md), seed 82691, played by the developer of N48's fix.
 
@@ -9,10 +9,8 @@ The stories' gateway is a model; whether a real one dates an `end` so was not pl
 
 **Cause.** A reader that meets an `end` with no frames before it tells the whole stream as a `damaged` gap. It then dropped the frames as repeats.
 
-**Fix.** Frames that follow such a gap are given.
+**Fix.** Frames that follow such a gap are given. A gateway files an `end` or a takeover no earlier than the last frame of the stream that it closes, so that there is no such gap.
 
-**Open:** the gap is told all the same, so such a reading reports damage where there is none. A fix is left to try: a gateway could file an `end` no earlier than its stream's last frame.
-
-**Test.** `tests/archive/test_wrong_clocks.py::test_an_end_that_is_dated_before_its_stream_hides_none_of_its_frames`. The one after it is the expected failure.
+**Test.** `tests/archive/test_wrong_clocks.py::test_an_end_that_is_dated_before_its_stream_hides_none_of_its_frames`, and the one after it.
 
 **Cost.** None.

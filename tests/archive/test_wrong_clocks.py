@@ -4,12 +4,12 @@ import asyncio
 import math
 import time
 import zlib
-from unittest.mock import AsyncMock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 import msgspec
 import pytest
 
-from micmesh.archive.exchange import Request
+from micmesh.archive.exchange import Answer, Request
 from micmesh.archive.expiry import Expiry
 from micmesh.archive.replica import Horizon, Retention, Rules, State
 from micmesh.archive.scrub import scrub
@@ -19,11 +19,18 @@ from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.archive.union import Union
 from micmesh.common import InputError
+from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Event, Frame, Gap, Saved
 from micmesh.gateway.failover.calendar import erased_until
+from micmesh.gateway.failover.closed_streams import ClosedStreams
+from micmesh.gateway.publisher import Publisher
+from micmesh.gateway.replication.archive_writer import ArchiveWriter
+from micmesh.gateway.terms import Names
+from micmesh.gateway.versions import Unsaved
 from micmesh.lab.emulation.memory_archive import MemoryServers, at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.erasing import is_named
+from micmesh.protocol.messages import Frontier
 from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.tombstones import Tombstone
 from tests.archive.fir import archive_command, frames_in, store, this_machines_clock
@@ -348,9 +355,29 @@ def test_an_end_that_is_dated_before_its_stream_hides_none_of_its_frames() -> No
     assert sum(isinstance(it, Frame) for it in ended_a_year_before_its_frames()) == 300
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O72: a reader cannot know that the frames will follow")
-def test_an_end_that_is_dated_before_its_stream_makes_no_gap() -> None:
-    assert not any(isinstance(it, Gap) for it in ended_a_year_before_its_frames())
+@pytest.mark.parametrize("is_taken_over", [False, True])
+def test_a_gateway_whose_date_is_behind_closes_its_predecessors_stream_without_making_a_gap(
+    is_taken_over: bool,
+) -> None:
+    room = meeting("fir")
+    last, now_s = next(it for it in reversed(room.history) if isinstance(it, Frame)), room.now - YEAR_S
+    writer = ArchiveWriter("fir", 2, None, {1: now_s, 2: now_s})
+    writer.answered(Answer(True, None), now_s)
+
+    def save(end: Unsaved, _: float) -> None:
+        end.synced_by |= {1, 2}
+        writer.add(end)
+
+    publisher = Publisher("fir", Mock(link=Mock(keys=Mock(pair_key=lambda _: bytes(32)))), Names(2), writer, save)
+    closed = ClosedStreams("fir", writer, publisher.save_end, Mock())
+    place = last.stream, last.seq + 1, 0, last.captured_at + SLOT_S, 0
+    closed.add(Frontier(*place, has_ended=not is_taken_over, successor="9-b" if is_taken_over else None))
+    closed.announced(1)
+    (notice,) = closed.publish(1, now_s)
+    for segment in cut(writer.request(now_s).records, None, now_s):
+        at_once(room.archive.open("fir").store(segment))
+    history = [it for page in room.archive.history("fir") for it in page.events]
+    assert notice in history and not any(isinstance(it, Gap) for it in history)
 
 
 def test_two_gateways_do_not_count_the_same_time_twice() -> None:

@@ -88,7 +88,7 @@ class ClosedStreams:
             if closed.frontier.has_ended:
                 self._save_end(closed.frontier, now_s)
             else:
-                self._writer.store(closed.notice, now_s)
+                self._writer.store(closed.notice, max(now_s, closed.frontier.captured_at))
         return [closed.notice for closed in due]
 
     def review(self, is_rescuing: bool, now_s: float) -> None:
