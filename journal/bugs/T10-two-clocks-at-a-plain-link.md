@@ -17,13 +17,16 @@ It allows for the slew at both edges of a hole, and a reader that missed a strea
 
 A standby now takes its leader's time while a stream is open, if they are over 30 ms apart, so that both date a moment alike.
 
-It stays open where the successor had not stood by while a stream was open, and began one by its own clock. Its frames then bear the same labels as those of a gateway with a right clock that began 0.2 s earlier, so no
-reader can tell, and a fixed margin would repeat 0.2 s at every plain link. Machines that agree within 32 ms, as under NTP, are not affected. Undoing I7's fix would repeat whole splits, which is worse. That shows only that no reader can mend it. A fix is left to try: a candidate could set its clock likewise, which would delay its takeover by a restart.
+So does a successor that never stood by, before it leads.
 
-**Test.** `tests/gateway/test_split_rooms.py::test_a_standby_comes_to_date_sound_within_half_a_frame_of_its_leader`,
+It stays open where no two nodes remember the last leader's time, as when they have all rebooted since, and the successor begins a stream of the same talker by its own clock. Its frames then bear the same labels as those of a gateway with a right clock that began 0.2 s earlier, so no
+reader can tell, and a fixed margin would repeat 0.2 s at every plain link. Nor can the gateway: all that links the two clocks is room time, which one stolen node can set ([D8](D8-two-crystals-confirm-room-time.md)). So no fix is possible there.
+Machines that agree within 32 ms, as under NTP, are not affected. Undoing I7's fix would repeat whole splits, which is worse.
+
+**Test.** `tests/gateway/test_split_rooms.py::test_a_standby_comes_to_date_sound_within_half_a_frame_of_its_leader` and the one after it,
 `tests/gateway/test_split_rooms.py::test_listeners_lose_no_sound_at_a_plain_link_between_gateways_whose_clocks_differ`, and in `tests/test_stitching.py`
 `test_a_plain_link_loses_nothing_and_repeats_little_whichever_gateways_clock_is_ahead` and the three after it.
 `test_nothing_is_lost_to_a_successor_that_began_by_its_own_slower_clock` is an expected failure.
 
-**Cost.** A standby starts afresh to set its clock: without NTP, every ten minutes at 50 ppm. Up to 0.25 s may come twice where two gateways' streams meet: after a long stream, since drift looks like slew, or for a reader that missed the later one's start.
+**Cost.** A standby starts afresh to set its clock: without NTP, every ten minutes at 50 ppm. A successor whose clock is over 30 ms out does so once, which delays its takeover by up to a second. Up to 0.25 s may come twice where two gateways' streams meet: after a long stream, since drift looks like slew, or for a reader that missed the later one's start.
 Where clocks differ, a mixdown has both streams for that long. The stitcher's speed was not measured.

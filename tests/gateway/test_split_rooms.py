@@ -122,6 +122,17 @@ def test_a_standby_comes_to_date_sound_within_half_a_frame_of_its_leader(ahead_s
         assert not takeovers(room)
 
 
+@pytest.mark.parametrize("ahead_s", [-0.18, 0.1, 0.02])
+def test_a_successor_that_never_stood_by_dates_sound_within_half_a_frame_of_its_predecessor(ahead_s: float) -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(3)
+        room.strike(do="kill", target="gateway", for_s=1)
+        room.world.clocks_ahead_s[GATEWAY_ID] = ahead_s
+        room.run(8)
+        assert room.world.clocks_ahead_s[GATEWAY_ID] == pytest.approx(0.02 * (ahead_s == 0.02), abs=0.005)
+        assert len(takeovers(room)) == 1 and room.recovery_s(room.now - 7) < 4 and not holes_s(heard_s(room))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="T11: a standby cannot stop a leader that it cannot hear")
 def test_a_stream_that_is_taken_over_in_a_split_gets_no_more_frames() -> None:
     frames, takeover = split_with_no_archive(standby_ahead_s=0)
