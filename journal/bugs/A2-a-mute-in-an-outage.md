@@ -1,6 +1,6 @@
 # A2: A mute while the gateway was away lost the speech from before it
 
-State: partly fixed
+State: fixed
 
 Found by: the review of 0b20f5c, in its check of the promises.
 
@@ -18,14 +18,15 @@ A gateway that had missed over 16 mutes used to fetch none of the spans. It now 
 `ListeningState.older` names 160 more in brief, cut inwards to eighths of a second. With 170 mutes in one outage, two talkers had every span and nothing of a mute.
 A gateway opened a stream for every span at once, which made 272 for 16 talkers and 16 mutes. It now fetches two of a talker's spans at a time, and that room was whole after 55 s.
 
-**Open:** spans before the last 176 of one outage, which is one in every 15 s of the 45 minutes that nodes keep, are taken for muted. The packed list was an attempt to fit them all into the one datagram that carries a mute,
-and no packing holds any number. Left to try: send the older spans apart from the order, and have nodes withhold what they cannot place until those have come.
+No packing fits any number of spans into the one datagram that carries a mute, and nodes take a span that it does not name for muted. So the proxy refuses an unmute or a new meeting, with 409,
+if a span would then drop out that the nodes may still have and the gateway has not saved. That takes 176 mutes in 45 minutes with no saving.
 
 **Test.** `tests/gateway/test_owed_sound.py::test_mutes_while_the_gateway_is_away_cost_none_of_the_speech_around_them`,
 `::test_a_gateway_that_comes_back_to_a_muted_room_fetches_all_that_was_said_however_long_that_takes`,
 `::test_a_meeting_that_ends_while_the_gateway_is_away_is_whole_though_the_next_has_begun` and the two after it, and
 `tests/proxy/test_meetings.py::test_an_unmute_names_the_spans_before_it`, with `tests/gateway/test_owed_sound.py::test_a_gateway_that_missed_twenty_mutes_fetches_the_speech_between_the_first_of_them` and the two after it.
-The expected failure is `tests/gateway/test_owed_sound.py::test_an_order_names_every_span_that_the_nodes_may_have_after_two_hundred_mutes`.
+The refusal has `tests/proxy/test_meetings.py::test_no_span_drops_out_of_the_order_before_it_is_saved_though_there_are_two_hundred_mutes` and the one after it.
 
 **Cost.** The order and a meeting's file gain a field, of 19 bytes a span on the air, and about 3 for an older one, which loses up to 0.125 s at each end. Frames from before a mute or a close can reach clients long after it. The
 last 0.2 s before a missed mute are left out. If two meetings both close in one outage, a talker's streams in them are linked, as the nodes knew of no break.
+A room whose order is full stays muted until its gateway has saved the oldest span, or that is 45 minutes old.

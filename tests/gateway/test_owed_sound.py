@@ -626,11 +626,6 @@ def test_the_older_spans_take_in_nothing_of_a_mute_and_leave_the_order_in_one_da
     assert len(msgspec.msgpack.encode(mute)) <= PART_BYTES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A2: an order names only the last 176 spans")
-def test_an_order_names_every_span_that_the_nodes_may_have_after_two_hundred_mutes() -> None:
-    assert len(muted_often(200, 10).past_spans) == 200
-
-
 def miss_twenty_mutes(room: StubbedRoom) -> None:
     """Every other second from 6 s to 45 s is muted."""
     listen_and_lose_the_gateway(room, for_s=44)
