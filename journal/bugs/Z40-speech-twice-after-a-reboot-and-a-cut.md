@@ -1,6 +1,6 @@
 # Z40: Speech comes twice if the gateway is cut off just after every node has rebooted
 
-State: partly fixed
+State: fixed
 
 Found by: [a reading of what the fixes left](../attacks.md#what-the-fixes-left).
 
@@ -13,12 +13,10 @@ By then the gateway had filled them from the nodes. The stitcher drops repeats o
 **Fix.** If the first plan that a gateway hears after an absence knows none of its streams, and has streams that were born meanwhile, the old ones end where those begin.
 If the room has found nobody they go on, so nothing is lost. If the plans still name one 5 s later, as after a split, the sound since is owed.
 
-**Open:** where talkers were found up to 3 s apart, the first one's speech may repeat for that long, since it is not yet known who is who. In the test that is 2.2 s.
-An attempt failed: each old stream ended where a new one with the same reference began. That mended the test. But in one of five rooms whose first talker had moved, they were now nearest to the second's old
-microphone, and the second's streams lacked 2.3 s. Until the voices are linked the gateway cannot tell those two rooms apart, and a repeat is better than a loss.
-A fix is left to try: owe the seconds in doubt, and fetch them only once the links have come.
+Where talkers were found up to 3 s apart, it is not yet known who is who. The old streams end where the first new one begins, and the sound until the last is owed to each.
+It is fetched once a link shows where that talker's new stream begins, and only that far. With no link in 10 s all of it is fetched: to a reader those are then two talkers, and a repeat is better than a loss.
+To match old and new by their reference was tried first, and lost 2.3 s in a room whose talker had moved.
 
-**Test.** `tests/node/test_links.py::test_no_speech_comes_twice_if_the_gateway_is_cut_off_just_after_every_node_has_rebooted`.
-The expected failure is `tests/node/test_links.py::test_no_speech_comes_twice_after_such_a_reboot_though_a_second_talker_is_found_later`.
+**Test.** `tests/node/test_links.py::test_no_speech_comes_twice_if_the_gateway_is_cut_off_just_after_every_node_has_rebooted`, and the one after it.
 
-**Cost.** None was measured.
+**Cost.** A talker who is found later gets one more short stream, up to 10 s late. A wrong link can keep up to 3 s out of a talker's streams.

@@ -14,7 +14,7 @@ from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.coordinator.handover import Handover
 from micmesh.protocol.messages import TalkerSnapshot
 from micmesh.protocol.plan import GATEWAY_ID
-from tests.gateway.test_owed_sound import reboot_every_node_in_an_outage
+from tests.gateway.test_owed_sound import holes_s, reboot_every_node_in_an_outage
 
 
 def is_linked(room: StubbedRoom) -> bool:
@@ -100,9 +100,12 @@ def test_no_speech_comes_twice_if_the_gateway_is_cut_off_just_after_every_node_h
         assert sum(max(SLOT_S - (later - earlier), 0) for earlier, later in pairwise(heard)) < 1.1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Z40: old streams end where the last new one begins")
-def test_no_speech_comes_twice_after_such_a_reboot_though_a_second_talker_is_found_later() -> None:
+@pytest.mark.parametrize("is_known", [True, False])
+def test_no_speech_comes_twice_after_such_a_reboot_though_a_second_talker_is_found_later(is_known: bool) -> None:
+    """If their voices are not known again, the sound in doubt is fetched all the same."""
     with StubbedRoom(talkers=2) as room:
+        if not is_known:
+            room.enter_context(patch.object(Handover, "recall"))
         room.run(9)
         room.cast[1] = stubs.ScriptedTalker(15.5, math.inf, math.inf)
         room.strike(do="kill", target="any", count=6, for_s=1)
@@ -111,4 +114,9 @@ def test_no_speech_comes_twice_after_such_a_reboot_though_a_second_talker_is_fou
         room.run(25)
         heard = [(plan_id_of(frame.stream), frame.captured_at) for frame, _ in room.frames if not frame.lost]
         old = {plan_id for plan_id, at in heard if at < STARTED_AT + 9}
-        assert max(at for it, at in heard if it in old) - min(at for it, at in heard if it not in old) < 1.1
+        new = {plan_id for plan_id, _ in heard} - old
+        ends = sorted(max(at for it, at in heard if it == plan_id) + SLOT_S for plan_id in old)
+        begins = sorted(min(at for it, at in heard if it == plan_id) for plan_id in new)
+        assert begins[1] - begins[0] > 2
+        assert ends == pytest.approx(begins if is_known else [begins[1]] * 2, abs=2 * SLOT_S)
+        assert not any(holes_s([at for it, at in heard if it == plan_id and at > STARTED_AT + 10.5]) for plan_id in old)
