@@ -2,7 +2,7 @@
 
 import math
 from itertools import pairwise
-from typing import cast
+from typing import Any, cast
 from unittest.mock import patch
 
 import pytest
@@ -12,6 +12,7 @@ from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Saved, Talkers, plan_id_of
 from micmesh.gateway.failover.lease import Lease
 from micmesh.gateway.playout import streams as playouts
+from micmesh.lab.fuzz import stubs
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
 from micmesh.lab.simulator.world import STARTED_AT
@@ -317,6 +318,25 @@ def test_a_stream_that_ended_before_a_rolling_reboot_in_an_outage_does_not_repea
         first = plan_id_of(room.frames[0][0].stream)
         last_at = max(it.captured_at for it, _ in room.frames if plan_id_of(it.stream) == first)
         assert last_at - STARTED_AT == pytest.approx(12, abs=0.5)
+
+
+def test_a_gateway_that_restarted_in_a_split_fetches_a_talker_among_nodes_that_it_had_never_heard() -> None:
+    """After a power cut each side takes itself for the whole room. Only the larger one hears the talker."""
+
+    def refresh(finder: stubs._ScriptedFinder, *arguments: Any) -> None:
+        finder._cast = room.cast if len(finder._nodes) > 2 else []
+        really_refresh(finder, *arguments)
+
+    really_refresh = stubs._ScriptedFinder.refresh
+    with StubbedRoom(nodes=6, talkers=0) as room, patch.object(stubs._ScriptedFinder, "refresh", refresh):
+        room.cast.append(ScriptedTalker(10, math.inf, math.inf))
+        room.run(2)
+        room.strike(do="partition", target="any", count=2, with_gateway=True, for_s=42)
+        room.strike(do="kill", target="any", count=6, for_s=1)
+        room.strike(do="kill", target="gateway", for_s=1)
+        room.run(54)
+        times_s = [it.captured_at - STARTED_AT for it, _ in room.frames if not it.lost]
+        assert min(times_s) < 10 and len(times_s) * SLOT_S > 45
 
 
 def test_a_gateway_with_too_few_nodes_tells_its_successor_to_look_back_to_when_it_lost_the_rest() -> None:
