@@ -23,7 +23,8 @@ These are the worst delays in a jam of 6 s, with seeds 1 and 2. The stubbed head
 | 400 | 5.3 and 6.0 s | 5.5 and 3.5 s | 1.4 and 1.0 s |
 | 300 | 6.6 and 6.5 s | 6.3 and 6.6 s | 4.9 and 5.1 s |
 
-Left to try: those fewer heartbeats, ten a second and not 37 once the last level has stood for a second. It was not measured how often a jam would then silence the coordinator.
+Those fewer heartbeats, ten a second and not 37 once the last level has stood for a second, were then tried with seeds 1 to 5, and did not mend it. The mean worst delay went from 1.7 to 1.6 s at 500 kbps,
+from 4.5 to 3.6 s at 400, from 6.8 to 6.4 s at 300, and from 6.8 to 6.7 s at 200. No room came under 0.7 s. No coordinator was replaced in those 20 rooms, but only a heartbeat can end a jam's level, so they were not kept.
 Where the references' signals do not fit at all, no fix is possible: a frame is either late or from another microphone.
 
 **Test.** In `tests/gateway/test_best_microphone.py`: `test_a_long_jam_does_not_hold_a_stream_back_for_its_best_microphone`, `test_a_node_that_answers_only_now_and_then_does_not_hold_its_stream_back`,
