@@ -73,6 +73,25 @@ def test_a_standby_that_starts_during_a_split_doubts_the_frontier_too() -> None:
         assert_takeovers_repeat_at_most_a_second(room)
 
 
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_takeover_with_no_frames_outlives_its_gateway_and_its_announcements_while_the_archive_is_away(
+    disk: str,
+) -> None:
+    """Streams that end later push it out of the announcement."""
+    with StubbedRoom(nodes=8, talkers=1) as room, patch("micmesh.gateway.leader._filling", return_value=[]):
+        room.run(4)
+        room.strike(do="kill", target="archive", count=3, for_s=16)
+        room.run(1)
+        room.strike(do="kill", target="any", count=5, for_s=1)
+        room.strike(do="kill", target="gateway", for_s=2, disk="empty")
+        room.run(10)
+        (first,) = takeovers(room)
+        assert first.stream not in {frame.stream for frame, _ in room.frames}
+        room.strike(do="kill", target="gateway", for_s=1, disk=disk)
+        room.run(15)
+        assert [it for it in takeovers(room) if it.earlier == first.earlier] == [first] and first in room.archived()
+
+
 def test_an_archive_that_is_whole_again_after_a_blackout_does_not_vouch_for_a_frontier() -> None:
     assert not play(lasting.draw(710802)).broken
 

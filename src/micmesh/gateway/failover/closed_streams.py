@@ -34,7 +34,7 @@ class ClosedStreams:
         self,
         room: str,
         writer: ArchiveWriter,
-        save_end: Callable[[Frontier, float], None],
+        save_end: Callable[[Frontier, Frontier | None, float], None],
         refetch: Callable[[Frontier, range, float], None],
     ) -> None:
         """`refetch` gets the frames of which no copy turns up."""
@@ -86,7 +86,7 @@ class ClosedStreams:
         for closed in due:
             closed.is_published = True
             if closed.frontier.has_ended:
-                self._save_end(closed.frontier, now_s)
+                self._save_end(closed.frontier, self._taken_over_by(closed.frontier), now_s)
             else:
                 self._writer.store(closed.notice, max(now_s, closed.frontier.captured_at))
         return [closed.notice for closed in due]
@@ -99,6 +99,11 @@ class ClosedStreams:
             if closed.is_published and closed.frontier.archived >= closed.frontier.seq and not is_storing:
                 del self._closed[stream]
                 self._note_saved(closed.frontier)
+
+    def _taken_over_by(self, end: Frontier) -> Frontier | None:
+        """If that stream has no first frame to keep its link."""
+        earlier = (it.frontier for it in self._closed.values() if it.frontier.successor == end.stream)
+        return None if end.seq else next(earlier, None)
 
     def _note_saved(self, frontier: Frontier) -> None:
         if frontier.has_ended and frontier.seq:
