@@ -252,6 +252,14 @@ def test_the_explorer_asks_for_speech_that_no_stream_leads_to(is_fetched: bool) 
     assert breaches == (set() if is_fetched else {"speech_missing"})
 
 
+def test_the_explorer_is_not_content_with_another_talkers_stream() -> None:
+    cast = ScriptedTalker(-math.inf, math.inf, math.inf), ScriptedTalker(2, math.inf, math.inf)
+    with patch.object(Streams, "_first_owed_slot", lambda streams, _: streams.now_slot):
+        faults = fault_at(1, "kill", "gateway", 8), fault_at(13, "pause", "archive", 0.1)
+        verdict = play(Schedule(1, faults, 4, cast=cast))
+    assert {line.partition(":")[0] for line in verdict.broken} == {"speech_missing"}
+
+
 _CANNOT_TELL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="L13: the second after a fault is excused")
 
 

@@ -39,14 +39,18 @@ def settle(promises: Promises, history: Sequence[Event], living: Sequence[Memory
 
 
 def _check_speech(promises: Promises, archived: _Streams) -> None:
-    """Speech that a living node recorded is in some stream, whether or not any link leads to it."""
+    """Each talker's speech that a living node recorded is in a stream of its own, whether or not any link leads to it."""
     saved = (promises.told[key] for key in promises.saved_s)  # the loss of those is a matter for promise 2
     frames = [*saved, *(frame for frames in archived.values() for frame in frames)]
-    kept = {round((frame.captured_at - STARTED_AT) / STEP_S) for frame in frames if not frame.lost}
-    owed = {round(at_s / STEP_S) for at_s in promises.spoken_s if promises.damage.could_be_fetched(at_s)}
-    for steps in runs_of(sorted(owed - kept)):
+    kept = defaultdict[int, set[int]](set)  # by step, the plan ids
+    for frame in (it for it in frames if not it.lost):
+        kept[round((frame.captured_at - STARTED_AT) / STEP_S)].add(plan_id_of(frame.stream))
+    owed = {
+        round(at_s / STEP_S): it for at_s, it in promises.talkers_at_s.items() if promises.damage.could_be_fetched(at_s)
+    }
+    for steps in runs_of(sorted(step for step, talkers in owed.items() if len(kept[step]) < talkers)):
         span = f"{steps.start * STEP_S:.1f} to {steps.stop * STEP_S:.1f} s"
-        promises.require(len(steps) * STEP_S < _LEAST_SPEECH_S, "speech_missing", f"no stream has {span}")
+        promises.require(len(steps) * STEP_S < _LEAST_SPEECH_S, "speech_missing", f"a talker has no stream from {span}")
 
 
 def _check_holes(promises: Promises, chain: Sequence[str], archived: _Streams) -> None:

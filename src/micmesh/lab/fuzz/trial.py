@@ -63,7 +63,7 @@ class Trial:
         self._client = VirtualClient(self._hear, tells_the_standby)
         self._machines: dict[int, Gateways] = {}
         self._nodes: dict[int, Node] = {}
-        self._has_talkers: dict[int, bool] = {}  # by station, whether its last plan names any
+        self._planned: dict[int, int] = {}  # by station, how many talkers its last plan names
         self._rivals: dict[Gateway, Span] = {}  # that have yet to lead
         self._freezes: dict[Gateway, Span] = {}  # by rival: the leader's freeze, which a standby may answer first
         self._sound_ends_s = math.inf
@@ -126,13 +126,18 @@ class Trial:
         give_up_at_s = self.world.now_s + limit_s
         while not self.promises.broken and not done():
             self.world.run_until(self.world.now_s + STEP_S)
-            is_planned = any(self._has_talkers.get(node) for node in self._nodes if node in self.world.processes)
-            if is_planned and STARTED_AT + self.world.now_s < self._sound_ends_s:
-                self.promises.spoken_s.append(self.world.now_s)
+            if (talkers := self._count_talkers()) and STARTED_AT + self.world.now_s < self._sound_ends_s:
+                self.promises.talkers_at_s[self.world.now_s] = talkers
             self.promises.require(self.world.now_s < give_up_at_s, "progress", f"no {what} by {give_up_at_s:.0f} s")
 
+    def _count_talkers(self) -> int:
+        """As many as a living node's plan names. One that is cut off may go on naming those who have left."""
+        planned = max((self._planned.get(node, 0) for node in self._nodes if node in self.world.processes), default=0)
+        present = sum(it.arrives_s <= self.world.now_s < it.leaves_s for it in self._schedule.cast)
+        return min(planned, max(present, 1))
+
     def _make_station(self, boot: Boot) -> Station:
-        self._has_talkers.pop(boot.me, None)
+        self._planned.pop(boot.me, None)
         if boot.me < GATEWAY_ID:
             self._nodes[boot.me] = Node(boot.me, boot.key, boot.random, NodeSettings(), boot.files)
             return self._nodes[boot.me]
@@ -147,7 +152,7 @@ class Trial:
         match effect:
             case Note("plan", fields):
                 self.promises.see_groups(cast(int, fields["epoch"]), cast(dict[str, list[int]], fields["groups"]))
-                self._has_talkers[station] = bool(fields["groups"])
+                self._planned[station] = len(cast(dict[str, list[int]], fields["groups"]))
                 moment = "plan"
             case Note("takeover"):
                 rivals = [rival for rival in self._rivals if rival.leads]
