@@ -146,6 +146,18 @@ def test_a_gateway_with_no_journal_dates_an_outage_in_which_room_time_has_drifte
 
 
 @pytest.mark.slow
+def test_a_long_outage_is_not_dated_by_a_stream_from_before_the_power_cut_that_began_it() -> None:
+    with StubbedRoom(nodes=4, talkers=1, seed=763020) as room:
+        room.cast.append(ScriptedTalker(10, 20, math.inf))
+        room.run(4)
+        room.strike(do="kill", target="gateway", for_s=300)
+        room.strike(do="kill", target="any", count=4, for_s=2)
+        room.run(335)
+        past = [it for it, _ in room.frames if 11 < it.captured_at - STARTED_AT < 12]
+        assert len(past) == pytest.approx(2 / SLOT_S, abs=2) and all(map(has_its_sound, past))
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", [{"target": "gateway"}, {"target": "any", "count": 4}])
 def test_a_past_that_waits_to_be_dated_comes_once_though_there_is_a_restart_meanwhile(fault: dict[str, Any]) -> None:
     with StubbedRoom(nodes=4, talkers=1, seed=763020) as room:
