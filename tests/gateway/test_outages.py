@@ -288,6 +288,17 @@ def test_an_outage_is_fetched_from_the_node_that_was_nearest_though_all_have_reb
         assert len(references) > 90 and references.count(0) > 0.8 * len(references)
 
 
+@pytest.mark.parametrize("leaves_s", [12, 12.6, 13.2, 13.8, 14.4])
+@pytest.mark.parametrize("do", ["kill", "partition"])
+def test_a_talker_who_began_in_an_outage_and_leaves_just_as_it_ends_is_fetched_once(do: str, leaves_s: float) -> None:
+    with StubbedRoom(nodes=4, talkers=0) as room:
+        room.cast.append(ScriptedTalker(4, leaves_s, math.inf))
+        room.run(2)
+        room.strike(do=do, target="gateway", for_s=10)
+        room.run(17)
+        assert len(room.frames) * SLOT_S == pytest.approx(leaves_s - 3, abs=0.7) and len(streams(room)) == 1
+
+
 def reboot_in_halves(room: StubbedRoom, off_s: float, rounds: int) -> None:
     """From 16 s on, in an outage of the gateway that ends when they are all back."""
     room.run(2)
