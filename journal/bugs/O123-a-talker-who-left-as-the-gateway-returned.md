@@ -9,7 +9,8 @@ Found by: [the explorer](../explorer.md), with brief seed 793460, once it asked 
 **Cause.** A stream that was born out of range is begun only once it has stayed in the plan for 1.5 s. Nodes did not remember one that ended in that time, since a gateway was there.
 
 **Fix.** Nodes also remember a stream that has been in their plans for 1.5 s, and ends before the announcement's `unbegun_from_slot` has passed its birth, and the gateway fetches one that was born in its absence, whenever it ended.
+A stream that is dated back to a blind spell counts as unbegun too, so a stop or a takeover in its 1.5 s no longer loses it (seeds 793915 and 793944).
 
-**Test.** `tests/gateway/test_outages.py::test_a_talker_who_began_in_an_outage_and_leaves_just_as_it_ends_is_fetched_once`.
+**Test.** `tests/gateway/test_outages.py::test_a_talker_who_began_in_an_outage_and_leaves_just_as_it_ends_is_fetched_once`, and the one after it.
 
 **Cost.** If the nodes were split too while the gateway was away, a duplicate that the merging of their plans ends is now fetched, so that speech comes twice.

@@ -299,6 +299,19 @@ def test_a_talker_who_began_in_an_outage_and_leaves_just_as_it_ends_is_fetched_o
         assert len(room.frames) * SLOT_S == pytest.approx(leaves_s - 3, abs=0.7) and len(streams(room)) == 1
 
 
+def test_a_talker_who_is_dated_back_to_a_blind_spell_is_fetched_though_the_sound_stops_as_they_are_found() -> None:
+    with StubbedRoom(talkers=0) as room:
+        room.run(4)
+        with patch.object(Blindness, "lacks_sketches", return_value=True):
+            room.run(5)
+        room.cast.append(ScriptedTalker(9, math.inf, math.inf))
+        while not ((plan := leader_of(room)._streams._plan) and plan.published):
+            room.run(0.1)
+        room.gateway.close(room.now + 1)
+        room.run(5)
+        assert room.frames and room.frames[0][0].captured_at < STARTED_AT + 5
+
+
 def reboot_in_halves(room: StubbedRoom, off_s: float, rounds: int) -> None:
     """From 16 s on, in an outage of the gateway that ends when they are all back."""
     room.run(2)
