@@ -59,6 +59,7 @@ def test_a_short_jam_does_not_hold_a_stream_back_for_its_best_microphone() -> No
         room.run(6)
         reached = {it.stream: it.captured_at for it, _ in room.frames}
         assert room.now - min(reached.values()) < 2.5
+        assert max(at - it.captured_at for it, at in room.frames if it.captured_at > room.now - 6) < 0.5
 
 
 def test_beacons_leave_a_jammed_channel_to_the_references() -> None:
