@@ -1,15 +1,22 @@
 """A talker is erased while the gateway fetches an outage, and a client is listening."""
 
 import asyncio
+from collections.abc import AsyncGenerator
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from micmesh import vital
+from micmesh.archive.history import Page
+from micmesh.archive.summary import Record
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Event, Frame, Gap, Saved, from_message, to_message
+from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
+from micmesh.gateway.api.late_frames import LateFrames
+from micmesh.gateway.api.recent import Recent
 from micmesh.tombstones import Tombstone
 from tests.gateway.scripted_room import ScriptedRoom
 from tests.proxy.virtual_venue import VirtualVenue
@@ -95,3 +102,62 @@ def test_a_fresh_client_gets_the_present_while_an_erasure_waits(
     passed_over = [seq for it in got if isinstance(it, Gap) and it.unsure for seq in range(it.first, it.last + 1)]
     assert passed_over == [*range(slots)] * (not archive_is_up) and all(isinstance(it, Gap) for it in got[:-1])
     assert isinstance(got[-1], Frame) and got[-1].seq == slots
+
+
+@pytest.mark.parametrize("is_fetched", [False, True])
+def test_history_that_was_read_before_the_search_ended_has_none_of_what_it_found(
+    tmp_path: Path, is_fetched: bool
+) -> None:
+    """The pages are read at once, and taken slowly. Fetched frames were first published after the client came."""
+    room, got = ScriptedRoom(), list[Event]()
+    room.begin("702")
+    room.advance(1500)
+    room.restart()
+    room.advance(4)
+    order, stale = Tombstone(0, room.now - 1), room.pages
+    room.recent.note_a_search([order], room.now)
+
+    async def pages_since(_: float) -> AsyncGenerator[Page, None]:
+        for page in stale:
+            records = [(at, _fetched(it, room.now) if is_fetched else it) for at, it in page.records]
+            yield replace(page, records=tuple(records))
+
+    async def read() -> None:
+        with patch.object(room, "pages_since", pages_since):
+            async for run in Feed(room.recent, room, Cursor.resuming({"from": ""}), lambda: room.now).runs():
+                got.extend(run)
+
+    async def story() -> None:
+        async with vital.alongside(read()):
+            await asyncio.sleep(1)
+            room.recent.erase([order])
+            room.recent.note_a_search([order], float("-inf"))
+            await asyncio.sleep(2)
+
+    VirtualVenue(tmp_path).play(story)
+    frames = [it for it in got if isinstance(it, Frame)]
+    assert len(stale) > 1 and frames and not any(map(order.covers, frames))
+
+
+def _fetched(event: Event, at: float) -> Event:
+    return replace(event, emitted_at=at) if isinstance(event, Frame) else event
+
+
+def test_late_frames_wait_for_a_new_gateways_first_word_from_the_archive(tmp_path: Path) -> None:
+    room, venue = ScriptedRoom(), VirtualVenue(tmp_path)
+    room.begin("702")
+    room.advance()
+    first, recent = next(it for it in room.history if isinstance(it, Frame)), Recent(room.name)
+    recent.open(now := room.now + 10)
+    recent.note_a_search([span := Tombstone(0, now - 1)], now)
+    entries: list[Record] = [(now, _fetched(first, now))]
+
+    async def story() -> None:
+        screened = asyncio.create_task(
+            LateFrames(recent, lambda: False, lambda: now + venue.elapsed_s).screened(entries)
+        )
+        await asyncio.sleep(2)
+        recent.note_a_search([span], float("-inf"))
+        assert await screened == entries
+
+    venue.play(story)

@@ -10,14 +10,15 @@ from micmesh.events import Frame, Gap, Saved
 from micmesh.gateway.api.recent import SEARCH_POLL_S, Recent
 
 _PATIENCE_S = 15.0  # after the last such frame; a search that can end takes less
+_FIRST_ANSWER_S = 4.0  # a new gateway has heard from the archive by then, unless that is away
 
 
 class LateFrames:
     """The present of every stream waits behind them, so they wait only while the search can soon be over."""
 
-    def __init__(self, recent: Recent, archive_answers: Callable[[], bool], unix_s: Callable[[], float]) -> None:
+    def __init__(self, recent: Recent, is_archive_steady: Callable[[], bool], unix_s: Callable[[], float]) -> None:
         self._recent = recent
-        self._archive_answers = archive_answers
+        self._is_archive_steady = is_archive_steady
         self._unix_s = unix_s
         self._asked_at = unix_s()
         self._has_waited = False
@@ -51,7 +52,10 @@ class LateFrames:
         return self._has_waited or self._recent.is_fetched(frame)
 
     def _may_end_soon(self) -> bool:
-        return self._archive_answers() and self._unix_s() < self._recent.search_grew_at + _PATIENCE_S
+        recent, now = self._recent, self._unix_s()
+        is_new = now < (recent.opened_at or now) + _FIRST_ANSWER_S
+        archive_answers = self._is_archive_steady() if recent.knows_the_past else is_new
+        return archive_answers and now < recent.search_grew_at + _PATIENCE_S
 
     def _screened(self, entry: Record) -> Record:
         at, event = entry

@@ -119,7 +119,7 @@ class LiveApi:
     async def _stream_audio(self, stream: str, history_from: float) -> Messages:
         """A stream that is being published late may be of an earlier meeting."""
         asked_at, recent = self._unix_s(), self._recent
-        late = LateFrames(recent, lambda: recent.knows_the_past and self._past.steady_since < math.inf, self._unix_s)
+        late = LateFrames(recent, lambda: self._past.steady_since < math.inf, self._unix_s)
         async for run in recent.follow(recent.position_at(math.inf)):
             entries = await late.screened([(at, it) for at, it in run if stream_of(it) == stream])
             own: list[Event] = [event for _, event in entries if isinstance(event, Frame | End)]
