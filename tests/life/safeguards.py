@@ -49,7 +49,7 @@ REMOVALS = {
     "orders go by the room's clock": Removal("", 4, "proxy.room_clock.RoomClock.now", lambda _: time.time()),
     "a frame is stored twice": Removal("destroyed", 2, "archive.union.Union.store", _store_one_copy),
     "a gateway withholds": Removal("readable", 0, "gateway.api.recent.Recent.withhold", _nothing),
-    "a missed stop is erased": Removal("", 25, "proxy.meetings.Meeting.settle_stop", _nothing),
+    "a missed stop is erased": Removal("", 2, "proxy.meetings.Meeting.settle_stop", _nothing),
     "the disks are swept": Removal("kept", 0, "archive.segment.Segment.redacted", lambda segment, _: segment),
     "no date alone expires a room": Removal("destroyed", 331, "archive.expiry.Expiry.remove", _BY_THE_DATES),
     "history waits for a search": Removal("readable", 37, "gateway.api.recent.Recent.awaits_a_search", _nothing),

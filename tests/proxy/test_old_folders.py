@@ -26,6 +26,7 @@ from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.messages import ListeningState
 from micmesh.proxy.admission import Admission
 from micmesh.proxy.eraser import Eraser
+from micmesh.proxy.meetings import Meeting
 from micmesh.web.access import RefusalError
 from tests.proxy.virtual_venue import DAY_S, ROOM, VirtualVenue
 
@@ -283,6 +284,23 @@ def test_a_deletion_is_not_called_done_while_the_gateway_has_sound_that_no_tombs
         assert await venue.delete(meeting) == 503
         await asyncio.sleep(2)
         assert "702" in venue.withheld
+
+    venue.play(story)
+
+
+def test_a_deletion_is_not_called_done_if_its_unnamed_sound_is_saved_while_it_is_under_way(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        meeting = await hold_with_unsaved_sound_in_a_blind_span(venue)
+        await_sweep = venue.reconciler.eraser.await_sweep
+
+        async def save_after_the_sweep(swept: Meeting) -> None:
+            await await_sweep(swept)
+            venue.room.store()
+
+        with patch.object(venue.reconciler.eraser, "await_sweep", save_after_the_sweep):
+            assert await venue.delete(meeting) == 503 and "702" in venue.whole
+        await asyncio.sleep(3)
+        assert "702" in venue.withheld and venue.doubts(meeting)
 
     venue.play(story)
 

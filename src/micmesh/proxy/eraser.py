@@ -160,6 +160,8 @@ class Eraser:
             archived_until = (await self._archive.summary(meeting.room)).heard_until(report.now)
             if _is_behind(report, meeting, until) or archived_until < min(report.heard_until, until) - FRAME_S:
                 raise InputError("saving has yet to catch up")
+            if not meeting.erasures and await self._take_up_the_watched(meeting):
+                raise InputError("more of its sound has just been saved")
 
     async def try_to_note(self, room: str) -> None:
         """Tells the register of the orders so far. If that fails, it is tried again every second."""
@@ -375,10 +377,16 @@ class Eraser:
                 await self._suspect_late_streams(room)
             for meeting in [it for it in self._meetings.unsettled(room) if it.watched and not it.erasures]:
                 with suppress(InputError):
-                    found = [it for it in meeting.watched if await self._has_sound(room, it)]
-                    is_over = self._meetings.uptime.seen_s(meeting.id) > _WATCHED_FOR_S
-                    meeting.erasures += found
-                    meeting.watched = [it for it in meeting.watched if it not in found and not is_over]
+                    await self._take_up_the_watched(meeting)
+                    if self._meetings.uptime.seen_s(meeting.id) > _WATCHED_FOR_S:
+                        meeting.watched = []
+
+    async def _take_up_the_watched(self, meeting: Meeting) -> bool:
+        """Those that have sound are vetted again. Returns whether there are any."""
+        found = [it for it in meeting.watched if await self._has_sound(meeting.room, it)]
+        meeting.erasures += found
+        meeting.watched = [it for it in meeting.watched if it not in found]
+        return bool(found)
 
     async def _suspect_late_streams(self, room: str) -> None:
         """A nameless stream may reach the archive only after the search for an erased talker."""
