@@ -127,6 +127,18 @@ def test_a_gateway_that_never_learnt_of_a_pauses_erasure_puts_no_new_sound_under
         assert record_with_last_years_date(room, nodes_disks="kept") <= stored(room)
 
 
+def test_a_gateway_puts_no_new_sound_under_the_erasure_of_a_close_that_it_had_missed() -> None:
+    with StubbedRoom(nodes=NODES, talkers=1) as room:
+        room.gateway.listening.set(ListeningState(1, "m", began := room.now), began)
+        room.run(20)
+        room.gateway.listening.set(ListeningState(2, "", began, closed_at := began + 5), told_at := room.now)
+        room.run(1)
+        room.strike(do="kill", target="gateway", for_s=1)
+        release_the_sound(room, *range(NODES))
+        room._room.archive.memory.delete("stubbed", [Tombstone(closed_at, told_at)])
+        assert record_with_last_years_date(room, nodes_disks="kept") <= stored(room)
+
+
 def test_a_standby_notes_how_far_the_deletions_reach() -> None:
     with StubbedRoom(nodes=NODES, talkers=1, standby_gateway=True) as room:
         a_meeting(room)

@@ -17,6 +17,7 @@ _FILE = "deleted-until"
 _DATE = struct.Struct(">d")
 _TOKEN = 0  # which no other file uses
 _RETRY_AFTER_S = 5.0
+_MISSED_FOR_S = 300.0  # a clock that is further beyond a stop may be wrong, and must still be mendable
 
 
 class ReachedDate:
@@ -35,7 +36,8 @@ class ReachedDate:
         if state.stop is None and state.start <= unix_s:  # a later start is the proxy's guess
             self.note([state.start])
         elif state.stop is not None and state.start < state.stop and not state.is_guessed:
-            self.note([state.stop])
+            is_news = self.until < state.stop < unix_s < state.stop + _MISSED_FOR_S
+            self.note([unix_s if is_news else state.stop])  # what was missed of it is erased up to now
 
     def synced(self, result: Synced, now_s: float) -> None:
         if result.token == _TOKEN and not result.ok:
