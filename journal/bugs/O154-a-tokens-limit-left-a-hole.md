@@ -8,8 +8,8 @@ Found by: a reading of the live API, and then a test.
 
 **Cause.** The frames that a token may not have were dropped after the feed, and nothing stood for them.
 
-**Fix.** A `gap` whose `why` is `withheld` stands for those frames and their `saved`.
+**Fix.** A `gap` with the new field `withheld` stands for those frames and their `saved`. Its `why` is `expired`, since older clients can read no new value.
 
 **Test.** `tests/proxy/test_access.py::test_a_listener_who_resumes_in_the_next_meeting_gets_a_gap_for_the_rest_of_the_last`.
 
-**Cost.** **Protocol:** `why` has a fourth value, which an older Python client cannot read.
+**Cost.** **API:** a `gap` has one more field.

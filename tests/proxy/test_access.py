@@ -133,7 +133,8 @@ def test_a_listener_who_resumes_in_the_next_meeting_gets_a_gap_for_the_rest_of_t
             return [from_message(it.data) async for it in socket]
 
     got = asyncio.run(story())
-    assert [it for it in got if stream_of(it) == "1"] == [Gap("aspen", "1", 8, 19, "withheld"), End("aspen", "1", 19)]
+    gap = Gap("aspen", "1", 8, 19, "expired", withheld=True)
+    assert [it for it in got if stream_of(it) == "1"] == [gap, End("aspen", "1", 19)]
     assert [(it.stream, it.seq) for it in got if isinstance(it, Frame)] == [("2", seq) for seq in range(4)]
 
 

@@ -43,7 +43,7 @@ class OneTalker:
         elif isinstance(published, End) and is_same_plan(published.stream, self._stream):
             self._is_in_doubt = published.seq < 0
         elif isinstance(published, Gap) and is_same_plan(published.stream, self._stream):
-            self.is_cut_short |= published.why == "withheld" and self._given_until > -math.inf
+            self.is_cut_short |= published.withheld and self._given_until > -math.inf
         return self._take(self._stitcher.stitch(published), is_last=False)
 
     def flush(self) -> list[Frame]:

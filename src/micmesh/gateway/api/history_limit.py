@@ -18,7 +18,7 @@ class HistoryLimit:
         for event in run:
             if isinstance(event, Frame) and event.captured_at < self._history_from(event.stream):
                 self._withheld.add(event.stream, range(event.seq, event.seq + 1))
-                gap, place = Gap(event.room, event.stream, event.seq, event.seq, "withheld"), len(events)
+                gap, place = Gap(event.room, event.stream, event.seq, event.seq, "expired", withheld=True), len(events)
                 if (last := places.get(event.stream)) and len(joined := last[1].followed_by(gap)) == 1:
                     place, gap = last[0], joined[0]
                 events[place : place + 1], places[event.stream] = [gap], (place, gap)
