@@ -55,3 +55,21 @@ two masters prevails, however far they have drifted apart.
 ## After the testers' fixes
 
 At 459704e, 200 brief schedules from seed 790000, 60 lasting ones from 791000 and 60 splits from 792000 broke no promise. That is far short of 2,500 of each.
+
+## With a stream for each talker
+
+Since 303dcc55 `speech_missing` asks for as many streams as there are talkers, and since aa7178c0 a room with a standby is also played without the proxy's word.
+The first two rows have neither check, and the others have both. The drafts were the commits from 55bc70bb on, before they were rebased, with the fixes for the rows above.
+
+| Commit | Kind | Seeds | Played | Failed |
+|---|---|---|--:|---|
+| 7ca1e0c2 | brief | 793000-793356 | 357 | None. |
+| 7ca1e0c2 | lasting | 796000-796354 | 352 | 796183 is [O121](bugs/O121-a-talker-among-nodes-never-heard.md), and 796159 is [O122](bugs/O122-a-long-outage-dated-by-an-earlier-time-base.md). |
+| A draft of e7f393dc | brief | 793400-793522 | 123 | 793460 and 793486 are [O123](bugs/O123-a-talker-who-left-as-the-gateway-returned.md). |
+| A draft of e7f393dc | lasting; splits | 796400-796457; 799000-799028 | 57; 29 | None. |
+| Two drafts of a71bbf82 | brief | 793600-793763, 793900-794011 | 276 | 793915 and 793944 are the rest of O123. |
+| Two drafts of a71bbf82 | lasting; splits | 796500-796580, 796600-796653; 799100-799139, 799200-799225 | 130; 66 | None. |
+| 53514c2f | brief | 794100-794389 | 290 | None. |
+
+That is 1,046 brief schedules, 539 lasting ones and 95 splits, which is still short of 2,500 of each. Nine lasting ones were stopped unjudged when their runs ended: 796322, 796352, 796353, 796449, 796572, 796576, 796578, 796645 and 796649.
+At 53514c2f brief seed 700756 and lasting seed 710802 pass, and so do the seeds that had failed, but for 796159, which was played only on a draft with its fix and passed there.
