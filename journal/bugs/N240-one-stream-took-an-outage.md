@@ -8,7 +8,7 @@ Found by: a tester of the operator's commands, with real processes.
 
 **Cause.** Without `--start` and `--stop`, the tombstone reached from 0 to the room's newest frame. Nodes erase their microphones' sound for a tombstone's whole span, whichever stream it names.
 
-**Fix.** A stream's tombstone is cut to that stream's own first and last frame. If the archive lacks its end, the command says so and exits with 1.
+**Fix.** A stream's tombstone is cut to that stream's own first and last frame. One that has not ended is deleted up to the room's newest frame if it keeps up with that. If it lags, the command says so and exits with 1.
 
 **Test.** `tests/archive/test_honest_commands.py::test_the_tombstone_of_a_stream_reaches_no_further_than_that_stream` and `test_the_deletion_of_a_stream_whose_end_is_not_saved_is_not_called_done`.
 

@@ -232,6 +232,9 @@ def test_the_tombstone_of_a_stream_reaches_no_further_than_that_stream(servers: 
 def test_the_deletion_of_a_stream_whose_end_is_not_saved_is_not_called_done(servers: Servers, capsys: Printed) -> None:
     (room := ScriptedRoom("fir")).begin("1")
     room.advance(50)
+    del room._next_seq["1"]  # the gateway is still fetching the rest
+    room.begin("2")
+    room.advance(150)
     asyncio.run(store(servers, room.requests))
     assert archive_command("delete", servers, "--stream", "1", "--yes") == 1
     assert "lacks the end of 1" in capsys.readouterr().err
