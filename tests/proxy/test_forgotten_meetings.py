@@ -197,3 +197,28 @@ def test_a_missed_close_whose_erasure_awaits_a_new_gateways_clock_is_withheld_af
         assert missed in venue.withheld and meeting in venue.troubles
 
     venue.play(story)
+
+
+@pytest.mark.parametrize("orders", [("mute",), ("close",), ("mute", "close")])
+@pytest.mark.parametrize("first_to_answer", ["the archive", "both"])
+def test_sound_from_after_a_missed_stop_that_only_the_register_has_is_withheld(
+    venue: VirtualVenue, orders: tuple[str, ...], first_to_answer: str
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        backup, venue.gateway_answers = venue.back_up(), False
+        with patch.object(venue.room, "store"):
+            for order, stream in zip(orders, ("702", "703"), strict=False):
+                await venue.switch(order)
+                await venue.speak(stream)
+        venue.gateway_answers = first_to_answer == "both"
+        await venue.start_the_proxy(backup)
+        venue.gateway_answers = True
+        await asyncio.sleep(3)
+        venue.room.store()
+        await asyncio.sleep(15)
+        assert venue.withheld == venue.whole - {"701"} != set() and "701" in venue.whole and venue.doubts(meeting)
+
+    venue.play(story)

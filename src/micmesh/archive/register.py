@@ -33,6 +33,7 @@ class Entry(Struct, array_like=True, frozen=True):
     closing: tuple[_UnixTime, _UnixTime] = 0.0, 0.0  # the proxy's date and the servers' when it ended, or 0
     is_misdated: bool = False  # `opened_at` is a guess, and may lie within an earlier meeting
     has_expired: bool = False  # that is why it was deleted, and no archivist has ordered it
+    missed_from: _UnixTime = 0.0  # its last stop, if a gateway may have missed that
 
     def __lt__(self, other: "Entry") -> bool:
         return astuple(self)[:5] < astuple(other)[:5]
@@ -49,8 +50,10 @@ def newest(entries: Iterable[Entry], most: int = REGISTERED) -> tuple[Entry, ...
         closing = max(last.closing, entry.closing) if last.revision == entry.revision else entry.closing
         erased = () if is_gone and until >= entry.closed_at else last_erased([*last.erased, *entry.erased])
         merged = replace(entry, retention_days=days, deleted_until=until, is_gone=is_gone, codes=codes)
+        missed_from = max(last.missed_from * (last.revision == entry.revision), entry.missed_from)
         has_expired = until > 0 and all(it.has_expired for it in (last, entry) if it.deleted_until)
         merged = replace(merged, closing=closing, is_misdated=is_misdated, has_expired=has_expired)
+        merged = replace(merged, missed_from=missed_from)
         found[entry.meeting] = replace(merged, erased=erased, deferred=last_deferred([*last.deferred, *entry.deferred]))
     return tuple(sorted(found.values())[-most:])
 
