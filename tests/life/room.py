@@ -33,7 +33,6 @@ from micmesh.lab.emulation.keys import LabKeys
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Erase, ListeningState, Muted, Progress
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.protocol.reached_date import ReachedDate
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from micmesh.web.alarms import Alarm, Alarms
 from tests.life.disks import Key
@@ -157,7 +156,6 @@ class Room:
         self._turn = asyncio.Lock()
         self._order = ListeningState()  # as the nodes hold it
         self._listens = False
-        self._reached = ReachedDate(Mock(), {})  # on the nodes' disks
         self._last = Progress()  # as the last gateway announced it to the nodes
         self._journal = Summary()  # of the last frames on the gateway's own disk
         self._kept: list[Record] = []  # on the keepers' disks, and not yet in the archive
@@ -200,7 +198,6 @@ class Room:
     def tell_the_keeper(self, _: int, order: Erase) -> None:
         if not self.has_a_node_off:
             self.keeper.hear(order)
-        self._reached.note(it.stop for it in order.tombstones if it.stream is None)
 
     def pass_on_the_order(self) -> None:
         """The nodes stop on any word, and begin to listen only on a fresh one."""
@@ -210,7 +207,6 @@ class Room:
                 if announcer.state.revision > self._order.revision and announcer.state.stop is None:
                     self.ledger.reach_the_nodes()
                 self._order = announcer.state
-                self._reached.note_order(self._order, now)
                 self._listens = self._order.stop is None and (self._listens or announcer.hears_the_proxy(now))
             else:
                 announcer.overhear(self._order, now)
@@ -255,7 +251,7 @@ class Room:
     def _correction_s(self, gateway: Gateway) -> float:
         """Room time is the true time, and the nodes bear it out."""
         context = Mock(listening=Mock(state=self._order), time=Mock(time_base=1, room_s=lambda _: self.machines.true_s))
-        context.clock_witnesses.least_behind_s = 0.0 if self._last.at else max(self._reached.until - gateway.now(), 0)
+        context.clock_witnesses.least_behind_s = 0.0  # each power cut wipes the date on their disks
         stored = self._journal.merged(gateway.known.summary) if gateway.known else self._journal
         return correction_s(self._last, stored, context, gateway.now(), erased_until(gateway.known))
 
