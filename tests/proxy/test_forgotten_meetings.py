@@ -222,3 +222,25 @@ def test_sound_from_after_a_missed_stop_that_only_the_register_has_is_withheld(
         assert venue.withheld == venue.whole - {"701"} != set() and "701" in venue.whole and venue.doubts(meeting)
 
     venue.play(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O117: a deletion ends at the folder's own close")
+def test_a_deletion_is_not_called_done_if_the_meeting_went_on_from_another_backup(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        while_open = venue.back_up()
+        await venue.speak("701")
+        venue.room.archive_is_up = False
+        await venue.switch("close")
+        once_closed = venue.back_up()
+        await venue.start_the_proxy(while_open)
+        await venue.switch("unmute")
+        venue.room.archive_is_up = True
+        await venue.speak("702")
+        await venue.switch("close")
+        await asyncio.sleep(2)
+        await venue.start_the_proxy(once_closed)
+        assert await venue.delete(meeting) != 200 or "702" not in venue.whole - venue.withheld
+
+    venue.play(story)
