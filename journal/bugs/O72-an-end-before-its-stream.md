@@ -1,6 +1,6 @@
 # O72: An `end` that was dated before its stream hid that stream's frames from a reading of the whole archive
 
-State: fixed
+State: partly fixed
 
 Found by: [the seeded stories of whole meetings](../life.md), seed 82691, played by the developer of N48's fix.
 
@@ -11,6 +11,8 @@ The stories' gateway is a model; whether a real one dates an `end` so was not pl
 
 **Fix.** Frames that follow such a gap are given. A gateway files an `end` or a takeover no earlier than the last frame of the stream that it closes, so that there is no such gap.
 
-**Test.** `tests/archive/test_wrong_clocks.py::test_an_end_that_is_dated_before_its_stream_hides_none_of_its_frames`, and the one after it.
+**Test.** `tests/archive/test_wrong_clocks.py::test_an_end_that_is_dated_before_its_stream_hides_none_of_its_frames`, and the two after it. The first of those is an expected failure.
+
+**What remains.** An `end` that an older version filed so still gives that gap, and then the frames. No fix is possible in a reading that goes forward: it cannot know that they will follow.
 
 **Cost.** None.

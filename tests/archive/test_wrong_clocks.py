@@ -355,6 +355,11 @@ def test_an_end_that_is_dated_before_its_stream_hides_none_of_its_frames() -> No
     assert sum(isinstance(it, Frame) for it in ended_a_year_before_its_frames()) == 300
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O72: a reader cannot know that the frames will follow")
+def test_an_end_that_is_dated_before_its_stream_makes_no_gap() -> None:
+    assert not any(isinstance(it, Gap) for it in ended_a_year_before_its_frames())
+
+
 @pytest.mark.parametrize("is_taken_over", [False, True])
 def test_a_gateway_whose_date_is_behind_closes_its_predecessors_stream_without_making_a_gap(
     is_taken_over: bool,

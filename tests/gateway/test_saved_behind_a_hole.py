@@ -16,6 +16,7 @@ from micmesh.gateway.api import feed
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.core import Gateway, Outbox
+from micmesh.gateway.replication.replica_set import ReplicaSetManager
 from micmesh.gateway.replication.rescue import Rescue
 from micmesh.gateway.versions import Unsaved
 from micmesh.lab.emulation.memory_archive import at_once
@@ -129,7 +130,8 @@ def test_frames_that_are_saved_again_are_not_called_saved_on_the_keepers_that_th
     asyncio.run(story())
 
 
-def test_a_saved_that_has_waited_for_its_turn_names_no_keeper_that_was_wiped_meanwhile() -> None:
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_a_saved_that_has_waited_for_its_turn_names_no_keeper_that_was_wiped_meanwhile(is_retired: bool) -> None:
     def save_all_but_one(rescue: Rescue, frame: Unsaved, now_s: float) -> None:
         if frame.record.key != (stream, late):
             save_once(rescue, frame, now_s)
@@ -152,6 +154,8 @@ def test_a_saved_that_has_waited_for_its_turn_names_no_keeper_that_was_wiped_mea
             with patch.object(Rescue, "_save_once", save_all_but_one):
                 room.run(4)
                 behind = {(it.stream, it.seq): it for it, _ in room.notices if isinstance(it, Saved)}[stream, late + 1]
+                with patch.object(ReplicaSetManager, "_load", lambda _, node: node == behind.on[0]):
+                    room.run(5 * is_retired)
                 room.strike(do="kill", target=behind.on[0], disk="empty")
                 room.run(2)
             room.run(3)
