@@ -224,7 +224,6 @@ def test_sound_from_after_a_missed_stop_that_only_the_register_has_is_withheld(
     venue.play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O117: a deletion ends at the folder's own close")
 def test_a_deletion_is_not_called_done_if_the_meeting_went_on_from_another_backup(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
@@ -241,6 +240,7 @@ def test_a_deletion_is_not_called_done_if_the_meeting_went_on_from_another_backu
         await venue.switch("close")
         await asyncio.sleep(2)
         await venue.start_the_proxy(once_closed)
-        assert await venue.delete(meeting) != 200 or "702" not in venue.whole - venue.withheld
+        assert await venue.delete(meeting) == 409 and "702" in venue.whole & venue.withheld
+        assert await venue.settle(meeting, erase=True) == 200 and not venue.on_disk
 
     venue.play(story)
