@@ -263,3 +263,38 @@ def test_a_node_that_was_frozen_with_its_pipe_waits_for_it_to_catch_up_and_gives
     while card.now_s < 500 + 220:
         card.listen(1)
     assert len(card.errors_s) > 1000 and max(card.errors_s) < CAPTURED_AT_S
+
+
+@pytest.mark.parametrize(("speed", "jitter_s"), [(1.03, 3e-4), (1.01, 3e-4), (1.003, 3e-4), (1.03, 0.03)])
+def test_a_backlog_that_clears_slowly_is_not_given_as_new_sound(
+    monkeypatch: pytest.MonkeyPatch, speed: float, jitter_s: float
+) -> None:
+    """Two pauses leave as much as clears in 80 s."""
+    (card := Card(monkeypatch, jitter_s=jitter_s)).listen(10)
+    gain_s = PIECE / RATE_HZ * (1 - 1 / speed)
+    for pieces_owed in (*range(7500, 5000, -1), *range(7500, 0, -1)):
+        card.play(0, held_s=pieces_owed * gain_s)
+        card.read()
+    card.listen(5)
+    assert len(card.errors_s) > 1250 + 600 and max(card.errors_s) < CAPTURED_AT_S
+
+
+def test_a_backlog_that_lacks_some_samples_is_followed_by_true_sound(monkeypatch: pytest.MonkeyPatch) -> None:
+    (card := Card(monkeypatch)).listen(10)
+    card.drop(1, says_so=False)
+    for pieces_owed in range(2500, 0, -1):
+        card.play(0, held_s=pieces_owed * 2e-4)
+        card.read()
+    card.listen(10)
+    assert len(card.errors_s) > 1250 + 500 and max(card.errors_s) < CAPTURED_AT_S
+
+
+def test_a_starting_node_waits_for_a_backlog_that_clears_slowly(monkeypatch: pytest.MonkeyPatch) -> None:
+    class Behind(Card):
+        def play(self, seconds: float, held_s: float = 0) -> None:
+            for _ in range(max(round(seconds / self._piece_s), 1)):
+                played_s = self._pieces * self._piece_s
+                super().play(0, max(2 - 0.02 * played_s, 0) if played_s > 1 else 0)
+
+    (card := Behind(monkeypatch)).listen(10)
+    assert len(card.errors_s) == 1250 and max(card.errors_s) < CAPTURED_AT_S
