@@ -65,3 +65,11 @@ def test_a_node_has_its_old_floor_at_once_after_any_dropout(before_s: float, awa
 def test_a_node_that_was_not_heard_for_a_while_has_its_true_floor_when_it_is_back(away_s: float) -> None:
     spells = (6, USUAL), (away_s, [np.nan, *USUAL[1:]]), (5, USUAL)
     assert floors_db(*spells) == pytest.approx(USUAL, abs=1)
+
+
+@pytest.mark.parametrize(("before_db", "speech_s"), [(-60.0, 3), (-60.0, 6), (-30.0, 3)])
+def test_a_node_that_comes_back_while_its_talker_speaks_has_its_true_floor_at_their_first_pause(
+    before_db: float, speech_s: float
+) -> None:
+    away, speech = (90, [np.nan, *USUAL[1:]]), (speech_s, [-25.0, *USUAL[1:]])
+    assert floors_db((6, [before_db] * 3), away, speech, (0.25, USUAL)) == pytest.approx(USUAL, abs=1)

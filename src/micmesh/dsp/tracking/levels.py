@@ -13,6 +13,7 @@ _AUDIBLE_DB = 6.0  # the floor is a minimum, so steady noise is about this far a
 _DROPOUT_DB = 25.0  # a node's floor falls by more than this, beyond the room's fall, at a mute switch or a loose plug
 _RECENT_WINDOWS = 8  # a dropout's fall takes no longer, and a node is back once it has been as loud for so long
 _SETTLED_SLOTS = round(5 / SLOT_S)  # until then a floor may be a near talker's level, and fall at their first pause
+_AWAY_WINDOWS = 8  # a node that is unheard for longer is away: its floor stands still, and must settle again
 _LONG_WINDOWS = 32  # in 8 s even a near talker pauses
 _LEAST_HEARD_WINDOWS = 24  # of those
 _STALE_DB = 10.0  # if a node has stayed so far above its floor for so long, beyond the room's rise. Sound ones reach 6
@@ -52,7 +53,7 @@ class LevelHistory:
         self._recent_floors_db, self._recent_lows_db = np.zeros((2, _RECENT_WINDOWS, 0, BANDS), np.float32)
         self._long_lows_db = np.zeros((_LONG_WINDOWS, 0, BANDS), np.float32)
         self._before_dropout_db = np.zeros((0, BANDS), np.float32)  # the floors; NaN for a node that is in none
-        self._dropout_windows = np.zeros(0, int)
+        self._dropout_windows, self._unheard_windows, self._slots_since_away = np.zeros((3, 0), int)
 
     def window(self, sketched: Sketched, fresh_slots: int) -> Window:
         """Learns from the last `fresh_slots`. Digital silence is a gap in a recording, and teaches nothing."""
@@ -60,10 +61,14 @@ class LevelHistory:
         heard = sketched.peaks_db[-fresh_slots:] > SILENCE_DB
         levels_db = np.where(heard[..., None], sketched.levels_db[-fresh_slots:], np.nan)
         lows_db = np.fmin.reduce(np.maximum(levels_db[1:], levels_db[:-1]))
-        self._floors_db = np.fmin(self._floors_db + np.float32(_FLOOR_RISE_DB_PER_S * SLOT_S * fresh_slots), lows_db)
+        self._unheard_windows = (self._unheard_windows + 1) * ~heard.any(axis=0)
+        is_here = self._unheard_windows <= _AWAY_WINDOWS
+        rises_db = is_here[:, None] * np.float32(_FLOOR_RISE_DB_PER_S * SLOT_S * fresh_slots)
+        self._floors_db = np.fmin(self._floors_db + rises_db, lows_db)
         self._raise_stale_floors(lows_db)
         self._undo_dropouts(lows_db)
         self._slots += heard.sum(axis=0)
+        self._slots_since_away = (self._slots_since_away + heard.sum(axis=0)) * is_here
         slots = np.maximum(self._slots, 1)
         surprises_db = levels_db - quantile(levels_db, 0.5, axis=1)[:, None] - self._usual_db
         self._usual_db += np.nansum(surprises_db, axis=0) / np.minimum(slots, _USUAL_SLOTS)[:, None]
@@ -85,7 +90,7 @@ class LevelHistory:
         """Notes dropouts, and gives a node that is back its old floor. With the dropout's it would seem the nearest."""
         earlier_db = self._recent_floors_db[0]
         falls_db = quantile(earlier_db - self._floors_db, 0.5, axis=1)
-        may_drop = (self._slots > _SETTLED_SLOTS) & (self._dropout_windows == 0)
+        may_drop = (self._slots_since_away > _SETTLED_SLOTS) & (self._dropout_windows == 0)
         has_dropped = may_drop & (falls_db - quantile(falls_db, 0.5) > _DROPOUT_DB)
         self._before_dropout_db[has_dropped] = earlier_db[has_dropped]
         self._recent_lows_db = np.concatenate([self._recent_lows_db[1:], lows_db[None]])
@@ -94,7 +99,7 @@ class LevelHistory:
         self._floors_db[is_back] = np.fmin(self._before_dropout_db, least_db)[is_back]
         self._before_dropout_db[is_back] = np.nan
         self._dropout_windows = (self._dropout_windows + 1) * np.isfinite(self._before_dropout_db[:, 0])
-        heard_floors_db = np.where(np.isnan(lows_db), np.nan, self._floors_db)  # an absent node's floor only rises
+        heard_floors_db = np.where(np.isnan(lows_db), np.nan, self._floors_db)  # an absent node's floor is out of date
         self._recent_floors_db = np.concatenate([self._recent_floors_db[1:], heard_floors_db[None]])
 
     def _widen(self, nodes: int) -> None:
@@ -109,4 +114,6 @@ class LevelHistory:
             )
             self._usual_db = np.pad(self._usual_db, ((0, more), (0, 0)))
             self._busy, self._slots = np.pad(self._busy, (0, more)), np.pad(self._slots, (0, more))
-            self._dropout_windows = np.pad(self._dropout_windows, (0, more))
+            self._dropout_windows, self._unheard_windows, self._slots_since_away = (
+                np.pad(it, (0, more)) for it in (self._dropout_windows, self._unheard_windows, self._slots_since_away)
+            )
