@@ -1,4 +1,4 @@
-"""A station tells and takes rosters while its disk is still syncing the last one."""
+"""A station tells and takes rosters while its disk is still syncing the last one, and new files share a sync."""
 
 import asyncio
 import threading
@@ -6,18 +6,21 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 from random import Random
+from select import select
 from unittest.mock import Mock
 
 import pytest
 
 from micmesh import durable, vital
 from micmesh.commands import node
+from micmesh.devices.disk import FolderDisk
 from micmesh.devices.keys import RosterFile
 from micmesh.gateway.api.fleet import FleetApi, Lobby
 from micmesh.gateway.registrar import Registrar
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.security.identity import fingerprint
 from micmesh.protocol.security.roster import parts_of
+from micmesh.protocol.station import Append, Synced
 from tests.protocol.bare_link import keys_of
 
 PATIENCE_S = 20  # only a failure waits so long
@@ -78,3 +81,19 @@ def test_a_gateway_hands_out_its_roster_while_its_disk_syncs_it(disk: StalledDis
             return int(radio.send.call_count)
 
     assert asyncio.run(story()) == parts > 1
+
+
+def test_new_files_that_wait_behind_a_slow_sync_share_one_sync_of_their_folder(
+    disk: StalledDisk, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(durable, "sync", sync := Mock(side_effect=disk.sync))
+    (folder := FolderDisk(tmp_path)).append(Append("first", b"", 0))
+    assert disk.is_syncing.wait(PATIENCE_S)
+    for token in (1, 2, 3):
+        folder.append(Append(f"new-{token}", b"", token))
+    folder.await_writes(PATIENCE_S)
+    disk.may_end.set()
+    finished: list[Synced] = []
+    while len(finished) < 4 and select([folder], [], [], PATIENCE_S)[0]:
+        finished += folder.finished()
+    assert finished == [Synced(token, True) for token in range(4)] and sync.call_count == 2

@@ -113,7 +113,7 @@ class FolderDisk:
         while True:
             written = [self._written.get(), *(self._written.get() for _ in range(self._written.qsize()))]
             oldest = {append.file: stream for append, stream in reversed(written) if stream}
-            synced = {file for file, stream in oldest.items() if self._sync(file, stream)}
+            synced = self._sync(oldest)
             results = []
             for append, stream in written:
                 results.append(Synced(append.token, stream is not None and append.file in synced))
@@ -126,12 +126,15 @@ class FolderDisk:
             self._results.append(results)
             os.write(self._wake_writer, b"!")
 
-    def _sync(self, file: str, stream: BinaryIO) -> bool:
-        try:
-            os.fsync(stream.fileno())
-            if file not in self._listed:
+    def _sync(self, streams: dict[str, BinaryIO]) -> set[str]:
+        """Returns the files that are safe. The new ones share one sync of the folder."""
+        synced = set()
+        for file, stream in streams.items():
+            with suppress(OSError):
+                os.fsync(stream.fileno())
+                synced.add(file)
+        if synced - self._listed:
+            with suppress(OSError):
                 durable.sync(self._folder)
-                self._listed.add(file)
-        except OSError:
-            return False
-        return True
+                self._listed |= synced
+        return synced & self._listed

@@ -1,7 +1,8 @@
 """A node's part in saving. While it is in the replica set, it syncs the gateway's frames and acknowledges them."""
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -33,6 +34,8 @@ from micmesh.protocol.wal import WriteAheadLog
 _SYNC_EVERY_S = 0.15
 _QUARANTINE_S = 1.2  # after a boot it first listens for the highest term, and the gateway notices its silence
 _LAPSE_S = 20.0  # long enough to be at work still when a gateway comes back
+_SYNCED_SPAN = 128  # LSNs in one ack
+_EXTRA_ACKS = 4  # with each report, for the LSNs of a slow sync that its own ack cannot span
 _OVERHEARD = 1500  # slots of one reference: ten seconds or more
 
 
@@ -94,10 +97,11 @@ class Keeper:
             self._offers.receive(heard)
 
     def synced(self, result: Synced) -> None:
-        for record in self._wal.synced(result):
-            for lsn in self._unsynced.pop(record.key, ()):
-                self._on_disk.add(lsn)
-                self._report_at_s = -math.inf
+        lsns = [lsn for record in self._wal.synced(result) for lsn in self._unsynced.pop(record.key, ())]
+        for lsn in lsns:
+            self._on_disk.add(lsn)
+            self._report_at_s = -math.inf
+        self._unreported.update(lsn for lsn in lsns if lsn <= self._on_disk.newest - _SYNCED_SPAN)
         if not result.ok:
             self._unsynced.clear()
 
@@ -110,17 +114,29 @@ class Keeper:
         wake_at_s = self._wal.step(now_s)
         self._listen(self.is_named(now_s))
         if now_s >= self._reports_until_s:
+            self._unreported.clear()
             return wake_at_s
         if now_s >= self._report_at_s:
             self._report_at_s = now_s + REPORT_EVERY_S
-            mask = self._on_disk.mask.to_bytes(16, "little")
-            self._link.send(Topic.REPORTS, DurableAck(term, self._on_disk.newest, mask, self._wal.is_healthy(now_s)))
+            for window in (self._on_disk, *islice(self._take_unreported(), _EXTRA_ACKS)):
+                mask = window.mask.to_bytes(_SYNCED_SPAN // 8, "little")
+                self._link.send(Topic.REPORTS, DurableAck(term, window.newest, mask, self._wal.is_healthy(now_s)))
         return min(wake_at_s, self._report_at_s)
+
+    def _take_unreported(self) -> Iterator[_AckWindow]:
+        """Oldest first. Each is sent once: if it is lost, its frames come again, and a later sync covers them."""
+        while self._unreported:
+            window, oldest = _AckWindow(_SYNCED_SPAN), min(self._unreported)
+            for lsn in self._unreported.intersection(range(oldest, oldest + _SYNCED_SPAN)):
+                self._unreported.remove(lsn)
+                window.add(lsn)
+            yield window
 
     def _serve(self, leader: ReplicaSet) -> None:
         """LSNs count anew in each term."""
         self._replica_set = leader
-        self._held, self._on_disk = _AckWindow(48), _AckWindow(128)
+        self._held, self._on_disk = _AckWindow(48), _AckWindow(_SYNCED_SPAN)
+        self._unreported: set[int] = set()  # synced, but too old for `_on_disk`
         self._unsynced: dict[tuple[str, int], list[int]] = {}  # the LSNs under which each frame came
 
     def _on_replica_set(self, replica_set: ReplicaSet, at_s: float) -> None:

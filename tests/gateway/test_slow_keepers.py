@@ -1,0 +1,21 @@
+"""Saving goes on at the pace of the keepers' disks, however many transmissions one sync covers."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from micmesh.events import Saved
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+
+
+@pytest.mark.parametrize(("nodes", "sync_s"), [(5, 6), (10, 15)])
+def test_frames_are_saved_within_three_syncs_while_every_nodes_disk_is_slow(nodes: int, sync_s: float) -> None:
+    with StubbedRoom(nodes=nodes, talkers=2) as room:
+        room.run(2)
+        for node in range(nodes):
+            room.world.disks[node]._random = Mock(**{"expovariate.return_value": sync_s})
+        room.run(15)
+        published = {frame.digest for frame, _ in room.frames}
+        room.run(3 * sync_s)
+        assert len(published) > 500
+        assert not published - {notice.digest for notice, _ in room.notices if isinstance(notice, Saved)}
