@@ -18,6 +18,7 @@ from micmesh.gateway.api.feed import Feed
 from micmesh.gateway.api.late_frames import LateFrames
 from micmesh.gateway.api.recent import Recent
 from micmesh.tombstones import Tombstone
+from micmesh.web.access import DropError
 from tests.gateway.scripted_room import ScriptedRoom
 from tests.proxy.virtual_venue import VirtualVenue
 
@@ -161,3 +162,37 @@ def test_late_frames_wait_for_a_new_gateways_first_word_from_the_archive(tmp_pat
         assert await screened == entries
 
     venue.play(story)
+
+
+def resumed_while_an_erasure_waits(folder: Path, behind_slots: int, for_s: float) -> list[Frame]:
+    room, got, venue = ScriptedRoom(), list[Frame](), VirtualVenue(folder)
+    room.begin("702")
+    room.advance(300)
+    room.archive_is_up, room.now = False, room.now + 0.01
+    room.recent.note_a_search([Tombstone(0, room.now - 0.15)], room.now)
+    cursor = Cursor.resuming({"from": f"702:{300 - behind_slots}", "saved": f"702:{300 - behind_slots}", "epoch": "1"})
+
+    async def read() -> None:
+        async for run in Feed(room.recent, room, cursor, lambda: room.now).runs():
+            got.extend(it for it in run if isinstance(it, Frame))
+
+    async def story() -> None:
+        async with vital.alongside(read()):
+            while venue.elapsed_s < for_s:
+                await asyncio.sleep(SLOT_S)
+                room.advance()
+
+    venue.play(story)
+    return got
+
+
+def test_a_client_that_had_kept_up_goes_on_while_an_erasure_waits_and_one_that_wants_history_waits(
+    tmp_path: Path,
+) -> None:
+    assert resumed_while_an_erasure_waits(tmp_path, 9, 2)[0].seq == 300
+    assert not resumed_while_an_erasure_waits(tmp_path, 250, 2)
+
+
+def test_a_client_that_waits_for_a_search_is_dropped_and_not_served_if_the_proxy_falls_silent(tmp_path: Path) -> None:
+    with pytest.raises(DropError, match="how an erasure ended"):
+        resumed_while_an_erasure_waits(tmp_path, 250, 35)

@@ -67,6 +67,21 @@ def test_a_phone_keeps_its_lines_across_a_restart_of_the_proxy_unless_one_may_ha
     assert (len(editions) == 1) == (erased == "nothing")
 
 
+def test_after_a_restart_no_phone_keeps_its_lines_until_the_archive_has_said_what_is_deleted() -> None:
+    def edition(board: CaptionBoard) -> str:
+        board.tick(meeting)
+        return str(json.loads(board.snapshot())["edition"])
+
+    meeting, old, new = Meeting("m", "aspen", "Board", 0, 1), CaptionBoard(), CaptionBoard()
+    old.add(Caption(10, 12, "1", "before", True))
+    missed_the_deletion = edition(old)
+    old.tombstones = [Tombstone(9, 13)]
+    obeyed_it, new.is_unsure = edition(old), True
+    assert edition(new) not in (missed_the_deletion, obeyed_it)
+    new.tombstones, new.is_unsure = old.tombstones, False
+    assert edition(new) == obeyed_it
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="N224: a new recogniser begins at the present")
 def test_a_phrase_that_is_spoken_while_the_proxy_restarts_is_captioned(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch

@@ -56,6 +56,8 @@ class Captioning:
         self._is_code_unsure = is_code_unsure
         self._is_in_effect = is_in_effect
         self.rooms = {room: RoomCaptions() for room in rooms}
+        for room in self.rooms.values():
+            room.board.is_unsure = True
         self._meetings = meetings
         self._recogniser = recogniser
         self._attendees = attendees
@@ -96,9 +98,10 @@ class Captioning:
         """`micmesh archive delete` goes around the proxy, so the archive is asked."""
         room = self.rooms[name]
         while True:
-            if self._meetings.current(name) and room.read_at_s > -math.inf:
+            if self._meetings.current(name) and (room.board.is_unsure or room.read_at_s > -math.inf):
                 with contextlib.suppress(InputError):  # while the archive is away, nothing is deleted from it
                     room.board.tombstones = await self._archive.tombstones(name)
+                    room.board.is_unsure = False
             await asyncio.sleep(_DELETIONS_EVERY_S)
 
     async def _recognise_when_read(self, room: str) -> None:

@@ -7,9 +7,11 @@ from msgspec.structs import replace
 
 from micmesh.archive.summary import Record
 from micmesh.events import Frame, Gap, Saved
+from micmesh.gateway.api.cursor import YOUNG_S
 from micmesh.gateway.api.recent import SEARCH_POLL_S, Recent
 
 _PATIENCE_S = 15.0  # after the last such frame; a search that can end takes less
+_JUST_NOW_S = YOUNG_S + 1
 _FIRST_ANSWER_S = 4.0  # a new gateway has heard from the archive by then, unless that is away
 
 
@@ -27,7 +29,8 @@ class LateFrames:
     async def screened(self, entries: list[Record], is_owed: Callable[[Frame], bool] | None = None) -> list[Record]:
         """With a gap for each frame that has been erased meanwhile, and an `unsure` one for each that yet may be.
 
-        `is_owed` names the frames from before it came that a fresh client gets unasked. Those are late too.
+        `is_owed` names the frames that the client lacks. Those from just before it came are late too, since it has
+        joined a young stream or has been cut off by a takeover. If it lacks older ones, it has asked for history.
         """
         has_waited = False
         while (unsure := self._unsure(entries, is_owed)) and self._may_end_soon():
@@ -45,7 +48,8 @@ class LateFrames:
         frames = [it for _, it in entries if isinstance(it, Frame)]
         late = [it for it in frames if it.emitted_at >= self._asked_at and self._is_late(it)]
         earlier = [it for it in frames if it.emitted_at < self._asked_at and is_owed and is_owed(it)]
-        return self._recent.searched_of([*earlier, *late])
+        wants_history = self._recent.searched_of(it for it in earlier if it.emitted_at < self._asked_at - _JUST_NOW_S)
+        return {} if wants_history else self._recent.searched_of([*earlier, *late])
 
     def _is_late(self, frame: Frame) -> bool:
         """Once it has waited, no frame is live to this client."""
