@@ -244,3 +244,24 @@ def test_a_deletion_is_not_called_done_if_the_meeting_went_on_from_another_backu
         assert await venue.settle(meeting, erase=True) == 200 and not venue.on_disk
 
     venue.play(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O118: the sound is dated outside the meeting's span")
+def test_a_forgotten_meeting_expires_with_the_sound_that_an_unseen_step_has_dated_after_its_close(
+    venue: VirtualVenue,
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        empty = venue.back_up()
+        await venue.open(days=60 / DAY_S)
+        venue.gateway_answers, venue.ahead_s["gateway"] = False, DAY_S
+        venue.replace_the_gateway()
+        await venue.speak(stream := f"701-{np.base_repr(next_term(0, 1, venue.clock('gateway')), 36).lower()}")
+        await venue.switch("close")
+        await asyncio.sleep(2)
+        venue.gateway_answers = True
+        await venue.start_the_proxy(empty)
+        await asyncio.sleep(120)
+        assert stream not in venue.whole - venue.withheld
+
+    venue.play(story)
