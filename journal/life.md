@@ -73,8 +73,18 @@ The stories and the oracle changed up to 047defe, and again from 20a2f18 to 374d
 | with M72 | 100 to 176, and on to 199 once mended | 1 | M73, in seed 176 |
 | 9f136dde | 79000 to 79119 | 0 | |
 | with one fix after another, from aa78d87 | some 2,100, from 80000 | 7 seen | O70, O72, O73, O91, and three of O71's kind |
-| **a58268e2, less N145's fix** | **78000 to 78999; real, 88000 to 88029** | **3; 0** | O62, O63 and O91's kind. Each kept sound that should have gone, and none destroyed any. |
+| a58268e2, less N145's fix | 78000 to 78999; real, 88000 to 88029 | 3; 0 | O62, O63 and O91's kind. Each kept sound that should have gone, and none destroyed any. |
+| 7ca1e0c2 | 89000 to 89999 | 5 | O110, O111, O91 twice, and seed 89672 (below) |
+| with O111 | from 90000, cut short | 2 seen | O42, in seed 90203; own: 90091 ran out of time on a shared core, and passes alone in 121 s |
+| with O114, and nodes that keep their date | 91000 to 91999 | 1 | O42, in seed 91805 |
+| 7ee8d629 | from 92000, cut short | 1 seen | O115 |
+| 9578064d | from 93000, cut short; real, 94000 to 94029 | 2 seen; 0 | O42 in seed 93087, and O116 |
+| 6e14d021 | from 95000, cut short | 1 seen | O117 |
+| **bf0c7b19, in which a power cut wipes the nodes' date again** | **96000 to 96999** | **3** | O118; O119; and seed 96835 (below) |
 
-So no run of a thousand stories has passed whole. The last saved 667,600 frames and destroyed none without an order, but three of its stories kept sound too long. O63 has been fixed since.
+So no run of a thousand stories has passed whole. The last saved 660,172 frames, and destroyed 24 of them without an order. O117 has been fixed since; O118 and O119 are open.
+Those 24 are seed 96835's: no disk had the room's last time, so a meeting was dated within an earlier one, whose deletion took it. That is what remains of [O42](bugs/O42-new-sound-under-an-old-deletion.md). It passes if the nodes keep their date, as real ones do.
+The scripted nodes do not, so that the room's time goes back often, and the other seeds that O42 names can break again.
+In seed 89672 the room's clock was 18 s behind and the servers' a day, so a retention of a minute withheld sound 18 s early. Nothing was destroyed. Dates are meant to withhold, but the oracle has no excuse for this.
 Testers with real processes found ways to destroy sound that these stories had missed: see [the attacks](attacks.md).
 The stories that hung before 701ada4 were not all traced; Q8 and Q13 explain two.

@@ -63,3 +63,8 @@ def test_the_stories_notice_a_safeguard_that_is_taken_out(safeguard: str) -> Non
 
 def test_a_talker_is_erased_from_the_other_streams_though_their_own_is_deleted_before_the_search() -> None:
     _require_no_breach(78076)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O119: a missed stop whose erasure waited is forgotten")
+def test_sound_from_after_a_missed_stop_is_withheld_though_the_folder_is_restored_twice_meanwhile() -> None:
+    _require_no_breach(96768)
