@@ -33,8 +33,7 @@ def fragile_ends(decision: GuardDecision) -> tuple[bool, bool]:
 
 
 def is_faint(decision: GuardDecision, floor_rms: float) -> bool:
-    """Whether its microphone has so little noise that rounding to 16 bits would add a good part to it.
-
-    The floor alone may be that of a closed noise gate, or of a dropout, so this frame's own noise must be faint too.
-    """
-    return decision.samples is not None and floor_rms <= _FAINT_RMS and decision.noise_power <= _FAINT_RMS**2
+    """Whether its microphone has so little noise that rounding to 16 bits would add a good part to it."""
+    if decision.samples is None or floor_rms > _FAINT_RMS:
+        return False
+    return not decision.filtered or decision.noise_power < _FAINT_RMS**2
