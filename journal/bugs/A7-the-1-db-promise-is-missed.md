@@ -21,8 +21,14 @@ Three more causes were traced, in 18 calm rooms and eight under the audit's faul
 - A head that had not heard its talker muted loud sound at risks of up to 4.8%, for fear of leaks that it could not judge. That was seven misses in a row in one room. It now stops at 1.2%, for the first second that it lets in ([O130](O130-a-new-head-let-in-every-amplified-voice.md)).
 - One faint hearing, to which the association net gave odds of e^2 to e^4, made a track leap, and every filter forget it. That now takes two hearings.
 
-**The long runs of muted misses under faults are not a stream that is muted while its own talker speaks.** Four were traced, with 110 misses ([the figures](../fixes.md#the-fourth-batch)). Each is a successor in which the head never hears its talker.
-Its only sound is fallbacks and an opened rest, in one case a single frame at a neighbour's first word. By all its sound it is then the neighbour's, and each silent frame in the neighbour's turn is a miss.
+**Most long runs of muted misses under faults are not a stream that is muted while its own talker speaks.** Four were traced, with 110 misses ([the figures](../fixes.md#the-fourth-batch)). Each is a successor in which the head never hears its talker.
+Its only sound is fallbacks and an opened rest, in one case a single frame at a neighbour's first word. If that makes it the neighbour's, each silent frame in the neighbour's turn is a miss.
+**The two judges differ in when it does** ([N291](N291-two-judges-of-whose-a-stream-is.md)). For the audit one leaked frame is enough. `micmesh check` counts the silent frames too, and so needs a leak that lasts.
+Seed 880001's storm was judged by `micmesh check`, and none of its three worst streams is a case of one frame:
+- 20 misses are of a real leak: 82 undegraded passthroughs, which are 5.2 s and 73% of the stream's energy. Less its rightful fallbacks, it is still 61% the neighbour's.
+- 30 are the measure's own doing: 186 fallbacks are 99% of the energy. The stream's link is plain, so the excuse for a takeover's fallbacks does not apply.
+- 10 more, 8 of them in a row, are real: that stream was muted in its own talker's turn.
+
 To escape that, a rest would have to stay shut at every doubtful onset, or stay open once it had opened. The first misses real onsets, and the second makes the stream the neighbour's in earnest. The checks are as they were, and these misses count.
 Panel 6136's 45 are alike: a new stream's backfill has the amplified presenter, and is 57% of its sound.
 
