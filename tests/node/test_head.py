@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh.dsp import codec
-from micmesh.dsp.primitives.units import BLOCK, SLOT_S
+from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S
 from micmesh.node.head.head import Head
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard
@@ -185,6 +185,34 @@ def test_a_stream_that_is_about_to_change_seats_carries_its_microphone_and_not_i
             pass
     named = {frame.slot: len(frame.nodes) for _, frame in link.said() if isinstance(frame, Frame)}
     assert named[140] > 1 and {named[slot] for slot in range(142, 149)} == {1}
+
+
+TOO_CLEAN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N293: the codec takes a coarser step, unmarked"
+)
+
+
+@pytest.mark.parametrize("snr_db", [40, pytest.param(60, marks=TOO_CLEAN)])
+def test_a_plain_frame_is_marked_if_coding_has_cost_it_a_decibel(
+    snr_db: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(TrueTime, "steady", True)
+    noise_rms, samples = 10 ** (-80 / 20), np.arange(130 * BLOCK).reshape(-1, BLOCK)
+    vowel = 2**0.5 * 10 ** (snr_db / 20) * np.sin(2 * np.pi * 330 * samples / RATE_HZ) * (samples >= 110 * BLOCK)
+    mic = (noise_rms * (vowel + np.random.default_rng(0).standard_normal(vowel.shape))).astype(np.float32)
+    link, floor = BareLink(0), codec.NoiseFloor()
+    plans = PlanFollower(link)
+    plans.adopt(Plan(1, 0, 1, (Group(100, 0, (0,), head=0),)))
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=1e12), floor)
+    for slot, block in enumerate(mic):
+        now_s = (slot + 1) * SLOT_S + 0.01
+        floor.update(block)
+        head.hear(slot, block[None])
+        while (now_s := head.step(now_s)) < math.inf:
+            pass
+    frame = next(it for _, it in link.said() if isinstance(it, Frame) and it.slot == 120)
+    error = codec.decode(frame.coded) - frames_of(mic)[120]
+    assert frame.coarse or error.var() < 0.26 * noise_rms**2
 
 
 def frames_with_a_faint_reference(hiss_rms: float, slots: range, every_node: bool = False) -> dict[int, Frame]:
