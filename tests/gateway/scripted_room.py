@@ -224,7 +224,9 @@ class ScriptedRoom:
             self._publish([event])
 
     def _exchange(self, records: list[Record]) -> bool:
-        request = Request(self._term, tuple(records), listens_under=self.listening.listened_under)
+        request = Request(
+            self._term, tuple(records), listens_under=self.listening.listened_under, overheard=self.listening.overheard
+        )
         answer = at_once(self._writer.exchange(request))
         self.requests += [request] if records and answer.stored else []
         if answer.known:

@@ -125,7 +125,14 @@ class Gateway:
         saves = [(self.now(), Saved(ROOM, it.stream, it.seq, it.digest, (1, 2))) for it in frames]
         early = tuple(it for it in records if isinstance(it[1], Frame) and self._room.has_a_node_off)
         originals = tuple(Original(it.stream, it.seq, b"coded") for it in frames if early)
-        request = Request(self.term, (*records, *saves), early, originals, listens_under=self.listening.listened_under)
+        request = Request(
+            self.term,
+            (*records, *saves),
+            early,
+            originals,
+            listens_under=self.listening.listened_under,
+            overheard=self.listening.overheard,
+        )
         if await self._exchange(request) and records:
             del self.unstored[: len(records)]
             rescued = [it for it in frames if it.stream not in self.recent.own_streams]

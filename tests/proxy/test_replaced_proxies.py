@@ -12,6 +12,8 @@ from micmesh.archive.moments import Moments
 from micmesh.archive.register import last_deferred
 from micmesh.archive.writer import Writer
 from micmesh.gateway.stamps import listening_stamp
+from micmesh.lab.emulation.memory_archive import at_once
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import ListeningReply, ListeningState
 from micmesh.proxy.eraser import Eraser
@@ -177,6 +179,70 @@ def test_a_gateway_that_has_restarted_still_shows_that_another_proxy_held_a_meet
         go_on(venue)
         await venue.delete(meeting.id)
         await asyncio.sleep(5)
+        assert "702" in venue.whole and venue.troubles
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("first", ["the first proxy's order to listen", "the first proxy's close"])
+@pytest.mark.parametrize("is_back", [False, True])
+def test_a_gateway_shows_another_proxys_close_whatever_it_held_before(
+    venue: VirtualVenue, first: str, is_back: bool
+) -> None:
+    """It was a standby that was out of range, or has restarted and been told of the close before any node spoke."""
+
+    async def story() -> None:
+        with patch.object(venue.room, "store"):
+            meeting = await replace_in_a_meeting(venue)
+        held, opened, venue.room.archive_is_up = venue.room.listening.state, meeting.listening, False
+        closed = replace(held, revision=held.revision + 1, meeting="", stop=venue.clock("gateway"))
+        await asyncio.sleep(1)
+        await venue.switch("close")
+        restart_the_gateway(venue, meeting.listening if "close" in first else opened)
+        venue.room.listening.overhear(closed, venue.clock("gateway"))
+        venue.room.archive_is_up, venue.gateway_answers = True, is_back
+        venue.room.store()
+        await venue.reconciler.tell(ROOM)
+        go_on(venue)
+        await venue.delete(meeting.id)
+        await asyncio.sleep(5)
+        assert "702" in venue.whole and venue.troubles
+
+    venue.play(story)
+
+
+def test_nodes_tell_a_new_gateway_of_a_meeting_that_its_first_order_knows_nothing_of() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        began_at = room.now
+        room.run(2)
+        room.gateway.listening.set(ListeningState(7, "the spare's", room.now), room.now)
+        room.run(2)
+        room.gateway.listening.set(ListeningState(8, "", room.now - 2, room.now), room.now)
+        room.run(1)
+        room.strike(do="kill", target="gateway", for_s=1)
+        room.run(1.05)
+        room.gateway.listening.set(ListeningState(9, "", began_at, room.now), room.now)
+        room.run(4)
+        at_once((union := room._room.archive.memory.open("stubbed")).look())
+        assert 8 in room.gateway.listening.overheard and 8 in union.rules.obeyed
+
+
+def test_a_deletion_waits_until_a_new_gateway_has_heard_a_node(venue: VirtualVenue) -> None:
+    """Only they can tell it whether the room has listened for another proxy."""
+
+    async def story() -> None:
+        with patch.object(venue.room, "store"):
+            meeting = await replace_in_a_meeting(venue)
+        held = venue.room.listening.state
+        await venue.switch("close")
+        assert await venue.delete(meeting.id) == 503
+        venue.room.deaf_nodes, venue.gateway_answers = {*range(6)}, True
+        venue.replace_the_gateway()
+        go_on(venue)
+        await asyncio.sleep(3)
+        venue.room.listening.overhear(held, venue.clock("gateway"))
+        venue.room.store()
+        await asyncio.sleep(10)
         assert "702" in venue.whole and venue.troubles
 
     venue.play(story)
