@@ -4,26 +4,27 @@ One file for each bug that was known at 0b20f5c or has been found since: how it 
 A bug that was found twice has two ids. Letters A to L are of the review of 0b20f5c, and later letters came of mending those. N is for what testers found with real processes.
 What is open or partly fixed is in the README's [known issues](../../README.md#known-issues), worst first.
 
-## Open: 9
+## Open: 11
 
 | Id | What happened |
 |---|---|
 | [C10](C10-a-plan-that-was-never-told.md) | A client without `epoch=` misses a plan that was stored and never told |
 | [G10](G10-missed-card-delays.md) | The survey misses some late cards, and fits the rest only roughly |
-| [N176](N176-a-plain-hall-is-taken-for-late-cards.md) | A large hall of prompt cards is sometimes taken for one of late cards |
-| [O62](O62-a-stream-deleted-before-its-search.md) | An erased talker stays in the others' streams if their own stream is deleted first |
-| [O91](O91-an-expiry-after-three-restores.md) | A meeting's sound outlived its retention after three restores and wrong dates |
+| [N291](N291-two-judges-of-whose-a-stream-is.md) | The audit and `micmesh check` differ on whose a nearly silent stream is |
+| [N293](N293-the-codec-spoils-a-very-clean-microphone.md) | The codec spoils the plain frames of a very clean microphone |
+| [O118](O118-sound-dated-after-a-forgotten-meeting.md) | Sound that an unseen step dated after a forgotten meeting's close outlives its retention |
+| [O119](O119-a-missed-stop-after-two-restores.md) | Sound from after a missed stop was served, after two restores and a deletion |
+| [O142](O142-a-noise-gate-degraded-most-frames.md) | Behind noise gates most frames were degraded |
 | [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
 | [R31](R31-a-seam-where-room-time-began-anew.md) | A stitched stream skips or repeats up to 32 ms where every node has rebooted in an outage |
 | [X2](X2-the-plans-before-the-first-frame.md) | A client that asks for the whole history without `epoch=` misses the first plans |
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 
-## Partly fixed: 51
+## Partly fixed: 48
 
 | Id | What happened |
 |---|---|
 | [A1](A1-every-node-reboots-in-an-outage.md) | Speech was lost when every node rebooted while the gateway was away |
-| [A2](A2-a-mute-in-an-outage.md) | A mute while the gateway was away lost the speech from before it |
 | [A7](A7-the-1-db-promise-is-missed.md) | The 1 dB promise is missed |
 | [A11](A11-wiped-keepers-and-booted-leaders.md) | A `saved` named a wiped node, and a rebooted node led with an old epoch |
 | [B15](B15-erasing-on-a-full-disk.md) | A keeper with a full disk lost a whole file by erasing one frame |
@@ -51,13 +52,12 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [L13](L13-what-the-checkers-did-not-see.md) | The checkers were blind to lost speech and to splits |
 | [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
 | [N62, N66](N62-a-tombstone-on-a-silent-server.md) | A deleted meeting was served while the only server with its tombstone was off |
-| [N117](N117-a-late-frame-stopped-the-present.md) | One late frame stopped all live sound while an erasure waited for the archive |
 | [N134](N134-a-dropout-lowers-the-floor.md) | One microphone that was faint for a second took away the gain of all talkers |
-| [N145](N145-a-restart-while-ended-streams-wait.md) | A restart of the gateway, as it began to catch up, lost the ended streams that it had not begun |
 | [N161](N161-withdrawn-in-an-outage-and-restored.md) | A code that was replaced while the archive was away came back with a restore |
-| [N163](N163-hours-that-ran-out-with-no-witness.md) | A replaced proxy that got the archive back first destroyed a meeting that no register had |
+| [N224](N224-captions-across-a-restart-of-the-proxy.md) | A restart of the proxy wiped the phones' captions, and skips some phrases |
 | [O42, N103](O42-new-sound-under-an-old-deletion.md) | New sound with an old date falls under an old deletion |
 | [O72](O72-an-end-before-its-stream.md) | An `end` that was dated before its stream hid that stream's frames from a reading of the whole archive |
+| [O143](O143-one-of-two-talkers-lost-in-an-outage.md) | Of two people who spoke at once in an outage, one was often not captioned |
 | [S2](S2-a-flood-from-the-operators-address.md) | A mute waits behind TLS greetings from the operator's own address |
 | [T10](T10-two-clocks-at-a-plain-link.md) | Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ |
 | [T11](T11-a-stream-goes-on-after-its-takeover.md) | In a split room, a stream goes on after its takeover |
@@ -72,12 +72,12 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [X57](X57-live-frames-with-no-copy.md) | A gateway that dies takes along the live frames that have no copy yet |
 | [Y10](Y10-erased-sound-was-fetched.md) | Sound that was erased while the gateway was away reached live clients |
 | [Y12](Y12-a-second-takeover-in-a-split.md) | A split made a second takeover while the archive was away |
-| [Z40](Z40-speech-twice-after-a-reboot-and-a-cut.md) | Speech comes twice if the gateway is cut off just after every node has rebooted |
 
-## Fixed: 277
+## Fixed: 334
 
 | Id | What happened |
 |---|---|
+| [A2](A2-a-mute-in-an-outage.md) | A mute while the gateway was away lost the speech from before it |
 | [A8](A8-gaps-and-repeats-at-plain-links.md) | Plain links hid gaps and repeats |
 | [B1, D3](B1-D3-orders-dated-by-a-wrong-clock.md) | A gateway that booted with its clock behind misdated every order |
 | [B2, D1](B2-D1-a-restore-erased-later-meetings.md) | Restoring the proxy's folder erased every meeting since the backup |
@@ -241,25 +241,80 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [N104](N104-a-deletion-hung-on-full-disks.md) | `archive delete` was silent for minutes while another program kept all three disks full |
 | [N115](N115-hours-that-ran-out-at-a-replaced-proxy.md) | A replaced proxy whose meeting's hours ran out destroyed its replacement's meeting |
 | [N116, N118](N116-a-suspected-streams-successor.md) | After a restore, the successor of an erased talker's stream was served |
+| [N117](N117-a-late-frame-stopped-the-present.md) | One late frame stopped all live sound while an erasure waited for the archive |
 | [N132](N132-a-token-from-before-the-gateway-answered.md) | A token that the proxy made before its gateway had answered could still hear the past |
 | [N133](N133-the-audit-excused-too-much.md) | The audit excused a stream with no takeover, which the promise does not |
+| [N145](N145-a-restart-while-ended-streams-wait.md) | A restart of the gateway, as it began to catch up, lost the ended streams that it had not begun |
 | [N146](N146-stays-after-a-rolling-reboot.md) | After a rolling reboot in an outage, speech was saved from a far microphone |
 | [N147](N147-a-restart-as-a-partition-ends.md) | A gateway that restarted as a short partition ended forgot who had spoken beyond its few nodes |
 | [N160](N160-an-adopted-meeting-was-given-an-end.md) | A replaced proxy that adopted its replacement's open meeting destroyed the rest of it |
 | [N162](N162-a-waiting-token-was-dated-by-a-guess.md) | A token of unknown date heard the past if its client was waiting when the gateway first answered |
+| [N163](N163-hours-that-ran-out-with-no-witness.md) | A replaced proxy that got the archive back first destroyed a meeting that no register had |
 | [N175](N175-prompt-cards-taken-for-late.md) | An attempt at G10 took prompt cards in a hall for late ones |
+| [N176](N176-a-plain-hall-is-taken-for-late-cards.md) | A large hall of prompt cards is sometimes taken for one of late cards |
 | [N190](N190-an-absent-node-was-taken-for-a-dropout.md) | A node that had been off for over a minute was taken for a microphone that drops out |
+| [N200](N200-a-takeover-with-no-frames-was-forgotten.md) | A takeover with no frames was forgotten, and the stream was taken over a second time |
+| [N201](N201-an-erasure-told-a-second-late.md) | An erasure that had to wait reached the gateway up to a second after its answer |
+| [N202](N202-a-sick-server-restarts-the-survey.md) | One server whose writes timed out kept a new gateway from rescuing frames |
+| [N203](N203-a-retired-keeper-was-never-missed.md) | A `saved` that waited behind a hole named a keeper that had been wiped 6 s before |
+| [N220](N220-captions-waited-on-a-live-connection.md) | Captions stopped until the archive was back, and said that all was well |
+| [N221](N221-saved-for-frames-that-were-withheld.md) | A client with an `audio` token got `saved` for frames that it never had, at each reconnection |
+| [N222](N222-plain-pcm-gave-404-at-a-takeover.md) | Plain PCM said that a stream was gone while its talker went on |
+| [N223](N223-tls-cut-off-the-close-code.md) | With TLS, a very slow client never got its close code |
+| [N225](N225-listen-hung-across-two-meetings.md) | With an `audio` token, `listen` and captions hung if the next meeting opened in a gateway's outage |
+| [N240](N240-one-stream-took-an-outage.md) | Deleting one old stream destroyed the speech that the gateway had yet to fetch |
+| [N241](N241-an-open-meetings-export-was-called-whole.md) | An export of an open meeting was called whole while its gateway was away |
+| [N242](N242-a-scrub-of-two-made-them-sure.md) | `archive scrub` of two servers made them vouch for the third |
+| [N243](N243-an-upgraded-room-recorded-nothing.md) | An upgraded room recorded nothing |
+| [N260](N260-a-fresh-client-waited-for-a-search.md) | A fresh client got no sound while an erasure waited for the archive |
+| [N261](N261-an-unsure-gap-with-the-archive-up.md) | Late frames became an unsure gap though the archive was up |
+| [N262](N262-stale-history-after-a-search.md) | A resuming client got erased sound from pages that had been read too early |
+| [N270](N270-a-slow-backlog-passed-for-new-sound.md) | A backlog that cleared slowly passed for new sound |
+| [N271](N271-back-in-the-middle-of-speech.md) | A node that came back while its talker spoke was taken for a microphone that drops out |
+| [N280](N280-a-restart-hid-the-other-proxy.md) | A gateway's restart hid that another proxy had held a meeting |
+| [N281](N281-a-span-of-a-lagging-stream.md) | The deletion of a span of a stream that lagged was called done |
+| [N282](N282-a-missed-close-and-a-restore.md) | What was said after a missed close was served, if the folder was restored from before that close |
+| [N290](N290-a-phone-kept-deleted-captions.md) | A phone that had been away kept deleted captions after a restart of the proxy |
+| [N292](N292-faint-frames-went-out-undegraded.md) | A faint room's plain frames went out undegraded, and broke the 1 dB promise |
+| [N300](N300-a-search-lapsed-and-let-the-voice-out.md) | A held-up proxy let a waiting client hear an erased talker |
+| [N301](N301-kept-up-clients-waited-after-a-standby.md) | Clients that had kept up got no sound if a talker was erased during a standby's takeover |
+| [N310, N311](N310-N311-the-only-trace-of-another-proxy.md) | A gateway kept one revision, and so lost the trace of another proxy's meeting |
 | [O1](O1-an-empty-signal-ended-a-head.md) | An empty signal ended a head |
 | [O2](O2-a-stop-that-was-dated-anew.md) | A restored proxy erased the last frames of a meeting that it stopped by itself |
 | [O40](O40-an-expiry-takes-new-sound-by-its-date.md) | The room's retention erased new sound that had an old date |
 | [O41](O41-keepers-bring-back-expired-sound.md) | Keepers that had been off brought back sound that had expired |
 | [O60](O60-full-servers-keep-both-copies.md) | Full servers kept the old copies beside the erased ones, and could not finish erasing |
 | [O61](O61-the-recorder-gave-up-on-a-busy-machine.md) | The lab's recorder crashed if an overloaded machine held up its first connection |
+| [O62](O62-a-stream-deleted-before-its-search.md) | An erased talker stays in the others' streams if their own stream is deleted first |
 | [O63](O63-expired-sound-with-no-alarm.md) | Expired sound was kept with no alarm |
 | [O70](O70-a-missed-mute-outlived-a-restore.md) | What was said in a missed mute could be exported, if its erasure went with the proxy's folder |
 | [O71](O71-a-term-that-expired-unnoted.md) | After O40's fix, keepers were not told of every term whose sound had expired |
 | [O73](O73-a-close-by-a-folder-that-was-muted.md) | What was said after a missed close was served, if an old folder took the room for muted |
 | [O90](O90-a-caution-that-is-no-number.md) | A `caution` that was no number raised TypeError |
+| [O91](O91-an-expiry-after-three-restores.md) | A meeting's sound outlived its retention after restores and wrong dates |
+| [O100](O100-the-client-needed-an-extra.md) | The README's client did not run after a plain install |
+| [O110](O110-a-meeting-in-skipped-time.md) | A deletion took another meeting that was dated in the time that the clock had skipped |
+| [O111](O111-an-expiry-of-a-meeting-that-went-on.md) | A meeting that went on from a backup lost its first part to another folder's expiry |
+| [O112](O112-a-restored-meeting-was-called-saved.md) | A restored meeting was called saved on nobody's word |
+| [O113](O113-a-suspicion-was-dropped.md) | A suspected stream was released because a silent server had its only copy |
+| [O114](O114-an-erasure-before-the-register.md) | A restore just after a talker's erasure brought their name back |
+| [O115](O115-a-waiting-erasure-was-restored-away.md) | Sound from after a missed close stayed, since its erasure was still waiting at a restore |
+| [O116](O116-sound-saved-during-a-deletion.md) | A deletion was called done though more of its sound had just been saved |
+| [O117](O117-a-meeting-that-went-on-after-its-close.md) | A deletion left the part of a meeting that went on from another backup |
+| [O120](O120-a-rolling-reboot-hid-where-a-stream-ended.md) | A rolling reboot in an outage hid where a stream had ended, so that speech was lost or came twice |
+| [O121](O121-a-talker-among-nodes-never-heard.md) | A gateway that had restarted in a split did not fetch a talker who began on the other side |
+| [O122](O122-a-long-outage-dated-by-an-earlier-time-base.md) | After a power cut and a long outage, the fetched sound was misdated |
+| [O123](O123-a-talker-who-left-as-the-gateway-returned.md) | A talker who began in an outage, and left just as the gateway returned, was in no stream |
+| [O130](O130-a-new-head-let-in-every-amplified-voice.md) | A new head let in every amplified voice |
+| [O131](O131-a-stand-in-of-a-jam-was-taken-for-a-move.md) | A reference that stood in during a jam was taken for the best |
+| [O140](O140-a-slow-disk-stopped-enrolment.md) | A slow disk kept nodes out of their room |
+| [O141](O141-a-backlog-in-the-pipe.md) | A pipe's backlog ended a node, or passed for new sound |
+| [O150](O150-verifying-a-span-passed-a-silent-server.md) | `archive verify` of a span exited with 0 though a server was silent or empty |
+| [O151](O151-an-erasure-took-the-next-meeting.md) | `meeting erase --yes` could take a talker of the next meeting |
+| [O152](O152-a-new-room-took-an-exported-token.md) | `micmesh host` gave a new room the token of another archive |
+| [O153](O153-two-keys-shared-a-journal.md) | Two gateways shared a journal if their keys differed only after a dot |
+| [O154](O154-a-tokens-limit-left-a-hole.md) | A token's limit on history left a hole with no `gap` |
+| [O170](O170-slow-keepers-saved-almost-nothing.md) | While every node's disk was slow, almost nothing was saved |
 | [Q1](Q1-a-deletion-took-the-next-meeting.md) | `archive delete --all` destroyed what the room said next |
 | [Q2](Q2-a-restored-meeting-ended-too-early.md) | A restored meeting was deleted with 200, and its sound stayed |
 | [Q3](Q3-a-backup-switched-the-microphones-on.md) | A backup switched the microphones on after a confirmed close |
@@ -355,3 +410,4 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [Y70](Y70-a-takeover-trusts-a-rolled-back-archive.md) | A takeover trusted servers that had lost the last announcement |
 | [Y71](Y71-hours-of-rescued-frames-stall-a-gateway.md) | Hours of rescued frames stall a gateway that has no keepers |
 | [Z1](Z1-a-drop-while-a-node-starts.md) | A drop in a node's first seconds misdated up to 38 s of its sound |
+| [Z40](Z40-speech-twice-after-a-reboot-and-a-cut.md) | Speech comes twice if the gateway is cut off just after every node has rebooted |

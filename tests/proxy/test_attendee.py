@@ -7,13 +7,15 @@ import time
 from pathlib import Path
 from random import Random
 from typing import Any
+from unittest.mock import AsyncMock, Mock
 
 import aiohttp
 import pytest
 from yarl import URL
 
+from micmesh import vital
 from micmesh.client import Client
-from micmesh.proxy import programs
+from micmesh.proxy import captioning, programs
 from micmesh.proxy.caption_board import TICK_S, Caption, CaptionBoard
 from micmesh.proxy.meetings import Meeting
 from micmesh.tombstones import Tombstone
@@ -80,6 +82,22 @@ def test_after_a_restart_no_phone_keeps_its_lines_until_the_archive_has_said_wha
     assert edition(new) not in (missed_the_deletion, obeyed_it)
     new.tombstones, new.is_unsure = old.tombstones, False
     assert edition(new) == obeyed_it
+
+
+def test_a_new_proxy_follows_deletions_though_nobody_has_read_its_captions(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(captioning, "_DELETIONS_EVERY_S", 0)
+    archive = Mock(tombstones=AsyncMock(return_value=[]))
+    rooms = captioning.Captioning(["aspen"], Mock(), Mock(), Mock(), Mock(), archive, Mock(), Mock())
+
+    async def story() -> None:
+        async with vital.alongside(rooms._follow_deletions("aspen")):
+            await asyncio.sleep(0.01)
+            archive.tombstones.return_value = [Tombstone(9, 13)]
+            for _ in range(10):
+                await asyncio.sleep(0)
+
+    asyncio.run(story())
+    assert rooms.rooms["aspen"].board.tombstones == [Tombstone(9, 13)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="N224: a new recogniser begins at the present")

@@ -98,7 +98,7 @@ class Captioning:
         """`micmesh archive delete` goes around the proxy, so the archive is asked."""
         room = self.rooms[name]
         while True:
-            if self._meetings.current(name) and (room.board.is_unsure or room.read_at_s > -math.inf):
+            if self._meetings.current(name):  # even with no reader, since a phone may come back with lines
                 with contextlib.suppress(InputError):  # while the archive is away, nothing is deleted from it
                     room.board.tombstones = await self._archive.tombstones(name)
                     room.board.is_unsure = False
