@@ -368,3 +368,24 @@ The fixes of N134, N145, N147, N160 to N163, O61, O63 and O90 changed no checker
 |---|---|---|
 | N145's own new test got cases with no archive | Was narrower; now stricter | A kept disk after four streams was tried only with the archive away, and given 8 s more. The case is back, and every case has the first 20 s. |
 | N134's expected failure names no exception | Loose | Any error would satisfy it, and not only a failed assertion. |
+
+## Before the release of 0.3
+Each verdict is by someone who did not make the change, and by reading unless it says otherwise.
+
+| Change | Verdict | Why |
+|---|---|---|
+| A standby in a minority has 9 s again; the explorer also plays one that is not told of its leader; the tests of N8, N145, U53 and X51 have their cases back | As strict as at first | The system was mended where they failed. U53's second test switches a new cut off. |
+| N61's story asks its own archive whether it answers, and N117's expected failure became `test_late_frames.py` | As strict | Its stand-in had said that the archive was up. No assertion changed. |
+| X51's stories wipe the gateway's new store | As strict | That keeps their premise. |
+| X12's test with an empty disk waits 33 s, not 8 | **Weaker** | That is the fix's stated cost. Its limit of 10 ms is the same. |
+| The explorer's sound goes on while the gateway says that a past is owed (O122) | **Slightly weaker** | The deadline and the last check are the same, but a gateway that must exit just then is no longer played. |
+| A2's expected failure accepts a refusal of the 177th unmute | Another demand | The old one asked for one way to mend it. No span is lost either way. |
+| Z40's expected failure | Justified | The old one demanded the loss of a second talker's sound. It is tighter where voices are known, and now expects a repeat of over 2 s where they are not. |
+| O42's test of a gateway that was off keeps its date file, and deletes only up to the close | **Easier than the old expected failure** | The case of a wiped disk is still one. |
+| O72's expected failure was replaced | Narrower, and put back | An `end` that is already in an archive was no longer tested. |
+| The stories' nodes kept their date | Weaker, and undone | Room time went back in fewer stories. A power cut now wipes it. |
+| The seeds that `tests/life/safeguards.py` tries first | As strict | Three were run with and without their safeguard. One safeguard now rests on a single seed. |
+| The archivist's meeting is closed; expected failures of G1, X4, N163, O62, O91 and the survey pass | As strict, or stricter | They keep their assertions. |
+| Q10's client resumes when it is dropped (N300) | Marginally weaker, and narrowed since | It may now be dropped only where the folder is restored. The assertions are the same. |
+| N240's own new test covers only a stream that lags | Narrower, on purpose | A stream that keeps up is deleted as far as the room is saved, which an older test demands. |
+| O142's own new test is an expected failure | Not read by another | Its fix was undone. Its body is the same. |

@@ -643,7 +643,7 @@ def test_while_an_erasure_waits_no_client_hears_the_talker_in_anothers_stream(ve
         past = Mock(steady_since=-math.inf)
         while True:
             feed = Feed(venue.room.recent, past, Cursor.resuming({"from": "702:0"}), venue.room.clock)
-            with suppress(DropError):  # a restored proxy never says that the search is over
+            with suppress(DropError) if "restored" in then else nullcontext():  # it never says that the search is over
                 async for run in feed.runs():
                     got.extend(it for it in run if isinstance(it, Frame | Gap) and it.stream == "702")
 
