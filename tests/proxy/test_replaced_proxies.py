@@ -211,7 +211,49 @@ def test_a_gateway_shows_another_proxys_close_whatever_it_held_before(
     venue.play(story)
 
 
-def test_nodes_tell_a_new_gateway_of_a_meeting_that_its_first_order_knows_nothing_of() -> None:
+def test_a_standby_shows_a_close_that_another_proxy_gave_it(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        with patch.object(venue.room, "store"):
+            meeting = await replace_in_a_meeting(venue)
+        held, now = venue.room.listening.state, venue.clock("gateway")
+        restart_the_gateway(venue, meeting.listening)
+        venue.room.listening.set(replace(held, revision=held.revision + 1, meeting="", stop=now), now)
+        venue.room.store()
+        await asyncio.sleep(1)
+        await venue.switch("close")
+        go_on(venue)
+        await venue.delete(meeting.id)
+        await asyncio.sleep(5)
+        assert "702" in venue.whole and venue.troubles
+
+    venue.play(story)
+
+
+def test_a_missed_stop_waits_for_the_nodes_word_though_the_next_meeting_is_open(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open()
+        await asyncio.sleep(6)
+        venue.gateway_answers = False
+        await venue.switch("close")
+        await asyncio.sleep(15)
+        spares = ListeningState(round(1000 * (now := venue.clock("gateway"))), "", now, now + 3)
+        with patch.object(venue.room, "store"):
+            await venue.speak("702")
+        await venue.order("POST", "meetings", {"title": "Next", "retention_days": 1})
+        venue.replace_the_gateway()
+        venue.gateway_answers = True
+        await asyncio.sleep(3)
+        venue.room.listening.overhear(spares, venue.clock("gateway"))
+        venue.room.store()
+        await asyncio.sleep(10)
+        assert "702" in venue.whole and venue.troubles
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("is_a_stop", [False, True])
+def test_nodes_tell_a_new_gateway_of_a_meeting_that_its_first_order_knows_nothing_of(is_a_stop: bool) -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         began_at = room.now
         room.run(2)
@@ -221,7 +263,7 @@ def test_nodes_tell_a_new_gateway_of_a_meeting_that_its_first_order_knows_nothin
         room.run(1)
         room.strike(do="kill", target="gateway", for_s=1)
         room.run(1.05)
-        room.gateway.listening.set(ListeningState(9, "", began_at, room.now), room.now)
+        room.gateway.listening.set(ListeningState(9, "", began_at, room.now if is_a_stop else None), room.now)
         room.run(4)
         at_once((union := room._room.archive.memory.open("stubbed")).look())
         assert 8 in room.gateway.listening.overheard and 8 in union.rules.obeyed
