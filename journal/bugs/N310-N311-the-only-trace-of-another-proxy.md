@@ -12,4 +12,4 @@ Found by: a tester of N280's fix, with real processes.
 
 **Test.** `tests/proxy/test_replaced_proxies.py::test_a_gateway_shows_another_proxys_close_whatever_it_held_before`, and the two after it.
 
-**Cost.** Such a deletion may wait 5 s longer. **Protocol:** `overheard` in a gateway's report.
+**Cost.** Such a deletion may wait 5 s longer, or until a node is on (N342). **Protocol:** `overheard` in a gateway's report.

@@ -1,9 +1,12 @@
 """Through the whole life of meetings, only what an order covers is destroyed, and all that it demands is."""
 
+from unittest.mock import patch
+
 import pytest
 
 from tests.life.safeguards import REMOVALS
 from tests.life.story import play
+from tests.life.venue import Backup, Venue
 
 _MOST_SEEDS = 150  # that are played without a safeguard, if a change has made its own seed harmless
 
@@ -65,6 +68,12 @@ def test_a_talker_is_erased_from_the_other_streams_though_their_own_is_deleted_b
     _require_no_breach(78076)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O119: a missed stop whose erasure waited is forgotten")
 def test_sound_from_after_a_missed_stop_is_withheld_though_the_folder_is_restored_twice_meanwhile() -> None:
-    _require_no_breach(96768)
+    """The backup is the one that was made during the close, whichever the seed would now draw."""
+
+    async def restore(venue: Venue, _: Backup) -> None:
+        await really_restore(venue, min(venue.backups, key=lambda it: abs(it.at_s - 191.54)))
+
+    really_restore = Venue.restore
+    with patch.object(Venue, "restore", restore):
+        _require_no_breach(96768)

@@ -11,6 +11,7 @@ from micmesh.archive.exchange import Request
 from micmesh.archive.moments import Moments
 from micmesh.archive.register import last_deferred
 from micmesh.archive.writer import Writer
+from micmesh.common import InputError
 from micmesh.gateway.stamps import listening_stamp
 from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
@@ -282,6 +283,8 @@ def test_a_deletion_waits_until_a_new_gateway_has_heard_a_node(venue: VirtualVen
         venue.replace_the_gateway()
         go_on(venue)
         await asyncio.sleep(3)
+        with pytest.raises(InputError, match="hears no node"):
+            await venue.reconciler.eraser.require_seen(meeting)
         venue.room.listening.overhear(held, venue.clock("gateway"))
         venue.room.store()
         await asyncio.sleep(10)

@@ -150,7 +150,7 @@ class Eraser:
     async def require_seen(self, meeting: Meeting) -> None:
         """Raises InputError if the gateway may have sound that no tombstone names, or a restore could forget that."""
         if any(not it.is_missed for it in self.deferred(meeting)):
-            raise InputError("the gateway does not answer, and may have sound that the archive lacks")
+            raise InputError("the gateway does not answer or hears no node, and may have sound that the archive lacks")
         if meeting.deleted and meeting.closed_at:
             await self._require_a_known_clock(meeting, meeting.closed_at, math.inf)
         if meeting.watched and meeting.room in self._gateways:
