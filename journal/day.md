@@ -10,7 +10,7 @@ rooms said little about a venue, and could not judge a change.
 ([docs/checking.md](../docs/checking.md)).
 
 **Seeds 900000 to 900999 are set aside** for reported figures. Seeds 900000 to 900099 were run for the tables below.
-Two of their rooms have since been opened, so a release should use 900100 onward. Develop on others; `--first-seed 1000` is the custom.
+Two of their rooms have since been opened. The release of 0.3 played 900100 to 900199 as a real day, and not yet as a tidy one. Develop on others; `--first-seed 1000` is the custom.
 
 ## The mesh of 0.2
 
@@ -59,7 +59,7 @@ the mesh or the checker's timing is at fault. The 100 rooms of seeds 1000 to 104
 
 ## The present mesh
 
-The [README](../README.md) has both days at ec3dfbd, by kind, on seeds 5100 to 5199. **Those are other rooms than the next section's, so nothing here is paired with it.**
+The [README](../README.md) has the release's real day, and the tidy day at ec3dfbd. Both days below are of seeds 5100 to 5199. **Those are other rooms than the next section's, so nothing here is paired with it.**
 
 | | 363e9c2, real | ec3dfbd, real | ec3dfbd, tidy |
 |---|--:|--:|--:|

@@ -130,6 +130,65 @@ The fix added 21 misses, and saved one. All 21 are in one stream of 6131, which 
 **Muted misses under faults.** The nine small rooms of [seed 870002](promise-checks.md#seed-870002-at-001c350) were played on virtual time, less the archive's faults. They missed 69 of 18,560 frames, and 60 of those were in two streams.
 In both, and in the two longest runs of seed 880001's large room (50 of its 62), the stream is a successor whose head never finds its talker speaking. [A7](bugs/A7-the-1-db-promise-is-missed.md) says why those count.
 
+## The release of 0.3
+
+**The real day** is in the README: seeds 900100 to 900199, played once, at 0e2a5134. It is not paired with 0b20f5c. It missed the 1 dB promise in 451 of 344,991 frames, or 1 in 765, where other seeds at ec3dfbd missed 1 in 730.
+So **the misses have not been halved**. Of them 274 are by identity, 113 muted and 64 by the filter, in 69 rooms. The leak was -25 dB, 0.89% of frames were degraded, and 22 rooms had a ghost or an unlinked change. One room had an `order_jump` ([O101](bugs/O101-a-jump-in-a-calm-room.md)).
+The fixes after that commit are meant to act only under faults. Two short rooms were compared for some of them, and were the same bit for bit.
+
+**Real processes**, with the two commits in turn. Four scenarios ran at once, on 8 cores each of a virtual machine whose host was shared:
+
+    micmesh run scenarios/NAME.toml --out RUN --speech DIR && micmesh check RUN --words
+
+| Scenario | Commit, run | Gain, dB | Word errors, % | Delay at 99%, ms | Late, % | Degraded, % | Misses | kbps, mean and peak | Cores a room |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| meeting | 0b20f5c, 1 | 11.67 | 15.9 | 230 | 0.00 | 1.88 | 2 of 2766 | 2420, 2824 | 2.70 |
+| meeting | 0b20f5c, 2 | 10.85 | 17.1 | 218 | 0.00 | 1.01 | 1 of 2758 | 2430, 3031 | 3.56 |
+| meeting | 0b20f5c, 3 | 12.66 | 16.8 | 211 | 0.00 | 0.41 | 0 of 2827 | 2487, 2980 | 4.14 |
+| meeting | 0e2a5134, 1 | 11.59 | 15.4 | 218 | 0.03 | 0.73 | 1 of 2817 | 2489, 3000 | 3.59 |
+| meeting | 0e2a5134, 2 | 12.41 | 19.4 | 234 | 0.03 | 1.52 | 2 of 2799 | 2433, 2932 | 3.48 |
+| meeting | 0e2a5134, 3 | 11.41 | 18.0 | 229 | 0.03 | 1.37 | 0 of 2797 | 2366, 3125 | 3.80 |
+| lively | 0b20f5c, 1 | 9.88 | 21.5 | 236 | 0.09 | 2.99 | 0 of 4425 | 2402, 3600 | 3.06 |
+| lively | 0b20f5c, 2 | 11.03 | 19.0 | 233 | 0.07 | 1.89 | 0 of 4455 | 2797, 3328 | 3.08 |
+| lively | 0b20f5c, 3 | 10.97 | 27.5 | 235 | 0.02 | 2.28 | 2 of 4453 | 2405, 3830 | 3.61 |
+| lively | 0e2a5134, 1 | 10.63 | 19.6 | 237 | 0.11 | 1.80 | 0 of 4461 | 2415, 3720 | 4.09 |
+| lively | 0e2a5134, 2 | 9.54 | 20.1 | 237 | 0.15 | 3.26 | 0 of 4399 | 2554, 3606 | 3.44 |
+| lively | 0e2a5134, 3 | 10.09 | 23.2 | 238 | 0.15 | 6.76 | 0 of 4213 | 2372, 3758 | 3.51 |
+| babble | 0b20f5c, 1 | 10.82 | 25.8 | 235 | 0.11 | 4.33 | 2 of 9316 | 2579, 3808 | 3.33 |
+| babble | 0b20f5c, 2 | 11.80 | 25.8 | 236 | 0.23 | 2.40 | 0 of 9507 | 2677, 4150 | 3.50 |
+| babble | 0b20f5c, 3 | 11.71 | 23.2 | 233 | 0.04 | 5.61 | 0 of 9181 | 2481, 3540 | 3.86 |
+| babble | 0e2a5134, 1 | 11.49 | 22.5 | 235 | 0.13 | 4.20 | 1 of 9307 | 2546, 3832 | 4.27 |
+| babble | 0e2a5134, 2 | 11.02 | 24.0 | 237 | 0.12 | 5.02 | 0 of 9217 | 2515, 3555 | 3.91 |
+| babble | 0e2a5134, 3 | 11.15 | 23.4 | 236 | 0.22 | 4.33 | 1 of 9251 | 2554, 3746 | 3.87 |
+| seminar | 0b20f5c, 1 | 5.29 | 25.1 | 243 | 0.66 | 12.09 | 2 of 5081 | 1505, 2783 | 1.67 |
+| seminar | 0b20f5c, 2 | 5.80 | 16.6 | 238 | 0.42 | 7.56 | 2 of 5335 | 1796, 2461 | 1.77 |
+| seminar | 0b20f5c, 3 | 5.48 | 21.6 | 239 | 0.41 | 7.00 | 5 of 5381 | 1873, 2524 | 1.83 |
+| seminar | 0e2a5134, 1 | 5.26 | 25.3 | 249 | 0.96 | 10.80 | 1 of 5143 | 1765, 2485 | 1.87 |
+| seminar | 0e2a5134, 2 | 3.20 | 39.6 | 259 | 1.36 | 18.20 | 1 of 4718 | 1484, 2496 | 1.85 |
+| seminar | 0e2a5134, 3 | 3.03 | 36.5 | 266 | 1.58 | 20.23 | 2 of 4607 | 1512, 2397 | 1.88 |
+
+- **Cores rose**: by their medians, 1% in meeting, 6% in seminar, 12% in babble and 14% in lively. Runs of one commit differ by more.
+- **Seminar lost 2.3 dB**, and its word errors rose from 22% to 37%. Its four rooms nearly fill their 8 cores, so the extra work is the likely cause, but that was not shown.
+- Lively lost 0.9 dB and babble 0.6, within the spread of their runs. Delay at 99% rose by 1 to 11 ms, and by 20 in seminar. Airtime did not change by more than its spread.
+- Every frame was saved. The only other breach was one `order_degraded`, in seminar's first run at 0b20f5c.
+
+A second set ran on a busier host, above all in its first round. Twelve of its 24 runs took too long to check, and have no figures: all of `partitions`, four of `lively` with `restless = 1`, and two of `crashes`. Its seminars are a check of the first set's.
+
+| Scenario | Commit, run | Gain, dB | Word errors, % | Delay at 99%, ms | Late, % | Degraded, % | Misses | kbps, mean and peak | Cores a room |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| restless | 0b20f5c, 2 | 4.48 | 35.3 | 236 | 0.15 | 4.88 | 9 of 4258 | 2646, 3602 | 3.51 |
+| restless | 0b20f5c, 3 | 4.40 | 54.6 | 234 | 0.00 | 3.19 | 17 of 4485 | 2847, 3469 | 3.26 |
+| crashes | 0b20f5c, 2 | 6.54 |  | 240 | 0.28 | 7.84 | 10 of 6237 | 2616, 3730 | 3.69 |
+| crashes | 0b20f5c, 3 | 7.68 |  | 237 | 0.01 | 5.66 | 4 of 6424 | 2726, 3646 | 3.42 |
+| crashes | 0e2a5134, 2 | 8.08 |  | 239 | 0.30 | 6.06 | 0 of 6394 | 2654, 3443 | 4.01 |
+| crashes | 0e2a5134, 3 | 7.55 |  | 238 | 0.11 | 6.41 | 5 of 6385 | 2653, 3618 | 4.01 |
+| seminar | 0b20f5c, 1 | -7.13 | 164.7 | 516 | 15.24 | 93.16 | 0 of 389 | 1305, 2513 | 1.55 |
+| seminar | 0b20f5c, 2 | 0.27 | 111.6 | 277 | 2.26 | 52.63 | 1 of 2644 | 1415, 2389 | 1.70 |
+| seminar | 0b20f5c, 3 | 5.52 | 22.6 | 239 | 0.30 | 6.76 | 3 of 5382 | 1752, 2595 | 1.72 |
+| seminar | 0e2a5134, 1 | -6.11 | 136.3 | 398 | 13.17 | 76.44 | 1 of 1321 | 1370, 2466 | 1.75 |
+| seminar | 0e2a5134, 2 | -1.35 | 62.1 | 312 | 4.05 | 33.73 | 2 of 3864 | 1502, 2732 | 1.84 |
+| seminar | 0e2a5134, 3 | -0.01 | 52.5 | 303 | 3.52 | 27.11 | 1 of 4188 | 1461, 2507 | 1.86 |
+
 ## Not measured
 
-Tidy days, processor time, real processes, whole halls, and word errors after 1ac415f.
+The tidy day of the release's seeds, days paired with 0b20f5c on 100 rooms, and whole halls.

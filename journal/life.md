@@ -81,8 +81,9 @@ The stories and the oracle changed up to 047defe, and again from 20a2f18 to 374d
 | 9578064d | from 93000, cut short; real, 94000 to 94029 | 2 seen; 0 | O42 in seed 93087, and O116 |
 | 6e14d021 | from 95000, cut short | 1 seen | O117 |
 | **bf0c7b19, in which a power cut wipes the nodes' date again** | **96000 to 96999** | **3** | O118; O119; and seed 96835 (below) |
+| 5f1d0d77 | 97000 to 97299 | 0 | |
 
-So no run of a thousand stories has passed whole. The last saved 660,172 frames, and destroyed 24 of them without an order. O117 has been fixed since; O118 and O119 are open.
+So no run of a thousand stories has passed whole. The last thousand saved 660,172 frames, and destroyed 24 of them without an order. O117 and O119 have been fixed since, and O118 is open.
 Those 24 are seed 96835's: no disk had the room's last time, so a meeting was dated within an earlier one, whose deletion took it. That is what remains of [O42](bugs/O42-new-sound-under-an-old-deletion.md). It passes if the nodes keep their date, as real ones do.
 The scripted nodes do not, so that the room's time goes back often, and the other seeds that O42 names can break again.
 In seed 89672 the room's clock was 18 s behind and the servers' a day, so a retention of a minute withheld sound 18 s early. Nothing was destroyed. Dates are meant to withhold, but the oracle has no excuse for this.

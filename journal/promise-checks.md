@@ -22,6 +22,7 @@ Each seed is written down beforehand and played once, and every run is on this p
 | aa78d87 | [870001](#seed-870001-at-aa78d87) | 10 | 6 | 50 | 99,614 | 0 |
 | 001c350 | [870002](#seed-870002-at-001c350) | 10 | 12 | 44 | 101,616 | 60 reported, all within an erasure |
 | 7ca1e0c | [880001](#seed-880001-at-7ca1e0c) | 10 | 18 | 38 | 106,815 | 483 reported, all within an erasure |
+| e8ce1288 | [880002](#seed-880002-at-e8ce1288) | 10 | 9 | 47 | 105,764 | 0 |
 
 Ten rooms show less than 55 do. A promise that broke in one or two of the 55 could well hold in ten by chance.
 
@@ -420,3 +421,47 @@ Nothing was played at an earlier commit for comparison.
 ### What this run does not cover
 
 The same as 850001. It did not show N201, which a tester's own faults found at the same commit: after an erasure is answered 503, connected clients can be sent the talker's past for up to a second (P63).
+
+## Seed 880002, at e8ce1288
+
+There were 281 faults, 169 takeovers and 105,887 frames. The large room had crashes. The run had 8 of a machine's 32 cores, and other work filled the rest: the load average was 37 to 67.
+Heads rested 289 times in the first two parts, and never in the large room. All three parts gave their own verdicts.
+
+### What was broken, worst first
+
+| Promise | Rooms | Count | Bug |
+|---|--:|---|---|
+| P24: every live frame ends up in the archive | 3 of 10 | 24 frames. Other streams have all their moments. | [X57](bugs/X57-live-frames-with-no-copy.md) |
+| P28: no `saved` is passed over | 2 of 10 | 18 times, over all readers, for such frames. Each said so, with `skips`. | X57 |
+| P43: a takeover keeps the talker | 1 of 10 | 1 successor, whose predecessor's bare microphone carried a neighbour | [A7](bugs/A7-the-1-db-promise-is-missed.md) |
+| P20: a fault costs no right answer | 1 of 10 | That successor | A7 |
+| P15: a talker's streams are linked | 1 of 9 | 1 talker, who walked to another place and back, and had a stream at each | [F4](bugs/F4-one-voice-becomes-two-people.md) |
+| P48: live again within 30 s | 1 of 6 | 1 stream, whose first good second began after 34 s. Its room's heads rested 18 times meanwhile. | [C8](bugs/C8-A9-a-resting-head-keeps-its-streams.md) |
+| P13: never 1 dB below the best microphone | 5 of 10 | 165 of 10,690 frames by the audit, and none of 6,492 in the large room by `micmesh check` | A7 |
+| P12: a fallback is the best microphone | 3 of 9 | 7 of 544 seconds were over 6 dB below it, and the worst 11.5 dB | [X4](bugs/X4-the-best-microphone-coordinates.md) is open; five were not traced |
+| P10: no frame is withheld | 9 of 10 | 9,505 frames in 408 spells, up to 26 s old | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) |
+
+- Of P24's frames, 19 had no keeper, and left at most 0.13 s before their gateway was wiped. Three keepers had the other 5 while the archive was away; one was rolled back, and two were killed for good. P25 excuses all.
+- P43's predecessor began as its talker's best node was cut off. Its 3 filtered frames of clear speech have the same talker as the successor's 56.
+- Of P13's misses, 60 are of P15's talker: the old place's stream was muted while they spoke from the new one. 31 are in P43's predecessor. 37 are in a neighbour's speech, in a stream whose fallbacks carried that neighbour ([N133](bugs/N133-the-audit-excused-too-much.md)'s cost).
+  The other 37 were not traced. The audits have 377 by the old rule.
+- P12's two worst seconds are of that walker too: the new place's stream fetched its past from where they now were, as in [G1](bugs/G1-A10-where-the-talker-was.md).
+- Of P10's frames, 6,309 were catching up, 2,546 were in a fault of the radio, 218 followed struck nodes, 140 waited for the lease, and 292 had no fault.
+
+### What held
+
+No saved frame was lost or changed, no label was wrong, no epoch fell, and no process crashed. No stretch of speech that a living node had recorded was missing, and no takeover or plain link left a gap.
+Mutes and erasures held in the 2 rooms that had them, and tokens in 1. One erasure was answered 503 and one 202. The large room broke nothing: it gained 10.1 dB, no frame was late, and its worst second offered 3,375 kbps.
+
+- **Broken in 880001, and held here:** P4, P5, P7, P29, P40, P45, P50, P52 and P77. That run had the storm, and its heads rested more, so some of this may be chance.
+- **Held in 880001, and broken here:** none.
+- P29 held only narrowly: one stream's `saved` came 40 s after the last takeover. Rescue waits longer as a room grows older, which is [N330](bugs/N330-rescue-waits-longer-in-an-old-meeting.md), new. A staged room on overloaded cores then broke P29 with one wipe of the gateway.
+- After the 503, an earlier stream was linked to the erased talker by its voice. Its 484 frames are withheld and in doubt, as [H4](bugs/H4-a-guessed-link-erased-a-talker.md) says: history has `deleted` gaps, and the archive keeps them. P62 does not count them.
+
+### Did a fix cause any of it?
+
+None was traced to one. Nothing was played at an earlier commit for comparison.
+
+### What this run does not cover
+
+The same as 850001. No room is older than 3 minutes, which hides half of N330's wait. No client got an `unsure` gap in the two rooms with erasures, so that part of N117's fix was not tried.

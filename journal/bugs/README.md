@@ -4,7 +4,7 @@ One file for each bug that was known at 0b20f5c or has been found since: how it 
 A bug that was found twice has two ids. Letters A to L are of the review of 0b20f5c, and later letters came of mending those. N is for what testers found with real processes.
 What is open or partly fixed is in the README's [known issues](../../README.md#known-issues), worst first.
 
-## Open: 11
+## Open: 12
 
 | Id | What happened |
 |---|---|
@@ -12,8 +12,9 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [G10](G10-missed-card-delays.md) | The survey misses some late cards, and fits the rest only roughly |
 | [N291](N291-two-judges-of-whose-a-stream-is.md) | The audit and `micmesh check` differ on whose a nearly silent stream is |
 | [N293](N293-the-codec-spoils-a-very-clean-microphone.md) | The codec spoils the plain frames of a very clean microphone |
+| [N330](N330-rescue-waits-longer-in-an-old-meeting.md) | After a takeover, the last frames wait the longer for `saved` the older the meeting is |
+| [O101](O101-a-jump-in-a-calm-room.md) | A stream jumped once in a room with no fault |
 | [O118](O118-sound-dated-after-a-forgotten-meeting.md) | Sound that an unseen step dated after a forgotten meeting's close outlives its retention |
-| [O119](O119-a-missed-stop-after-two-restores.md) | Sound from after a missed stop was served, after two restores and a deletion |
 | [O142](O142-a-noise-gate-degraded-most-frames.md) | Behind noise gates most frames were degraded |
 | [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
 | [R31](R31-a-seam-where-room-time-began-anew.md) | A stitched stream skips or repeats up to 32 ms where every node has rebooted in an outage |
@@ -73,7 +74,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [Y10](Y10-erased-sound-was-fetched.md) | Sound that was erased while the gateway was away reached live clients |
 | [Y12](Y12-a-second-takeover-in-a-split.md) | A split made a second takeover while the archive was away |
 
-## Fixed: 334
+## Fixed: 338
 
 | Id | What happened |
 |---|---|
@@ -279,6 +280,9 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [N300](N300-a-search-lapsed-and-let-the-voice-out.md) | A held-up proxy let a waiting client hear an erased talker |
 | [N301](N301-kept-up-clients-waited-after-a-standby.md) | Clients that had kept up got no sound if a talker was erased during a standby's takeover |
 | [N310, N311](N310-N311-the-only-trace-of-another-proxy.md) | A gateway kept one revision, and so lost the trace of another proxy's meeting |
+| [N320](N320-an-unread-board-missed-a-deletion.md) | A proxy that no phone had read missed a deletion |
+| [N340, N341](N340-N341-two-more-ways-to-lose-that-trace.md) | A replaced proxy destroyed another's meeting in two more orders of the same faults |
+| [N342](N342-a-refusal-blamed-the-gateway.md) | A deletion that waited for the nodes blamed the gateway |
 | [O1](O1-an-empty-signal-ended-a-head.md) | An empty signal ended a head |
 | [O2](O2-a-stop-that-was-dated-anew.md) | A restored proxy erased the last frames of a meeting that it stopped by itself |
 | [O40](O40-an-expiry-takes-new-sound-by-its-date.md) | The room's retention erased new sound that had an old date |
@@ -301,6 +305,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [O115](O115-a-waiting-erasure-was-restored-away.md) | Sound from after a missed close stayed, since its erasure was still waiting at a restore |
 | [O116](O116-sound-saved-during-a-deletion.md) | A deletion was called done though more of its sound had just been saved |
 | [O117](O117-a-meeting-that-went-on-after-its-close.md) | A deletion left the part of a meeting that went on from another backup |
+| [O119](O119-a-missed-stop-after-two-restores.md) | Sound from after a missed stop was served, after two restores and a deletion |
 | [O120](O120-a-rolling-reboot-hid-where-a-stream-ended.md) | A rolling reboot in an outage hid where a stream had ended, so that speech was lost or came twice |
 | [O121](O121-a-talker-among-nodes-never-heard.md) | A gateway that had restarted in a split did not fetch a talker who began on the other side |
 | [O122](O122-a-long-outage-dated-by-an-earlier-time-base.md) | After a power cut and a long outage, the fetched sound was misdated |

@@ -2,6 +2,8 @@
 
 from unittest.mock import AsyncMock, patch
 
+import pytest
+
 from micmesh.archive.exchange import Request
 from micmesh.archive.scrub import Scrubber
 from micmesh.archive.segment import PAGE_S
@@ -25,3 +27,20 @@ def test_a_server_whose_writes_time_out_does_not_keep_a_new_gateway_from_learnin
             answer = at_once(writer.exchange(Request(2)))
             at_once(scrubber.step())
     assert answer.known and answer.known.holds and answer.known.holds.has("1", 0)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N330: rescue waits until every recent page has been read"
+)
+def test_a_new_gateway_reads_no_more_before_it_rescues_in_an_old_meeting_than_in_a_young_one() -> None:
+    def fetches_before_a_rescue(pages: int) -> int:
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(round(pages * PAGE_S / FRAME_S))
+        scrubber = Scrubber(union := room.archive.open(room.name), writer := Writer(union))
+        with patch.object(union, "fetch", wraps=union.fetch) as fetch:
+            while not ((known := at_once(writer.exchange(Request(2))).known) and known.holds):
+                at_once(scrubber.step())
+        return fetch.call_count
+
+    assert fetches_before_a_rescue(8) <= 2 * fetches_before_a_rescue(2)
