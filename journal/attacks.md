@@ -682,7 +682,7 @@ The worst two need no rare fault: [N243](bugs/N243-an-upgraded-room-recorded-not
 | Fix | Broken by | Then |
 |---|---|---|
 | N117 | N260, N261, N262, N301; and the older N300 | Each is fixed. |
-| N163 | N280; its fix by N310 and N311; and theirs by N340 to N342 | Each is fixed. Every one but N342 destroyed a spare proxy's meeting. |
+| N163 | N280; its fix by N310 and N311; theirs by N340 to N342; and theirs by N350 | Each is fixed. Every one but N342 and N350 destroyed a spare proxy's meeting. |
 | N240 | N281; and the older N282 | Both are fixed. |
 | O141, N190 | N270, N271 | Both are fixed. |
 | N224 | N290, and its fix by N320 | Both are fixed. |

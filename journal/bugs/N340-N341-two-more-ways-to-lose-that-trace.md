@@ -10,7 +10,7 @@ Found by: a tester of N310's fix, with real processes.
 
 **Fix.** Under an order to listen, a gateway's answer counts only once it has led for 5 s. Until it counts, no revision is taken as accounted for. Nodes hand over their order before any that knows nothing of it, and a gateway notes every stop.
 
-**Test.** `tests/proxy/test_replaced_proxies.py::test_a_standby_shows_a_close_that_another_proxy_gave_it`, and the two after it.
+**Test.** `tests/proxy/test_replaced_proxies.py::test_a_standby_shows_a_close_that_another_proxy_gave_it`, and the one after it.
 
 **Cost.** A missed stop may be erased 5 s later. Each node may send one more datagram as a meeting opens.
 

@@ -74,7 +74,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [Y10](Y10-erased-sound-was-fetched.md) | Sound that was erased while the gateway was away reached live clients |
 | [Y12](Y12-a-second-takeover-in-a-split.md) | A split made a second takeover while the archive was away |
 
-## Fixed: 338
+## Fixed: 339
 
 | Id | What happened |
 |---|---|
@@ -283,6 +283,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [N320](N320-an-unread-board-missed-a-deletion.md) | A proxy that no phone had read missed a deletion |
 | [N340, N341](N340-N341-two-more-ways-to-lose-that-trace.md) | A replaced proxy destroyed another's meeting in two more orders of the same faults |
 | [N342](N342-a-refusal-blamed-the-gateway.md) | A deletion that waited for the nodes blamed the gateway |
+| [N350](N350-a-false-doubt-in-the-first-meeting.md) | A meeting that was opened before the nodes were on could not be deleted whole |
 | [O1](O1-an-empty-signal-ended-a-head.md) | An empty signal ended a head |
 | [O2](O2-a-stop-that-was-dated-anew.md) | A restored proxy erased the last frames of a meeting that it stopped by itself |
 | [O40](O40-an-expiry-takes-new-sound-by-its-date.md) | The room's retention erased new sound that had an old date |

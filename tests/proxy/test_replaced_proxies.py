@@ -253,6 +253,25 @@ def test_a_missed_stop_waits_for_the_nodes_word_though_the_next_meeting_is_open(
     venue.play(story)
 
 
+def test_a_meeting_that_is_opened_before_the_nodes_are_on_is_deleted_with_no_doubt(venue: VirtualVenue) -> None:
+    """The folder has no meeting, and the archive still has the revisions of yesterday's."""
+
+    async def story() -> None:
+        await Writer(venue.room.archive.open(ROOM)).exchange(Request(1, listens_under=7))
+        venue.room.deaf_nodes, venue.room.recent.opened_at = {*range(6)}, None
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await asyncio.sleep(3)
+        venue.room.deaf_nodes = set()
+        venue.room.recent.open(venue.clock("gateway"))
+        await venue.speak("701")
+        assert not any(it.is_anothers for it in venue.meetings.find(ROOM, meeting).blind_spans)
+        await venue.switch("close")
+        assert await venue.delete(meeting) == 200 and not venue.on_disk and not venue.troubles
+
+    venue.play(story)
+
+
 @pytest.mark.parametrize("is_a_stop", [False, True])
 def test_nodes_tell_a_new_gateway_of_a_meeting_that_its_first_order_knows_nothing_of(is_a_stop: bool) -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
