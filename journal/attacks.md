@@ -682,15 +682,15 @@ The worst two need no rare fault: [N243](bugs/N243-an-upgraded-room-recorded-not
 | Fix | Broken by | Then |
 |---|---|---|
 | N117 | N260, N261, N262, N301; and the older N300 | Each is fixed. |
-| N163 | N280; its fix by N310 and N311; theirs by N340 to N342; and theirs by N350 | Each is fixed. Every one but N342 and N350 destroyed a spare proxy's meeting. |
+| N163 | N280; its fix by N310 and N311; theirs by N340 to N342; and theirs by N350 and N351 | N351 is open. Every one but N342 and N350 destroyed a spare proxy's meeting. |
 | N240 | N281; and the older N282 | Both are fixed. |
 | O141, N190 | N270, N271 | Both are fixed. |
 | N224 | N290, and its fix by N320 | Both are fixed. |
 | O142 | N292; and the older N291 and N293 | O142's fix was undone. It and those two are open. |
 
-- **Held:** A2, N161, N176, N200, N201, N220 to N223, N225, N241 to N243, N260 to N262, N270, N271, N281, N282, N300, N301, N320, O62, O91, O111, O114, O117, O140, O150 to O154, O170, T10, X51, and Y12 with the proxy up.
+- **Held:** A2, N161, N176, N200, N201, N220 to N223, N225, N241 to N243, N260 to N262, N270, N271, N281, N282, N300, N301, N320, N341, N342, O62, O91, O111, O114, O117, O140, O150 to O154, O170, T10, X51, and Y12 with the proxy up.
 - **Held in a story that may not reach the changed lines:** N145, O42, O72, O110, O112, O115, O120 to O123, Z40; and G1, X4, X5, O130 and O131.
-- **Only read, or tried only in a simulator:** G8, L13, N134, N202, N203, N292, O100, O113, O116, O143, U50, U53.
+- **Only read, or tried only in a simulator:** G8, L13, N134, N202, N203, N292, O100, O113, O116, O119, O143, U50, U53.
 
 **Leads that nobody has followed.**
 - With over 100 erased moments, a gateway may be told that a search is over before it knows them all. History that was read just before it expired may still be sent.
@@ -698,7 +698,8 @@ The worst two need no rare fault: [N243](bugs/N243-an-upgraded-room-recorded-not
 - An erasure's search ignores that a page is `doubted`. Nodes ignore the names in a tombstone over a blind span, and so may erase another meeting's unfetched speech.
 - Once each, and not again: plain PCM gave nothing for 55 s after a standby's takeover with the archive away; a restored `micmesh host` printed a link that was revoked; streams were not linked after a restart 1 s after a split healed; `listen` seemed to run 8 s into the next meeting.
 - `meeting erase --id ""` may act on the open meeting. Revocations under 3 s apart may keep the old key in use. The mute's WebSocket may be refused at 32 connections.
-- A node hands over another proxy's order in one datagram, which may be lost. The proxy ignores what a standby has overheard, and a gateway keeps only four revisions. O119's fix needs the deleted meeting to be in the folder still.
+- A node hands over another proxy's order in one datagram, which may be lost. The proxy ignores what a standby has overheard. O119's fix needs the deleted meeting to be in the folder still.
+- After a restore with the gateway out of reach, a deletion is answered 200 though the register lacks it, so a second restore brings the meeting back. N350's fix is its finder's, and nobody else has tried it.
 - The doubts of N282 and O117 blame a presumed mute, though both follow a close.
 - In the simulator, G1's fix chose a poor microphone in 1 of 8 rooms whose gateway came back on a split's smaller side.
 - Not run: changing the archive's token or the venue's secret, `micmesh run --machines`, and the units in `deploy/`.

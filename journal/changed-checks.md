@@ -389,4 +389,5 @@ Each verdict is by someone who did not make the change, and by reading unless it
 | Q10's client resumes when it is dropped (N300) | Marginally weaker, and narrowed since | It may now be dropped only where the folder is restored. The assertions are the same. |
 | N240's own new test covers only a stream that lags | Narrower, on purpose | A stream that keeps up is deleted as far as the room is saved, which an older test demands. |
 | O142's own new test is an expected failure | Not read by another | Its fix was undone. Its body is the same. |
-| O119's expected failure passes, and names its backup | Not yet read by another | Another fix made its seed draw a harmless backup. With the first one it failed again, until its own fix. |
+| O119's expected failure passes, and names its backup | As strict | Another fix made its seed draw a harmless backup. With the first one it was run, and fails without its own fix. |
+| N340's test of the nodes, under an order to listen | Guards nothing | It also passes without the nodes' part of that fix. |

@@ -4,7 +4,7 @@ One file for each bug that was known at 0b20f5c or has been found since: how it 
 A bug that was found twice has two ids. Letters A to L are of the review of 0b20f5c, and later letters came of mending those. N is for what testers found with real processes.
 What is open or partly fixed is in the README's [known issues](../../README.md#known-issues), worst first.
 
-## Open: 12
+## Open: 13
 
 | Id | What happened |
 |---|---|
@@ -13,6 +13,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [N291](N291-two-judges-of-whose-a-stream-is.md) | The audit and `micmesh check` differ on whose a nearly silent stream is |
 | [N293](N293-the-codec-spoils-a-very-clean-microphone.md) | The codec spoils the plain frames of a very clean microphone |
 | [N330](N330-rescue-waits-longer-in-an-old-meeting.md) | After a takeover, the last frames wait the longer for `saved` the older the meeting is |
+| [N351](N351-four-mutes-push-out-the-trace.md) | Four mutes pushed out the trace of another proxy's meeting |
 | [O101](O101-a-jump-in-a-calm-room.md) | A stream jumped once in a room with no fault |
 | [O118](O118-sound-dated-after-a-forgotten-meeting.md) | Sound that an unseen step dated after a forgotten meeting's close outlives its retention |
 | [O142](O142-a-noise-gate-degraded-most-frames.md) | Behind noise gates most frames were degraded |

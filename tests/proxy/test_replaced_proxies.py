@@ -212,6 +212,15 @@ def test_a_gateway_shows_another_proxys_close_whatever_it_held_before(
     venue.play(story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N351: a gateway keeps only its last four revisions")
+def test_a_gateway_shows_another_proxys_close_after_many_later_stops(venue: VirtualVenue) -> None:
+    listening, now = venue.room.listening, venue.clock("gateway")
+    for revision in range(10, 30):
+        listening.set(ListeningState(revision, "own", now, now), now)
+    listening.overhear(ListeningState(9, "", now - 20, now - 10), now)
+    assert 9 in listening.overheard
+
+
 def test_a_standby_shows_a_close_that_another_proxy_gave_it(venue: VirtualVenue) -> None:
     async def story() -> None:
         with patch.object(venue.room, "store"):
