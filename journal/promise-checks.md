@@ -23,6 +23,7 @@ Each seed is written down beforehand and played once, and every run is on this p
 | 001c350 | [870002](#seed-870002-at-001c350) | 10 | 12 | 44 | 101,616 | 60 reported, all within an erasure |
 | 7ca1e0c | [880001](#seed-880001-at-7ca1e0c) | 10 | 18 | 38 | 106,815 | 483 reported, all within an erasure |
 | e8ce1288 | [880002](#seed-880002-at-e8ce1288) | 10 | 9 | 47 | 105,764 | 0 |
+| 5f1d0d77 | [880003](#seed-880003-at-5f1d0d77) | 10 | 12 | 44 | 103,990 | 0 |
 
 Ten rooms show less than 55 do. A promise that broke in one or two of the 55 could well hold in ten by chance.
 
@@ -465,3 +466,20 @@ None was traced to one. Nothing was played at an earlier commit for comparison.
 ### What this run does not cover
 
 The same as 850001. No room is older than 3 minutes, which hides half of N330's wait. No client got an `unsure` gap in the two rooms with erasures, so that part of N117's fix was not tried.
+
+## Seed 880003, at 5f1d0d77
+
+The run had 8 of a machine's 32 cores, and other work filled the rest. Heads rested 346 times. No saved frame was lost or changed, no label was wrong, no epoch fell, and no process crashed.
+
+| Promise | Rooms | Count | Bug |
+|---|--:|---|---|
+| P50: resuming misses nothing | 1 of 9 | 3 clients without `since=` missed 201 frames that were rescued later | O260, new |
+| P24: every live frame ends up in the archive | 3 of 10 | 49 frames | [X57](bugs/X57-live-frames-with-no-copy.md) |
+| P28: no `saved` is passed over | 1 of 10 | 3 times | X57 |
+| P4: a saved frame is on two nodes | 2 of 10 | 180 frames, on keepers that were wiped 0.6 to 0.7 s before | [A11](bugs/A11-wiped-keepers-and-booted-leaders.md) |
+| P11, P20 and P39: the right moment | 1 of 10 | One jump of 5.7 ms | [G3](bugs/G3-A13-clocks-kept-their-errors.md) |
+| P22: a stale node does not lead | 1 of 10 | 6 times. Five are false alarms, and one was probably a slow election. | O280, new |
+| P48: live again within 30 s | 3 of 5 | 7 streams | [C8](bugs/C8-A9-a-resting-head-keeps-its-streams.md) |
+| P13: never 1 dB below the best microphone | 3 of 10 | 198 frames | [A7](bugs/A7-the-1-db-promise-is-missed.md) |
+| P12: a fallback is the best microphone | 1 of 9 | 1 of 382 seconds | [X4](bugs/X4-the-best-microphone-coordinates.md) is open |
+| P10: no frame is withheld | 10 of 10 | 17,111 frames in 424 spells, up to 104 s old | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) |

@@ -34,9 +34,14 @@ class Record:
     slips: list[float] = field(default_factory=list)  # when a starved machine made a node drop sound
     began_at: float = 0.0
     settled_at: float | None = None
+    _offset_s: float = field(default_factory=lambda: time.time() - time.monotonic())
+
+    def now(self) -> float:
+        """As a room's time does, it ignores a step of this machine's date."""
+        return time.monotonic() + self._offset_s
 
     def note(self, client: str, event: Event) -> None:
-        self.got[client].append((time.time(), event))
+        self.got[client].append((self.now(), event))
 
     def of(self, client: str, kind: type[E]) -> list[E]:
         return [event for _, event in self.got[client] if isinstance(event, kind)]

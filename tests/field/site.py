@@ -95,13 +95,14 @@ class Site(Machines):
 
     async def order(self, action: str) -> dict[str, Any]:
         """Opens, mutes, unmutes or closes a meeting. If that is refused, the answer has only an `error`."""
-        path, asked_at = ["rooms", ROOM, "meetings", *([] if action == "open" else ["latest", action])], time.time()
+        path = ["rooms", ROOM, "meetings", *([] if action == "open" else ["latest", action])]
+        asked_at = self.record.now()
         body = {"title": "Board", "retention_days": 30} if action == "open" else None
         try:
             answer = await self.owner.request("POST", *path, body=body)
         except InputError as error:
             answer = {"error": str(error)}
-        self.record.orders.append(Order(action, asked_at, time.time(), bool(answer.get("confirmed"))))
+        self.record.orders.append(Order(action, asked_at, self.record.now(), bool(answer.get("confirmed"))))
         self.say(
             action, {key: answer[key] for key in ("error", "state", "confirmed", "unmuted_nodes") if key in answer}
         )
@@ -140,7 +141,7 @@ class Site(Machines):
     async def finish(self, settle_s: float = 20) -> None:
         """Closes the meeting once the room has had so long to mend. Then it reads history and the archive."""
         await asyncio.sleep(settle_s)
-        self.record.settled_at = time.time()
+        self.record.settled_at = self.record.now()
         await self.order("close")
         for turn in range(40):
             await asyncio.sleep(0.5)

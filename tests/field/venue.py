@@ -111,14 +111,14 @@ def _play(
     (room,), (period, jitter_s), random = scenario.rooms, delivery, Random(1)
     clocks = [Clock(scenario, room, node) for node in range(room.nodes)]
     microphones = [LabMicrophone(sound, node, clock, 1e6) for node, clock in enumerate(clocks)]
-    started_at = time.time()
+    started_s = time.monotonic()
     for pipe in pipes:
         os.set_blocking(pipe, False)
     # Periods that all ended together would have to wait for each other here.
     due = [(0.0, n, each.first_sample + n * period // room.nodes, b"") for n, each in enumerate(microphones)]
     while not stopped.is_set():
         at_s, node, sample, pcm = due[0]
-        time.sleep(max(0, started_at + at_s - time.time()))
+        time.sleep(max(0, started_s + at_s - time.monotonic()))
         with suppress(BlockingIOError, BrokenPipeError):
             os.write(pipes[node], pcm)
         pcm = to_pcm16(microphones[node].read(sample, sample + period)).T.tobytes()
