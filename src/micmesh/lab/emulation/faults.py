@@ -32,7 +32,8 @@ class InjectedFault(Struct, frozen=True):
 
     @property
     def until_s(self) -> float | None:
-        return None if self.fault.for_s is None else self.at_s + self.fault.for_s
+        """No victim is started again before all have exited."""
+        return None if self.fault.for_s is None else self.at_s + max(self.fault.for_s, self.landing_s)
 
     def __str__(self) -> str:
         fault, span = self.fault, "for good" if self.until_s is None else f"for {self.fault.for_s:g} s"

@@ -103,15 +103,18 @@ class FaultInjector:
             stage.faults.observer.gateway = GATEWAY_ID + self._gateways.leader(stage.room)
         injected = stage.faults.aim(fault, self._site.time.now_s())
         self._carry_out(injected)
-        self.struck.append(replace(injected, landing_s=self._site.time.now_s() - injected.at_s))
-        return injected
+        landed = replace(injected, landing_s=self._site.time.now_s() - injected.at_s)
+        self.struck.append(landed)
+        self._on_strike(landed)
+        return landed
 
     def _carry_out(self, injected: InjectedFault) -> None:
-        faults = self._stages[injected.room].faults
-        faults.begin(injected)
-        self._on_strike(injected)
+        stage = self._stages[injected.room]
+        if injected.fault.do == "kill":
+            stage.send_sigkill(injected.victims)
+        stage.faults.begin(injected)
         if injected.until_s is not None:
-            self.later(injected.until_s - self._site.time.now_s(), partial(faults.end, injected))
+            self.later(injected.until_s - self._site.time.now_s(), partial(stage.faults.end, injected))
 
     async def _follow(self, home: int) -> None:
         joined_s = self._site.time.now_s()
@@ -124,6 +127,7 @@ class FaultInjector:
                 if injected.room in self._stages and injected not in seen and not is_over:
                     seen.add(injected)
                     self._carry_out(injected)
+                    self._on_strike(injected)
             await asyncio.sleep(_FOLLOW_EVERY_S)
 
     async def _watch(self, stage: ProcessStage, fault: Fault, until_s: float) -> None:

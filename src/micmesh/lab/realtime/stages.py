@@ -40,6 +40,9 @@ class ProcessStage(ABC):
         if victim in self.roles:
             self._supervisor.start(self.roles[victim], partial(self._program, victim, self._disks / str(victim)))
 
+    def send_sigkill(self, victims: Sequence[int]) -> None:
+        self._supervisor.send_sigkill([self.roles[victim] for victim in victims if victim in self.roles])
+
     def kill(self, victim: int, disk: DiskFate) -> None:
         if victim not in self.roles:
             return

@@ -3,7 +3,7 @@
 import os
 import signal
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -40,6 +40,12 @@ class Supervisor:
         if role not in self._pids:
             self._pids[role] = self._fork_server.start(make_program(), self._folder / self.log_of(role))
 
+    def send_sigkill(self, roles: Iterable[Role]) -> None:
+        """Ends them all at once. `kill` waits for an exit, which can take seconds on a busy machine."""
+        for role in roles:
+            if role in self._pids:
+                os.kill(self._pids[role], signal.SIGKILL)
+
     def kill(self, role: Role) -> None:
         if role in self._pids:
             self._cpu_s[role] += self._fork_server.kill(self._pids.pop(role)).cpu_s
@@ -50,8 +56,7 @@ class Supervisor:
 
     def dismiss(self, *kinds: str) -> None:
         roles = [role for role in self._pids if role.kind in kinds]
-        for role in roles:
-            os.kill(self._pids[role], signal.SIGKILL)  # all at once: waiting for each in turn takes seconds
+        self.send_sigkill(roles)
         for role in roles:
             self.kill(role)
 
