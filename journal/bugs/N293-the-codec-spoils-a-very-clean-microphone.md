@@ -1,19 +1,28 @@
 # N293: The codec spoils the plain frames of a very clean microphone
 
-State: open
+State: fixed
 
 Found by: a tester of [O142](O142-a-noise-gate-degraded-most-frames.md)'s fix, with real processes. It is older than that fix.
 
 **How it showed.** In a calm room with `snr_db = 52`, and noise of -86 to -89 dBFS, 58 of 209 checked frames missed the 1 dB promise, by up to 6.5 dB. On virtual time it was 102 of 295. At `snr_db = 40` there was no miss.
 
-**Cause.** It is the system's, and not the checker's. The error of those frames is white, and about 57 dB under the frame at any level. The codec's largest size class holds a band whose rms is 1,024 steps, and for a louder one `encode` takes a coarser step than it was asked for.
-A member notices that, and does not call its signal fine. A head does not look at the step of the frame that it has coded.
+**Cause.** The codec's largest size class holds a band whose rms is 1,024 steps, and for a louder one `encode` took a coarser step than it was asked for. A head did not look at the step of the frame that it had coded.
+And it judged a faint room by its guard's floor alone, which was 16 to 24 dB too high for the first 10 s of a stream that began in speech.
 
-**Fix.** None yet. A fix is left to try, and a trial of it worked: the head marks a plain frame `coarse` if its step is over 1.25 times the reference's floor. That left 4 misses of the 102, and 37% of the frames were degraded where 4% had been, at the same gain.
-The floor must be the one that the reference's node knows, which for another node shows in the step of its signals. By the guard's floor alone, 54 misses were left.
-The rule marked none of 1,839 plain frames in four short real-day rooms. It has not been tried on a whole day, or under faults, where a dropout or a node that has just booted can make the floor seem too low.
-More size classes would spare the degraded frames, as far as a datagram allows, and would change the protocol.
+**Fix.** A block with such a band is coded in two layers, so that only the size of a datagram limits its step. A plain frame is marked `coarse` if its coding and rounding together add over 13% to the noise floor.
+That floor is the lower of the guard's and the one that the reference's node knows. Rooms of 8 nodes and 30 s, on virtual time, before and after; none had a ghost:
 
-**Test.** `tests/node/test_head.py::test_a_plain_frame_is_marked_if_coding_has_cost_it_a_decibel` (an expected failure at 60 dB; it passes at 40).
+| `snr_db`, seed | Misses | `snr_checked` | Degraded, % | Gain, dB | kbps |
+|---|--:|--:|--:|--:|--:|
+| 46, 8502 | 36, 2 | 331, 354 | 7.9, 2.2 | 9.8, 9.9 | 945, 968 |
+| 52, 4292 (the first case) | 102, 5 | 295, 270 | 3.8, 9.6 | 13.1, 13.0 | 879, 884 |
+| 52, 8501 | 105, 2 | 377, 297 | 0.9, 19.5 | 7.6, 9.1 | 896, 901 |
+| 64, 4292 | 83, 0 | 143, 44 | 51, 84 | 13.1, 13.0 | 876, 897 |
 
-**Cost.** None.
+Marking alone had degraded 37% of the first case's frames. The few misses that are left have another cause, at the edges of frames.
+
+**Test.** `tests/node/test_head.py::test_a_loud_vowel_at_a_very_clean_microphone_is_coded_finely_enough_to_go_out_undegraded`, the two after it,
+and `tests/dsp/test_codec.py::test_a_band_that_is_far_above_the_step_does_not_make_the_step_coarser`.
+
+**Cost.** The degraded frames and the airtime of the table. A node that has once been far quieter than its room, as behind a mute switch that hisses, has loud plain frames degraded until its floor has risen again.
+Version 0.3 cannot decode a block of two layers, on the radio or on a disk. Blocks that it coded are read as before.

@@ -35,6 +35,17 @@ def test_silence_and_a_lone_tone_survive() -> None:
     assert abs(decode(encode(tone, 0)) - tone).max() < 1e-2
 
 
+@pytest.mark.parametrize("rms", [0.03, 0.3])
+def test_a_band_that_is_far_above_the_step_does_not_make_the_step_coarser(rms: float) -> None:
+    block = voice_like(1e-3) + rms * np.sin(0.1 * np.arange(BLOCK, dtype=np.float32))
+    coded = encode(block, 5e-5)
+    assert step_of(coded) <= 5e-5
+    assert np.mean((decode(coded) - block) ** 2) == pytest.approx(step_of(coded) ** 2 / 12, rel=0.15)
+    for length in range(1, len(coded) - 4):
+        with contextlib.suppress(ValueError):
+            assert np.isfinite(decode(coded[:length])).all()
+
+
 def test_junk_is_refused_or_decodes_to_something_finite() -> None:
     random = np.random.default_rng(1)
     for _ in range(2000):

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh.dsp import codec
-from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S
+from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S, Floats
 from micmesh.node.head.head import Head
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard
@@ -187,32 +187,64 @@ def test_a_stream_that_is_about_to_change_seats_carries_its_microphone_and_not_i
     assert named[140] > 1 and {named[slot] for slot in range(142, 149)} == {1}
 
 
-TOO_CLEAN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N293: the codec takes a coarser step, unmarked"
-)
+CLEAN_NOISE_RMS = 10 ** (-80 / 20)
 
 
-@pytest.mark.parametrize("snr_db", [40, pytest.param(60, marks=TOO_CLEAN)])
-def test_a_plain_frame_is_marked_if_coding_has_cost_it_a_decibel(
-    snr_db: float, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(TrueTime, "steady", True)
-    noise_rms, samples = 10 ** (-80 / 20), np.arange(130 * BLOCK).reshape(-1, BLOCK)
-    vowel = 2**0.5 * 10 ** (snr_db / 20) * np.sin(2 * np.pi * 330 * samples / RATE_HZ) * (samples >= 110 * BLOCK)
-    mic = (noise_rms * (vowel + np.random.default_rng(0).standard_normal(vowel.shape))).astype(np.float32)
+def coded_plainly(voice: Floats, born_slot: int = 0, noise_rms: float = CLEAN_NOISE_RMS) -> tuple[Frame, float]:
+    """Slot 120's frame, and its error over the noise. `voice` is (130, BLOCK), in units of that noise."""
+    mic = (noise_rms * (voice + np.random.default_rng(0).standard_normal(voice.shape))).astype(np.float32)
     link, floor = BareLink(0), codec.NoiseFloor()
     plans = PlanFollower(link)
     plans.adopt(Plan(1, 0, 1, (Group(100, 0, (0,), head=0),)))
     head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(caution=1e12), floor)
-    for slot, block in enumerate(mic):
+    for block in mic[:born_slot]:
+        floor.update(block)
+    for slot, block in enumerate(mic[born_slot:], born_slot):
         now_s = (slot + 1) * SLOT_S + 0.01
         floor.update(block)
         head.hear(slot, block[None])
         while (now_s := head.step(now_s)) < math.inf:
             pass
     frame = next(it for _, it in link.said() if isinstance(it, Frame) and it.slot == 120)
-    error = codec.decode(frame.coded) - frames_of(mic)[120]
-    assert frame.coarse or error.var() < 0.26 * noise_rms**2
+    return frame, float((codec.decode(frame.coded) - frames_of(mic)[120]).var()) / noise_rms**2
+
+
+def vowel(snr_db: float) -> Floats:
+    samples = np.arange(130 * BLOCK).reshape(-1, BLOCK)
+    return 2**0.5 * 10 ** (snr_db / 20) * np.sin(2 * np.pi * 330 * samples / RATE_HZ) * (samples >= 110 * BLOCK)
+
+
+def hiss(snr_db: float) -> Floats:
+    """With no rumble, which a head would take out."""
+    sound = np.diff(np.random.default_rng(1).standard_normal(130 * BLOCK + 2), 2).reshape(-1, BLOCK)
+    return 10 ** (snr_db / 20) * sound * (np.arange(130) >= 110)[:, None]
+
+
+@pytest.mark.parametrize("snr_db", [40, 60])
+def test_a_loud_vowel_at_a_very_clean_microphone_is_coded_finely_enough_to_go_out_undegraded(
+    snr_db: float, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(TrueTime, "steady", True)
+    frame, error = coded_plainly(vowel(snr_db))
+    assert not frame.coarse and error < 0.26
+
+
+@pytest.mark.parametrize("born_slot", [0, 110])
+@pytest.mark.parametrize(("snr_db", "spoiled"), [(35, False), (55, True)])
+def test_a_plain_frame_is_marked_if_coding_has_cost_it_a_decibel(
+    snr_db: float, spoiled: bool, born_slot: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """No datagram holds a loud hiss finely enough. A stream that is born in it has not heard the floor."""
+    monkeypatch.setattr(TrueTime, "steady", True)
+    frame, error = coded_plainly(hiss(snr_db), born_slot)
+    assert frame.coarse == (error > 0.26) == spoiled
+
+
+def test_a_stream_that_is_born_in_speech_in_a_faint_room_is_marked_before_it_has_heard_a_pause(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(TrueTime, "steady", True)
+    assert coded_plainly(vowel(40), born_slot=110, noise_rms=10 ** (-98 / 20))[0].coarse
 
 
 def frames_with_a_faint_reference(hiss_rms: float, slots: range, every_node: bool = False) -> dict[int, Frame]:

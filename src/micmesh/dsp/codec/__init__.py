@@ -4,6 +4,7 @@ The coding error is white, with the known power step^2 / 12, which a multichanne
 Blocks do not overlap, so coding adds no delay and a lost block does not affect its neighbours.
 
 A block is (BLOCK,) samples. A coded block is one byte that indexes the step, then the entropy coder's words.
+If a band is too loud for the coder at that step, the block has two layers, as `layers.py` says.
 """
 
 import math
@@ -16,11 +17,13 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from micmesh.dsp.codec.codebook import BOOK
+from micmesh.dsp.codec.layers import pack_layers, unpack_layers
 from micmesh.dsp.primitives._samples import pack, unpack
 from micmesh.dsp.primitives.fft import dct, idct
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Samples
 
 MAX_BYTES = 1160  # leaves room in a datagram for a frame's labels
+FINE_STEP_PER_FLOOR = 0.5  # of a fine signal: adds 2% to the microphone's own noise
 
 _LOW_BIN = 100 * 2 * BLOCK // RATE_HZ + 1
 # Sound near the edges of the band counts for less, as it does behind any real filter from 100 Hz to 7 kHz.
@@ -29,6 +32,8 @@ _PASSBAND = np.interp(_BINS_HZ, [100, 140, 6600, 7100], [0, 1, 1, 0]).astype(np.
 _MOST_PAIRED_BYTES = MAX_BYTES // 2 - 2  # two such blocks fit in one frame
 _COARSEST_STEP_PER_RMS = 0.65  # leaves an error of 3.5%, so that the block still sounds like itself
 _STEPS: list[float] = [2.0 ** (index / 4 - 24) for index in range(128)]
+_LAYERED = len(_STEPS)  # is added to the first byte of a block with two layers
+_MOST_LAYERED_INDEX = 126  # a first byte of 255 marks a `framing.pair`
 _MOST_BYTES_SAVED = BLOCK // 32  # by the next coarser step: a quarter of a bit on each coefficient
 
 _Key = TypeVar("_Key")
@@ -46,13 +51,15 @@ def encode(block: Samples, step: float, target_bytes: int = MAX_BYTES) -> bytes:
         coarsest = _index_below(_COARSEST_STEP_PER_RMS * _quieter_half_rms(spectrum))
     index = min(_index_below(step), coarsest)
     while index < len(_STEPS):
-        packed = pack(BOOK, spectrum, _STEPS[index])
+        first, packed = index, pack(BOOK, spectrum, _STEPS[index])
+        if packed is None and target_bytes >= MAX_BYTES and index <= _MOST_LAYERED_INDEX:
+            first, packed = _LAYERED + index, pack_layers(spectrum, _STEPS[index])
         if packed is None:
             index += 1
         elif (excess := 1 + len(packed) - (target_bytes if index < coarsest else most_bytes)) > 0:
             index = max(index + 1, min(index + excess // _MOST_BYTES_SAVED, coarsest))
         else:
-            return bytes([index]) + packed
+            return bytes([first]) + packed
     raise ValueError("not a block of sound")
 
 
@@ -75,16 +82,19 @@ def decode_each(coded_blocks: Mapping[_Key, bytes], dtype: DTypeLike = np.float3
     if not coded_blocks:
         return {}
     spectra = np.zeros((len(coded_blocks), BLOCK), np.float32)
-    valid = [
-        not coded or (coded[0] < len(_STEPS) and unpack(BOOK, coded[1:], step_of(coded), spectrum))
-        for coded, spectrum in zip(coded_blocks.values(), spectra, strict=True)
-    ]
+    valid = [not coded or _unpack(coded, into) for coded, into in zip(coded_blocks.values(), spectra, strict=True)]
     return dict(compress(zip(coded_blocks, idct(spectra.astype(dtype, copy=False)), strict=True), valid))
 
 
 def step_of(coded: bytes) -> float:
     """Infinite for bytes that name none."""
-    return _STEPS[coded[0]] if coded and coded[0] < len(_STEPS) else math.inf
+    return _STEPS[coded[0] % _LAYERED] if coded and coded[0] <= _LAYERED + _MOST_LAYERED_INDEX else math.inf
+
+
+def _unpack(coded: bytes, spectrum: Samples) -> bool:
+    if coded[0] < _LAYERED:
+        return unpack(BOOK, coded[1:], step_of(coded), spectrum)
+    return step_of(coded) < math.inf and unpack_layers(coded[1:], step_of(coded), spectrum)
 
 
 def _quieter_half_rms(spectrum: Samples) -> float:

@@ -11,7 +11,7 @@ _EDGE = 128  # samples
 # In simulated cuts, 99 in 100 of the frames that were spoiled had an end this far above the noise.
 _PLAIN_LOUD, _FILTERED_LOUD = 10 ** (15 / 10), 10 ** (24 / 10)
 _ROUNDING_RMS = 2.0**-15 / 12**0.5  # of a stream's 16 bits: -101 dBFS
-_FAINT_RMS = 2.8 * _ROUNDING_RMS  # at which rounding takes half of the 1 dB
+_NOISE_PER_ERROR = 2.8**2  # in power, at which that error takes half of the 1 dB
 
 
 @dataclass(frozen=True)
@@ -32,8 +32,9 @@ def fragile_ends(decision: GuardDecision) -> tuple[bool, bool]:
     return bool(np.dot(start, start) > most), bool(np.dot(end, end) > most)
 
 
-def is_faint(decision: GuardDecision, floor_rms: float) -> bool:
-    """Whether its microphone has so little noise that rounding to 16 bits would add a good part to it."""
-    if decision.samples is None or floor_rms > _FAINT_RMS:
+def is_faint(decision: GuardDecision, floor_rms: float, step: float = 0.0) -> bool:
+    """Whether its microphone has so little noise that coding at that step, and rounding, add a good part to it."""
+    least_power = _NOISE_PER_ERROR * (_ROUNDING_RMS**2 + step**2 / 12)
+    if decision.samples is None or floor_rms**2 > least_power:
         return False
-    return not decision.filtered or decision.noise_power < _FAINT_RMS**2
+    return not decision.filtered or decision.noise_power < least_power

@@ -117,9 +117,14 @@ class Emitter:
         steps = [codec.step_of(signal.coded) for signal in self._secondhand(group, slot, decision)]
         return replace(decision, step=min(decision.step, *steps or [PLAIN_STEP_PER_FLOOR * self._floor.rms]))
 
-    def _is_coarse(self, group: Group, slot: int, decision: GuardDecision) -> bool:
-        is_fine = all(signal.fine for signal in self._secondhand(group, slot, decision))
-        return not is_fine or is_faint(decision, self._guards[group.track].floor_rms)
+    def _is_coarse(self, group: Group, slot: int, decision: GuardDecision, coded: bytes) -> bool:
+        """Whether coding, here or at the reference, or rounding to 16 bits may have cost the frame its 1 dB."""
+        signals, floor_rms = self._secondhand(group, slot, decision), self._guards[group.track].floor_rms
+        if decision.filtered or decision.samples is None:
+            return is_faint(decision, floor_rms)
+        floors = [codec.step_of(signal.coded) / codec.FINE_STEP_PER_FLOOR for signal in signals]
+        floor_rms = min(floor_rms, max(floors, default=self._floor.rms))  # the reference's node has listened longer
+        return not all(signal.fine for signal in signals) or is_faint(decision, floor_rms, codec.step_of(coded))
 
     def _secondhand(self, group: Group, slot: int, decision: GuardDecision) -> list[Signal]:
         """If the frame is a passthrough of another node, the signals that it was made from."""
@@ -165,5 +170,5 @@ class Emitter:
         used = {group.reference, *(node for node, _ in estimate.channels if decision.filtered)}
         nodes = tuple(node for node in group.nodes if node in used)
         borrowed = tuple(sorted(used - {*nodes}))
-        hints = *fragile_ends(decision), self._is_coarse(group, slot, decision), active_percent
+        hints = *fragile_ends(decision), self._is_coarse(group, slot, decision, coded), active_percent
         return Frame(group.stream, slot, plan.epoch, group.reference, nodes, borrowed, coded, *hints)

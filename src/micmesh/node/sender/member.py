@@ -28,8 +28,7 @@ from micmesh.protocol.rate_control import BITRATE_PROFILES
 from micmesh.protocol.send_schedule import by_rank, signal_offsets_s
 
 _STEP_PER_FLOOR = 0.7
-_FINE_STEP_PER_FLOOR = 0.5  # adds 2% to the microphone's own noise
-_FINE_SLACK = 2  # on that step, for a block too loud to fit a datagram, as a mixing desk's often are: adds 8%
+_FINE_SLACK = 2  # on the fine step, for a block too loud to fit a datagram, as a mixing desk's often are: adds 8%
 _FINE_STEP_PER_RMS = 0.025  # a node that has just booted into a busy room has no estimate of its floor yet
 _UNSETTLED_STEP_PER_RMS = 0.2
 _ONSET_STEP_PER_RMS = 0.8  # of the frame before: an error of 5%
@@ -167,7 +166,7 @@ class Member:
         """A reference codes finely while another node asks, as that head's passthrough is this very signal."""
         if not (self._fine_slots and BITRATE_PROFILES[self._plans.congestion_level].fine_references):
             return self._code(slot, block)
-        step = _FINE_STEP_PER_FLOOR * self.floor.rms
+        step = codec.FINE_STEP_PER_FLOOR * self.floor.rms
         if self._slots_captured < _FLOOR_SETTLING_SLOTS:
             step = min(step, _FINE_STEP_PER_RMS * float(block.std()))
         coded = codec.encode(block, step)
