@@ -670,3 +670,60 @@ def test_a_client_that_resumes_just_after_joining_is_not_taken_back_to_an_older_
         assert epochs == sorted(epochs) and room.recent.groups and epochs[-1] == room.recent.groups.epoch
 
     asyncio.run(story())
+
+
+def joined_before_a_rescue(loop: asyncio.Runner, visitor: Visitor, room: ScriptedRoom) -> None:
+    """The first gateway saved nothing of stream 1. The client comes and goes while the keepers still have it."""
+    room.archive_is_up = room.recovers = False
+    room.begin("1-1")
+    room.advance(37)
+    room.archive_is_up = True
+    room.restart(after_s=8)
+    room.begin("2-2")
+    loop.run(visitor.visit(80))
+    assert seqs(visitor.got, "1-2") and not seqs(visitor.got, "1-1")
+
+
+@pytest.mark.parametrize("knows", [(), ("from",), ("from", "saved", "epoch")])
+@pytest.mark.parametrize("is_rescued", ["while it is back", "while it is away", "by a gateway that it never meets"])
+def test_a_client_that_asked_for_the_whole_history_gets_a_stream_that_is_rescued_after_it_has_resumed(
+    loop: asyncio.Runner, knows: tuple[str, ...], is_rescued: str
+) -> None:
+    visitor = Visitor(room := ScriptedRoom(), *knows)
+    joined_before_a_rescue(loop, visitor, room)
+    room.restart()
+    room.recovers = is_rescued != "while it is back"
+    room.advance(8)
+    if is_rescued == "by a gateway that it never meets":
+        room.restart()
+    room.recovers = True
+    loop.run(visitor.visit(40))
+    assert seqs(visitor.got, "1-1") == saves(visitor.got, "1-1") == [*range(37)]
+
+
+@pytest.mark.parametrize("knows", [(), ("from",), ("from", "saved", "epoch")])
+def test_a_client_that_joined_after_a_rescue_is_not_sent_that_stream_when_it_resumes(
+    loop: asyncio.Runner, knows: tuple[str, ...]
+) -> None:
+    joined_before_a_rescue(loop, Visitor(room := ScriptedRoom()), room)
+    room.recovers = True
+    room.advance(200)
+    first = Visitor(room, from_start=False)
+    loop.run(first.visit(8))
+    room.restart()
+    (second := Visitor(room, *knows)).progress = first.progress
+    loop.run(second.visit(40))
+    assert seqs(second.got, "1-3") and not seqs(first.got + second.got, "1-1")
+
+
+def test_a_client_that_has_left_streams_out_gets_one_that_is_rescued_after_all_of_those(loop: asyncio.Runner) -> None:
+    visitor = Visitor(room := ScriptedRoom())
+    joined_before_a_rescue(loop, visitor, room)
+    for talker in range(3, 40):
+        room.begin(f"{talker}-2")
+        loop.run(visitor.visit(8))
+        room.end(str(talker))
+    assert "forgot" in visitor.progress.query()
+    room.recovers = True
+    loop.run(visitor.visit(20))
+    assert seqs(visitor.got, "1-1") == [*range(37)]

@@ -24,6 +24,7 @@ class Extent(Struct, array_like=True, frozen=True):
     ended: bool = False
     published: int = 0  # frames, as its `end` or a takeover says; the last of them may not be stored
     emitted_from: float = 0.0  # the earliest `emitted_at` that is known of it, or 0
+    rescued_at: float = 0.0  # when a gateway other than its own saved its first frame, or 0
 
     @staticmethod
     def up_to(seq: int, captured_at: float, emitted_from: float = 0.0) -> "Extent":
@@ -48,7 +49,8 @@ class Extent(Struct, array_like=True, frozen=True):
         shorter, longer = (self, other) if self.frames <= other.frames else (other, self)
         ended, published = self.ended or other.ended, max(self.published, other.published)
         emitted_from = min(filter(None, (self.emitted_from, other.emitted_from)), default=0.0)
-        return Extent(shorter.began_at, longer.reached_at, longer.frames, ended, published, emitted_from)
+        rescued_at = max(self.rescued_at, other.rescued_at)
+        return Extent(shorter.began_at, longer.reached_at, longer.frames, ended, published, emitted_from, rescued_at)
 
 
 class Summary(Struct, frozen=True):
@@ -70,6 +72,11 @@ class Summary(Struct, frozen=True):
         groups = other.groups if other.epoch > self.epoch else self.groups
         frameless = tuple(dict.fromkeys(self.frameless + other.frameless))
         return Summary(_latest(self.streams, other.streams), links[-REMEMBERED:], groups, frameless[-REMEMBERED:])
+
+    def with_rescued(self, streams: Iterable[str], at: float) -> "Summary":
+        """The first frames of those streams were saved then."""
+        rescued = {it: replace(self.streams[it], rescued_at=at) for it in streams if it in self.streams}
+        return replace(self, streams=self.streams | rescued)
 
     def after(self, events: Iterable[Event]) -> "Summary":
         streams, links, groups, ends = (
