@@ -386,7 +386,7 @@ Each verdict is by someone who did not make the change, and by reading unless it
 | The stories' nodes kept their date | Weaker, and undone | Room time went back in fewer stories. A power cut now wipes it. |
 | The seeds that `tests/life/safeguards.py` tries first | As strict | Three were run with and without their safeguard. One safeguard now rests on a single seed. |
 | The archivist's meeting is closed; expected failures of G1, X4, N163, O62, O91 and the survey pass | As strict, or stricter | They keep their assertions. |
-| Q10's client resumes when it is dropped (N300) | Marginally weaker, and narrowed since | It may now be dropped only where the folder is restored. The assertions are the same. |
+| Q10's client resumes when it is dropped (N300) | Marginally weaker, and undone since | The test is again as it was, and [the system is mended](bugs/O261-a-restored-proxy-left-a-search-to-lapse.md). |
 | N240's own new test covers only a stream that lags | Narrower, on purpose | A stream that keeps up is deleted as far as the room is saved, which an older test demands. |
 | O142's own new test is an expected failure | Not read by another | Its fix was undone. Its body is the same. |
 | O119's expected failure passes, and names its backup | As strict | Another fix made its seed draw a harmless backup. With the first one it was run, and fails without its own fix. |

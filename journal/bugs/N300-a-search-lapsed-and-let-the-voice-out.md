@@ -12,4 +12,4 @@ Found by: a tester of N262's fix, with real processes.
 
 **Test.** `tests/gateway/test_late_frames.py::test_a_client_that_waits_for_a_search_is_dropped_and_not_served_if_the_proxy_falls_silent`.
 
-**Cost.** If the proxy restarts during a search, the room's clients may have to reconnect once more, with close code 1013.
+**Cost.** If the proxy is silent for 30 s during a search, the room's clients have to reconnect, with close code 1013. One that has only restarted no longer causes that ([O261](O261-a-restored-proxy-left-a-search-to-lapse.md)).

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, nullcontext, suppress
+from contextlib import asynccontextmanager, nullcontext
 from pathlib import Path
 from unittest.mock import AsyncMock, MagicMock, Mock, patch
 
@@ -27,7 +27,7 @@ from micmesh.protocol.messages import ListeningState
 from micmesh.proxy.admission import Admission
 from micmesh.proxy.eraser import Eraser
 from micmesh.proxy.meetings import Meeting
-from micmesh.web.access import DropError, RefusalError
+from micmesh.web.access import RefusalError
 from tests.proxy.virtual_venue import DAY_S, ROOM, VirtualVenue
 
 
@@ -641,11 +641,8 @@ def test_while_an_erasure_waits_no_client_hears_the_talker_in_anothers_stream(ve
 
     async def read() -> None:
         past = Mock(steady_since=-math.inf)
-        while True:
-            feed = Feed(venue.room.recent, past, Cursor.resuming({"from": "702:0"}), venue.room.clock)
-            with suppress(DropError) if "restored" in then else nullcontext():  # it never says that the search is over
-                async for run in feed.runs():
-                    got.extend(it for it in run if isinstance(it, Frame | Gap) and it.stream == "702")
+        async for run in Feed(venue.room.recent, past, Cursor.resuming({"from": "702:0"}), venue.room.clock).runs():
+            got.extend(it for it in run if isinstance(it, Frame | Gap) and it.stream == "702")
 
     async def story() -> None:
         await venue.start_the_proxy()

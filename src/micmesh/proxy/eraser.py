@@ -97,6 +97,10 @@ class Eraser:
             return bool(await self._gateways.ask("PUT", room, "searched", ListeningReport, [*searched], at))
         return True
 
+    def note_stale_searches(self, room: str, spans: Iterable[Tombstone]) -> None:
+        """An earlier start told the gateway of those. Any that this one does not have is ended."""
+        self._searched[room].update(spans)
+
     def _being_searched(self, room: str) -> set[Tombstone]:
         return {Tombstone(one.start, one.stop) for it in self._meetings.unsettled(room) for one in it.searched}
 
