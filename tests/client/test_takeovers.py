@@ -34,7 +34,7 @@ class Replay(Client):
         super().__init__()
         self._events, self._closes = events, closes
 
-    async def events(self, room: str, **_: bool) -> AsyncGenerator[Event, None]:
+    async def events(self, room: str, **_: float) -> AsyncGenerator[Event, None]:
         for event in self._events:
             yield event
         await asyncio.sleep(0 if self._closes else 3600)

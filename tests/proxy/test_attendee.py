@@ -100,7 +100,6 @@ def test_a_new_proxy_follows_deletions_though_nobody_has_read_its_captions(monke
     assert rooms.rooms["aspen"].board.tombstones == [Tombstone(9, 13)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N224: a new recogniser begins at the present")
 def test_a_phrase_that_is_spoken_while_the_proxy_restarts_is_captioned(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -129,6 +128,57 @@ def test_a_phrase_that_is_spoken_while_the_proxy_restarts_is_captioned(
         return await captioned_up_to("3")
 
     assert "2" in asyncio.run(story())
+
+
+@pytest.mark.parametrize("secret", [None, "the venue's secret"])
+def test_a_phrase_that_a_restart_of_the_proxy_cuts_is_captioned_whole_and_no_line_twice_with_the_archive_away(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, secret: str | None
+) -> None:
+    """The talker says 3 s in every 4, and has done so for longer than the gateway's memory."""
+    monkeypatch.chdir(Path(__file__).parents[2])
+    room, recogniser = ScriptedRoom(now=time.time() + 1), "tests.proxy.recognisers:Stopwatch"
+    room.begin("1")
+    room.advance(20 * 64)
+    began_at, lines = room.now, list[tuple[int, str]]()
+
+    def noted_until() -> float:
+        file = tmp_path / "captions.json"
+        return float(json.loads(file.read_text())["aspen"]["ends"].get("1", 0)) if file.exists() else 0
+
+    async def caption(slots: int, phrases: int) -> None:
+        async with (
+            venue(room, secret, state=tmp_path, recogniser=recogniser) as access,
+            aiohttp.ClientSession() as session,
+        ):
+            phone = await session.ws_connect(await feed_url(Client(access.url, secret)))
+            await until_connected(room)
+            room.advance(slots)
+            async with asyncio.timeout(60):
+                while not (lines and lines[-1][0] == phrases - 1):
+                    sent = (await phone.receive_json()).get("lines", [])
+                    lines.extend((round((start - began_at) / 4.096), text) for _, start, text in sent if text)
+                while noted_until() < began_at + 4.096 * (phrases - 1):
+                    await asyncio.sleep(0.01)
+
+    async def story() -> None:
+        await caption(2 * 64 + 24, 2)
+        room.archive_is_up = False
+        room.advance(3 * 64)
+        room.clock = lambda: room.now  # so that a new token is younger than that sound
+        await caption(64, 6)
+
+    asyncio.run(story())
+    assert [(phrase, int(text[0]) >= 3) for phrase, text in lines] == [(phrase, True) for phrase in range(6)]
+
+
+def test_a_phone_drops_an_earlier_proxys_erased_line_though_the_new_one_has_caught_up_on_an_older_phrase() -> None:
+    meeting, board = Meeting("m", "aspen", "Board", 0, 1), CaptionBoard()
+    board.goes_on = True
+    board.add(Caption(10, 19, "2", "a long phrase that the restart cut", True))
+    board.tick(meeting)
+    edition = json.loads(board.snapshot())["edition"]
+    board.tombstones = [Tombstone(12, 14, "1")]
+    assert json.loads(board.tick(meeting) or b"{}").get("edition", edition) != edition
 
 
 def test_eight_talkers_whose_drafts_never_settle_take_under_10_kbps_and_lose_no_line() -> None:

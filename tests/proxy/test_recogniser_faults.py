@@ -13,12 +13,12 @@ import pytest
 from micmesh import vital
 from micmesh.client import Client, supervised
 from micmesh.client.captions import Caption
-from micmesh.client.supervised import caption_the_present
+from micmesh.client.supervised import BACK_S, Sequel, caption_the_present
 from micmesh.common import Samples
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Event
 from micmesh.proxy import captioning, programs
-from tests.gateway.scripted_room import ScriptedRoom, venue
+from tests.gateway.scripted_room import ScriptedRoom, free_access, venue
 from tests.outputs.test_faults import talking
 from tests.proxy.recognisers import script_captions
 
@@ -107,5 +107,34 @@ def test_captions_go_on_though_the_gateway_waits_for_the_archive(monkeypatch: py
                 link.mend()
                 while (await lines.get()).end < back_at:
                     pass
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("since", ["a stream began 80 s ago", "the gateway has restarted"])
+def test_a_recogniser_that_goes_on_from_another_does_not_wait_for_the_archive(
+    monkeypatch: pytest.MonkeyPatch, since: str
+) -> None:
+    monkeypatch.setattr(supervised, "_PAST_AWAITED_S", 1.0 if "restarted" in since else 600.0)
+    monkeypatch.setattr(supervised, "LONGEST_BREAK_S", 600.0)
+    room, access = ScriptedRoom(now=time.time()), free_access()
+    room.begin("1-1")
+    room.advance(round(80 / SLOT_S))
+    room.archive_is_up, back_at = False, room.now
+    if "restarted" in since:
+        room.restart()
+
+    async def talk() -> None:
+        while True:
+            room.advance()
+            await asyncio.sleep(SLOT_S)
+
+    async def story() -> None:
+        follow, lines = partial(Client(access.url).events, "aspen"), asyncio.Queue[Caption]()
+        sequel = Sequel(follow(back_s=BACK_S), {})
+        captions = caption_the_present(follow, lambda _: "words", lines.put_nowait, print, 1, sequel)
+        async with room.serving(access), asyncio.timeout(60), vital.alongside(talk(), captions):
+            while (await lines.get()).end < back_at:
+                pass
 
     asyncio.run(story())

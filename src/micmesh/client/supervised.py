@@ -2,19 +2,29 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import suppress
+from typing import NamedTuple
 
 from micmesh import vital
 from micmesh.client.captions import Caption, caption
 from micmesh.client.live import UnreachableError
 from micmesh.common import Samples
-from micmesh.events import Event
+from micmesh.events import Event, Frame
 
 LONGEST_BREAK_S = 30.0  # that is caught up on. A gateway needs the archive for much more, and that may be away too.
+BACK_S = 40.0  # such a break and the phrase that it cut. A gateway has that in memory, with any stream that was young.
 
+_PAST_AWAITED_S = 5.0  # a gateway that has restarted too needs the archive for it
 _BEAT_EVERY_S = 1.0
 _LONGEST_RECOGNITION_S = 15.0
+
+
+class Sequel(NamedTuple):
+    """What it takes to go on from an earlier recogniser."""
+
+    events: AsyncIterator[Event]  # from `BACK_S` ago
+    shown_until: Mapping[int, float]  # by plan id, where its last line ended
 
 
 async def caption_the_present(
@@ -23,6 +33,7 @@ async def caption_the_present(
     show: Callable[[Caption], None],
     beat: Callable[[], None],
     threads: int,
+    sequel: Sequel | None = None,
 ) -> None:
     """Follows the room afresh after each long break. There is no `beat` while a recognition hangs."""
     began_s: list[float] = []  # of the recognitions that are under way
@@ -41,19 +52,23 @@ async def caption_the_present(
             await asyncio.sleep(_BEAT_EVERY_S)
 
     async with vital.alongside(keep_beating()):
+        events = _until_a_break(sequel.events, _PAST_AWAITED_S) if sequel else _until_a_break(follow())
+        shown_until = sequel.shown_until if sequel else None
         while True:
             with suppress(UnreachableError):
-                return await caption(_until_a_break(follow()), timed, show, threads=threads)
+                return await caption(events, timed, show, threads=threads, shown_until=shown_until)
+            events = _until_a_break(follow())
 
 
-async def _until_a_break(events: AsyncIterator[Event]) -> AsyncIterator[Event]:
+async def _until_a_break(events: AsyncIterator[Event], first_frame_s: float | None = None) -> AsyncIterator[Event]:
     """A gateway that waits for the archive answers pings and sends nothing. In a quiet room, nothing is lost."""
     while True:
         try:
-            async with asyncio.timeout(LONGEST_BREAK_S):
+            async with asyncio.timeout(first_frame_s or LONGEST_BREAK_S):
                 event = await anext(events, None)
         except TimeoutError:
             raise UnreachableError("the room has sent nothing") from None
         if event is None:
             return
+        first_frame_s = None if isinstance(event, Frame) else first_frame_s
         yield event

@@ -5,9 +5,11 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TypeAlias
 
 import msgspec
 
@@ -17,6 +19,7 @@ from micmesh.common import MALFORMED, InputError
 from micmesh.proxy.access_log import AccessLog
 from micmesh.proxy.attendee_process import AttendeeProcess
 from micmesh.proxy.caption_board import TICK_S, Caption, CaptionBoard
+from micmesh.proxy.caption_marks import CaptionMarks
 from micmesh.proxy.meetings import Meeting, Meetings
 from micmesh.proxy.programs import Watchdog
 from micmesh.proxy.readers import Readers
@@ -27,6 +30,11 @@ _LOADS_WITHIN_S = 300.0
 _STUCK_S = 15.0
 _DELETIONS_EVERY_S = 2.0
 _HEARTBEAT_S = 2.0  # a browser cannot ping, so only a message shows a page that its connection lives
+
+# Takes a room, and how far each plan id's lines have come if it is to go on from there.
+Recogniser: TypeAlias = Callable[
+    [str, Mapping[int, float] | None], AbstractAsyncContextManager[asyncio.subprocess.Process]
+]
 
 _log = logging.getLogger(__name__)
 
@@ -46,13 +54,15 @@ class Captioning:
         self,
         rooms: Iterable[str],
         meetings: Meetings,
-        recogniser: Callable[[str], AbstractAsyncContextManager[asyncio.subprocess.Process]],
+        recogniser: Recogniser,
         attendees: AttendeeProcess,
         access_log: AccessLog,
         archive: Servers,
         is_in_effect: Callable[[Meeting], bool],
         is_code_unsure: Callable[[Meeting], bool],
+        marks_file: Path | None = None,
     ) -> None:
+        self._marks = CaptionMarks(marks_file)
         self._is_code_unsure = is_code_unsure
         self._is_in_effect = is_in_effect
         self.rooms = {room: RoomCaptions() for room in rooms}
@@ -69,10 +79,29 @@ class Captioning:
 
     async def run(self) -> None:
         chores = [chore(room) for room in self.rooms for chore in (self._recognise_when_read, self._follow_deletions)]
-        async with vital.alongside(self._attendees.run(), *chores):
+        async with vital.alongside(self._attendees.run(), self._marks.keep_saving(), *chores):
             while True:
                 self._attendees.publish({room: await self._tick(room) for room in self.rooms})
+                for room in self.rooms:
+                    self._mark(room)
                 await asyncio.sleep(TICK_S)
+
+    def _mark(self, name: str) -> None:
+        """After a restart the marks wait for the first reader."""
+        room, meeting = self.rooms[name], self._meetings.current(name)
+        if meeting and room.board.just_sent:
+            self._marks.note(name, meeting.id, room.board.just_sent)
+        elif meeting is None or (room.read_at_s > -math.inf and not self.is_running(name)):
+            self._marks.forget(name)
+
+    def _going_on_from(self, name: str) -> Mapping[int, float] | None:
+        """For a recogniser that is about to start. A meeting's first begins at the present."""
+        if (meeting := self._meetings.current(name)) is None:
+            return None
+        ends = self._marks.of(name, meeting.id)
+        self._marks.note(name, meeting.id, ())
+        self.rooms[name].board.goes_on |= ends is not None
+        return ends
 
     async def _tick(self, name: str) -> tuple[str | None, bytes | None, bytes, bool]:
         room, meeting, attendees = self.rooms[name], self._meetings.current(name), self._attendees.readers.get(name, 0)
@@ -116,7 +145,7 @@ class Captioning:
         room = self.rooms[name]
         while True:
             try:
-                async with self._recogniser(name) as process:
+                async with self._recogniser(name, self._going_on_from(name)) as process:
                     await _read(process, room)
                     problem = f"exit status {status}" if (status := await process.wait()) else ""
             except (OSError, ValueError) as error:  # it cannot be started, or has printed an endless line

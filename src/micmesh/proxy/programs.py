@@ -10,6 +10,8 @@ from asyncio.subprocess import DEVNULL, PIPE, Process
 from collections.abc import AsyncIterator, Mapping, Sequence
 from typing import Any
 
+from msgspec.structs import replace
+
 from micmesh.orphans import PARENT_PID
 from micmesh.proxy import tokens
 
@@ -68,8 +70,9 @@ class ChildClients:
         self._url = "http://{}:{}".format(*listener.getsockname())
 
     def start(
-        self, command: str, room: str, options: Sequence[str], niceness: int
+        self, command: str, room: str, options: Sequence[str], niceness: int, back_s: float = 0.0
     ) -> contextlib.AbstractAsyncContextManager[Process]:
-        token = self._secret and tokens.issue(self._secret, f"the proxy's {command}", "audio", room, _TOKEN_S)
+        grant = tokens.new_grant(f"the proxy's {command}", "audio", room, _TOKEN_S)
+        token = self._secret and tokens.signed(self._secret, replace(grant, back_s=back_s))
         words = [*MICMESH, command, "--url", self._url, *options, "--", room]
         return child(words, {"MICMESH_TOKEN": token or ""}, niceness)

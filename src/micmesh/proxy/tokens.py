@@ -31,6 +31,7 @@ class Grant(Struct, frozen=True, omit_defaults=True):
     id: str = field(name="jti")  # by which it is logged and revoked
     via: tuple[str, ...] = ()  # the ids of the token that made it, of the one that made that, and so on
     ahead_s: Leads = field(name="ahd", default=())  # each room's clock, of the one that dated it
+    back_s: float = field(name="bck", default=0.0)  # of sound from before its issue, for the proxy's recogniser
 
     @property
     def roles(self) -> set[Role]:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from micmesh.archive.summary import Record
 from micmesh.events import Frame, Gap, Saved
-from micmesh.gateway.api.cursor import YOUNG_S
+from micmesh.gateway.api.bookmark import YOUNG_S
 from micmesh.gateway.api.recent import SEARCH_POLL_S, Recent
 
 _PATIENCE_S = 15.0  # after the last such frame; a search that can end takes less
