@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from micmesh.dsp.codec.framing import passthrough_frame
+from micmesh.dsp.codec.framing import Passthrough
 from micmesh.dsp.guard import Guard
 from micmesh.dsp.mwf.desk import DeskFeed
 from micmesh.dsp.mwf.estimate import Estimate
@@ -81,4 +81,5 @@ def test_the_desk_is_its_holders_stream_until_somebody_else_speaks(
     assert estimates[2] is in_room
     sent = guard.decide(estimates[HOLDER]).samples
     assert (sent is not None) == is_sent
-    assert sent is None or np.array_equal(sent, passthrough_frame(*blocks[-2:]))
+    *_, desks = map(Passthrough().frame, np.hstack([blocks[:-1], blocks[1:]]))
+    assert desks is not None and (sent is None or np.array_equal(sent, desks))

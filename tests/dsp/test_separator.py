@@ -5,11 +5,12 @@ from functools import cache
 
 import numpy as np
 import pytest
+from scipy.signal import butter, sosfiltfilt
 
 from micmesh.dsp.mwf.estimate import Channel, Estimate
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.stft import OVERLAP, analyse, synthesise
-from micmesh.dsp.primitives.units import BLOCK, Samples
+from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Samples
 from tests.dsp.toy_room import LATE, SLOTS, Room, frames_of, room
 
 
@@ -51,6 +52,29 @@ def gain_db(estimates: list[Estimate], scene: Room, slots: slice = LATE) -> floa
 @cache
 def undisturbed() -> list[Estimate]:
     return run(room().mics)
+
+
+def passthrough_error_db(lowest_hz: float) -> float:
+    """Above that frequency, over a deep voice that stops and starts."""
+    samples = np.arange(20 * BLOCK)
+    voice = np.sin(2 * np.pi * 93 * samples / RATE_HZ) * np.sin(2 * np.pi * 2.3 * samples / RATE_HZ) ** 2
+    blocks, separator = voice.astype(np.float32).reshape(-1, BLOCK), Separator()
+    separator.arrange(channels(1), references(1), [100])
+    plain = np.concatenate([separator.push({(0, 0): block}, {})[100].voice for block in blocks][1:])
+    error = sosfiltfilt(
+        butter(4, lowest_hz, "highpass", fs=RATE_HZ, output="sos"), plain - frames_of(blocks)[:-1].ravel()
+    )
+    return float(10 * np.log10(error[2 * BLOCK : -2 * BLOCK].var() / voice.var()))
+
+
+def test_a_passthrough_of_a_deep_voice_has_no_click_between_its_frames() -> None:
+    assert passthrough_error_db(300) < -75
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O240: the rumble is estimated from two blocks")
+def test_a_passthrough_of_a_deep_voice_is_exact_enough_for_any_microphone() -> None:
+    """A datagram holds such a frame finely enough for a microphone with 65 dB of SNR."""
+    assert passthrough_error_db(100) < -71
 
 
 def test_the_transform_gives_back_a_tone_exactly() -> None:

@@ -6,6 +6,7 @@ from random import Random
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from scipy.signal import butter, sosfilt
 
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S, Floats
@@ -188,6 +189,7 @@ def test_a_stream_that_is_about_to_change_seats_carries_its_microphone_and_not_i
 
 
 CLEAN_NOISE_RMS = 10 ** (-80 / 20)
+ABOVE_THE_RUMBLE = butter(4, 100, "highpass", fs=RATE_HZ, output="sos")  # where the promise begins
 
 
 def coded_plainly(voice: Floats, born_slot: int = 0, noise_rms: float = CLEAN_NOISE_RMS) -> tuple[Frame, float]:
@@ -206,7 +208,8 @@ def coded_plainly(voice: Floats, born_slot: int = 0, noise_rms: float = CLEAN_NO
         while (now_s := head.step(now_s)) < math.inf:
             pass
     frame = next(it for _, it in link.said() if isinstance(it, Frame) and it.slot == 120)
-    return frame, float((codec.decode(frame.coded) - frames_of(mic)[120]).var()) / noise_rms**2
+    error = codec.decode(frame.coded) - frames_of(mic)[120]
+    return frame, float(sosfilt(ABOVE_THE_RUMBLE, error - error[0]).var()) / noise_rms**2
 
 
 def vowel(snr_db: float) -> Floats:

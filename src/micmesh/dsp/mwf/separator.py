@@ -7,7 +7,7 @@ from typing import TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from micmesh.dsp.codec.framing import passthrough_frame
+from micmesh.dsp.codec.framing import Passthrough
 from micmesh.dsp.danse import GROUP_APERTURE
 from micmesh.dsp.mwf.dropouts import Dropouts
 from micmesh.dsp.mwf.estimate import GROUP_MIC, UNJUDGED, Channel, Estimate, Outlook
@@ -32,6 +32,7 @@ class _Output:
     """A wanted stream, for as long as it keeps its reference."""
 
     features: RiskFeatures = field(default_factory=RiskFeatures)
+    passthrough: Passthrough = field(default_factory=Passthrough)
     tail: Samples | None = None  # what the last window gives to the next frame; None if it was not filtered
     channels: frozenset[Channel] = frozenset()  # that shaped the tail
     tracked_slots: int = 0  # for which the tracker's last hearing is still news
@@ -133,7 +134,7 @@ class Separator:
         if slots > 0:
             self._windows.clear()
             for output in self._outputs.values():
-                output.tail = None
+                output.tail, output.passthrough = None, Passthrough()
 
     def forget(self, stream: int) -> None:
         """Drops a talker and all that was learned of it. The next `arrange` may bring it back."""
@@ -228,4 +229,4 @@ class Separator:
 
     def _plain(self, stream: int) -> Samples | None:
         window = self._windows.whole(self._channels.index(self._talkers[stream]))
-        return None if window is None else passthrough_frame(window[:BLOCK], window[BLOCK:])
+        return self._outputs[stream].passthrough.frame(window)
