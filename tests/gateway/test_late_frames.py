@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncGenerator
+from contextlib import AsyncExitStack
 from pathlib import Path
 from unittest.mock import patch
 
@@ -16,6 +17,7 @@ from micmesh.events import Event, Frame, Gap, Saved, from_message, to_message
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
 from micmesh.gateway.api.late_frames import LateFrames
+from micmesh.gateway.api.live import LiveApi
 from micmesh.gateway.api.recent import Recent
 from micmesh.tombstones import Tombstone
 from micmesh.web.access import DropError
@@ -196,3 +198,38 @@ def test_a_client_that_had_kept_up_goes_on_while_an_erasure_waits_and_one_that_w
 def test_a_client_that_waits_for_a_search_is_dropped_and_not_served_if_the_proxy_falls_silent(tmp_path: Path) -> None:
     with pytest.raises(DropError, match="how an erasure ended"):
         resumed_while_an_erasure_waits(tmp_path, 250, 35)
+
+
+@pytest.mark.parametrize(("reader", "held_s"), [("pcm", 0.1), ("pcm", 3), ("pcm", 13), ("events", 3), ("events", 13)])
+@pytest.mark.parametrize("came", ["before", "meanwhile"])
+def test_a_frame_that_was_held_while_a_talker_was_erased_does_not_make_a_listener_wait_for_the_archive(
+    tmp_path: Path, reader: str, held_s: float, came: str
+) -> None:
+    """A gateway that cannot reach its keepers publishes a frame only some time after its `emitted_at`."""
+    room, got = ScriptedRoom(), list[object]()
+    room.begin("702")
+    room.advance(300)
+    api = LiveApi(room.name, room.recent, room.monitor, room, lambda: room.now, room.clear)
+
+    async def read() -> None:
+        async for run in api._stream_audio("702", 0) if reader == "pcm" else api._events(None, lambda _: 0):
+            got.extend(it for it in run if isinstance(it, Frame | bytes))
+
+    async def story() -> None:
+        async with AsyncExitStack() as stack:
+            if came == "before":
+                await stack.enter_async_context(vital.alongside(read()))
+                await asyncio.sleep(1)
+            room.archive_is_up, room.now = False, room.now + SLOT_S
+            held = room._next_frame("702", degraded=False)
+            room.recent.note_a_search([Tombstone(0, room.now - 0.15)], room.now)
+            room.now += held_s
+            if came == "meanwhile":
+                await stack.enter_async_context(vital.alongside(read()))
+                await asyncio.sleep(1)
+            room.recent.extend([held], room.now)
+            room.advance(3)
+            await asyncio.sleep(1)
+
+    VirtualVenue(tmp_path).play(story)
+    assert len(got) == 3 + (came == "before" and held_s < 1)

@@ -12,6 +12,7 @@ from micmesh.gateway.api.recent import SEARCH_POLL_S, Recent
 
 _PATIENCE_S = 15.0  # after the last such frame; a search that can end takes less
 _JUST_NOW_S = YOUNG_S + 1
+_HELD_S = 1.0  # from `emitted_at` to publication, which waits for the lease or the archive
 _FIRST_ANSWER_S = 4.0  # a new gateway has heard from the archive by then, unless that is away
 
 
@@ -45,15 +46,17 @@ class LateFrames:
     def _unsure(self, entries: list[Record], is_owed: Callable[[Frame], bool] | None) -> dict[tuple[str, int], Gap]:
         if not self._recent.is_searching(self._unix_s()):
             return {}
-        frames = [it for _, it in entries if isinstance(it, Frame)]
-        late = [it for it in frames if it.emitted_at >= self._asked_at and self._is_late(it)]
-        earlier = [it for it in frames if it.emitted_at < self._asked_at and is_owed and is_owed(it)]
+        own = self._recent.own_streams  # an earlier gateway's frame is dated here by its rescue
+        frames = [(at if it.stream in own else it.emitted_at, it) for at, it in entries if isinstance(it, Frame)]
+        late = [it for at, it in frames if at >= self._asked_at and self._is_late(it, at)]
+        earlier = [it for at, it in frames if at < self._asked_at and is_owed and is_owed(it)]
         wants_history = self._recent.searched_of(it for it in earlier if it.emitted_at < self._asked_at - _JUST_NOW_S)
         return {} if wants_history else self._recent.searched_of([*earlier, *late])
 
-    def _is_late(self, frame: Frame) -> bool:
-        """Once it has waited, no frame is live to this client."""
-        return self._has_waited or self._recent.is_fetched(frame)
+    def _is_late(self, frame: Frame, published_at: float) -> bool:
+        """Once it has waited, no frame is live to this client. Nor is one that the gateway has held back."""
+        was_held = frame.emitted_at < max(self._asked_at, published_at - _HELD_S)
+        return self._has_waited or was_held or self._recent.is_fetched(frame)
 
     def _may_end_soon(self) -> bool:
         recent, now = self._recent, self._unix_s()
