@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncGenerator
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, nullcontext, suppress
 from pathlib import Path
 from unittest.mock import patch
 
@@ -233,3 +233,52 @@ def test_a_frame_that_was_held_while_a_talker_was_erased_does_not_make_a_listene
 
     VirtualVenue(tmp_path).play(story)
     assert len(got) == 3 + (came == "before" and held_s < 1)
+
+
+@pytest.mark.parametrize("meanwhile", ["erased", "searched for", "expired", "another time is erased"])
+def test_a_slow_reader_is_sent_no_more_of_a_page_that_is_erased_while_it_is_being_sent(meanwhile: str) -> None:
+    room, got = ScriptedRoom(), list[Event]()
+    room.begin("702")
+    room.advance(1500)
+    room.restart()
+    api = LiveApi(room.name, room.recent, room.monitor, room, lambda: room.now, room.clear)
+    order = Tombstone(0, room.now, why="expired" if meanwhile == "expired" else "deleted")
+
+    async def story() -> None:
+        async for run in api._events(Cursor.resuming({"from": ""}), lambda _: 0):
+            for event in run:
+                got.append(event)
+                if isinstance(event, Frame) and event.seq == 10:
+                    if meanwhile == "searched for":
+                        room.recent.note_a_search([order], room.now)
+                    else:
+                        room.recent.erase([Tombstone(1, 2) if "another" in meanwhile else order])
+                if isinstance(event, Frame | Gap) and sum(isinstance(it, Frame | Gap) for it in got) == 20:
+                    return
+
+    with pytest.raises(DropError) if meanwhile in ("searched for", "expired") else nullcontext():
+        asyncio.run(story())
+    assert [it.seq for it in got if isinstance(it, Frame)] == [*range(20 if "another" in meanwhile else 11)]
+
+
+def test_history_that_expires_while_it_waits_for_a_search_is_not_sent(tmp_path: Path) -> None:
+    room, got = ScriptedRoom(), list[Event]()
+    room.begin("702")
+    room.advance(1500)
+    room.restart()
+    room.recent.note_a_search([span := Tombstone(0, room.now)], room.now)
+
+    async def read() -> None:
+        with suppress(DropError):
+            async for run in Feed(room.recent, room, Cursor.resuming({"from": ""}), lambda: room.now).runs():
+                got.extend(run)
+
+    async def story() -> None:
+        async with vital.alongside(read()):
+            await asyncio.sleep(1)
+            room.delete([Tombstone(0, room.now, why="expired")])
+            room.recent.note_a_search([span], float("-inf"))
+            await asyncio.sleep(2)
+
+    VirtualVenue(tmp_path).play(story)
+    assert not any(isinstance(it, Frame) for it in got)

@@ -1,7 +1,7 @@
 """Turns one client's events into the clear signal's, for `?signal=clear`."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Callable, Iterable
 from contextlib import aclosing, suppress
 
 from micmesh.events import Event, Frame, Saved
@@ -10,7 +10,7 @@ from micmesh.protocol.timing import CLEAR_DUE_S
 
 
 async def clear_runs(
-    runs: AsyncGenerator[list[Event], None], clear: ClearFrames, unix_s: Callable[[], float]
+    runs: AsyncGenerator[Iterable[Event], None], clear: ClearFrames, unix_s: Callable[[], float]
 ) -> AsyncGenerator[list[Event], None]:
     """Events keep their order, so each waits for the frame before it. None waits past its own deadline."""
     arrival = asyncio.Event()

@@ -110,11 +110,11 @@ class LiveApi:
 
     async def _events(
         self, cursor: Cursor | None, history_from: Callable[[str], float]
-    ) -> AsyncGenerator[list[Event], None]:
+    ) -> AsyncGenerator[Iterable[Event], None]:
         limit = HistoryLimit(history_from)
         async with aclosing(Feed(self._recent, self._past, cursor, self._unix_s).runs()) as runs:
             async for run in runs:
-                yield limit.applied_to(run)
+                yield self._recent.as_they_leave(limit.applied_to(run), self._unix_s)
 
     async def _stream_audio(self, stream: str, history_from: float) -> Messages:
         """A stream that is being published late may be of an earlier meeting."""

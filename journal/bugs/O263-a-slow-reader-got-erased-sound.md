@@ -1,0 +1,16 @@
+# O263: A slow reader of history got sound that had been erased, or had expired
+
+State: fixed
+
+Found by: two leads in [the attacks](../attacks.md). In one, a client got erased frames up to 7 s after the order.
+
+**How it showed.** In a scripted room, a client that was being sent a page got all the rest of it after an erasure, which breaks P63. One that waited for a search got sound that had expired meanwhile.
+
+**Cause.** A page of 15 s was checked once, and then written for up to 10 s. Expiry was left to the archive, which had been read before.
+
+**Fix.** After any order, the rest of a run is checked again before its next event leaves. What is erased becomes a gap. If some of it has expired or is to be searched, the client is closed with 1013, and resumes.
+What had been written to the socket before the order still arrives.
+
+**Test.** `tests/gateway/test_late_frames.py::test_a_slow_reader_is_sent_no_more_of_a_page_that_is_erased_while_it_is_being_sent` and `test_history_that_expires_while_it_waits_for_a_search_is_not_sent`.
+
+**Cost.** Such a client reconnects once.
