@@ -91,7 +91,7 @@ def margins_db(stream: list[Placed], talker: int, truth: Truth) -> Iterator[tupl
     mean_power = [float(np.mean(image[turns] ** 2)) for image in truth.images[talker]]
     for placed in stream:
         frame = placed.frame
-        if frame.degraded or not _in_the_run(placed, truth) or not turns[placed.span].all():
+        if frame.degraded or not _in_the_run(placed, truth) or not turns[placed.span][frame.samples // 2]:
             continue
         image = placed.sample(truth.images[talker, frame.reference])
         if energy(image) / len(image) >= mean_power[frame.reference] / 100:

@@ -101,12 +101,15 @@ def _recorded(frame: Frame, times: NDArray[np.float64], truth: Truth) -> Sound:
     return _interpolate(truth.recordings[frame.reference], times) * any(frame.pcm)
 
 
-def talker_of(stream: list[Placed], truth: Truth) -> int | None:
-    """The talker whose image explains most of the stream's energy, if that is a third or more."""
+def talker_of(stream: list[Placed], truth: Truth, with_silence: bool = False) -> int | None:
+    """The talker whose image explains most of the stream's energy, if that is a third or more.
+
+    `with_silence` counts it against a talker that their speech is missing from the silent frames.
+    """
     products, powers = np.zeros(len(truth.images)), np.full(len(truth.images), 1e-20)
     for placed in stream:
         images = truth.images[:, placed.frame.reference, placed.span]
-        if any(placed.frame.pcm) and images.shape[1] == len(placed.sound):
+        if (with_silence or any(placed.frame.pcm)) and images.shape[1] == len(placed.sound):
             products += images @ placed.sound
             powers += np.sum(images**2, axis=1)
     explained = products**2 / powers / sum(energy(placed.sound) for placed in stream)

@@ -64,8 +64,10 @@ def judge(record: Record, truth: Truth) -> Verdict:
             told[name] = talker
         if (own := _filtered_talker(stream, truth)) is not None:
             filtered_for[name] = own
-        if promised is not None and promised != talker:  # it answers for both, and a frame counts by its worse margin
-            both = sorted([*margins, *hearing.margins_db(stream, promised, truth)], key=lambda it: -it[1])
+        second = _talker_with_silence(stream, promised if name in joined else None, record, truth)
+        for other in (it for it in {promised, second} if it is not None and it != talker):
+            # It answers for each of them, and a frame counts by its worst margin.
+            both = sorted([*margins, *hearing.margins_db(stream, other, truth)], key=lambda it: -it[1])
             margins = list({placed.frame.seq: (placed, margin_db) for placed, margin_db in both}.values())
         snr_checked += len(margins)
         breaches += hearing.check_continuity(stream, truth)
@@ -142,7 +144,9 @@ def _promised_talkers(streams: dict[str, list[Placed]], record: Record, truth: T
     return {name: talkers[chain] for name, chain in chains.items()}
 
 
-def _carried_talker(stream: list[Placed], promised: int, record: Record, truth: Truth) -> int | None:
+def _carried_talker(
+    stream: list[Placed], promised: int, record: Record, truth: Truth, with_silence: bool = False
+) -> int | None:
     """Whose a stream is by all its sound, less the fallbacks that promise 3 demands of the promised talker's stream."""
     edges = np.arange(0, truth.mics.shape[1], _BLOCK)
     spoken = np.flatnonzero(np.logical_and.reduceat(truth.in_turn[promised], edges))
@@ -157,7 +161,15 @@ def _carried_talker(stream: list[Placed], promised: int, record: Record, truth: 
         return bool(heard[placed.frame.reference] >= _NEAR_BEST * heard[list(living)].max(initial=0))
 
     chosen = [placed for placed in stream if not is_demanded(placed)]
-    return talker_of(chosen, truth) if chosen else None
+    return talker_of(chosen, truth, with_silence) if chosen else None
+
+
+def _talker_with_silence(stream: list[Placed], promised: int | None, record: Record, truth: Truth) -> int | None:
+    """Whose a stream is if its silent frames count too, unless that rests on the fallbacks of its chain's talker."""
+    talker = talker_of(stream, truth, with_silence=True)
+    if promised is None or talker in (None, promised):
+        return talker
+    return talker if talker == _carried_talker(stream, promised, record, truth, with_silence=True) else None
 
 
 def _filtered_talker(stream: list[Placed], truth: Truth) -> int | None:

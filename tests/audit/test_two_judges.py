@@ -14,7 +14,6 @@ from tests.check.made_up import Draft, MadeUpRun, drafts, fault, small_room
 from tests.check.test_takeovers import link, named
 
 SAMPLES, FRAME_S = 1024, 0.064
-DIFFER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N291: only one of them counts silent frames")
 
 
 def truth_of(scene: Scene) -> Truth:
@@ -33,7 +32,7 @@ def as_recorded(it: Draft) -> Frame:
     return Frame(*labels, *times_s, active=0.5, audio=to_pcm16(it.waveform.astype(np.float32)).tobytes())
 
 
-@pytest.mark.parametrize("leaked", [0, pytest.param(1, marks=DIFFER)])
+@pytest.mark.parametrize("leaked", [0, 1, 10, 60])
 def test_both_judges_count_the_same_misses_of_a_successor_that_is_all_but_silent(leaked: int, tmp_path: Path) -> None:
     """Talker 0's stream is taken over after their last turn. It leaks so many plain frames of the neighbour's turn."""
     scene = small_room(20, talkers=2, at_once=1, snr_db=45)
@@ -52,3 +51,24 @@ def test_both_judges_count_the_same_misses_of_a_successor_that_is_all_but_silent
     live = Reading("steady", recorded, [link("1", "0") | {"received_at": at_s}])
     breaches = judge(Record(0.0, [live], Reading("archive", recorded), [], [], []), truth).breaches
     assert sum(it.promise == "never_worse" for it in breaches) == run.report(tmp_path)["snr_violations"]
+
+
+@pytest.mark.parametrize("is_mixed", [False, True])
+def test_both_judges_hold_a_stream_to_the_talker_whom_it_mostly_mutes(is_mixed: bool, tmp_path: Path) -> None:
+    """The stream has a few loud frames of talker 0. A mixed one also has all of talker 1, at somewhat less energy."""
+    scene = small_room(20, talkers=2, at_once=1, snr_db=45)
+    truth, frames = truth_of(scene), drafts(scene, 0, quieter_db=40)
+    voices = np.array(
+        [[it.waveform for it in drafts(scene, t, quieter_db=40, node=frames[0].reference)] for t in (0, 1)]
+    )
+    spoken = np.flatnonzero(truth.in_turn[0, ::SAMPLES])
+    few = voices[0] * np.isin(np.arange(len(frames)), spoken[10:20])[:, None]
+    other = is_mixed * voices[1] * np.sqrt(0.7 * np.square(few).sum() / np.square(voices[1]).sum())
+    other[spoken] = 0
+    for frame, waveform in zip(frames, few + other, strict=True):
+        frame.waveform = waveform
+
+    recorded = [as_recorded(it) for it in frames]
+    verdict = judge(Record(0.0, [Reading("steady", recorded, [])], Reading("archive", recorded), [], [], []), truth)
+    misses = sum(it.promise == "never_worse" for it in verdict.breaches)
+    assert misses == MadeUpRun(scene, frames).report(tmp_path)["snr_violations"] > len(spoken) / 2

@@ -1,10 +1,13 @@
-"""Whom the streams that takeovers join answer for, under the third and the fourth promise.
+"""Whom each stream answers for, under the third and the fourth promise.
+
+A talker's share of a stream can be taken over all its frames, or over those that have sound. By the first, a stream
+that mutes most of its talker's speech is nobody's. So a stream answers for its talker by each reading.
 
 A successor must carry the same talker, and a fallback must carry whoever is speaking. So by all its sound a successor
 that mutes its talker would be nobody's, and one with rightful fallbacks could be a neighbour's.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from functools import cache
 
 import numpy as np
@@ -32,20 +35,33 @@ def answerable(
         sound = sounds[name]
         return sound if sound.talker == talker else measure_against(sound.stream, truth, talker, roughs[name])
 
+    def talker_of(parts: Mapping[str, Mask]) -> int | None:
+        likely = (it for name in parts for it in (sounds[name].talker, *roughs[name].talkers))
+        return _best_talker(likely, lambda it: _share((against(name, it), rows) for name, rows in parts.items()))
+
     measured = {name: [sound] for name, sound in sounds.items()}
+    for name, sound in sounds.items():
+        if (heard := talker_of({name: ~sound.silent})) is not None and heard != sound.talker:
+            measured[name] = [sound] * (sound.talker is not None) + [against(name, heard)]
     for chain in set(joined((it.stream, it.earlier) for it in history.takeovers).values()):
         filtered = {name: _filtered(sounds[name]) for name in sorted(chain & sounds.keys())}
-        if sum(_seconds(sounds[name], rows) for name, rows in filtered.items()) < TELLING_S:
-            continue
-        shares: dict[int, float] = {}
-        for talker in dict.fromkeys(it for name in filtered for it in (sounds[name].talker, *roughs[name].talkers)):
-            if talker is not None and 1 - sum(shares.values()) > max(shares.values(), default=0):
-                shares[talker] = _share((against(name, talker), rows) for name, rows in filtered.items())
-        if shares and shares[promised := max(shares, key=shares.__getitem__)] >= LEAST_SHARE:
-            for own in (sounds[name] for name in filtered if sounds[name].talker != promised):
-                theirs = against(own.stream.id, promised)
-                measured[own.stream.id] = [own, theirs] if _carries_another(own, theirs, truth, damage) else [theirs]
+        is_telling = sum(_seconds(sounds[name], rows) for name, rows in filtered.items()) >= TELLING_S
+        if is_telling and (promised := talker_of(filtered)) is not None:
+            for name in filtered:
+                theirs = against(name, promised)
+                others = (it for it in measured[name] if it.talker != promised)
+                carried = [it for it in others if _carries_another(it, theirs, truth, damage)]
+                measured[name] = [theirs, *carried] if sounds[name].talker == promised else [*carried, theirs]
     return measured
+
+
+def _best_talker(likely: Iterable[int | None], share_of: Callable[[int], float]) -> int | None:
+    """Voices are independent, so the search ends when no other talker can explain more than what is left."""
+    shares: dict[int, float] = {}
+    for talker in dict.fromkeys(likely):
+        if talker is not None and 1 - sum(shares.values()) > max(shares.values(), default=0):
+            shares[talker] = share_of(talker)
+    return max(shares, key=shares.__getitem__) if max(shares.values(), default=0) >= LEAST_SHARE else None
 
 
 def _carries_another(own: Sound, promised: Sound, truth: Truth, damage: Damage) -> bool:
@@ -54,7 +70,9 @@ def _carries_another(own: Sound, promised: Sound, truth: Truth, damage: Damage) 
         return False
     chosen, filtered = ~_rightful_fallbacks(promised, truth, damage), _filtered(own)
     filters_another = _seconds(own, filtered) >= TELLING_S and _share([(promised, filtered)]) < LEAST_SHARE
-    return filters_another or _share([(own, chosen)]) >= max(_share([(promised, chosen)]), LEAST_SHARE)
+    return filters_another or any(
+        _share([(own, rows)]) >= max(_share([(promised, rows)]), LEAST_SHARE) for rows in (chosen, chosen & ~own.silent)
+    )
 
 
 def _rightful_fallbacks(sound: Sound, truth: Truth, damage: Damage) -> Mask:
