@@ -10,7 +10,6 @@ _OLD_DISK_S = 21
 _UNKEPT_S = 1  # from a frame's emission until two keepers must have it
 _BOOT_S = 5  # until a restarted node is expected to record
 _BACK_S = 2  # after a fault, until a gateway reaches its keepers again
-_LEASE_S = 1  # until a gateway can tell that it has lost its keepers
 
 
 def until(fault: Json) -> float:
@@ -66,10 +65,4 @@ def _spells_without_keepers(record: Record) -> Iterator[tuple[float, float]]:
         if fault["target"] == "gateway" and fault["do"] in ("kill", "pause"):
             yield at, at + fault.get("landing_s", 0)
         elif fault["target"] in ("gateway", "radio") or (keepers & struck and len(keepers - out) < 2):
-            yield at, at + _LEASE_S * _has_no_archive(record, at)
-
-
-def _has_no_archive(record: Record, at: float) -> bool:
-    """Whether what a gateway stores about then may fail to reach the archive, or be lost there."""
-    faults = (it for it in record.faults if it["target"] == "archive" and until(it) + _BACK_S > at)
-    return any(it["at"] < at + _BACK_S or it.get("disk", "kept") != "kept" for it in faults)
+            yield at, at

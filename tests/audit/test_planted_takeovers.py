@@ -150,6 +150,12 @@ def test_a_frame_that_left_while_the_kill_was_on_its_way_died_with_the_gateway()
     assert "saved_live_not_archived" in broken(unsaved(taken_over(faults=(kill | {"landing_s": 0.001},)), LAST))
 
 
+def test_a_frame_from_just_after_a_fault_is_not_excused_though_the_archive_was_away() -> None:
+    at = honest_frame(EARLY.start).emitted_at - 0.1
+    away = fault(at, "radio", "radio"), fault(at, "kill", "archive")
+    assert "saved_live_not_archived" in broken(unsaved(taken_over(faults=(*away, KILL, WIPE)), EARLY, 1))
+
+
 def test_a_successor_must_carry_the_same_talker() -> None:
     assert [breach.promise for breach in check_takeovers(taken_over(), {"7": 0, "8": 1})] == ["order_takeover"]
 

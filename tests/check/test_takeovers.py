@@ -175,6 +175,12 @@ def test_frames_that_faults_took_are_counted(tmp_path: Path) -> None:
     assert (report["unsaved_live_frames"], report["takeovers"], report["unlinked_stream_changes"]) == (3, 1, 0)
 
 
+def test_a_frame_from_just_after_a_fault_is_not_excused_though_the_archive_was_away(tmp_path: Path) -> None:
+    away = fault(0.1, 1, "partition", "gateway"), fault(0.1, 1, "kill", "archive", servers=[0, 1, 2])
+    run = unsaved(taken_over(faults=(*away, KILL, wiped(EVERY_NODE))), EARLY)
+    assert run.report(tmp_path)["broken"] == {"saved_live_not_archived": 3}
+
+
 def test_an_archived_frame_is_owed_its_saved(tmp_path: Path) -> None:
     run = MadeUpRun(room(), stream())
     del run.live[2 * 40 + 1]

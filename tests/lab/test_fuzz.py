@@ -260,10 +260,7 @@ def test_the_explorer_is_not_content_with_another_talkers_stream() -> None:
     assert {line.partition(":")[0] for line in verdict.broken} == {"speech_missing"}
 
 
-_CANNOT_TELL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="L13: the second after a fault is excused")
-
-
-@pytest.mark.parametrize("has_an_archive", [True, pytest.param(False, marks=_CANNOT_TELL)])
+@pytest.mark.parametrize("has_an_archive", [True, False])
 def test_the_explorer_excuses_no_frame_from_after_a_gateway_was_cut_off(has_an_archive: bool) -> None:
     away = [] if has_an_archive else [fault_at(1, "pause", "archive", 3, count=3)]
     cut_off = fault_at(1, "partition", "gateway", 3, one_way=True)

@@ -78,16 +78,11 @@ class Damage:
         )
 
     def _exposes_until_s(self, fault: Fault, syncs: NDArray[np.void]) -> float:
-        """A gateway loses its keepers when a fault cuts them off, or a second later if it has no archive."""
+        """A gateway loses its keepers when a fault cuts them off, though it cannot tell at once."""
         if fault.target == "gateway" and fault.stops_process:
             return fault.at_s + fault.landing_s
         out = {node for other in self.faults if other.at_s <= fault.at_s < other.until_s for node in other.nodes}
         keepers = set(syncs["node"][(syncs["at_s"] > fault.at_s - _KEEPER_S) & (syncs["at_s"] <= fault.at_s)])
         takes_keepers = not keepers.isdisjoint(fault.nodes) and len(keepers - out) < 2
         exposes = fault.target == "gateway" or fault.do == "radio" or takes_keepers
-        return fault.at_s + _UNKEPT_S * self._has_no_archive(fault.at_s) if exposes else -np.inf
-
-    def _has_no_archive(self, at_s: float) -> bool:
-        """Whether what a gateway stores about then may fail to reach the archive, or be lost there."""
-        faults = (it for it in self.faults if it.servers and it.until_s + _BOOT_S > at_s)
-        return any(it.at_s < at_s + _BOOT_S or it.disk != "kept" for it in faults)
+        return fault.at_s if exposes else -np.inf

@@ -56,8 +56,6 @@ class Damage:
         self._has_led_blind = False  # an archive server has been away since the last gateway came to lead
         self._gone: set[int] = set()  # dead or cut off for good
         self._exposed: list[Span] = []  # in which a frame may be emitted that never has two keepers
-        self._exposed_without_archive: list[Span] = []  # likewise, and then only the archive can have it
-        self._archive_faults: list[Span] = []
         self._clock_offset_s = self._time_stepped_s = -math.inf
         self._gateway_changed_s = self._led_s = self._archive_harmed_s = -math.inf
 
@@ -98,7 +96,6 @@ class Damage:
         fault, span = strike.fault, Span(strike.at_s, strike.until_s or math.inf)
         destroys = fault.do == "kill" and fault.disk != "kept"
         if strike.room is None:
-            self._archive_faults.append(span)
             with self.harming_servers(strike.victims if destroys else ()):
                 yield
             return
@@ -116,10 +113,8 @@ class Damage:
             self._gateway_changed_s = span.from_s
             if GATEWAY_ID + 1 not in self._world.disks:  # with a standby, it would come back to stand by
                 self._restart, span.is_pending = span, True
-        if on_gateway and fault.do in ("kill", "pause"):
+        if on_gateway or fault.do == "radio" or (keepers.intersection(strike.victims) and len(keepers - out) < 2):
             self._exposed.append(Span(span.from_s - _UNKEPT_S, span.from_s))
-        elif on_gateway or fault.do == "radio" or (keepers.intersection(strike.victims) and len(keepers - out) < 2):
-            self._lose_keepers(span.from_s)
 
     @contextmanager
     def harming_disks(self, stations: Iterable[int]) -> Iterator[None]:
@@ -162,11 +157,7 @@ class Damage:
         emitted_s = frame.emitted_at - STARTED_AT
         if self._gateway_changed_s < emitted_s - 1e-6 or self._holders(frame):
             return False
-        had_no_archive = self._archive_harmed_s >= emitted_s - _BOOT_S or any(
-            it.from_s - _UNKEPT_S < emitted_s < it.until_s + _BOOT_S for it in self._archive_faults
-        )
-        exposed = self._exposed + self._exposed_without_archive * had_no_archive
-        was_unkept = any(it.from_s <= emitted_s <= it.until_s + 1e-6 for it in exposed)
+        was_unkept = any(it.from_s <= emitted_s <= it.until_s + 1e-6 for it in self._exposed)
         was_struck = any(emitted_s < it.until_s + _BOOT_S for it in self.gateway_faults)
         return was_struck and (was_unkept or len(self.synced_by(frame.digest)) >= 2)
 
@@ -196,11 +187,6 @@ class Damage:
 
     def kept_time_since(self, true_s: float) -> bool:
         return self._time_stepped_s < true_s
-
-    def _lose_keepers(self, at_s: float) -> None:
-        """Promise 2 allows the second before. The gateway takes another to tell, in which it needs the archive."""
-        self._exposed.append(Span(at_s - _UNKEPT_S, at_s))
-        self._exposed_without_archive.append(Span(at_s, at_s + _UNKEPT_S))
 
     def _depose(self, at_s: float) -> None:
         """A rival ends a leader when that one hears of it, which is within a second."""
