@@ -306,7 +306,10 @@ class Eraser:
 
     async def _require_saved(self, meeting: Meeting, until: float) -> None:
         """A search takes whatever the archive lacks for the talker's speech, so it waits for what is on its way."""
-        if _is_behind(await self._report(meeting.room), meeting, until):
+        if meeting.room not in self._gateways:
+            if meeting.state == "open" or meeting.is_saving:
+                raise InputError("the room is not on the proxy's command line, and its gateway may have unsaved sound")
+        elif _is_behind(await self._report(meeting.room), meeting, until):
             raise InputError("saving has yet to catch up")
 
     async def _report(self, room: str) -> ListeningReport:
