@@ -1,12 +1,17 @@
 """A room that is taken off the proxy's command line still has its meetings in the proxy's folder."""
 
 import asyncio
+import time
 from pathlib import Path
 from unittest.mock import Mock, patch
 
 import pytest
 
+from micmesh.client import Client
 from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.meetings import Meeting
+from tests.archive.fir import kept_on_disk
+from tests.gateway import scripted_room
 from tests.proxy.virtual_venue import VirtualVenue
 
 
@@ -41,3 +46,34 @@ def test_a_talkers_erasure_does_not_end_the_proxy_when_its_room_is_retired(is_sa
         assert venue.on_disk == venue.whole == {"2-a"}
 
     venue.play(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N441: only its gateway can date a meeting's close")
+def test_a_meeting_that_is_open_when_its_room_is_retired_expires(tmp_path: Path) -> None:
+    venue = VirtualVenue(tmp_path)
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open(days=60 / 86_400, hours=60 / 3600)
+        await venue.speak("1-a")
+        await retire_the_room(venue)
+        await asyncio.sleep(500)
+        assert not venue.on_disk
+
+    venue.play(story)
+
+
+def test_a_retired_room_has_an_alarm_while_its_meeting_is_open_or_in_doubt(tmp_path: Path) -> None:
+    kept_on_disk(
+        tmp_path,
+        Meeting("a1", "open", "Board", time.time() - 60, 30),
+        Meeting("a2", "doubted", "Board", 1000, 30, closed_at=2000),
+        Meeting("a3", "closed", "Board", time.time() - 60, 30, closed_at=time.time() - 30),
+    )
+
+    async def story() -> dict[str, list[str]]:
+        async with scripted_room.venue(scripted_room.ScriptedRoom(), state=tmp_path, lab_opens_at=None) as access:
+            rooms = (await Client(access.url).request("GET", "rooms"))["rooms"]
+            return {it["room"]: it["alarms"] for it in rooms if it["room"] != "aspen"}
+
+    assert asyncio.run(story()) == {"open": ["gateway_down"], "doubted": ["gateway_down", "erasure_held"]}
