@@ -1,0 +1,52 @@
+"""`micmesh host` starts no empty server in the place of a copy, which no erasure would then reach."""
+
+import asyncio
+from argparse import Namespace
+from pathlib import Path
+from unittest.mock import patch
+
+import pytest
+
+from micmesh.commands import host
+from micmesh.common import InputError
+
+HOSTS = "alder,birch,cedar"
+
+
+def refusal(disk: Path, index: int, hosts: str | None, *has: str) -> str | None:
+    """Why the machine at that place does not start, if its disk has those folders."""
+    for name in has:
+        (disk / name).mkdir()
+    machine = host._Host(Namespace(room="main", disk=disk, interface="lo", hosts=hosts, join=False))
+    machine._archive_token = "token"
+    with (
+        patch.object(host, "_index_among", return_value=index),
+        patch.object(host, "holding", side_effect=InterruptedError),
+        patch.object(host._Host, "_certify_the_archive", side_effect=InterruptedError),
+        pytest.raises((InputError, InterruptedError)) as ending,
+    ):
+        asyncio.run(machine._work())
+    return str(ending.value) if ending.type is InputError else None
+
+
+@pytest.mark.parametrize("has", [["archive-2"], ["archive-1", "archive-2"]])
+def test_a_machine_with_a_copy_takes_no_other_place_among_the_hosts(has: list[str], tmp_path: Path) -> None:
+    assert "archive-2" in str(refusal(tmp_path, 1, HOSTS, *has))
+
+
+def test_a_restored_first_machine_does_not_start_an_archive_of_its_own(tmp_path: Path) -> None:
+    assert "--hosts" in str(refusal(tmp_path, 0, None, "proxy"))
+
+
+@pytest.mark.parametrize(
+    ("index", "hosts", "has"),
+    [
+        (1, HOSTS, []),
+        (2, HOSTS, ["archive-2"]),
+        (0, None, []),
+        (0, HOSTS, ["proxy"]),
+        (0, None, ["proxy", "archive-0"]),
+    ],
+)
+def test_a_machine_that_strands_no_copy_starts(index: int, hosts: str | None, has: list[str], tmp_path: Path) -> None:
+    assert refusal(tmp_path, index, hosts, *has) is None
