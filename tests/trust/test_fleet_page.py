@@ -108,6 +108,9 @@ async def visit(page: Browser, url: str, site: Site) -> None:
 
     await page.click("[aria-label='Find lectern']")
     await page.evaluate("""window.confirm = () => true;
+        Object.assign(document.querySelector('[aria-label^="Move table-2"]'), { value: "birch" }).onchange()""")
+    assert await page.evaluate("document.body.textContent.includes('Switch it on in aspen first')")
+    await page.evaluate("""window.confirm = () => true;
         Object.assign(document.querySelector('[aria-label^="Move table-1"]'), { value: "birch" }).onchange()""")
     await site.until("table-1", "birch")
     await page.until("document.querySelectorAll('#members li').length === 2")

@@ -61,7 +61,9 @@ function row({ room, enrols }, node) {
   mover.onchange = () => {
     const to = mover.value;
     mover.value = "";
-    if (mayHear(node, to)) act(`${name} is in ${to}.`, () => move(node, room, to));
+    // Only its old room can hand it over, and the new one may be on another network.
+    if (!node.alive) notify(`${name} is not heard, so it would not learn of the move. Switch it on in ${room} first.`);
+    else if (mayHear(node, to)) act(`${name} is in ${to}.`, () => move(node, room, to));
   };
   revoke.onclick = () =>
     confirm(`Shut ${name} out of ${room}?`) &&
