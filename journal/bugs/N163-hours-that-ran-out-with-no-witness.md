@@ -13,7 +13,7 @@ A person's close or mute at the old proxy did the same, and so did deleting its 
 Any other puts its missed stops in doubt, and makes its meeting a blind span. No erasure of all streams reaches over 10 s beyond the gateway's last answer or sound, so that evidence comes first.
 If the hours run out when no gateway has answered for 10 s, sound from after that close is in doubt in any case.
 
-If the gateway loses its memory before it reaches the archive or the old proxy, and so does every node, nothing is left that could tell of the other proxy.
+If the gateway loses its memory before it reaches the archive or the old proxy, and so does every node, nothing is left that could tell of the other proxy. Since [N351](N351-four-mutes-push-out-the-trace.md), that time is a blind span.
 
 **Test.** `tests/proxy/test_replaced_proxies.py`, and `tests/proxy/test_old_folders.py::test_a_replaced_proxy_that_reaches_only_the_archive_destroys_no_later_meeting`.
 

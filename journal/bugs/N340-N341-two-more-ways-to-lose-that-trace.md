@@ -14,4 +14,4 @@ Found by: a tester of N310's fix, with real processes.
 
 **Cost.** A missed stop may be erased 5 s later. Each node may send one more datagram as a meeting opens.
 
-Nothing can tell of the other proxy if no node that obeyed it reaches a new leader within those 5 s, as [N163](N163-hours-that-ran-out-with-no-witness.md) says of nodes that forget. Three testers in turn have broken this class of fix.
+Since [N351](N351-four-mutes-push-out-the-trace.md), the meeting is spared even if no node that obeyed the other proxy reaches a new leader within those 5 s.

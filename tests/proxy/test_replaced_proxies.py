@@ -2,7 +2,8 @@
 
 import asyncio
 from pathlib import Path
-from unittest.mock import AsyncMock, patch
+from random import Random
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -13,13 +14,21 @@ from micmesh.archive.register import last_deferred
 from micmesh.archive.writer import Writer
 from micmesh.common import InputError
 from micmesh.gateway.stamps import listening_stamp
+from micmesh.gateway.terms import next_term
 from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.node.listening import ListeningGate
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import ListeningReply, ListeningState
+from micmesh.protocol.messages import Listening, ListeningReply, ListeningState
+from micmesh.protocol.messages.listening import MOST_OVERHEARD
+from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.proxy.eraser import Eraser
+from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings import Meeting
+from micmesh.proxy.witnesses import Witnesses
+from micmesh.terms import every_stream_of
 from micmesh.web.access import RefusalError
+from micmesh.web.status import ListeningReport
 from tests.proxy.virtual_venue import ROOM, VirtualVenue
 
 
@@ -212,13 +221,134 @@ def test_a_gateway_shows_another_proxys_close_whatever_it_held_before(
     venue.play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N351: a gateway keeps only its last four revisions")
 def test_a_gateway_shows_another_proxys_close_after_many_later_stops(venue: VirtualVenue) -> None:
     listening, now = venue.room.listening, venue.clock("gateway")
     for revision in range(10, 30):
         listening.set(ListeningState(revision, "own", now, now), now)
     listening.overhear(ListeningState(9, "", now - 20, now - 10), now)
     assert 9 in listening.overheard
+
+
+def test_a_trace_that_any_number_of_mutes_has_pushed_out_still_saves_the_meeting(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        with patch.object(venue.room, "store"):
+            meeting = await replace_in_a_meeting(venue)
+        for _ in range(MOST_OVERHEARD):
+            venue.meetings.mute(meeting)
+            venue.room.listening.set(meeting.listening, venue.clock("gateway"))
+            venue.meetings.unmute(meeting)
+            venue.room.listening.set(meeting.listening, venue.clock("gateway"))
+        venue.room.store()
+        venue.gateway_answers = True
+        go_on(venue)
+        await venue.switch("close")
+        assert await venue.delete(meeting.id) == 409
+        assert "702" in venue.whole and venue.troubles
+
+    venue.play(story)
+
+
+def start_a_new_term(venue: VirtualVenue) -> str:
+    """No station remembers an order. Returns the id of a stream in that term."""
+    venue.room._term = next_term(0, 0, venue.clock("gateway"))
+    venue.replace_the_gateway()
+    return "703" + every_stream_of(venue.room._term)[1:]
+
+
+@pytest.mark.parametrize("keepers", ["on at once", "on after the deletion"])
+@pytest.mark.parametrize("is_back", [False, True])
+def test_a_replaced_proxy_destroys_no_later_meeting_of_which_no_trace_is_left(
+    venue: VirtualVenue, keepers: str, is_back: bool
+) -> None:
+    async def story() -> None:
+        with patch.object(venue.room, "store"):
+            meeting = await replace_in_a_meeting(venue)
+        start_a_new_term(venue)
+        venue.room.recovers, venue.gateway_answers = keepers == "on at once", is_back
+        venue.room.store()
+        go_on(venue)
+        await asyncio.sleep(7)
+        await venue.switch("close")
+        await venue.delete(meeting.id)
+        await asyncio.sleep(5)
+        venue.room.recovers = venue.gateway_answers = True
+        venue.room.store()
+        await asyncio.sleep(15)
+        assert venue.on_disk == venue.whole == {"702"} and venue.troubles
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("has_its_disk", [False, True])
+def test_a_meeting_in_which_the_gateway_was_off_is_deleted_with_no_doubt(
+    venue: VirtualVenue, has_its_disk: bool
+) -> None:
+    """The next gateway fetches the outage from the nodes. With its disk it shows that no span was blind."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        overheard, venue.gateway_answers = venue.room.listening.overheard, False
+        await asyncio.sleep(30)
+        stream = start_a_new_term(venue)
+        venue.room.listening.recalled = overheard * has_its_disk
+        venue.room.now -= 15
+        venue.room.begin(stream)
+        venue.room.advance(16)
+        venue.room.end(stream)
+        venue.room.store()
+        venue.gateway_answers = True
+        await asyncio.sleep(7)
+        assert any(it.own_from for it in venue.meetings.find(ROOM, meeting).blind_spans) != has_its_disk
+        await venue.switch("close")
+        assert await venue.delete(meeting) == 200 and not venue.on_disk and not venue.troubles
+
+    venue.play(story)
+
+
+def test_a_gateway_keeps_its_orders_through_a_power_cut() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(2)
+        room.gateway.listening.set(ListeningState(7, "the spare's", room.now), room.now)
+        room.run(2)
+        room.strike(do="kill", target="gateway", for_s=1)
+        room.strike(do="kill", target="any", count=4, for_s=1)
+        room.run(8)
+        at_once((union := room._room.archive.memory.open("stubbed")).look())
+        assert room.gateway.listening.recalled == room.gateway.listening.overheard == union.rules.obeyed == (7,)
+
+
+def test_a_standby_that_is_away_may_have_led_for_another_proxy() -> None:
+    witnesses, report = Witnesses(), ListeningReport(0, 7, 1, 6, {}, {}, [], overheard=(7,))
+    for place in (0, 1):
+        witnesses.note(place, report, 0)
+    witnesses.signed_at_s = 0
+    witnesses.note(0, replace(report, boot=2, recalled=(7,)), 60)
+    assert not witnesses.remember_the_silence(2, 60)
+    witnesses.note(1, report, 60)
+    assert witnesses.remember_the_silence(2, 60)
+
+
+def test_a_proxy_heeds_what_only_a_standby_has_overheard(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        with patch.object(venue.room, "store"):
+            meeting = await replace_in_a_meeting(venue)
+        venue.gateway_answers = True
+        with patch.object(Gateways, "standbys", lambda *_: [0]):
+            await venue.reconciler._tell_standbys(ROOM)
+        assert any(it.is_anothers for it in meeting.blind_spans)
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("stop", [None, 5.0])
+def test_a_node_hands_over_an_order_that_the_next_knows_nothing_of_more_than_once(stop: float | None) -> None:
+    gate, spares = ListeningGate(link := Mock(), Random(0), True, Mock(), Mock()), ListeningState(8, "spare's", 3.0)
+    gate.receive(Heard(GATEWAY_ID, Listening(spares, 4.0), 4.0))
+    for _ in range(10):
+        gate.receive(Heard(GATEWAY_ID, Listening(ListeningState(9, "", 1.0, stop), 6.0), 6.0))
+    assert [it.args[1] for it in link.send.call_args_list].count(ListeningReply(spares, b"")) == 3
 
 
 def test_a_standby_shows_a_close_that_another_proxy_gave_it(venue: VirtualVenue) -> None:
@@ -283,6 +413,7 @@ def test_a_meeting_that_is_opened_before_the_nodes_are_on_is_deleted_with_no_dou
 
 @pytest.mark.parametrize("is_a_stop", [False, True])
 def test_nodes_tell_a_new_gateway_of_a_meeting_that_its_first_order_knows_nothing_of(is_a_stop: bool) -> None:
+    """The order to listen is a control: a stopped node obeys none until it has answered the takeover with its own."""
     with StubbedRoom(nodes=4, talkers=1) as room:
         began_at = room.now
         room.run(2)
@@ -290,7 +421,7 @@ def test_nodes_tell_a_new_gateway_of_a_meeting_that_its_first_order_knows_nothin
         room.run(2)
         room.gateway.listening.set(ListeningState(8, "", room.now - 2, room.now), room.now)
         room.run(1)
-        room.strike(do="kill", target="gateway", for_s=1)
+        room.strike(do="kill", target="gateway", for_s=1, disk="empty")
         room.run(1.05)
         room.gateway.listening.set(ListeningState(9, "", began_at, room.now if is_a_stop else None), room.now)
         room.run(4)

@@ -22,7 +22,7 @@ class Request:
     announced: Announced = UNANNOUNCED
     claims: int = 0  # a candidate's term, which shuts out lower ones as a leader's does
     listens_under: int = 0  # the revision of the last order to listen, for a proxy that has been replaced
-    overheard: tuple[int, ...] = ()  # likewise, those of its last stops, and of what other stations held
+    overheard: tuple[int, ...] = ()  # likewise, the last that it has held, or that other stations held
 
 
 class Holds:

@@ -26,7 +26,7 @@ from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.proxy.erasures import Doubt, Erasure, narrowed
 from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings import DAY_S, REPLACED_WITHIN_S, Meeting, Meetings
-from micmesh.terms import began_at, term_of
+from micmesh.terms import began_at, believed, term_of
 from micmesh.tombstones import Tombstone
 from micmesh.web.status import ListeningReport
 
@@ -239,9 +239,15 @@ class Eraser:
         sign_at = max(answered_at, self._signs.get(meeting.id, 0.0))
         if any(it.needs_a_sign and it.stop > sign_at + REPLACED_WITHIN_S for it in meeting.dated_erasures):
             heard = await self._archive.heard(room, sign_at, self._meetings.clocks[room].now())
-            sign_at = max([sign_at, *(last for _, last in heard.values())])
+            if heard and not await self._has_a_new_term(room, answered_at + REPLACED_WITHIN_S):
+                sign_at = max([sign_at, *(last for _, last in heard.values())])
         self._signs[meeting.id] = sign_at
         meeting.defer_from(sign_at + REPLACED_WITHIN_S)
+
+    async def _has_a_new_term(self, room: str, since: float) -> bool:
+        """If so, the sound may have come from keepers, with no trace of the order by which it was heard."""
+        await self._archive.register(room)
+        return began_at(believed(self._archive.terms[room])) > since
 
     async def _require_a_known_clock(self, meeting: Meeting, start: float, stop: float) -> None:
         """Of the sound in a span whose start is only reckoned. Only a new term can have another clock."""

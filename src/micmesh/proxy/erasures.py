@@ -13,6 +13,7 @@ from micmesh.archive.moments import Moment, Moments
 from micmesh.archive.spans import Span
 from micmesh.events import plan_id_of
 from micmesh.protocol.messages import ListeningState
+from micmesh.terms import began_at, term_of
 
 
 class Erasure(Struct, frozen=True, omit_defaults=True):
@@ -64,6 +65,7 @@ class BlindSpan(Struct):
     is_misdated: bool = False  # the meeting's orders in it were dated by a guess, and may be of any time in it
     missed_stop: tuple[int, float] | None = None  # the folder's last, with its revision, if it may have been missed
     is_anothers: bool = False  # this proxy ran, but the room has obeyed another
+    own_from: float | None = None  # the streams of terms that began since then are the meeting's own too
 
     @property
     def is_vouched(self) -> bool:
@@ -86,6 +88,11 @@ class Unsure(NamedTuple):
     stop: float
     streams: Sequence[str] | None  # None: all are, but the clock is in doubt, so the span may hold others later
     why: str
+    own_from: float | None = None  # the streams of terms that began since then are known too
+
+    def knows(self, stream: str) -> bool:
+        is_named = self.streams is None or plan_id_of(stream) in map(plan_id_of, self.streams)
+        return is_named or (self.own_from is not None and began_at(term_of(stream)) >= self.own_from)
 
     def part_of(self, erasure: Erasure) -> Erasure:
         return replace(erasure, start=max(erasure.start, self.start), stop=min(erasure.stop, self.stop))
@@ -95,8 +102,7 @@ class Unsure(NamedTuple):
         near = (it for it in erasures if max(it.start, self.start) < min(it.stop, self.stop) and not it.is_confirmed)
         if self.streams is None:
             return [it for it in near if it.is_missed and it.stream is None]
-        own = set(map(plan_id_of, self.streams))
-        return [it for it in near if it.stream is None or plan_id_of(it.stream) not in own]
+        return [it for it in near if it.stream is None or not self.knows(it.stream)]
 
 
 def narrowed(
@@ -106,13 +112,13 @@ def narrowed(
 
     `heard` is from when to when the archive has sound of each stream in the span.
     """
-    kept, doubts, own = list[Erasure](), list[Doubt](), set(map(plan_id_of, unsure.streams or ()))
+    kept, doubts = list[Erasure](), list[Doubt]()
     for erasure in erasures:
         within = unsure.part_of(erasure)
         around = replace(erasure, stop=within.start), replace(erasure, start=within.stop)
         found = {stream for stream, (first, last) in heard.items() if first < within.stop and last > within.start}
         found &= {erasure.stream} if erasure.stream else found
-        named = {it for it in found if unsure.streams is None or plan_id_of(it) in own}
+        named = {it for it in found if unsure.knows(it)}
         kept += [it for it in around if it.start < it.stop]
         kept += [
             replace(within, stream=stream) for stream in sorted(named.union(unsure.streams or ())) if not erasure.stream
