@@ -1,6 +1,6 @@
 # O118: Sound that an unseen step dated after a forgotten meeting's close outlives its retention
 
-State: open
+State: fixed
 
 Found by: [the seeded stories of whole meetings](../life.md), played by a developer.
 
@@ -8,8 +8,8 @@ Found by: [the seeded stories of whole meetings](../life.md), played by a develo
 
 **Cause.** Those frames are dated after the close, which the proxy only reckoned. The folder knew that, and would have put them in doubt. A meeting that is adopted from the register has only its span.
 
-**Fix.** None has been tried. A fix is left to try: the entry's `missed_from` shows that no gateway confirmed the close, so an adoption could put the sound from then to the next sure opening in doubt.
+**Fix.** The entry's `missed_from` shows that no gateway confirmed the close. So an adoption puts the sound from then to the next opening, or to the present, in doubt: it is withheld, with an alarm.
 
-**Test.** The expected failure is `tests/proxy/test_forgotten_meetings.py::test_a_forgotten_meeting_expires_with_the_sound_that_an_unseen_step_has_dated_after_its_close`.
+**Test.** `tests/proxy/test_forgotten_meetings.py::test_a_forgotten_meeting_expires_with_the_sound_that_an_unseen_step_has_dated_after_its_close`.
 
-**Cost.** None.
+**Cost.** A person must settle that sound, since it may be of a meeting that no register has.

@@ -246,7 +246,6 @@ def test_a_deletion_is_not_called_done_if_the_meeting_went_on_from_another_backu
     venue.play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O118: the sound is dated outside the meeting's span")
 def test_a_forgotten_meeting_expires_with_the_sound_that_an_unseen_step_has_dated_after_its_close(
     venue: VirtualVenue,
 ) -> None:
@@ -262,6 +261,6 @@ def test_a_forgotten_meeting_expires_with_the_sound_that_an_unseen_step_has_date
         venue.gateway_answers = True
         await venue.start_the_proxy(empty)
         await asyncio.sleep(120)
-        assert stream not in venue.whole - venue.withheld
+        assert stream not in venue.whole - venue.withheld and venue.troubles
 
     venue.play(story)
