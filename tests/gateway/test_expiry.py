@@ -1,5 +1,7 @@
 """An expiry or a deletion reaches the stations' copies, and takes no new sound that a wrong clock has dated."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from micmesh.archive.expiry import Expiry
@@ -8,8 +10,10 @@ from micmesh.events import Frame
 from micmesh.lab.emulation.equipment import STANDBY_SEAT
 from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
-from micmesh.protocol.messages import ListeningState
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import Listening, ListeningState
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.reached_date import ReachedDate
 from micmesh.tombstones import Tombstone
 
 NODES, KEPT_S, YEAR_S = 4, 20, 365 * 86_400
@@ -98,7 +102,17 @@ def test_a_gateway_notes_a_deletion_once_its_disk_has_room_again() -> None:
         assert record_with_last_years_date(room, "kept") <= stored(room)
 
 
+@_FORGOTTEN
 def test_a_gateway_that_was_off_at_a_deletion_puts_no_new_sound_under_it() -> None:
+    with StubbedRoom(nodes=NODES, talkers=1) as room:
+        a_meeting(room)
+        room.strike(do="kill", target="gateway", for_s=1)
+        room.world.disks[GATEWAY_ID].files.clear()
+        room._room.archive.memory.delete("stubbed", [Tombstone(0, room.now)])
+        assert record_with_last_years_date(room, "kept") <= stored(room)
+
+
+def test_a_gateway_that_was_off_at_a_meetings_deletion_still_has_the_date_of_its_close() -> None:
     with StubbedRoom(nodes=NODES, talkers=1) as room:
         closed_at = a_meeting(room)
         room.strike(do="kill", target="gateway", for_s=1)
@@ -137,6 +151,15 @@ def test_a_gateway_puts_no_new_sound_under_the_erasure_of_a_close_that_it_had_mi
         release_the_sound(room, *range(NODES))
         room._room.archive.memory.delete("stubbed", [Tombstone(closed_at, told_at)])
         assert record_with_last_years_date(room, nodes_disks="kept") <= stored(room)
+
+
+@pytest.mark.parametrize("steps_s", [0, YEAR_S])
+def test_a_station_that_hears_of_a_stop_very_late_keeps_that_date_unless_the_clock_has_stepped(steps_s: float) -> None:
+    """All from the stop until then will be erased."""
+    reached, began, told = ReachedDate(Mock(), {}), 1e9, 1e9 + 1200
+    reached.receive(Heard(GATEWAY_ID, Listening(ListeningState(1, "m", began), began), 0))
+    reached.receive(Heard(GATEWAY_ID, Listening(ListeningState(2, "", began, began + 5), told + steps_s), 1200))
+    assert reached.until == (began + 5 if steps_s else told)
 
 
 def test_a_standby_notes_how_far_the_deletions_reach() -> None:

@@ -27,6 +27,7 @@ from micmesh.protocol.messages import ListeningState
 from micmesh.proxy.admission import Admission
 from micmesh.proxy.eraser import Eraser
 from micmesh.proxy.meetings import Meeting
+from micmesh.tombstones import Tombstone
 from micmesh.web.access import RefusalError
 from tests.proxy.virtual_venue import DAY_S, ROOM, VirtualVenue
 
@@ -95,6 +96,29 @@ def test_a_new_gateway_that_is_a_moment_behind_the_last_erasure_is_set_on_before
         venue.replace_the_gateway()
         await venue.start_the_proxy()
         assert venue.room.listening.not_before >= erased_until
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_a_gateway_with_an_old_date_is_set_on_past_a_tombstone_that_the_folder_lacks(
+    venue: VirtualVenue, is_running: bool
+) -> None:
+    """The tombstone reaches beyond every order in the register, as that of a missed close does."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.hold("701")
+        closed_at, venue.gateway_answers = venue.clock("gateway"), False
+        await asyncio.sleep(120)
+        await venue.archive.entomb(ROOM, [Tombstone(closed_at, until := venue.clock("gateway"))])
+        venue.ahead_s["gateway"] = -100
+        venue.replace_the_gateway()
+        await (asyncio.sleep(11) if is_running else venue.start_the_proxy())
+        venue.gateway_answers = True
+        await asyncio.sleep(2)
+        await venue.open()
+        assert venue.room.listening.not_before >= until and not venue.room.listening.state.meeting
 
     venue.play(story)
 

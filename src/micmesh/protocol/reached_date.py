@@ -17,7 +17,7 @@ _FILE = "deleted-until"
 _DATE = struct.Struct(">d")
 _TOKEN = 0  # which no other file uses
 _RETRY_AFTER_S = 5.0
-_MISSED_FOR_S = 300.0  # a clock that is further beyond a stop may be wrong, and must still be mendable
+_MISSED_FOR_S = 300.0  # a clock that is first seen further beyond a stop may be wrong, and must still be mendable
 
 
 class ReachedDate:
@@ -25,18 +25,23 @@ class ReachedDate:
         self.until: float = max((it for (it,) in _DATE.iter_unpack(files.get(_FILE, b""))), default=0.0)
         self._link = link
         self._write_at_s = math.inf
+        self._listens_since = self._ahead_s = math.inf  # by the room's clock, and that less the station's own
 
     def note(self, dates: Iterable[float]) -> None:
         if (until := max((it for it in dates if it < LAST_DATE), default=0.0)) > self.until:
             self.until = until
             self._write()
 
-    def note_order(self, state: ListeningState, unix_s: float) -> None:
+    def note_order(self, state: ListeningState, unix_s: float, local_s: float) -> None:
         """The pause or the meeting before it may be erased. A room that has not listened may yet mend its date."""
+        if abs(unix_s - local_s - self._ahead_s) > _MISSED_FOR_S:
+            self._listens_since, self._ahead_s = math.inf, unix_s - local_s
         if state.stop is None and state.start <= unix_s:  # a later start is the proxy's guess
+            self._listens_since = min(self._listens_since, unix_s) if state.revision else math.inf
             self.note([state.start])
         elif state.stop is not None and state.start < state.stop and not state.is_guessed:
-            is_news = self.until < state.stop < unix_s < state.stop + _MISSED_FOR_S
+            since, self._listens_since = min(self._listens_since, unix_s), math.inf
+            is_news = self.until < state.stop < unix_s and since < state.stop + _MISSED_FOR_S
             self.note([unix_s if is_news else state.stop])  # what was missed of it is erased up to now
 
     def synced(self, result: Synced, now_s: float) -> None:
@@ -54,7 +59,7 @@ class ReachedDate:
             case Erase(tombstones) if heard.sender == GATEWAY_ID:
                 self.note(it.stop for it in tombstones if it.stream is None)
             case Listening(state, sent_at) if heard.sender == GATEWAY_ID:
-                self.note_order(state, sent_at)
+                self.note_order(state, sent_at, heard.at_s)
 
     def _write(self) -> None:
         self._write_at_s = math.inf

@@ -21,6 +21,7 @@ from micmesh.archive.stores import Servers
 from micmesh.archive.summary import FRAME_S, REMEMBERED
 from micmesh.common import InputError
 from micmesh.events import plan_id_of
+from micmesh.protocol.reached_date import LAST_DATE
 from micmesh.proxy.access_log import AccessLog
 from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.proxy.erasures import Doubt, Erasure, narrowed
@@ -325,8 +326,17 @@ class Eraser:
 
     async def _check_the_folder(self, room: str) -> None:
         if room not in self._checked:
-            self._meetings.check(room, await self._archive.register(room))
+            register = await self._archive.register(room)
+            await self._read_the_tombstones(room)  # first, since the check lets an open meeting go on
+            self._meetings.check(room, register)
             self._checked.add(room)
+
+    async def _read_the_tombstones(self, room: str) -> None:
+        """For a gateway with an old date that reaches no archive. The room's own retention takes no new sound."""
+        with suppress(InputError):
+            ordered = (it for it in await self._archive.tombstones(room) if it.start or it.why != "expired")
+            stops = (it.stop for it in ordered if it.stream is None and it.stop < LAST_DATE)
+            self._meetings.entombed_until[room] = max(stops, default=0.0)
 
     async def _note(self, room: str) -> None:
         """An order is on the disk before the archive hears of it, or a restart would take the folder for old."""
@@ -371,6 +381,7 @@ class Eraser:
                 with suppress(InputError):
                     told = await self._archive.agreed_unix_s(room)
                     self._servers_offset_s[room] = told and told - time.monotonic()
+                    await self._read_the_tombstones(room)
             for meeting in self._meetings.in_turn(room):
                 before = meeting.closing, meeting.is_overdue
                 if self._meetings.expire_if_sure(meeting, self._by_servers(room)):
