@@ -7,6 +7,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
+from micmesh.common import InputError
 from micmesh.gateway.terms import next_term
 from micmesh.proxy.eraser import Eraser
 from tests.proxy.virtual_venue import DAY_S, HOUR_S, ROOM, YEAR_S, VirtualVenue
@@ -262,5 +263,37 @@ def test_a_forgotten_meeting_expires_with_the_sound_that_an_unseen_step_has_date
         await venue.start_the_proxy(empty)
         await asyncio.sleep(120)
         assert stream not in venue.whole - venue.withheld and venue.troubles
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("has_a_later_meeting", [False, True])
+def test_a_deletion_after_a_restore_outlasts_the_next_though_the_gateway_was_out_of_reach(
+    venue: VirtualVenue, has_a_later_meeting: bool
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        backup = venue.back_up()
+        await venue.switch("close")
+        await (venue.hold("702") if has_a_later_meeting else asyncio.sleep(2))
+        venue.gateway_answers = False
+        await venue.start_the_proxy(backup)
+        assert await venue.delete(meeting) == 200
+        venue.gateway_answers = True
+        await venue.start_the_proxy(backup)
+        assert not any(it.is_listed for it in venue.meetings.all())
+        assert venue.on_disk == ({"702"} if has_a_later_meeting else set())
+
+    venue.play(story)
+
+
+def test_a_deletion_that_the_register_has_not_taken_is_not_called_done(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.hold("701")
+        with patch.object(Eraser, "_note", side_effect=InputError("away")):
+            assert await venue.delete(meeting) == 503 and not venue.on_disk
 
     venue.play(story)

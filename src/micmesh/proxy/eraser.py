@@ -158,6 +158,8 @@ class Eraser:
             raise InputError("the gateway does not answer or hears no node, and may have sound that the archive lacks")
         if meeting.deleted and meeting.closed_at:
             await self._require_a_known_clock(meeting, meeting.closed_at, math.inf)
+            if not self._meetings.is_noted_as_deleted(meeting):
+                raise InputError("the archive's register lacks the deletion, so a restore would list the meeting again")
         if meeting.watched and meeting.room in self._gateways:
             await self._note(meeting.room)
             report = await self._report(meeting.room)
