@@ -204,6 +204,18 @@ def test_a_connection_ends_with_its_token_or_its_meeting(monkeypatch: pytest.Mon
     asyncio.run(story())
 
 
+def test_a_token_that_has_all_its_connections_can_still_open_the_line_for_a_mute(tmp_path: Path) -> None:
+    async def story() -> None:
+        headers = {"Authorization": f"Bearer {token('operate')}"}
+        async with venue(ScriptedRoom(), SECRET, state=tmp_path) as access, aiohttp.ClientSession() as session:
+            with patch.object(Seats, "held_by", return_value=32):
+                url = f"http://127.0.0.1:{access.port}/v1/rooms/aspen/mute"
+                async with session.ws_connect(url, headers=headers) as line:
+                    assert await line.receive_json() == {}
+
+    asyncio.run(story())
+
+
 def test_a_client_that_has_been_let_in_waits_while_dead_connections_fill_its_tokens_share(tmp_path: Path) -> None:
     async def story() -> None:
         room, refused = ScriptedRoom(), list[int]()
