@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from micmesh.common import InputError
 from micmesh.gateway import archived_roster
 from micmesh.gateway.registrar import Registrar
+from micmesh.lab.emulation.keys import LabKeys
 from micmesh.lab.emulation.memory_archive import MemoryReplica, MemoryServer, at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.node.enrolment import Enrolment
@@ -303,3 +304,15 @@ def test_revoking_a_sender_changes_the_room_key_and_breaks_no_stream(lossy: bool
     assert not any(frame.lost for frame in frames)
     assert sum(frame.degraded or frame.late for frame in frames) <= (0.02 * len(frames) if lossy else 0)
     assert not any(stolen in frame.nodes for frame in frames[-20:])
+
+
+@pytest.mark.parametrize("apart_s", [0.5, 2.5])
+def test_a_series_of_revocations_keeps_no_key_in_use_for_over_six_seconds(apart_s: float) -> None:
+    keys = LabKeys(bytes(32), "aspen", 40).of(GATEWAY_ID)
+    registrar, replaced_at_s = Registrar(keys, Random(0)), dict[object, float]()
+    for step in range(300):
+        if (now_s := step / 20) % apart_s == 0:
+            replaced_at_s |= {it: now_s for it in keys.ciphers if it not in replaced_at_s}
+            registrar.remove(fingerprint(registrar.roster.members[0].public_key), now_s)
+        registrar.step(now_s, [])
+        assert now_s < replaced_at_s.get(keys.ciphers[0], now_s) + 6

@@ -9,6 +9,7 @@ from micmesh.protocol.security.identity import Identity
 from micmesh.protocol.security.roster import Roster
 
 SWITCH_AFTER_S = 3.0  # time for a new room key to reach every member before anyone sends with it
+_PUT_OFF_S = 3.0  # at the most, by later keys
 _FORGET_AFTER_S = 8.0
 
 
@@ -18,21 +19,26 @@ class Keyring:
         self.identity = identity
         self.disk_key = identity.derive(b"disk" + roster.gateway + roster.room.encode())
         self.ciphers: tuple[AESGCM, ...] = (AESGCM(roster.room_key(identity)),)  # sends with the first, hears all
-        self._newest_cipher = self.ciphers[0]
+        self._unused: list[tuple[float, AESGCM]] = []  # those newer than the first, with when each came
         self._rekeyed_at_s = -math.inf
         self._list(roster)
 
     def update(self, roster: Roster, now_s: float) -> None:
         """Takes a later roster of the same room. A new room key comes into use gradually, through `step`."""
         if roster.salt != self.roster.salt:
-            self._newest_cipher, self._rekeyed_at_s = AESGCM(roster.room_key(self.identity)), now_s
-            self.ciphers = (*self.ciphers, self._newest_cipher)
+            cipher, self._rekeyed_at_s = AESGCM(roster.room_key(self.identity)), now_s
+            self.ciphers = (*self.ciphers, cipher)
+            self._unused.append((now_s, cipher))
         self._list(roster)
 
     def step(self, now_s: float) -> None:
-        if now_s >= self._rekeyed_at_s + SWITCH_AFTER_S and len(self.ciphers) > 1:
-            older = [cipher for cipher in self.ciphers if cipher is not self._newest_cipher]
-            self.ciphers = (self._newest_cipher, *(older if now_s < self._rekeyed_at_s + _FORGET_AFTER_S else ()))
+        """It skips a key that is replaced before its time, if it can, since some members may never get that one."""
+        if self._unused and now_s >= min(self._rekeyed_at_s, self._unused[0][0] + _PUT_OFF_S) + SWITCH_AFTER_S:
+            *_, newest = ripe = [cipher for at_s, cipher in self._unused if now_s >= at_s + SWITCH_AFTER_S]
+            self.ciphers = (newest, *(cipher for cipher in self.ciphers if cipher is not newest))
+            del self._unused[: len(ripe)]
+        if now_s >= self._rekeyed_at_s + _FORGET_AFTER_S:
+            self.ciphers = self.ciphers[:1]
 
     def pair_key(self, station: int) -> bytes:
         """What this station shares with that one alone."""
