@@ -70,7 +70,7 @@ class _Reader(archive_reader.ArchiveReader):
     async def _run(self, kind: Any, room: str, span: spans.Span, streams: Sequence[str]) -> AsyncIterator[bytes]:
         """The child's search for a talker's speech, in this process."""
         job = archive_reader._Job(kind, self._urls, None, room, span, streams)
-        saved = spans.frames_of(archive_reader._servers(job), room, span)
+        saved = spans.frames_to_search(archive_reader._servers(job), room, span)
         await archive_reader._find_speech(job, (frame async for frame, _ in saved))
         yield _PRINTED.pop()
 

@@ -1205,3 +1205,32 @@ def test_a_restore_lists_no_meeting_that_has_been_deleted(venue: VirtualVenue) -
         assert [it.id for it in venue.meetings.all()] == [kept] and venue.whole == {"702"}
 
     venue.play(story)
+
+
+@pytest.mark.parametrize("has_a_page", [False, True])
+def test_an_erasure_takes_no_other_talkers_sound_that_only_a_silent_server_has(
+    venue: VirtualVenue, has_a_page: bool
+) -> None:
+    """The first server is cut off while the second talker speaks. Then the second is wiped, and the third goes off."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting, servers = await venue.open(), venue.room.archive.servers
+        servers[0].answers_from_s = -math.inf if has_a_page else math.inf
+        await venue.speak("701")
+        await asyncio.sleep(20)
+        servers[0].answers_from_s = math.inf
+        await venue.speak("702")
+        await venue.switch("close")
+        await asyncio.sleep(20)
+        servers[0].answers_from_s, servers[2].answers_from_s = -math.inf, math.inf
+        servers[1].lose_power("empty")
+        venue.replace_the_gateway()
+        await asyncio.sleep(20)
+        venue.room.store()
+        status = await venue.erase(meeting, "1")
+        servers[2].answers_from_s = -math.inf
+        await asyncio.sleep(15)
+        assert venue.on_disk == venue.whole == {"702"} and status == 503
+
+    venue.play(story)

@@ -228,7 +228,7 @@ class VirtualVenue:
 
     async def _speech(self, room: str, span: spans.Span, streams: Sequence[str]) -> Speech:
         finder = SpeechFinder()
-        async for frame, _ in spans.frames_of(self.archive, room, span):
+        async for frame, _ in spans.frames_to_search(self.archive, room, span):
             finder.receive(frame)
         talkers, tombstones = await spans.talkers_of(self.archive, room, span), await self.archive.tombstones(room)
         return finder.speech_of_talker(streams, span.start, span.stop, talkers, tombstones)
