@@ -6,10 +6,11 @@ import math
 import os
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
+from micmesh.archive.moments import Speech
 from micmesh.archive.summary import Summary
 from micmesh.events import Frame
 from micmesh.gateway.failover.calendar import correction_s
@@ -1232,5 +1233,23 @@ def test_an_erasure_takes_no_other_talkers_sound_that_only_a_silent_server_has(
         servers[2].answers_from_s = -math.inf
         await asyncio.sleep(15)
         assert venue.on_disk == venue.whole == {"702"} and status == 503
+
+    venue.play(story)
+
+
+def test_a_gateway_knows_every_moment_of_an_erasure_before_its_search_is_over(venue: VirtualVenue) -> None:
+    """Its clients may hold pages that they read before, and it has yet to look at the archive again."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        began_at = venue.clock("gateway")
+        await venue.speak("701", "702")
+        moments = [(began_at + it / 50, began_at + it / 50 + 0.01) for it in range(150)]
+        with patch.object(venue.reconciler.eraser._reader, "speech", AsyncMock(return_value=Speech([], moments, 1, 1))):
+            await venue.erase(meeting, "1")
+        await asyncio.sleep(2)
+        recent = venue.room.recent
+        assert not recent.is_searching(venue.clock("gateway")) and all(recent.is_deleted("702", *it) for it in moments)
 
     venue.play(story)

@@ -293,6 +293,8 @@ class Eraser:
             for stream in speech.linked if not meeting.deleted else ():
                 meeting.suspect_unless_named(stream, first.stop)
             await self.save(meeting)
+            if len(meeting.withheld) > _MOST_WITHHELD and meeting.room in self._gateways:
+                await self.withhold(meeting.room)  # once they are entombed it is told only the last
 
     async def _unsearched(self, meeting: Meeting, voice: Erasure, streams: Iterable[str]) -> list[Erasure]:
         """Where others have sound, and an archivist has deleted the talker's own frames.
