@@ -14,6 +14,7 @@ from zipfile import ZipFile
 import pytest
 from msgspec.structs import replace
 
+from micmesh.archive import spans
 from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.nats_replica import NatsReplica
@@ -111,6 +112,26 @@ def test_an_export_of_a_meeting_that_is_still_open_is_not_called_whole(
     assert (
         "STILL OPEN" in capsys.readouterr().out and not json.loads((tmp_path / "out/export.json").read_text())["whole"]
     )
+
+
+def test_an_export_of_an_open_meeting_has_nothing_of_the_next_one(servers: Servers, tmp_path: Path) -> None:
+    """The meeting closes, and the next one is saved, after the export has read the meeting's file."""
+    room, talkers_of = meeting("fir", began := time.time() - 80), spans.talkers_of
+    asyncio.run(store(servers, room.requests))
+    asyncio.run((meetings := Meetings(tmp_path)).save(opened := meetings.open("fir", "Board", 30, None, at=began - 1)))
+
+    async def after_the_next(*arguments: Any) -> object:
+        room.requests, room.now = [], room.now + 5
+        room.begin("9")
+        room.advance(16)
+        room.close()
+        await store(servers, room.requests)
+        return await talkers_of(*arguments)
+
+    with patch.object(spans, "talkers_of", after_the_next):
+        archive_command("export", servers, "--meeting", meetings.path_of(opened), "--out", tmp_path / "out")
+    frames = map(json.loads, (tmp_path / "out/provenance.jsonl").read_text().splitlines())
+    assert {it["stream"] for it in frames} == {"1", "2"}
 
 
 def test_an_export_mentions_what_was_deleted(servers: Servers, tmp_path: Path, capsys: Printed) -> None:
