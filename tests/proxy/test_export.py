@@ -6,6 +6,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from io import BytesIO
 from pathlib import Path
 from typing import Any
@@ -27,6 +28,7 @@ from micmesh.proxy import tokens
 from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.proxy.exporting import Exporter
 from micmesh.proxy.meetings import Meeting, Talker, read_meeting
+from micmesh.tombstones import Tombstone
 from tests.archive.test_archivist import store
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
 from tests.proxy.test_access import SECRET, token
@@ -189,6 +191,31 @@ def test_an_export_is_withheld_if_its_token_or_its_sound_goes_while_it_is_made(
             span = {"start": str(start), "stop": str(start + 5)}
             with pytest.raises(InputError, match=refusal):
                 await Client(access.url, archivist).download(BytesIO(), *meeting, *wanted.split("/"), **span)
+
+    with archived_meeting(tmp_path) as settings:
+        asyncio.run(story(settings))
+
+
+@pytest.mark.parametrize("wanted", ["export", "talkers/1/audio"])
+def test_an_export_is_withheld_if_its_sound_is_deleted_from_the_archive_while_it_is_made(
+    wanted: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def story(settings: dict[str, Any]) -> None:
+        async with venue(ScriptedRoom(), **settings) as access:
+
+            async def make(*_: object) -> object:
+                (packed := tmp_path / "made.zip").write_bytes(b"off the record")
+                await Servers(settings["archive_urls"], None).delete("aspen", [Tombstone(start + 2, start + 3)])
+                return packed if wanted == "export" else packed.read_bytes()
+
+            monkeypatch.setattr(Exporter, "_make", make)
+            monkeypatch.setattr(ArchiveReader, "clip", make)
+            client, meeting = Client(access.url), ("rooms", "aspen", "meetings", "b0a2d")
+            start = (await client.request("GET", *meeting))["opened_at"]
+            asked = partial(client.download, BytesIO(), *meeting, *wanted.split("/"))
+            with pytest.raises(InputError, match="erased"):
+                await asked(start=str(start), stop=str(start + 5))
+            await asked(start=str(start), stop=str(start + 5))  # that deletion is no news now
 
     with archived_meeting(tmp_path) as settings:
         asyncio.run(story(settings))

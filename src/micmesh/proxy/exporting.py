@@ -10,6 +10,7 @@ from zipfile import ZipFile
 from aiohttp import web
 
 from micmesh import vital
+from micmesh.proxy.deletion_watch import DeletionWatch
 from micmesh.proxy.meetings import Meeting
 from micmesh.proxy.programs import MICMESH, child
 from micmesh.web.access import RefusalError
@@ -33,21 +34,21 @@ class Exporter:
         self._turn = asyncio.Lock()
 
     async def send(
-        self, request: web.Request, meeting: Meeting, meeting_file: Path, require_allowed: Callable[[], None]
+        self, request: web.Request, meeting: Meeting, meeting_file: Path, watch: DeletionWatch
     ) -> web.StreamResponse:
-        """Making and sending can take many minutes, so nothing more goes once `require_allowed` raises RefusalError."""
+        """Making and sending can take many minutes, so nothing more goes once the watch refuses it."""
         # `gate=off` keeps the 0.14% of a talker's own energy that the gate mutes. It is not the default since word
         # errors are then 27.8%, and not 26.9%. Ask for it to get the exact frames. See journal/gate.md.
         if (gate := _GATES.get(request.query.get("gate", "on"))) is None:
             raise RefusalError(400, "gate must be on or off")
-        async with self._turn:
+        async with self._turn, watch.watching():
             self._scratch.mkdir(mode=0o700, exist_ok=True)
             try:
-                async with vital.alongside(
-                    _keep_requiring(require_allowed)
-                ):  # or an erased voice would stay on this disk
+                # Or an erased voice would stay on this disk.
+                async with vital.alongside(_keep_requiring(watch.require_allowed)):
                     packed = await self._make(meeting, meeting_file, gate)
-                require_allowed()
+                await watch.look()
+                watch.require_allowed()
                 response = web.StreamResponse(headers={"Content-Disposition": f'attachment; filename="{packed.name}"'})
                 response.content_type, response.content_length = "application/zip", packed.stat().st_size
                 response.force_close()
@@ -55,7 +56,7 @@ class Exporter:
                     await response.prepare(request)
                     try:
                         while chunk := await asyncio.to_thread(file.read, _CHUNK_BYTES):
-                            require_allowed()
+                            watch.require_allowed()
                             await asyncio.wait_for(response.write(chunk), _STUCK_S)
                     except (TimeoutError, RefusalError):
                         assert request.transport is not None
