@@ -14,6 +14,7 @@ Sending the plan makes the second client's epochs fall, and not sending it makes
 The first promise is the greater, and the plan that is missed was never told to anyone.
 Both ways were built, and each passed this bug's test. One sent the dead gateway's last plan again to every client whose frames were all of that gateway. A client that resumed twice then got epoch 2 after 3.
 The other also held the successor's first plan back until one of its frames had gone out. A client then never got that plan while no frame followed, which is this bug again, for a plan that is in force.
+Remembering which queries have been answered would not help, since all the clients that had kept up send the same one.
 In room 831 of the stubbed audit a client with `epoch=` missed such a plan too. That was [T12](T12-a-plan-that-no-summary-has.md).
 
 **Test.** `tests/gateway/test_saying_what_one_has.py::test_a_client_gets_a_plan_that_was_stored_and_never_told`, which is an expected failure without `epoch=`.

@@ -15,13 +15,16 @@ drops what it has had. For older clients, an empty `from=` waits for the archive
 taken for forgotten if it ran while the client was missing an earlier gateway's frames. An earlier gateway's takeovers are
 sent again, since a link may be rescued after its frames.
 
-One case remains, for clients of your own. A client gives neither `since=` nor `epoch=`, names no ended stream, goes live while the archive is away, and reconnects.
-Its query is then the same, byte for byte, as that of a client which had a stream and forgot it, so any answer repeats for one or skips for the other.
-Only holding all such clients until the archive is back would settle it, and they are promised live sound.
+A client that gives neither `since=` nor `epoch=` waits for the archive if a gateway that it never met may have led, and no takeover shows that it had kept up.
+It is also owed whatever a gateway began after frames of that gateway's which it lacks.
 
+**Open, and no fix is possible:** a stream is rescued after a client without `since=` has read past it ([O260](O260-a-stream-rescued-after-a-client-read-past-it.md)), and that client may have left it out.
+It may if it names 32 streams, or if the stream has ended and it gives no `epoch=` and names no ended one. Its query is then the same, byte for byte, as that of a client which had the stream live and forgot it.
+Any answer repeats for one or skips for the other. Nor can it be made to wait, since a keeper may return after any time.
 
 **Test.** `tests/gateway/test_saying_what_one_has.py::test_a_client_that_asked_for_the_whole_history_gets_it_after_a_reconnection` and
-`test_a_client_gets_a_stream_that_was_rescued_while_it_was_away`. The expected failure is `test_a_client_gets_the_only_stream_of_a_gateway_that_it_never_met`.
+`test_a_client_gets_a_stream_that_was_rescued_while_it_was_away`. Also `test_a_client_gets_the_only_stream_of_a_gateway_that_it_never_met` and the one after it.
+The expected failure is `test_a_client_gets_a_stream_that_had_ended_and_is_rescued_after_it_has_read_past_it`.
 
 **Cost.** Two parameters and one event, which only a client that asks is sent. A resume with `since=` repeats up to 256 links.
-An empty `from=` without `since=0` gets no live sound while the archive is away.
+An empty `from=` without `since=0` gets no live sound while the archive is away. Nor does `from=` alone, after two restarts in a quiet room or one that no node remembers.

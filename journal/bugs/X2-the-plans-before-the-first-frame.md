@@ -13,6 +13,7 @@ sends the same query, and its epochs must not fall.
 **Fix.** None is possible for that query: one answer must serve both clients. One that gives `epoch=`, as the Python client does, gets every plan.
 Sending every plan was tried. It passed this bug's test, and took the other client back to an older epoch.
 Holding plans back until the first frame would not help: a fresh client must get the current plan, and a room may never have a frame.
+Nor could the gateway remember whom it has told, since it cannot tell clients apart: that would help only a room's first.
 [C10](C10-a-plan-that-was-never-told.md) is of the same kind.
 
 **Test.** `tests/gateway/test_saying_what_one_has.py::test_a_client_that_asks_for_the_whole_history_gets_the_plans_from_before_the_first_frame`, which is an

@@ -107,7 +107,7 @@ class ScriptedRoom:
         self.monitor = Monitor(self.name, Link(GATEWAY_ID, self.keys, Random(0)), self.recent, Alarms())
         self.listening = _PromptNodes(self, Link(GATEWAY_ID, self.keys, Random(self.now)))
         self.now += after_s
-        self.recent.open(self.now)
+        self.recent.open(self.now, self._term - 1)
         self._exchange([])
         untold = [event for _, event in self._unstored if isinstance(event, Groups)]
         self._unrecovered += [record for record in self._unstored if not isinstance(record[1], Groups)]

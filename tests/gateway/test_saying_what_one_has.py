@@ -124,18 +124,7 @@ def test_a_client_gets_a_stream_that_was_rescued_while_it_was_away(
     assert seqs(visitor.got, "2") == [*range(10)]
 
 
-@pytest.mark.parametrize(
-    "knows",
-    [
-        (),
-        pytest.param(
-            ("from",),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="C2: from= alone reads as if it had had and forgotten it"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("knows", [(), ("from",)])
 def test_a_client_gets_the_only_stream_of_a_gateway_that_it_never_met(
     loop: asyncio.Runner, knows: tuple[str, ...]
 ) -> None:
@@ -155,6 +144,62 @@ def test_a_client_gets_the_only_stream_of_a_gateway_that_it_never_met(
     room.advance(8)
     loop.run(visitor.visit(20))
     assert seqs(visitor.got, "1-2") == [*range(40)]
+
+
+def test_a_client_that_says_only_from_gets_a_stream_that_began_and_ended_after_it_left_a_gateway_that_then_died(
+    loop: asyncio.Runner,
+) -> None:
+    """It goes live while the archive is away, and so comes again with later frames."""
+    visitor = Visitor(room := ScriptedRoom(), "from")
+    room.begin("1-1")
+    loop.run(visitor.visit(40))
+    room.advance(20)
+    room.end("1")
+    room.advance(20)
+    room.begin("2-1")
+    room.advance(40)
+    room.end("2")
+    room.store()
+    room.archive_is_up = False
+    room.restart(after_s=5)
+    room.begin("3-2")
+    loop.run(visitor.visit(20))
+    assert seqs(visitor.got, "3-2") == [*range(20)], "it has met the last gateway, and need not wait"
+    room.archive_is_up = True
+    room.advance(8)
+    loop.run(visitor.visit(20))
+    assert (seqs(visitor.got, "1-1"), seqs(visitor.got, "2-1")) == ([*range(60)], [*range(40)])
+
+
+@pytest.mark.parametrize(
+    "knows",
+    [
+        (),
+        ("from", "epoch"),
+        pytest.param(
+            ("from",),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="C2: from= alone reads as if it had had and forgotten it"
+            ),
+        ),
+    ],
+)
+def test_a_client_gets_a_stream_that_had_ended_and_is_rescued_after_it_has_read_past_it(
+    loop: asyncio.Runner, knows: tuple[str, ...]
+) -> None:
+    visitor = Visitor(room := ScriptedRoom(), *knows)
+    room.archive_is_up = room.recovers = False
+    room.begin("1-1")
+    room.advance(37)
+    room.end("1")
+    room.archive_is_up = True
+    room.restart(after_s=8)
+    room.begin("2-2")
+    loop.run(visitor.visit(80))
+    room.recovers = True
+    room.advance(8)
+    loop.run(visitor.visit(20))
+    assert seqs(visitor.got, "1-1") == [*range(37)]
 
 
 @pytest.mark.parametrize("has_had_a_plan", [False, True])
