@@ -82,7 +82,7 @@ def live_a_while(room: ScriptedRoom, random: Random, streams: list[str]) -> None
 
 
 @pytest.mark.parametrize("says", ["only from", "only unended streams", "all it knows"])
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 107, 119, 144])
 def test_nothing_is_missed_or_repeated_across_absences_and_restarts(seed: int, says: str) -> None:
     async def story() -> None:
         random, room, progress, streams = Random(seed), ScriptedRoom(), Progress(from_start=True), ["1"]

@@ -772,3 +772,24 @@ def test_a_client_that_has_left_streams_out_gets_one_that_is_rescued_after_all_o
     room.recovers = True
     loop.run(visitor.visit(20))
     assert seqs(visitor.got, "1-1") == [*range(37)]
+
+
+@pytest.mark.parametrize("says", [{}, {"since": "0"}])
+def test_a_client_that_resumes_long_after_a_takeover_gets_the_saved_that_it_lacks_from_long_before_it_left(
+    says: dict[str, str],
+) -> None:
+    """The reading for its plans begins where it left, and so meets later `saved` first."""
+
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1-1")
+        room.advance(420)
+        room.store()
+        room.restart()
+        room.advance(1200)
+        async with connected(room, {"from": "1-1:420", "saved": "1-1:20", "epoch": "1", **says}) as received:
+            await live(room, 20)
+        assert saves(received, "1-1") == [*range(20, 420)]
+        assert not any(it.skips for it in received if isinstance(it, Saved))
+
+    asyncio.run(story())
