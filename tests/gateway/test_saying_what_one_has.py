@@ -793,3 +793,40 @@ def test_a_client_that_resumes_long_after_a_takeover_gets_the_saved_that_it_lack
         assert not any(it.skips for it in received if isinstance(it, Saved))
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("is_chained", [False, True])
+def test_a_takeover_that_is_older_than_the_rooms_last_links_still_comes_before_its_streams_frames(
+    is_chained: bool,
+) -> None:
+    """The successor fetches an outage of 40 s. If it is chained, a gateway died between them with no frame."""
+
+    async def story() -> None:
+        room = ScriptedRoom()
+        room.begin("1-1")
+        room.advance(300)
+        room.store()
+        reached_at = room.now
+        for _ in range(1 + is_chained):
+            room.restart(after_s=40 / (1 + is_chained))
+        links, stream = of_kind(room.history, SameTalker), room.stream_of("1")
+        now, room.now = room.now, reached_at
+        for _ in range(20):
+            room.now += SLOT_S
+            room._unstored.append((now, replace(room._next_frame(stream, degraded=True), emitted_at=now)))
+        room.now = now
+        room.store()
+        room._next_seq.clear()
+        room.advance(300)
+        for talker in range(300):
+            room.link(f"{talker + 2}-3", "0-3")
+            room.advance(4)
+        room.restart()
+        assert not {*links} & {*room.recent.links}
+        async with connected(room, {"from": "", "since": "0", "epoch": "0"}) as received:
+            await live(room, 40)
+        first = next(it for it in received if isinstance(it, Frame) and it.stream == stream)
+        assert of_kind(received[: received.index(first)], SameTalker) == links
+        assert all(received.count(it) == 1 for it in links)
+
+    asyncio.run(story())
