@@ -64,6 +64,7 @@ paths:
         - { name: from, in: query, description: "STREAM:SEQ,... to resume at; empty for the whole history.", schema: { type: string } }
         - { name: since, in: query, description: "Without from: now, to get a joined event. With from: that event's time, or 0.", schema: { type: string } }
         - { name: forgot, in: query, description: "With since: how many finished streams from leaves out.", schema: { type: integer, minimum: 1 } }
+        - { name: unsaved, in: query, description: "With forgot: the Unix time from which saved events of those streams are lacking.", schema: { type: number } }
         - { name: signal, in: query, description: "The clear signal, in place of the streams.", schema: { enum: [clear] } }
       responses: &websocket
         "101": { description: A WebSocket. }

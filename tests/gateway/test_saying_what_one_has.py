@@ -830,3 +830,45 @@ def test_a_takeover_that_is_older_than_the_rooms_last_links_still_comes_before_i
         assert all(received.count(it) == 1 for it in links)
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_client_gets_the_saved_of_streams_that_it_had_to_leave_out_while_the_archive_was_away(
+    loop: asyncio.Runner, restarts: bool
+) -> None:
+    visitor = Visitor(room := ScriptedRoom())
+    room.begin("1-1")
+    loop.run(visitor.visit(8))
+    room.end("1")
+    room.archive_is_up = False
+    for talker in range(2, 92):
+        room.begin(f"{talker}-1")
+        loop.run(visitor.visit(12))
+        room.end(str(talker))
+    loop.run(visitor.visit(1))
+    assert "forgot" in visitor.progress.query()
+    room.archive_is_up = True
+    room.advance(8)
+    if restarts:
+        room.restart()
+    loop.run(visitor.visit(40))
+    for kind in (Frame, Saved, End):
+        assert Counter(map(repr, of_kind(visitor.got, kind))) == Counter(map(repr, of_kind(room.history, kind)))
+    assert "unsaved" not in visitor.progress.query()
+
+
+@pytest.mark.parametrize("unsaved", [1, 70])
+def test_a_client_does_not_ask_for_ever_for_a_saved_that_never_comes(unsaved: int) -> None:
+    room, progress = ScriptedRoom(), Progress(from_start=True)
+    asks = list[bool]()
+    for talker in range(1, 300):
+        room.history.clear()
+        room.begin(f"{talker}-1")
+        room.advance()
+        room.store()
+        room.end(str(talker))
+        for event in room.history:
+            if talker > unsaved or not isinstance(event, Saved):
+                progress.record(event)
+        asks.append("unsaved" in progress.query())
+    assert any(asks) == (unsaved > 1) and not asks[-1]
