@@ -11,6 +11,7 @@ Found by: a tester of N340's fix, with real processes.
 **Fix.** The proxy now needs proof. After a silence of over 10 s, the leader must have led all along, or every gateway of the room must answer and still have on its disk the order that it last reported (`proxy/witnesses.py`).
 Otherwise the silence is a blind span: tombstones there name their streams, and an earlier gateway's other streams are in doubt, however late keepers hand them over.
 A list of revisions that is full counts as having lost one. Sound in the archive is no sign of the gateway once another has taken over. The proxy also heeds a standby's list, and a node hands over its order three times.
+A room that is split between two proxies is [O205](O205-two-proxies-in-a-split-room.md).
 
 **Test.** `tests/proxy/test_replaced_proxies.py::test_a_gateway_shows_another_proxys_close_after_many_later_stops`, and the seven after it.
 

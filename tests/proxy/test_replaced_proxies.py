@@ -500,3 +500,41 @@ def test_a_register_that_cannot_hold_every_pause_still_covers_them_all() -> None
     pauses = [(10.0 * it, 10.0 * it + 5) for it in range(20)]
     assert len(held := last_deferred(pauses)) == 8 and not Moments(pauses).without(Moments(held))
     assert last_deferred([*held, *pauses]) == held
+
+
+async def delete_in_a_split(venue: VirtualVenue) -> ListeningState:
+    """The room's other gateway answers no more, and records stream 702. Returns a state from that time."""
+    await venue.start_the_proxy()
+    meeting = await venue.open()
+    await venue.speak("701")
+    with patch.object(Gateways, "terms", return_value=(1, -1)):
+        await asyncio.sleep(20)
+        far = ListeningState(round(1000 * (now := venue.clock("gateway"))), "", now, now + 3)
+        with patch.object(venue.room, "store"):
+            await venue.speak("702")
+        venue.room.recovers = False
+        venue.room._unrecovered, venue.room._unstored = venue.room._unstored, []
+        await venue.switch("close")
+        await venue.delete(meeting)
+    venue.room.recovers = True
+    return far
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O205: the tombstone is made before the split heals")
+def test_a_deletion_in_a_split_room_spares_a_meeting_that_another_proxy_held_beyond_it(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        venue.room.listening.overhear(await delete_in_a_split(venue), venue.clock("gateway"))
+        venue.room.store()
+        await asyncio.sleep(15)
+        assert "702" in venue.whole
+
+    venue.play(story)
+
+
+def test_what_a_deleted_meeting_recorded_beyond_a_split_never_reaches_the_archive(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await delete_in_a_split(venue)
+        venue.room.store()
+        assert not venue.on_disk
+
+    venue.play(story)
