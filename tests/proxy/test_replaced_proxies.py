@@ -307,6 +307,28 @@ def test_a_meeting_in_which_the_gateway_was_off_is_deleted_with_no_doubt(
     venue.play(story)
 
 
+def test_no_export_has_a_missed_mute_that_keepers_have_just_handed_over(venue: VirtualVenue) -> None:
+    """Its span is blind, so no tombstone names that stream."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting, venue.gateway_answers = await venue.open(), False
+        with patch.object(venue.room, "store"):
+            await venue.switch("mute")
+            await asyncio.sleep(20)
+            await venue.speak("702")
+        await venue.switch("unmute")
+        venue.room.recovers, venue.gateway_answers = False, True
+        start_a_new_term(venue)
+        await asyncio.sleep(15)
+        venue.room.recovers = True
+        venue.room.store()
+        with pytest.raises(RefusalError, match="withheld"):
+            await venue.api.settle_for_reading(venue.meetings.find(ROOM, meeting))
+
+    venue.play(story)
+
+
 def test_a_gateway_keeps_its_orders_through_a_power_cut() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         room.run(2)

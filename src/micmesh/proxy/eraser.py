@@ -167,7 +167,7 @@ class Eraser:
             archived_until = (await self._archive.summary(meeting.room)).heard_until(report.now)
             if _is_behind(report, meeting, until) or archived_until < min(report.heard_until, until) - FRAME_S:
                 raise InputError("saving has yet to catch up")
-            if not meeting.erasures and await self._take_up_the_watched(meeting):
+            if not meeting.erasures and await self.take_up_the_watched(meeting):
                 raise InputError("more of its sound has just been saved")
 
     async def try_to_note(self, room: str) -> None:
@@ -405,11 +405,11 @@ class Eraser:
                 await self._suspect_late_streams(room)
             for meeting in [it for it in self._meetings.unsettled(room) if it.watched and not it.erasures]:
                 with suppress(InputError):
-                    await self._take_up_the_watched(meeting)
+                    await self.take_up_the_watched(meeting)
                     if self._meetings.uptime.seen_s(meeting.id) > _WATCHED_FOR_S:
                         meeting.watched = []
 
-    async def _take_up_the_watched(self, meeting: Meeting) -> bool:
+    async def take_up_the_watched(self, meeting: Meeting) -> bool:
         """Those that have sound are vetted again. Returns whether there are any."""
         found = [it for it in meeting.watched if await self._has_sound(meeting.room, it)]
         meeting.erasures += found
