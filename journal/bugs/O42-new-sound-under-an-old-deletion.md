@@ -19,4 +19,4 @@ For that no fix is possible. Every disk and clock is then the same as if this ga
 `test_a_standby_notes_how_far_the_deletions_reach`, `test_a_gateway_puts_no_new_sound_under_the_erasure_of_a_close_that_it_had_missed`, `test_a_gateway_that_never_learnt_of_a_pauses_erasure_puts_no_new_sound_under_it`, `test_a_gateway_that_was_off_at_a_deletion_puts_no_new_sound_under_it`, which empties every disk and is expected to fail too, `test_a_gateway_that_was_off_at_a_meetings_deletion_still_has_the_date_of_its_close`, `test_a_station_that_hears_of_a_stop_very_late_keeps_that_date_unless_the_clock_has_stepped` and `test_a_gateway_with_an_empty_disk_learns_from_the_nodes_how_far_the_last_meeting_reached`.
 The proxy's is `tests/proxy/test_old_folders.py::test_a_gateway_with_an_old_date_is_set_on_past_a_tombstone_that_the_folder_lacks`.
 
-**Cost.** **Format:** each station's folder has the new file `deleted-until`, which grows by 44 bytes with each order and deletion. To begin a room anew with an earlier date, remove it from its gateways and nodes, as well as emptying its archive.
+**Cost.** **Format:** each station's folder has the new file `deleted-until`, which grows by 44 bytes with each order and deletion. To begin a room anew with an earlier date, empty its stations' disks as well as its archive.
