@@ -13,7 +13,7 @@ Otherwise the silence is a blind span: tombstones there name their streams, and 
 A list of revisions that is full counts as having lost one. Sound in the archive is no sign of the gateway once another has taken over. The proxy also heeds a standby's list, and a node hands over its order three times.
 A room that is split between two proxies is [O205](O205-two-proxies-in-a-split-room.md).
 
-**Test.** `tests/proxy/test_replaced_proxies.py::test_a_gateway_shows_another_proxys_close_after_many_later_stops`, and the eight after it.
+**Test.** `tests/proxy/test_replaced_proxies.py::test_a_gateway_shows_another_proxys_close_after_many_later_stops`, and those after it.
 
 **Cost.** If a gateway is cut off from the proxy and is then replaced or loses its disk, a person must settle the erasure of the streams that began meanwhile.
 If one restarts out of the proxy's reach, the erasure of what is newer than its last answer waits until it is back.

@@ -329,6 +329,31 @@ def test_no_export_has_a_missed_mute_that_keepers_have_just_handed_over(venue: V
     venue.play(story)
 
 
+_UNFETCHED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="O207: nodes erase for any stream's tombstone"
+)
+
+
+@pytest.mark.parametrize("gateway", ["is fetching", pytest.param("is away", marks=_UNFETCHED)])
+def test_no_tombstone_reaches_the_nodes_while_only_they_have_sound_of_a_blind_span(
+    venue: VirtualVenue, gateway: str
+) -> None:
+    async def story() -> None:
+        meeting = await replace_in_a_meeting(venue)
+        venue.room.recent.saving = saving = Mock(owed_from=(owed_from := venue.clock("gateway") - 5))
+        venue.gateway_answers = gateway == "is fetching"
+        go_on(venue)
+        await asyncio.sleep(10)
+        await venue.switch("close")
+        await venue.delete(meeting.id)
+        assert not any(it.overlaps(owed_from, owed_from + 1) for it in await venue.archive.tombstones(ROOM))
+        saving.owed_from, venue.gateway_answers = venue.clock("gateway"), True
+        await asyncio.sleep(5)
+        assert venue.on_disk == {"702"}
+
+    venue.play(story)
+
+
 def test_a_gateway_keeps_its_orders_through_a_power_cut() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         room.run(2)

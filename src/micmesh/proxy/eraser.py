@@ -38,6 +38,7 @@ _READ_CLOCKS_EVERY_S = 10.0
 _WATCH_EVERY_S = 10.0
 _WATCHED_FOR_S = 7 * DAY_S  # after a meeting's close
 _CLOCKS_AGREE_S = 60.0
+_FETCHED_WITHIN_S = 10.0  # a gateway that owes older sound is fetching an outage
 _TERM_DATED_WITHIN_S = 1.0
 _PATIENCE_S = 300.0  # an erasure or an expiry that is held up for longer raises an alarm
 _MOST_WITHHELD = 100  # tombstones in one request
@@ -222,6 +223,8 @@ class Eraser:
         while met := next(((it, near) for it in self._meetings.unsure(meeting) if (near := it.met(due()))), None):
             unsure, near = met
             start, stop = min(it.start for it in near), max(it.stop for it in near)
+            if unsure.streams and not any(it.is_missed for it in near):
+                await self._await_the_fetch(meeting, min(stop, unsure.stop))
             heard = await self._archive.heard(meeting.room, max(start, unsure.start), min(stop, unsure.stop))
             kept, doubts = narrowed([it for it in near if it in meeting.erasures], unsure, heard)
             meeting.erasures = [*dict.fromkeys([*kept, *(it for it in meeting.erasures if it not in near)])]
@@ -233,6 +236,13 @@ class Eraser:
         empty = {it for it in due() if it.start >= it.stop}  # a tombstone of one moment would still take a frame
         meeting.erasures = [it for it in meeting.erasures if it not in empty]
         return [it for it in due() if not it.is_guess]
+
+    async def _await_the_fetch(self, meeting: Meeting, until: float) -> None:
+        """Nodes erase their sound for a tombstone of any stream, and in a blind span it may be another meeting's."""
+        room = meeting.room
+        report = await self._gateways.ask("GET", room, "listening", ListeningReport) if room in self._gateways else None
+        if report and report.owed_from and report.owed_from < min(until, report.now - _FETCHED_WITHIN_S):
+            raise InputError("saving has yet to catch up")
 
     async def _defer(self, meeting: Meeting) -> None:
         """Soon after a gateway's last answer or saved sound, the room may have begun to listen for another proxy."""
