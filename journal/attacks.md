@@ -692,14 +692,15 @@ The worst two need no rare fault: [N243](bugs/N243-an-upgraded-room-recorded-not
 - **Held in a story that may not reach the changed lines:** N145, O42, O72, O110, O112, O115, O120 to O123, Z40; and G1, X4, X5, O130 and O131.
 - **Only read, or tried only in a simulator:** G8, L13, N134, N202, N203, N292, O100, O113, O116, O119, O143, U50, U53.
 
+**Leads that a developer has followed since.** Six were bugs: O200 to O204, and O207. The hand-over in one datagram and the standby's list went into N351's fix.
+`meeting erase --id "" --yes` held: it is refused, as with no `--id`.
+
 **Leads that nobody has followed.**
-- With over 100 erased moments, a gateway may be told that a search is over before it knows them all. History that was read just before it expired may still be sent.
+- History that was read just before it expired may still be sent.
 - A client that read history slowly got erased frames up to 7 s after the order. They may have been in its socket already.
-- An erasure's search ignores that a page is `doubted`. Nodes ignore the names in a tombstone over a blind span, and so may erase another meeting's unfetched speech.
 - Once each, and not again: plain PCM gave nothing for 55 s after a standby's takeover with the archive away; a restored `micmesh host` printed a link that was revoked; streams were not linked after a restart 1 s after a split healed; `listen` seemed to run 8 s into the next meeting.
-- `meeting erase --id ""` may act on the open meeting. Revocations under 3 s apart may keep the old key in use. The mute's WebSocket may be refused at 32 connections.
-- A node hands over another proxy's order in one datagram, which may be lost. The proxy ignores what a standby has overheard. O119's fix needs the deleted meeting to be in the folder still.
-- After a restore with the gateway out of reach, a deletion is answered 200 though the register lacks it, so a second restore brings the meeting back. N350's fix is its finder's, and nobody else has tried it.
+- O119's fix needs the deleted meeting to be in the folder still.
+- N350's fix is its finder's, and nobody else has tried it.
 - The doubts of N282 and O117 blame a presumed mute, though both follow a close.
 - In the simulator, G1's fix chose a poor microphone in 1 of 8 rooms whose gateway came back on a split's smaller side.
 - Not run: changing the archive's token or the venue's secret, `micmesh run --machines`, and the units in `deploy/`.

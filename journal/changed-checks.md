@@ -381,7 +381,7 @@ Each verdict is by someone who did not make the change, and by reading unless it
 | The explorer's sound goes on while the gateway says that a past is owed (O122) | **Slightly weaker** | The deadline and the last check are the same, but a gateway that must exit just then is no longer played. |
 | A2's expected failure accepts a refusal of the 177th unmute | Another demand | The old one asked for one way to mend it. No span is lost either way. |
 | Z40's expected failure | Justified | The old one demanded the loss of a second talker's sound. It is tighter where voices are known, and now expects a repeat of over 2 s where they are not. |
-| O42's test of a gateway that was off keeps its date file, and deletes only up to the close | **Easier than the old expected failure** | The case of a wiped disk is still one. |
+| O42's test of a gateway that was off keeps its date file, and deletes only up to the close | Easier, and put back | The old form is an expected failure again, and the easier one has its own name. |
 | O72's expected failure was replaced | Narrower, and put back | An `end` that is already in an archive was no longer tested. |
 | The stories' nodes kept their date | Weaker, and undone | Room time went back in fewer stories. A power cut now wipes it. |
 | The seeds that `tests/life/safeguards.py` tries first | As strict | Three were run with and without their safeguard. One safeguard now rests on a single seed. |
@@ -390,4 +390,4 @@ Each verdict is by someone who did not make the change, and by reading unless it
 | N240's own new test covers only a stream that lags | Narrower, on purpose | A stream that keeps up is deleted as far as the room is saved, which an older test demands. |
 | O142's own new test is an expected failure | Not read by another | Its fix was undone. Its body is the same. |
 | O119's expected failure passes, and names its backup | As strict | Another fix made its seed draw a harmless backup. With the first one it was run, and fails without its own fix. |
-| N340's test of the nodes, under an order to listen | Guards nothing | It also passes without the nodes' part of that fix. |
+| N340's test of the nodes, under an order to listen | Guards nothing | It also passes without the nodes' part of that fix. It now says that it is a control, and a new test shows the fix under both orders. |
