@@ -18,6 +18,7 @@ from micmesh.client import Client
 from micmesh.client.progress import Progress
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Event, Frame, Gap, Groups, Joined, SameTalker, Saved, from_message
+from micmesh.gateway.api.handovers import Handovers
 from micmesh.gateway.api.history_limit import HistoryLimit
 from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.tombstones import Tombstone
@@ -389,6 +390,18 @@ def test_frames_that_are_erased_while_they_wait_for_an_earlier_streams_are_not_s
         assert seqs(received, "1-2") == [*range(10, 40)] and Gap("aspen", "1-2", 0, 0, "deleted") in received
 
     asyncio.run(story())
+
+
+def test_a_handover_lets_go_of_no_frame_that_was_erased_while_it_waited() -> None:
+    """Each run is looked at again as it leaves, so a client alone does not show this."""
+    room, link = ScriptedRoom(), SameTalker("aspen", "2", "1", takeover=True, from_seq=40)
+    room.begin("2")
+    room.advance(1)
+    handovers = Handovers(lambda _: True, room.recent.unerased)
+    handovers.send(link, room.now)
+    handovers.send(next(it for it in room.history if isinstance(it, Frame)), room.now)
+    room.recent.withhold([Tombstone(1, room.now + 1, "2")])
+    assert handovers.take(is_last=True) == [link, Gap("aspen", "2", 0, 0, "deleted")]
 
 
 @pytest.mark.parametrize("second", ["is released", "is still withheld", "is deleted"])
