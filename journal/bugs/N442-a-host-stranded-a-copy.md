@@ -10,7 +10,7 @@ or the first machine had been restored from its backup, and started without `--h
 **Cause.** A server's folder is named by its place in `--hosts`, and the backup lacks the file that remembers those. Both times an empty server started, and answered for the copy.
 
 **Fix.** A further machine refuses to start while it has the folder of another place. The first refuses while it has the proxy's folder, no archive and no `--hosts`. Each says what to do.
-Until then the copy's server is silent, which an erasure reports.
+Until then the copy's server is silent, which an erasure reports: played again, the first case's deletion exited with 1, and the second's host did not start.
 
 **Test.** `tests/archive/test_stranded_copies.py`.
 
