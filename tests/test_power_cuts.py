@@ -88,6 +88,16 @@ def test_a_downloaded_export_is_on_the_disk_when_the_command_ends(platter: Platt
     assert platter.read(tmp_path, "board.zip") == (tmp_path / "board.zip").read_bytes()
 
 
+def test_a_download_that_is_ended_at_any_moment_leaves_nothing_under_the_exports_name(tmp_path: Path) -> None:
+    async def download(file: BinaryIO, *_: str, **__: str) -> None:
+        with ZipFile(file, "w") as packed:
+            packed.writestr("board/export.json", "{}")
+        assert not out.exists()
+
+    asyncio.run(meeting._export(Mock(download=download), (), out := tmp_path / "board.zip", gated=True))
+    assert list(tmp_path.iterdir()) == [out]
+
+
 def test_the_roster_that_revokes_a_node_is_not_taken_back(platter: Platter, tmp_path: Path) -> None:
     (roster := RosterFile(tmp_path / "aspen.key")).keep(b"without the stolen node")
     assert platter.read(tmp_path, roster.path.name) == b"without the stolen node"

@@ -14,6 +14,7 @@ examples:
 import argparse
 import asyncio
 import json
+import secrets
 import sys
 import time
 from pathlib import Path
@@ -167,20 +168,28 @@ async def _what_would_go(
 
 async def _export(client: Client, path: tuple[str, ...], out: Path, *, gated: bool) -> bool:
     """Returns whether it has all that was saved, and not erased."""
-    with out.open("xb") as file:
-        try:
+    _require_new(out)
+    draft = out.with_name(f".export-{secrets.token_hex(4)}")
+    try:
+        with draft.open("xb") as file:
             await client.download(file, *path, "export", gate="on" if gated else "off")
-        except BaseException:
-            out.unlink()
-            raise
-    for written in (out, out.parent):  # whoever has an export may go on to delete the meeting
-        durable.sync(written)
+        durable.sync(draft)  # whoever has an export may go on to delete the meeting
+        _require_new(out)
+        draft.rename(out)
+    finally:
+        draft.unlink(missing_ok=True)
+    durable.sync(out.parent)
     with ZipFile(out) as packed:
         summary = json.loads(packed.read(next(name for name in packed.namelist() if name.endswith("/export.json"))))
     print(out)
     for sentence in summary.get("missing", ()):
         print(printable(sentence), file=sys.stderr)
     return bool(summary.get("whole", True))
+
+
+def _require_new(out: Path) -> None:
+    if out.exists():
+        raise InputError(f"{out} exists already; name a new file, so that nothing is overwritten")
 
 
 def _line(meeting: dict[str, Any]) -> str:
