@@ -1,0 +1,37 @@
+"""`micmesh host` restarts whatever exits."""
+
+import argparse
+import asyncio
+import errno
+import sys
+from contextlib import suppress
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from micmesh.commands import host
+
+
+@pytest.mark.parametrize("gone", ["terminal", "logs"])
+def test_a_part_is_started_again_though_the_host_has_lost_its(
+    gone: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "logs").mkdir()
+    script = f"cd {tmp_path}; echo >> lives; {'rm -r logs' * (gone == 'logs')}"
+    monkeypatch.setattr(host, "MICMESH", ("sh", "-c", script))
+    monkeypatch.setattr(host, "_RETRY_S", 0.01)
+    if gone == "terminal":
+        monkeypatch.setattr(sys, "stdout", Mock(write=Mock(side_effect=OSError(errno.EIO, "no terminal"))))
+    machine = host._Host(argparse.Namespace(room="main", disk=tmp_path, interface="lo", hosts=""))
+
+    async def watch() -> None:
+        (lives := tmp_path / "lives").touch()
+        running = asyncio.create_task(machine._keep_running("node-1", ["node"], {}))
+        while lives.stat().st_size < 3 and not running.done():
+            await asyncio.sleep(0.01)
+        running.cancel()
+        with suppress(asyncio.CancelledError):
+            await running
+
+    asyncio.run(watch())
