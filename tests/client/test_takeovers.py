@@ -4,7 +4,7 @@ import asyncio
 import re
 from collections.abc import AsyncGenerator, AsyncIterator, Iterable
 from contextlib import aclosing
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -221,3 +221,48 @@ def test_listen_stops_when_its_talker_has_left_even_if_no_plan_says_so(
     monkeypatch.setattr(listen, "_GOES_ON_WITHIN_S", 60 if is_told else 0.01)
     events: list[Event] = [Groups("aspen", 1, {"7-a": (1,)}), *said("7-a", range(9)), End("aspen", "7-a", 8)]
     assert listened(Replay([*events, *[Groups("aspen", 2, {})] * is_told], closes=False)) == [*range(9)]
+
+
+@pytest.mark.parametrize("begins", [0, 25, 30, 40])
+@pytest.mark.parametrize("plan_is_empty_first", [False, True])
+def test_listen_follows_a_link_to_another_plan_id_that_comes_after_its_streams_end(
+    begins: int, plan_is_empty_first: bool
+) -> None:
+    """As after every node has restarted, or when two streams were one person's. Stream 9 is somebody else's."""
+    groups = Groups("aspen", 3, {"8-a": (1,), "9-a": (2,)})
+    events: list[Event] = [Groups("aspen", 1, {"7-a": (1,)}), *said("7-a", range(30))]
+    events += [Groups("aspen", 2, {}), End("aspen", "7-a", 29), groups] if plan_is_empty_first else [groups]
+    events += [End("aspen", "7-a", 29)] * (not plan_is_empty_first)
+    events += [*said("9-a", range(200)), *said("8-a", range(begins, 90), begins), SameTalker("aspen", "8-a", "7-a")]
+    events += [*said("8-a", range(90, 150), begins), End("aspen", "8-a", 149 - begins), End("aspen", "9-a", 199)]
+    assert listened(Replay(events)) == [*range(30), *range(max(begins, 30), 150)]
+
+
+def test_listen_says_so_if_it_has_followed_a_link_past_sound_that_then_comes() -> None:
+    events: list[Event] = [*said("7-a", range(20)), SameTalker("aspen", "8-a", "7-a"), *said("8-a", range(21, 100), 21)]
+    with pytest.raises(InputError, match=r"0\.1 s of sound came too late"):
+        listened(Replay([*events, *said("7-a", range(20, 30))]))
+
+
+@pytest.mark.parametrize("is_open", [False, True])
+def test_listen_waits_in_a_room_with_no_stream_only_while_its_meeting_is_open(
+    is_open: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def events(room: str, **_: bool) -> AsyncGenerator[Event, None]:
+        before: list[Event] = [Groups(room, 1, {"7-a": (1,)}), *said("7-a", range(9)), End(room, "7-a", 8)]
+        for event in before:
+            yield event
+        yield Groups(room, 2, {})
+        await asyncio.sleep(0.2)
+        for event in said("8-a", range(9, 20), 9):
+            yield event
+        yield SameTalker(room, "8-a", "7-a")
+
+    async def story() -> int:
+        client = Mock(
+            events=events, request=AsyncMock(return_value={"meetings": {"aspen": {"id": "m"}} if is_open else {}})
+        )
+        return len([it async for it in listen._frames(client, "aspen", "7-a", "m", gated=False, clear=False)])
+
+    monkeypatch.setattr(listen, "_PLANNED_WITHIN_S", 0)
+    assert asyncio.run(story()) == (20 if is_open else 9)

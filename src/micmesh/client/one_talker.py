@@ -2,14 +2,15 @@
 
 import logging
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 
-from micmesh.events import RATE_HZ, End, Event, Frame, Gap, Groups
-from micmesh.stitching import Stitcher, is_same_plan, middle_of
+from micmesh.events import RATE_HZ, End, Event, Frame, Gap, Groups, SameTalker, Talkers, plan_id_of
+from micmesh.stitching import Stitcher, is_same_plan, middle_of, published_id
 
 _LEAST_WAIT_S = 2.0  # for missing frames, while later ones have come
 _MOST_WAIT_S = 75.0  # a gateway gives up on them after a minute
 _WAIT_FOR_EACH_MISSING_S = 30.0  # so that a frame or two never silence a talker for long
+_LINKED_WITHIN_S = 60.0  # others' frames are kept for so long, since a link by voice comes after a stream's first
 
 _log = logging.getLogger(__name__)
 
@@ -23,8 +24,11 @@ class OneTalker:
         self._given_until = -math.inf
         self._newest_at = self._stuck_since = -math.inf  # the latest `emitted_at`; and that when one was last given
         self._waiting = defaultdict[str, list[Frame]](list)  # by stitched stream
+        self._talkers = Talkers()  # by plan id
+        self._others = deque[Frame]()
+        self._skipped: list[tuple[float, float]] = []  # the times between the streams that have been given
         self._ended: set[str] = set()
-        self._was_planned = self._is_planned = False
+        self._was_planned = self._has_a_plan_with_anyone = False
         self._is_in_doubt = False  # a successor had no frames, so a stream with a plain link may follow
 
     @property
@@ -34,15 +38,27 @@ class OneTalker:
 
     @property
     def has_left(self) -> bool:
-        return self.has_paused and self._was_planned and not (self._is_planned or self._is_in_doubt)
+        """No stream is planned, so none can be linked to theirs."""
+        return self.has_paused and self._was_planned and not (self._has_a_plan_with_anyone or self._is_in_doubt)
+
+    @property
+    def newcomers(self) -> list[str]:
+        """The streams that began about when theirs ended, or since, and are not known to be theirs."""
+        firsts = (it for it in self._others if it.seq == 0 and it.captured_at > self._given_until - _LEAST_WAIT_S)
+        return [published_id(it.stream) for it in firsts]
 
     def push(self, published: Event) -> list[Frame]:
         if isinstance(published, Groups):
-            self._is_planned = any(is_same_plan(it, self._stream) for it in published.groups)
-            self._was_planned |= self._is_planned
+            self._has_a_plan_with_anyone = bool(published.groups)
+            self._was_planned |= any(map(self._is_theirs, published.groups))
+        elif isinstance(published, SameTalker):
+            self._talkers.add(SameTalker(published.room, _plan(published.stream), _plan(published.earlier)))
+            others, self._others = self._others, deque()
+            for frame in others:
+                self._sort(frame)
         elif isinstance(published, End) and is_same_plan(published.stream, self._stream):
             self._is_in_doubt = published.seq < 0
-        elif isinstance(published, Gap) and is_same_plan(published.stream, self._stream):
+        elif isinstance(published, Gap) and self._is_theirs(published.stream):
             self.is_cut_short |= published.withheld and self._given_until > -math.inf
         return self._take(self._stitcher.stitch(published), is_last=False)
 
@@ -51,16 +67,38 @@ class OneTalker:
 
     def _take(self, events: list[Event], *, is_last: bool) -> list[Frame]:
         for event in events:
-            if isinstance(event, Frame) and is_same_plan(event.stream, self._stream):
-                self._waiting[event.stream].append(event)
-                self._newest_at = max(self._newest_at, event.emitted_at)
-            elif isinstance(event, End) and is_same_plan(event.stream, self._stream):
+            if isinstance(event, Frame):
+                self._sort(event)
+            elif isinstance(event, End):
                 self._ended.add(event.stream)
         frames = self._give()
         while self._waiting and (is_last or self.has_paused or self._has_waited_enough()):
             self._stream = min(self._waiting, key=lambda it: self._waiting[it][0].captured_at)
+            self._skipped.append((self._given_until, self._waiting[self._stream][0].captured_at))
             frames += self._give()
         return frames
+
+    def _is_theirs(self, stream: str) -> bool:
+        return self._talkers.of(_plan(stream)) == self._talkers.of(_plan(self._stream))
+
+    def _sort(self, frame: Frame) -> None:
+        if self._is_theirs(frame.stream):
+            self._waiting[frame.stream].append(frame)
+            self._newest_at = max(self._newest_at, frame.emitted_at)
+        else:
+            self._others.append(frame)
+            while self._others[0].emitted_at < frame.emitted_at - _LINKED_WITHIN_S:
+                self._others.popleft()
+
+    def _note_if_missed(self, frame: Frame) -> None:
+        """Of a frame whose time has passed. The stitcher drops repeats only within one plan id."""
+        at = middle_of(frame)
+        if is_same_plan(frame.stream, self._stream) or any(
+            -math.inf < start < at < stop for start, stop in self._skipped
+        ):
+            if not self.missed_s:
+                _log.warning("sound came too late for its place, and is left out", extra={"stream": frame.stream})
+            self.missed_s += frame.samples / RATE_HZ
 
     def _give(self) -> list[Frame]:
         """The waiting frames of the present stream. Other streams' frames are dropped if their time has passed."""
@@ -71,9 +109,7 @@ class OneTalker:
         for stream, waiting in list(self._waiting.items()):
             surely_given_until = self._given_until - self._stitcher.doubt_s(stream, self._stream)
             while waiting and middle_of(waiting[0]) < surely_given_until:
-                if not self.missed_s:
-                    _log.warning("sound came too late for its place, and is left out", extra={"stream": stream})
-                self.missed_s += waiting.pop(0).samples / RATE_HZ
+                self._note_if_missed(waiting.pop(0))
             if not waiting:
                 del self._waiting[stream]
         return frames
@@ -84,3 +120,7 @@ class OneTalker:
         waited_s = self._newest_at - max(first.emitted_at, self._stuck_since)
         missing_s = first.captured_at - self._given_until
         return waited_s > min(_LEAST_WAIT_S + _WAIT_FOR_EACH_MISSING_S * missing_s, _MOST_WAIT_S)
+
+
+def _plan(stream: str) -> str:
+    return str(plan_id_of(published_id(stream)))

@@ -1,7 +1,7 @@
 """Writes one talker's stream to standard output as plain PCM: 16 kHz, mono, 16-bit little-endian.
 
 The stream is muted between its talker's turns, which delays it by 128 ms; --ungated gives it at once and exactly.
-It resumes by itself after a break, follows the talker into a new gateway's streams, and stops when they leave.
+It resumes by itself after a break, follows the talker into every linked stream, and stops when they leave.
 It exits with an error if some of their sound came too late for its place, or was withheld from its token.
 With no stream named, it lists the room's streams.
 
@@ -12,6 +12,7 @@ examples:
 
 import argparse
 import asyncio
+import logging
 import os
 import sys
 from collections.abc import AsyncGenerator
@@ -26,7 +27,10 @@ from micmesh.common import InputError
 from micmesh.events import Frame
 from micmesh.gate import Gate
 
-_GOES_ON_WITHIN_S = 15.0  # after a stream's end, if no plan says that its talker has left
+_GOES_ON_WITHIN_S = 30.0  # after a stream's end, while another may yet be linked to it
+_PLANNED_WITHIN_S = 2.0  # or if the room has no stream, unless its meeting goes on; a plan is told a moment late
+
+_log = logging.getLogger(__name__)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -61,13 +65,16 @@ async def _listen(client: Client, room: str, stream: str | None, *, gated: bool,
     if sys.stdout.isatty():
         raise InputError("this writes raw audio; pipe it, for one into `ffplay -f s16le -ar 16000 -`")
     with suppress(BrokenPipeError):
-        async with aclosing(_frames(client, room, stream, gated=gated, clear=clear)) as frames:
+        meeting = meetings[room].get("id")
+        async with aclosing(_frames(client, room, stream, meeting, gated=gated, clear=clear)) as frames:
             async for frame in frames:
                 await asyncio.to_thread(os.write, sys.stdout.fileno(), frame.pcm)
 
 
-async def _frames(client: Client, room: str, stream: str, *, gated: bool, clear: bool) -> AsyncGenerator[Frame]:
-    """Raises InputError at the end if any sound had to be left out."""
+async def _frames(
+    client: Client, room: str, stream: str, meeting: str | None = None, *, gated: bool, clear: bool
+) -> AsyncGenerator[Frame]:
+    """Raises InputError at the end if any sound had to be left out. A gateway's own address tells of no `meeting`."""
     gate, talker, now_s = Gate(), OneTalker(stream), asyncio.get_running_loop().time
 
     def through_the_gate(frames: list[Frame], *, flushes: bool) -> list[Frame]:
@@ -75,18 +82,31 @@ async def _frames(client: Client, room: str, stream: str, *, gated: bool, clear:
         return passed + gate.flush() if flushes else passed
 
     async with aclosing(client.events(room, clear=clear)) as events:
-        stops_at_s = None
+        stops_at_s: float | None = None
+        state = False, False
         with suppress(TimeoutError, StopAsyncIteration):
-            while not talker.has_left:
+            while True:
                 async with asyncio.timeout_at(stops_at_s):
                     frames = talker.push(await anext(events))
                 for frame in through_the_gate(frames, flushes=talker.has_paused):
                     yield frame
-                if frames or stops_at_s is None:
-                    stops_at_s = now_s() + _GOES_ON_WITHIN_S if talker.has_paused else None
+                before, state = state, (talker.has_paused, talker.has_left)
+                if frames or state != before:
+                    is_over = talker.has_left and not (meeting and await _goes_on(client, room, meeting))
+                    waits_s = _PLANNED_WITHIN_S if is_over else _GOES_ON_WITHIN_S
+                    stops_at_s = now_s() + waits_s if talker.has_paused else None
     for frame in through_the_gate(talker.flush(), flushes=True):
         yield frame
+    if newcomers := talker.newcomers:
+        _log.warning("the talker may go on in %s, which nothing has linked to theirs", " or ".join(newcomers))
     if talker.missed_s:
         raise InputError(f"{talker.missed_s:.1f} s of sound came too late to be written; an export has all of it")
     if talker.is_cut_short:
         raise InputError("some sound is left out, since it is older than your token allows; an export has all of it")
+
+
+async def _goes_on(client: Client, room: str, meeting: str) -> bool:
+    """If so, the room may have no stream only because its nodes have restarted."""
+    with suppress(InputError):
+        return bool((await client.request("GET", "rooms"))["meetings"].get(room, {}).get("id") == meeting)
+    return True
