@@ -1,13 +1,20 @@
-"""The proxy's children give way to the live room. All other tests leave their priority alone."""
+"""The proxy's children give way to the live room, and are replaced if they hang. All other tests leave their priority alone."""
 
 import asyncio
 import os
 import posix
+import signal
+import socket
 import sys
+from collections.abc import Callable
 
 import pytest
 
+from micmesh import vital
+from micmesh.proxy import attendee_process
+from micmesh.proxy.attendee_process import AttendeeProcess
 from micmesh.proxy.programs import child
+from micmesh.web.access import Access
 
 
 def test_a_child_runs_at_the_priority_that_it_is_given(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -16,5 +23,29 @@ def test_a_child_runs_at_the_priority_that_it_is_given(monkeypatch: pytest.Monke
     async def story() -> None:
         async with child([sys.executable, "-c", "import time; time.sleep(60)"], {}, 19) as process:
             assert os.getpriority(os.PRIO_PROCESS, process.pid) == 19
+
+    asyncio.run(story())
+
+
+def test_an_attendees_server_that_is_paused_is_replaced(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def story() -> None:
+        with socket.create_server(("127.0.0.1", 0)) as listener, socket.create_connection(listener.getsockname()):
+            attendees = AttendeeProcess(listener, Access())
+
+            async def publish_until(is_done: Callable[[], object]) -> None:
+                while not is_done():
+                    attendees.publish({"aspen": ("CODE", None, b"{}", False)})
+                    await asyncio.sleep(0.02)
+
+            async with asyncio.timeout(60), vital.alongside(attendees.run()):
+                await publish_until(lambda: attendees.readers)
+                assert (first := attendees._process)
+                monkeypatch.setattr(attendee_process, "_STUCK_S", 0.5)
+                attendees.readers = {}
+                await publish_until(lambda: attendees.readers)
+                if first.returncode is None:
+                    first.send_signal(signal.SIGSTOP)
+                with socket.create_connection(listener.getsockname()):
+                    await publish_until(lambda: attendees._process not in (first, None))
 
     asyncio.run(story())

@@ -10,12 +10,15 @@ from contextlib import suppress
 
 import msgspec
 
+from micmesh import vital
 from micmesh.proxy.attendees import Bulletin
-from micmesh.proxy.programs import child
+from micmesh.proxy.programs import Watchdog, child
 from micmesh.web.access import Access
 
 _NICENESS = 10
 _RESTART_AFTER_S = 1.0
+_STARTS_WITHIN_S = 120.0
+_STUCK_S = 30.0  # with no answer to a bulletin
 _STUCK_BYTES = 2**24  # of bulletins that it has not read
 
 _log = logging.getLogger(__name__)
@@ -53,8 +56,11 @@ class AttendeeProcess:
                 async with child(command, {}, _NICENESS, stdin=PIPE, pass_fds=[self._listener.fileno()]) as process:
                     assert process.stdout is not None
                     self._process, self._snapshots = process, {}
-                    async for line in process.stdout:
-                        self.readers = msgspec.json.decode(line, type=dict[str, int])
+                    watchdog = Watchdog(process, _STARTS_WITHIN_S)
+                    async with vital.alongside(watchdog.run()):
+                        async for line in process.stdout:
+                            self.readers = msgspec.json.decode(line, type=dict[str, int])
+                            watchdog.allow(_STUCK_S)
                     problem = f"exit status {await process.wait()}"
             except OSError as error:
                 problem = str(error)
