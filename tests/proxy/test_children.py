@@ -1,17 +1,22 @@
 """The proxy's children give way to the live room, and are replaced if they hang. All other tests leave their priority alone."""
 
 import asyncio
+import itertools
 import os
 import posix
 import signal
 import socket
 import sys
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
 from micmesh import vital
-from micmesh.proxy import attendee_process
+from micmesh.archive.spans import Span
+from micmesh.common import InputError
+from micmesh.proxy import archive_reader, attendee_process, programs
+from micmesh.proxy.archive_reader import ArchiveReader
 from micmesh.proxy.attendee_process import AttendeeProcess
 from micmesh.proxy.programs import child
 from micmesh.web.access import Access
@@ -49,3 +54,27 @@ def test_an_attendees_server_that_is_paused_is_replaced(monkeypatch: pytest.Monk
                     await publish_until(lambda: attendees._process not in (first, None))
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("fate", ["os.kill(os.getpid(), signal.SIGSTOP)", "time.sleep(600)"])
+def test_a_reading_of_the_archive_whose_process_hangs_fails_and_so_holds_up_no_other(
+    fate: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "hangs.py").write_text(f"import os, signal, time\n{fate}")
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(archive_reader, "__name__", "hangs")
+    monkeypatch.setattr(programs, "_IDLE_S", 1.0)
+    with pytest.raises(InputError, match="has hung"):
+        asyncio.run(asyncio.wait_for(ArchiveReader([], None, None).transcribe("aspen", Span(0, 1), []), 60))
+
+
+def test_a_job_that_works_is_let_be_however_long_it_takes(monkeypatch: pytest.MonkeyPatch) -> None:
+    ticks = itertools.count()
+    monkeypatch.setattr(programs, "_processor_time", lambda _: next(ticks))
+    monkeypatch.setattr(programs, "_IDLE_S", 1.0)
+
+    async def story() -> int:
+        async with programs.job([sys.executable, "-c", "import time; time.sleep(3)"], {}, 0) as process:
+            return await process.wait()
+
+    assert asyncio.run(story()) == 0

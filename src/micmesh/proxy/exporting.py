@@ -12,7 +12,7 @@ from aiohttp import web
 from micmesh import vital
 from micmesh.proxy.deletion_watch import DeletionWatch
 from micmesh.proxy.meetings import Meeting
-from micmesh.proxy.programs import MICMESH, child
+from micmesh.proxy.programs import MICMESH, job
 from micmesh.web.access import RefusalError
 
 _NICENESS = 19
@@ -68,11 +68,11 @@ class Exporter:
     async def _make(self, meeting: Meeting, meeting_file: Path, gate: Sequence[str]) -> Path:
         folder = self._scratch / f"meeting-{meeting.id}"
         words = ["archive", "export", self._source, meeting.room, "--meeting", str(meeting_file), "--out", str(folder)]
-        async with child([*MICMESH, *words, *gate, *self._options], self._secrets, _NICENESS, stderr=PIPE) as process:
+        async with job([*MICMESH, *words, *gate, *self._options], self._secrets, _NICENESS, stderr=PIPE) as process:
             _, complaint = await process.communicate()
         if not folder.exists():  # one that lacks saved sound is sent all the same, and says so
             why = complaint.decode(errors="replace").strip().rpartition("\n")[2].removeprefix("micmesh: ")
-            raise RefusalError(409, f"cannot export {meeting.title!r}: {why}")
+            raise RefusalError(409, f"cannot export {meeting.title!r}: {why or 'its process has hung or was killed'}")
         return await asyncio.to_thread(_pack, folder)
 
 

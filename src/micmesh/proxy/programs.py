@@ -8,16 +8,19 @@ import socket
 import sys
 from asyncio.subprocess import DEVNULL, PIPE, Process
 from collections.abc import AsyncIterator, Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
 
+from micmesh import vital
 from micmesh.orphans import PARENT_PID
 from micmesh.proxy import tokens
 
 MICMESH = [sys.executable, "-m", "micmesh"]
 _TOKEN_S = 366 * 86_400
 _WATCH_EVERY_S = 0.25
+_IDLE_S = 60.0  # no job waits so long for the archive
 
 _log = logging.getLogger(__name__)
 
@@ -59,6 +62,35 @@ class Watchdog:
         _log.error("a child process hangs, and is killed", extra={"pid": self._process.pid})
         with contextlib.suppress(ProcessLookupError):
             self._process.kill()
+
+
+@contextlib.asynccontextmanager
+async def job(
+    command: Sequence[str], secrets: Mapping[str, str], niceness: int, **options: Any
+) -> AsyncIterator[Process]:
+    """A `child` that works until it is done. It is killed if it uses no processor for a minute."""
+    async with child(command, secrets, niceness, **options) as process:
+        watchdog = Watchdog(process, _IDLE_S)
+        async with vital.alongside(watchdog.run(), _allow_while_it_works(process, watchdog)):
+            yield process
+
+
+async def _allow_while_it_works(process: Process, watchdog: Watchdog) -> None:
+    used = None
+    while True:
+        before, used = used, _processor_time(process)
+        if used is None or used != before:
+            watchdog.allow(_IDLE_S)
+        await asyncio.sleep(_WATCH_EVERY_S)
+
+
+def _processor_time(process: Process) -> int | None:
+    """In ticks. None where the system does not say, which only Linux does."""
+    try:
+        user, system = Path(f"/proc/{process.pid}/stat").read_bytes().rpartition(b")")[2].split()[11:13]
+    except (OSError, ValueError):
+        return None
+    return int(user) + int(system)
 
 
 class ChildClients:
