@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import AsyncIterator
 from functools import partial
+from pathlib import Path
 
 import aiohttp
 import pytest
@@ -138,3 +139,24 @@ def test_a_recogniser_that_goes_on_from_another_does_not_wait_for_the_archive(
                 pass
 
     asyncio.run(story())
+
+
+def test_a_recogniser_that_has_replaced_a_failed_one_ends_the_warning_though_nobody_speaks() -> None:
+    async def story() -> bool:
+        room = captioning.RoomCaptions(has_failed=True)
+        async with programs.child([sys.executable, "-c", "print('\\n' * 9)"], {}, 0) as recogniser:
+            await captioning._read(recogniser, room)
+        return room.has_failed
+
+    assert not asyncio.run(story())
+
+
+def test_a_supervised_recogniser_waits_for_a_room_that_does_not_answer() -> None:
+    async def story() -> bytes:
+        words = "captions", "aspen", "--json", "--supervised", "--recogniser", "tests.proxy.recognisers:Stopwatch"
+        command = [*programs.MICMESH, *words, "--url", free_access().url]
+        async with programs.child(command, {}, 0, cwd=Path(__file__).parents[2]) as recogniser:
+            assert recogniser.stdout
+            return await recogniser.stdout.readline()
+
+    assert asyncio.run(story()) == b"\n"

@@ -28,6 +28,7 @@ _LINGER_S = 300.0  # after the last reader, so that a phone that was locked for 
 _RESTART_AFTER_S = 5.0  # a recogniser that keeps failing must not keep a core busy
 _LOADS_WITHIN_S = 300.0
 _STUCK_S = 15.0
+_HEALTHY_BEATS = 5  # after so many a recogniser has taken over from one that failed, even if nobody speaks
 _DELETIONS_EVERY_S = 2.0
 _HEARTBEAT_S = 2.0  # a browser cannot ping, so only a message shows a page that its connection lives
 
@@ -161,11 +162,13 @@ class Captioning:
 async def _read(recogniser: asyncio.subprocess.Process, room: RoomCaptions) -> None:
     """Until it ends, or is killed for hanging. An empty line is its heartbeat."""
     assert recogniser.stdout is not None
-    watchdog = Watchdog(recogniser, _LOADS_WITHIN_S)
+    watchdog, beats = Watchdog(recogniser, _LOADS_WITHIN_S), 0
     async with vital.alongside(watchdog.run()):
         async for line in recogniser.stdout:
             if line == b"\n":
                 watchdog.allow(_STUCK_S)
+                beats += 1
+                room.has_failed &= beats < _HEALTHY_BEATS
             with contextlib.suppress(*MALFORMED):  # a recogniser's library may print, too
                 room.board.add(msgspec.json.decode(line, type=Caption))
                 room.has_failed = False
