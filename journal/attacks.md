@@ -696,11 +696,13 @@ The worst two need no rare fault: [N243](bugs/N243-an-upgraded-room-recorded-not
 `meeting erase --id "" --yes` held: it is refused, as with no `--id`.
 
 **Leads that nobody has followed.**
-- History that was read just before it expired may still be sent.
-- A client that read history slowly got erased frames up to 7 s after the order. They may have been in its socket already.
-- Once each, and not again: plain PCM gave nothing for 55 s after a standby's takeover with the archive away; a restored `micmesh host` printed a link that was revoked; streams were not linked after a restart 1 s after a split healed; `listen` seemed to run 8 s into the next meeting.
+-
+- Once each, and not again: a restored `micmesh host` printed a link that was revoked; streams were not linked after a restart 1 s after a split healed.
 - O119's fix needs the deleted meeting to be in the folder still.
 - N350's fix is its finder's, and nobody else has tried it.
 - The doubts of N282 and O117 blame a presumed mute, though both follow a close.
 - In the simulator, G1's fix chose a poor microphone in 1 of 8 rooms whose gateway came back on a split's smaller side.
 - Not run: changing the archive's token or the venue's secret, `micmesh run --machines`, and the units in `deploy/`.
+
+**The clients' leads, followed.** Plain PCM's silence led to [O262](bugs/O262-a-held-frame-made-a-listener-wait-for-the-archive.md), and the slow reader and the expiry to [O263](bugs/O263-a-slow-reader-got-erased-sound.md).
+`listen` held: in four runs with real processes, two with both gateways down, it wrote nothing of the next meeting. It exits only after its stream's `end`, which came 6 to 12 s later.

@@ -1,4 +1,4 @@
-"""The proxy's children give way to the live room, and are replaced if they hang. All other tests leave their priority alone."""
+"""The proxy's children give way to the live room, and may not hang. All other tests leave their priority alone."""
 
 import asyncio
 import itertools
@@ -44,10 +44,11 @@ def test_an_attendees_server_that_is_paused_is_replaced(monkeypatch: pytest.Monk
 
             async with asyncio.timeout(60), vital.alongside(attendees.run()):
                 await publish_until(lambda: attendees.readers)
-                assert (first := attendees._process)
+                first = attendees._process
+                assert first
                 monkeypatch.setattr(attendee_process, "_STUCK_S", 0.5)
                 attendees.readers = {}
-                await publish_until(lambda: attendees.readers)
+                await publish_until(lambda: attendees.readers or first.returncode is not None)
                 if first.returncode is None:
                     first.send_signal(signal.SIGSTOP)
                 with socket.create_connection(listener.getsockname()):
