@@ -18,8 +18,9 @@ With no journal the nominal rate at first chose the wrong slot: after 25 minutes
 the past waits until the gateway knows its rate, as in [Y14](Y14-sound-from-before-any-gateway-is-misdated.md), and its talker is live meanwhile. One of those rooms was run again, and is within 2 ms.
 To put off the whole takeover was tried first, and fetched the outage twice after a restart.
 If that gateway restarted within those 25 s, its successor went by the first guess, and so did Y14's. An announcement now says which owed sound is undated, and the successor waits in its turn.
+The wait was at first 25 s for any past, and the test with an empty disk had been made to wait that much longer. A past is now dated as soon as the drift's standard deviation comes to 2 ms over its age, and the test has its first 8 s again.
 
 **Test.** `tests/gateway/test_owed_sound.py::test_a_successor_is_dated_truly_though_the_nodes_have_rebooted_in_turn_in_a_long_outage`, and the two after it. They are slow.
 The restart has `::test_a_past_that_waits_to_be_dated_is_dated_truly_though_its_gateway_restarts_meanwhile`.
 
-**Cost.** With no journal and no announcement, the sound of an outage of over 160 s begins to come 25 s later, and up to a second of it may come twice, at a plain link. Each restart in that time begins the 25 s again. A frontier has one more byte.
+**Cost.** With no journal and no announcement, the sound of an outage of over 160 s begins to come some seconds later, at most 25, and up to a second of it may come twice, at a plain link. Each restart in that time begins that wait again. A frontier has one more byte.

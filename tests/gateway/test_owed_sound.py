@@ -128,7 +128,6 @@ def reboot_in_turn_in_an_outage(room: StubbedRoom, nodes: int, for_s: float, dis
 def test_a_successor_is_dated_truly_though_the_nodes_have_rebooted_in_turn_in_a_long_outage(disk: str) -> None:
     with StubbedRoom(talkers=1, seed=2) as room:
         reboot_in_turn_in_an_outage(room, 6, 200, disk)
-        room.run(25 * (disk == "empty"))  # in which its clock learns the rate
         past = (it for it, _ in room.frames if 11 < it.captured_at - STARTED_AT < 200 and not it.lost)
         assert has_its_sound(next(past))
 
