@@ -378,7 +378,7 @@ Each verdict is by someone who did not make the change, and by reading unless it
 | N61's story asks its own archive whether it answers, and N117's expected failure became `test_late_frames.py` | As strict | Its stand-in had said that the archive was up. No assertion changed. |
 | X51's stories wipe the gateway's new store | As strict | That keeps their premise. |
 | X12's test with an empty disk waits 33 s, not 8 | Weaker, and undone | It waits 8 s again, and the gateway dates that past sooner. |
-| The explorer's sound goes on while the gateway says that a past is owed (O122) | **Slightly weaker** | The deadline and the last check are the same, but a gateway that must exit just then is no longer played. |
+| The explorer's sound goes on while the gateway says that a past is owed (O122) | Weaker, and undone | The explorer is as it was. A gateway that must exit just then fetches some minutes of that past, and more is [O221](bugs/O221-a-run-that-ends-just-after-a-long-outage.md)'s expected failure. |
 | A2's expected failure accepts a refusal of the 177th unmute | Another demand | The old one asked for one way to mend it. No span is lost either way. |
 | Z40's expected failure | Justified | The old one demanded the loss of a second talker's sound. It is tighter where voices are known, and now expects a repeat of over 2 s where they are not. |
 | O42's test of a gateway that was off keeps its date file, and deletes only up to the close | Easier, and put back | The old form is an expected failure again, and the easier one has its own name. |

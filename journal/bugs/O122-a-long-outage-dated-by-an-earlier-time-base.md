@@ -10,8 +10,8 @@ Found by: [the explorer](../explorer.md), with lasting seed 796159 at 7ca1e0c2.
 though its slot was only a guess by the same clock. And a stream that came and went in the outage never waited.
 
 **Fix.** Only a stream of the present time base dates the past. Streams that came and went wait too.
-The explorer no longer ends a room's sound while its gateway owes such a past, within the same limit of time as before.
+The explorer was made to wait while its gateway said that such a past was owed. That is undone, and what it hid is [O221](O221-a-run-that-ends-just-after-a-long-outage.md).
 
 **Test.** `tests/gateway/test_owed_sound.py::test_a_long_outage_is_not_dated_by_a_stream_from_before_the_power_cut_that_began_it`.
 
-**Cost.** Such sound, if it is over two minutes old, comes about 25 s later. The talkers are live meanwhile.
+**Cost.** Such sound, if it is over two minutes old, comes up to 25 s later. The talkers are live meanwhile.

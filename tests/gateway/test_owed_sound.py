@@ -18,10 +18,10 @@ from micmesh.gateway.playout import streams as playouts
 from micmesh.gateway.playout.streams import Streams
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.lab.fuzz import stubs
-from micmesh.lab.fuzz.schedule import draw
+from micmesh.lab.fuzz.schedule import Schedule, draw
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import LEVEL_A_SECOND, ScriptedTalker, ZigzagMicrophone, level
-from micmesh.lab.fuzz.trial import play
+from micmesh.lab.fuzz.trial import Trial, play
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.keeper import unattended
 from micmesh.node.sender.erasure import Eraser
@@ -30,6 +30,7 @@ from micmesh.protocol.parts import PART_BYTES
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.stitching import Stitcher
 from micmesh.tombstones import Tombstone
+from tests.gateway.stories import fault_at, frames_of
 from tests.gateway.test_failover import assert_all_is_saved, leader_of, links, streams
 from tests.gateway.test_outages import spooled
 
@@ -154,6 +155,16 @@ def test_a_long_outage_is_not_dated_by_a_stream_from_before_the_power_cut_that_b
         room.run(335)
         past = [it for it, _ in room.frames if 11 < it.captured_at - STARTED_AT < 12]
         assert len(past) == pytest.approx(2 / SLOT_S, abs=2) and all(map(has_its_sound, past))
+
+
+_TOO_MUCH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O221: a gateway that must exit has 18 s")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("for_s", [340, pytest.param(450, marks=_TOO_MUCH)])
+def test_a_gateway_that_must_exit_just_after_a_long_outage_dates_and_fetches_it(for_s: float) -> None:
+    faults = fault_at(1, "kill", "any", 2, count=4), fault_at(1, "kill", "gateway", for_s)
+    frames_of(Trial(Schedule(1, faults, 4, cast=(ScriptedTalker(-math.inf, math.inf, math.inf),))))
 
 
 @pytest.mark.slow

@@ -38,22 +38,19 @@ def settle(promises: Promises, history: Sequence[Event], living: Sequence[Memory
     _check_speech(promises, archived)
 
 
-def missing_speech(promises: Promises, frames: Iterable[Frame]) -> list[tuple[float, float]]:
-    """The spans of true time in which a living node recorded more talkers than those frames have."""
-    kept = defaultdict[int, set[int]](set)  # by step, the plan ids
-    for frame in (it for it in frames if not it.lost):
-        kept[round((frame.captured_at - STARTED_AT) / STEP_S)].add(plan_id_of(frame.stream))
-    looks = promises.talkers_at_s.items()
-    owed = {round(at_s / STEP_S): talkers for at_s, talkers in looks if promises.damage.could_be_fetched(at_s)}
-    runs = runs_of(sorted(step for step, talkers in owed.items() if len(kept[step]) < talkers))
-    return [(it.start * STEP_S, it.stop * STEP_S) for it in runs if len(it) * STEP_S >= _LEAST_SPEECH_S]
-
-
 def _check_speech(promises: Promises, archived: _Streams) -> None:
     """Each talker's speech that a living node recorded is in a stream of its own, whether or not a link leads to it."""
     saved = (promises.told[key] for key in promises.saved_s)  # the loss of those is a matter for promise 2
-    for from_s, until_s in missing_speech(promises, [*saved, *(it for frames in archived.values() for it in frames)]):
-        promises.require(False, "speech_missing", f"a talker has no stream from {from_s:.1f} to {until_s:.1f} s")
+    frames = [*saved, *(frame for frames in archived.values() for frame in frames)]
+    kept = defaultdict[int, set[int]](set)  # by step, the plan ids
+    for frame in (it for it in frames if not it.lost):
+        kept[round((frame.captured_at - STARTED_AT) / STEP_S)].add(plan_id_of(frame.stream))
+    owed = {
+        round(at_s / STEP_S): it for at_s, it in promises.talkers_at_s.items() if promises.damage.could_be_fetched(at_s)
+    }
+    for steps in runs_of(sorted(step for step, talkers in owed.items() if len(kept[step]) < talkers)):
+        span = f"{steps.start * STEP_S:.1f} to {steps.stop * STEP_S:.1f} s"
+        promises.require(len(steps) * STEP_S < _LEAST_SPEECH_S, "speech_missing", f"a talker has no stream from {span}")
 
 
 def _check_holes(promises: Promises, chain: Sequence[str], archived: _Streams) -> None:

@@ -23,7 +23,7 @@ from micmesh.lab.fuzz.gateways import APPENDING, ROOM, Gateways
 from micmesh.lab.fuzz.liar import make_lie
 from micmesh.lab.fuzz.promises import STEP_S, Promises
 from micmesh.lab.fuzz.schedule import FIRST_FAULT_S, LabFault, Moment, Schedule, ScheduledFault
-from micmesh.lab.fuzz.settling import missing_speech, settle
+from micmesh.lab.fuzz.settling import settle
 from micmesh.lab.fuzz.stubs import ZigzagMicrophone, stubbed_sound
 from micmesh.lab.scenario import Fault, Radio, Room, Scenario
 from micmesh.lab.simulator.client import VirtualClient
@@ -114,12 +114,6 @@ class Trial:
         self._wait("saving", until_s - world.now_s, lambda: promises.saved_until > STARTED_AT + calm_from_s)
         behind_at = STARTED_AT - _BEHIND_S
         self._wait("catching up", until_s - world.now_s, lambda: not promises.is_behind(behind_at + world.now_s))
-        # A past that waits to be dated has no stream yet. It gets the same time, while the gateway says it is owed.
-        for _, missing_until_s in missing_speech(promises, promises.told.values()):
-            self._wait("owed sound", math.inf, partial(self._is_done_with, STARTED_AT + missing_until_s, until_s))
-
-    def _is_done_with(self, unix_s: float, until_s: float) -> bool:
-        return self.world.now_s >= until_s or self._leader.owed_from > unix_s
 
     def _hear(self, event: Event) -> None:
         self.world.faults.observer.see_event(event)
