@@ -771,3 +771,14 @@ def test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_re
             room.run(13)
         room.run(20)
         assert sum(10 < it < 18 for it in heard_s(room)) * SLOT_S == pytest.approx(8, abs=0.1)
+
+
+def test_a_talker_who_came_and_went_has_a_stream_though_the_gateway_first_followed_a_lone_nodes_time_base() -> None:
+    with StubbedRoom(nodes=5, talkers=1) as room:
+        room.cast.append(ScriptedTalker(5, 11, math.inf))
+        room.run(3)
+        room.strike(do="kill", target="gateway", for_s=3, disk="empty")
+        room.strike(do="partition", target=4, with_gateway=True, for_s=11)
+        room.strike(do="kill", target=4, for_s=2)
+        room.run(25)
+        assert any(4 < min(it) < 7 and 10.5 < max(it) < 12.5 and not holes_s(it) for it in times_by_talker(room))
