@@ -2,8 +2,6 @@
 
 from unittest.mock import AsyncMock, patch
 
-import pytest
-
 from micmesh.archive.exchange import Request
 from micmesh.archive.scrub import Scrubber
 from micmesh.archive.segment import PAGE_S
@@ -26,12 +24,9 @@ def test_a_server_whose_writes_time_out_does_not_keep_a_new_gateway_from_learnin
             room.now += 2
             answer = at_once(writer.exchange(Request(2)))
             at_once(scrubber.step())
-    assert answer.known and answer.known.holds and answer.known.holds.has("1", 0)
+    assert answer.known and answer.known.is_surveyed and answer.known.holds and answer.known.holds.has("1", 0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="N330: rescue waits until every recent page has been read"
-)
 def test_a_new_gateway_reads_no_more_before_it_rescues_in_an_old_meeting_than_in_a_young_one() -> None:
     def fetches_before_a_rescue(pages: int) -> int:
         room = ScriptedRoom()

@@ -156,6 +156,7 @@ def test_a_gateway_is_told_of_frames_that_every_server_has_lost_and_may_store_th
     rig.store(REQUESTS)
     rig.replace_the_gateway()
     before = rig.scrub_for(2)
+    assert before.is_surveyed
     assert before.holds and (before.holds.runs("1"), before.holds.runs("2")) == ([range(200)], [range(100)])
     for server in rig.archive.servers:
         server.lose_power("old", old_by_s=rig.now - MEETING.now - 0.25 * 30.5)
@@ -199,7 +200,7 @@ def test_a_standby_that_takes_over_knows_what_the_leader_stored_while_it_waited(
         rig.store([request])
         known = standby.exchange(Request(0))[1].known
     assert known and known.holds is None and known.summary.streams["1"].frames == 200
-    while not (known and known.holds):
+    while not (known and known.holds and known.is_surveyed):
         rig.now += 0.25
         known = standby.exchange(Request(2))[1].known
     assert known.holds.runs("1") == [range(200)]

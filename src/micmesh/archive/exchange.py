@@ -46,13 +46,19 @@ class Known:
     term: int  # the highest that any gateway has told the archive
     summary: Summary
     tombstones: tuple[Tombstone, ...]  # all that has been deleted from the room, or has expired
-    holds: Holds | None  # None until the servers have been surveyed in this term
+    holds: Holds | None  # None until the servers have listed their recent pages in this term
     losses: int  # rises whenever `holds` shrinks because the servers have lost something
     is_whole: bool = True  # no server, silent or just back, may have more than the summary says
     stop: str = ""  # the listening state of the last mute or close that the proxy has noted, in JSON
     announced: Announced = UNANNOUNCED
     expired_until: float = 0.0  # which `tombstones` stop short of if this gateway's date is behind
     erasures: tuple[Tombstone, ...] = ()  # what stations destroy: `tombstones`, but an expiry takes only its own terms
+    is_unread: bool = False  # `holds` rests on labels alone, and a label can outlive its audio
+
+    @property
+    def is_surveyed(self) -> bool:
+        """Only then may a keeper be told that the archive has a frame."""
+        return self.holds is not None and not self.is_unread
 
 
 @dataclass(frozen=True, slots=True)

@@ -5,6 +5,7 @@ A frame that has been fetched is saved as any other is, so its `saved` names kee
 The gateway's own journal is a source too, and so are the frames that the archive has without their `saved`.
 
 While the archive is away, it fetches all that may be unsaved. Only so can it replace a lost keeper's copies.
+It does the same while a new term's survey reads the archive, whose labels already show what is lacking.
 """
 
 import math
@@ -27,6 +28,7 @@ from micmesh.protocol.wal import WriteAheadLog
 _OFFER_LASTS_S = 1.0
 _ANSWER_S = 0.06
 _AWAY_S = 3.0  # an archive that is only slow would soon say that it has most of what is offered
+_SURVEY_S = 1.0  # likewise one that has few pages to read
 _A_REQUEST = 6
 _WANTED_AT_ONCE = 192  # of one station
 _CONSIDERED = 4096  # frames of one offer, which may be a lie
@@ -86,7 +88,7 @@ class Rescue:
 
     def step(self, now_s: float) -> float:
         self._follow_the_archive(now_s)
-        if (known := self._writer.known) and known.holds is not None and self.round != known.losses + 1:
+        if (known := self._writer.known) and known.is_surveyed and self.round != known.losses + 1:
             self.round = known.losses + 1
             held = self._journal.held().items()
             self._from_journal = [key for stream, seqs in held for key in self._unsaved(stream, runs_of(seqs), None)]
@@ -103,10 +105,12 @@ class Rescue:
     def _follow_the_archive(self, now_s: float) -> None:
         writer, self._began_s = self._writer, min(self._began_s, now_s)
         is_away = writer.has_failed and now_s > self._began_s + _AWAY_S and not writer.has_answered(now_s - _AWAY_S)
+        if (known := writer.known) and known.holds is not None and known.is_unread:
+            is_away |= now_s > self._began_s + _SURVEY_S
         if is_away and not (self.wants_copies or self.round):
             named = ((it, seqs) for it, seqs in self._journal.held().items() if writer.unsaved_from(it) is not None)
             self._from_journal = [key for stream, seqs in named for key in self._lacking(stream, runs_of(seqs))]
-        if self._has_copies and not is_away and writer.known and writer.known.holds is not None:
+        if self._has_copies and not is_away and known and known.is_surveyed:
             self._has_copies = False
             writer.drop_the_needless()
         self.wants_copies = is_away
