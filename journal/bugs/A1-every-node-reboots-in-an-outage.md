@@ -1,6 +1,6 @@
 # A1: Speech was lost when every node rebooted while the gateway was away
 
-State: partly fixed
+State: fixed
 
 Found by: the review of 0b20f5c, in its check of the promises.
 
@@ -15,9 +15,8 @@ where each talker was, and two that agree are believed. They tell a candidate th
 What a power cut takes from memory is gone: up to 2 s, or all of an outage of under 6 s. No living node has it.
 The first faults, played once on 12 real nodes, left 0.1 s that a living node had in no stream. The rest was played only on virtual time.
 
-**Open:** audio is not asked for after a power cut of over 30 days, though the nodes' disks have it. An attempt failed: with a head start of 990 days the test of 31 days passed,
-but room time is a float, and the map between it and a node's clock no longer held to the nanosecond that its test demands. It would only have moved the limit, too.
-A fix is left to try: a request that names its time base, as [R31](R31-a-seam-where-room-time-began-anew.md) needs too.
+Audio was at first not asked for after a power cut of over 30 days, since slots began at 0. A longer head start failed: room time is a float, and lost precision.
+The slots of past sound may now be below 0. On virtual time, with the gateway's date set on, the speech comes after 31 days, and after ten years.
 
 **Test.** `tests/gateway/test_owed_sound.py::test_speech_on_the_nodes_disks_outlives_a_reboot_of_them_all_in_an_outage`,
 `::test_an_erasure_takes_its_span_and_no_more_from_the_audio_of_an_earlier_time_base`,
@@ -25,8 +24,9 @@ A fix is left to try: a request that names its time base, as [R31](R31-a-seam-wh
 `::test_speech_on_the_nodes_disks_outlives_a_power_cut_of_an_hour`,
 `::test_speech_on_the_nodes_disks_outlives_their_reboot_though_the_gateways_clock_has_gone_back`, and
 `tests/gateway/test_old_sound.py::test_a_talker_who_moved_in_an_outage_is_fetched_from_there_though_every_node_has_rebooted_since`.
-The expected failure is `tests/gateway/test_owed_sound.py::test_speech_on_the_nodes_disks_outlives_a_power_cut_of_weeks[31]`.
+Long power cuts have `tests/gateway/test_owed_sound.py::test_speech_on_the_nodes_disks_outlives_a_power_cut_of_weeks`, and the test after it.
 
 **Cost.** The spool's format gains three records, and the answer to a takeover a field. A slot takes two more bytes on the air in a room's first 19 minutes, as it did afterwards, and stations of earlier versions count other slots.
 Such frames are coded twice, the second time with half the step, and are dated only to within the clocks' drift. An erasure takes 1 s more on each side of them.
 A node that stays silent keeps that sound owed, so the others spool for up to 45 minutes. None of this was measured.
+An earlier version cannot read a message or a keeper's record whose slot is below 0.

@@ -240,10 +240,7 @@ def test_speech_on_the_nodes_disks_outlives_a_power_cut_of_an_hour() -> None:
         assert holes_s(heard_s(room))[0][0] > 16.5
 
 
-_TOO_OLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A1: only the last 30 days have slots")
-
-
-@pytest.mark.parametrize("days", [29, pytest.param(31, marks=_TOO_OLD)])
+@pytest.mark.parametrize("days", [29, 31, 3650])
 def test_speech_on_the_nodes_disks_outlives_a_power_cut_of_weeks(days: int) -> None:
     """Only the gateway's date can tell how long it was."""
     with StubbedRoom(nodes=4, talkers=1) as room:
@@ -251,6 +248,26 @@ def test_speech_on_the_nodes_disks_outlives_a_power_cut_of_weeks(days: int) -> N
         room.world.clocks_ahead_s[GATEWAY_ID] += days * 86_400
         room.run(20)
         assert sum(8 < it < 20 for it in heard_s(room)) * SLOT_S > 11
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_meeting_from_before_a_power_cut_of_months_has_its_new_talkers_and_not_its_mute(restarts: bool) -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.cast.append(ScriptedTalker(5, 14, math.inf))
+        order(room, listening := ListeningState(1, "m", STARTED_AT - 5, opened_at=STARTED_AT - 5))
+        reboot_every_node_in_an_outage(room, do="kill")
+        room.world.clocks_ahead_s[GATEWAY_ID] += 90 * 86_400
+        room.run(5.01)
+        for _ in range(250):
+            room.gateway.listening.set(replace(listening, revision=2, stop=STARTED_AT + 18), room.now + 90 * 86_400)
+            room.run(0.1)
+            if restarts and max(heard_s(room)) > 6:
+                room.strike(do="kill", target="gateway", for_s=0.05)
+                room.run(0.06)
+                restarts = False
+        stayed, left = sorted(times_by_talker(room), key=min)
+        assert 16.5 < max(stayed) < 18 and min(left) < 7 and max(left) > 14 and not (holes_s(stayed) or holes_s(left))
+        assert_all_is_saved(room)
 
 
 def test_speech_on_the_nodes_disks_outlives_their_reboot_though_the_gateways_clock_has_gone_back() -> None:

@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 
 from micmesh.protocol.messages import Lifetime
+from micmesh.protocol.plan import EARLIEST_SLOT
 
 _MOST_STAYS = 1024  # from each keeper
 
@@ -26,9 +27,9 @@ class Stays:
         return max((it for it in told if votes[it[0]] > 1), key=lambda it: votes[it[0]], default=())
 
     def moved_at(self, stream: int, slot: int) -> int:
-        """The slot of the talker's last move up to that one, or -1."""
+        """The slot of the talker's last move up to that one, or the earliest."""
         stays = (it for account in self._accounts.values() for it in account.values() if it.stream == stream)
-        return max((it.ended_slot for it in stays if it.ended_slot <= slot), default=-1)
+        return max((it.ended_slot for it in stays if it.ended_slot <= slot), default=EARLIEST_SLOT)
 
 
 def _nodes_at(stays: Iterable[Lifetime], stream: int, slot: int) -> Sequence[int]:

@@ -9,6 +9,8 @@ GATEWAY_ID = 1023  # the gateway's name on the radio; nodes have the numbers bel
 
 NodeId: TypeAlias = Annotated[int, Meta(ge=0, le=GATEWAY_ID)]
 Slot: TypeAlias = Annotated[int, Meta(ge=0, lt=2**40)]
+EARLIEST_SLOT = -(2**40)
+PastSlot: TypeAlias = Annotated[int, Meta(ge=EARLIEST_SLOT, lt=2**40)]  # below 0 if from before a power cut of a month
 Serial: TypeAlias = Annotated[int, Meta(ge=0, lt=2**53)]  # an epoch or a stream id; JavaScript holds it exactly
 
 NOTICE_SLOTS = 1  # from a plan's announcement to its start; a slot's frame is made two slots later still

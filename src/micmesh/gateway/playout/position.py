@@ -46,8 +46,6 @@ class Position(Struct, frozen=True):
 def rebased(frontier: Frontier, time: Timekeeper) -> Frontier:
     """The same moments in the present time base, in which a node that lived through the change can still find them."""
     slot = round((time.room_s(frontier.captured_at) - frame_start_s(0)) / SLOT_S)
-    if slot < 0:
-        return replace(frontier, slot=0, stop_slot=0)
-    stop_slot = None if frontier.stop_slot is None else max(frontier.stop_slot - frontier.slot + slot, 0)
+    stop_slot = None if frontier.stop_slot is None else frontier.stop_slot - frontier.slot + slot
     captured_at = time.local_s(frame_start_s(slot))
     return replace(frontier, slot=slot, captured_at=captured_at, stop_slot=stop_slot, is_undated=False)

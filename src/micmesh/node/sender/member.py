@@ -22,7 +22,7 @@ from micmesh.protocol.messages import (
     inbox_topic,
     signal_topic,
 )
-from micmesh.protocol.plan import GATEWAY_ID, Plan
+from micmesh.protocol.plan import EARLIEST_SLOT, GATEWAY_ID, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
 from micmesh.protocol.send_schedule import by_rank, signal_offsets_s
@@ -138,7 +138,8 @@ class Member:
 
         The gateway never asks again for what a node has denied, so sound that is only held up is not reported.
         """
-        reported_until, cut_before = 0, min(int(room_s / SLOT_S) - 3, self._capture.first_awaited_slot(room_s))
+        reported_until = EARLIEST_SLOT
+        cut_before = min(int(room_s / SLOT_S) - 3, self._capture.first_awaited_slot(room_s))
         for slot in slots:
             if (block := self._capture.replay(slot)) is not None:
                 target_bytes = BITRATE_PROFILES[self._plans.congestion_level].signal_bytes

@@ -124,9 +124,9 @@ class AudioSpool:
     def _shifted(self, recalled: list[tuple[int, Lifetime]]) -> list[Lifetime]:
         shifted = ((it, round(self._shifts[base])) for base, it in recalled if base in self._shifts)
         return [
-            replace(it, born_slot=max(it.born_slot - shift, 0), ended_slot=it.ended_slot - shift)
+            replace(it, born_slot=it.born_slot - shift, ended_slot=it.ended_slot - shift)
             for it, shift in shifted
-            if 0 < it.ended_slot - shift < self._first_slot
+            if it.ended_slot - shift < self._first_slot
         ]
 
     def receive(self, heard: Heard) -> None:
