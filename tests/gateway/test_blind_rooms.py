@@ -15,7 +15,7 @@ from micmesh.lab.fuzz.stubs import ScriptedTalker
 from micmesh.node.coordinator.blindness import Blindness
 from micmesh.node.coordinator.election import Election
 from micmesh.protocol.plan_follower import PlanFollower
-from tests.gateway.test_failover import assert_all_is_saved
+from tests.gateway.test_failover import assert_all_is_saved, leader_of
 from tests.gateway.test_outages import spooled
 from tests.gateway.test_owed_sound import heard_s, holes_s, times_by_talker
 from tests.protocol.bare_link import BareLink
@@ -94,6 +94,21 @@ def test_a_talker_who_begins_while_there_is_no_coordinator_is_fetched_whole() ->
             room.run(8)
         room.run(10)
         assert heard_s(room)[0] < 5 and not holes_s(heard_s(room))
+
+
+def test_a_talker_who_leaves_just_after_a_blind_spell_in_which_they_began_is_fetched_whole() -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.run(4)
+        with patch.object(Election, "step", return_value=math.inf):
+            room.strike(do="kill", target="coordinator")
+            room.cast.append(ScriptedTalker(5, math.inf, math.inf))
+            room.run(5)
+        while not leader_of(room)._streams._on_probation:
+            room.run(0.05)
+        room.cast[-1] = ScriptedTalker(5, left_s := room.world.now_s + 0.3, math.inf)
+        room.run(8)
+        _, later = sorted(times_by_talker(room), key=min)
+        assert min(later) < 5 and max(later) > left_s - 0.1 and not holes_s(later)
 
 
 def test_a_new_talker_who_is_far_from_the_orphans_nodes_is_fetched_from_when_the_nodes_were_back() -> None:
