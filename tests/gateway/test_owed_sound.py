@@ -753,7 +753,6 @@ def test_sound_that_is_held_up_on_its_way_into_every_node_is_not_given_up(held_s
         assert all(has_its_sound(it) for it, _ in room.frames if it.degraded and it.captured_at > STARTED_AT + 8)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R31: a new time base has its frames at other moments")
 def test_a_stitched_stream_neither_skips_nor_repeats_where_every_node_has_rebooted_in_an_outage() -> None:
     def seams_s(seed: int) -> list[float]:
         with StubbedRoom(nodes=4, talkers=1, seed=seed) as room:
@@ -765,6 +764,19 @@ def test_a_stitched_stream_neither_skips_nor_repeats_where_every_node_has_reboot
         return [abs(later - earlier - SLOT_S) for earlier, later in pairwise(times)]
 
     assert all(max(seams_s(seed)) < 0.005 for seed in range(1, 7))
+
+
+@pytest.mark.parametrize("fault", [{"do": "kill"}, {"do": "kill", "disk": "empty"}, {"do": "partition"}])
+def test_the_sound_before_a_power_cut_keeps_its_grid_through_links_and_a_restart(fault: dict[str, Any]) -> None:
+    with StubbedRoom(nodes=4, talkers=1, seed=2) as room:
+        reboot_every_node_in_an_outage(room, **fault)
+        while max((it for it in heard_s(room) if it < 24), default=0) < 10:
+            room.run(0.02)
+        room.strike(do="kill", target="gateway", for_s=0.5)
+        room.run(12)
+        steps = np.diff([it for it in heard_s(room) if it < 21.5]) / SLOT_S
+        assert steps.sum() * SLOT_S > 23 and steps.max() < 1.05 and max(abs(steps - steps.round())) < 0.05
+        assert all(it.lost or has_its_sound(it) for it, _ in room.frames if 5 < it.captured_at - STARTED_AT < 24)
 
 
 def test_nobody_is_linked_into_the_next_meeting_by_a_gateway_that_was_away_at_the_close() -> None:

@@ -4,10 +4,11 @@ import math
 from collections import defaultdict
 from collections.abc import Sequence
 
-from micmesh.gateway.receive_buffer import ReceiveBuffer
+from micmesh.gateway.receive_buffer import ReceiveBuffer, ReceivedSlot
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import SignalsRequest, inbox_topic
+from micmesh.protocol.messages.audio import grid_slot
 from micmesh.protocol.retransmit import NackScheduler
 from micmesh.protocol.timing import RTT_S
 
@@ -26,14 +27,20 @@ _MOST_PASSED_OVER = 5
 class Backfill:
     """Serves one stream. `preferred` is always its nodes, best first; after them any node will do."""
 
-    def __init__(self, link: Link, received: ReceiveBuffer, budget: RepairBudget) -> None:
+    def __init__(self, link: Link, received: ReceiveBuffer, budget: RepairBudget, offset: int = 0) -> None:
         self._link = link
+        self._offset = offset
         self._received = received
         self._budget = budget
         self._nacks = NackScheduler[int](link)  # by slot
 
+    @property
+    def slots(self) -> defaultdict[int, ReceivedSlot]:
+        """Those of the stream's grid."""
+        return self._received.grids[self._offset]
+
     def best_heard(self, slot: int, preferred: Sequence[int]) -> int | None:
-        signals = self._received.slots[slot].signals
+        signals = self.slots[slot].signals
         return next((node for node in preferred if node in signals), min(signals, default=None))
 
     def best_in_time(self, slot: int, preferred: Sequence[int], now_s: float) -> int | None:
@@ -44,7 +51,7 @@ class Backfill:
 
     def steadied(self, slot: int, node: int, current: int) -> int:
         """Stays with the current microphone if the better one cannot go on: each change is a splice."""
-        if not self._budget.rtt.is_congested or current not in self._received.slots[slot].signals:
+        if not self._budget.rtt.is_congested or current not in self.slots[slot].signals:
             return node
         return node if all(self.has_any(slot + ahead, [node]) for ahead in (1, 2)) else current
 
@@ -54,7 +61,7 @@ class Backfill:
         In a jam each request adds to the queue, so any of the `good` ones will do, and only the best is asked.
         Its answers come slower than its talker speaks, so in a long jam the stream goes on with what has been heard.
         """
-        heard = self._received.slots[slot]
+        heard = self.slots[slot]
         if self._budget.is_jammed and heard.signals:
             if self._budget.congested_for_s(now_s) > _SHORT_JAM_S:
                 return self.best_heard(slot, preferred)
@@ -73,19 +80,19 @@ class Backfill:
         return min(heard.signals, default=None)
 
     def has_any(self, slot: int, nodes: Sequence[int]) -> bool:
-        return not self._received.slots[slot].signals.keys().isdisjoint(nodes)
+        return not self.slots[slot].signals.keys().isdisjoint(nodes)
 
     def was_fetched(self, slot: int, node: int) -> bool:
         return self._nacks.attempts(slot, node) > 0
 
     def nobody_has(self, slot: int) -> bool:
         """Every node has said so. A silent one may only be cut off, however long it has been silent."""
-        unrecorded = self._received.slots[slot].unrecorded
+        unrecorded = self.slots[slot].unrecorded
         return bool(unrecorded) and unrecorded >= self._received.heard_at_s.keys()
 
     def deniers(self, slot: int, now_s: float) -> frozenset[int]:
         """The nodes that say they lack the slot, if that is all who answer. Only a silent node can then have it."""
-        received, unrecorded = self._received, self._received.slots[slot].unrecorded
+        received, unrecorded = self._received, self.slots[slot].unrecorded
         others = (node for node in received.heard_at_s.keys() - unrecorded if received.reaches(node, now_s))
         is_all = all(self._nacks.attempts(slot, node) > 2 * _TRIES_A_NODE for node in others)
         return frozenset(unrecorded if is_all else ())
@@ -94,16 +101,16 @@ class Backfill:
         """The first of the slots that one of those nodes may have, or else their end."""
         present = {node for node in deniers if self._received.reaches(node, now_s)}
         for slot in slots:
-            if not present or (heard := self._received.slots[slot]).signals or not present <= heard.unrecorded:
+            if not present or (heard := self.slots[slot]).signals or not present <= heard.unrecorded:
                 return slot
         return slots.stop
 
     def ask_unless_heard(self, slot: int, nodes: Sequence[int], now_s: float) -> None:
         """For a live slot: asks the best node that still sends. One with several microphones sends only blends."""
-        signals = self._received.slots[slot].signals
+        signals = self.slots[slot].signals
         best = next((node for node in nodes if node in signals or self._received.is_sending(node, now_s)), None)
         if best is not None and best not in signals:
-            self._link.send(inbox_topic(best), SignalsRequest((slot,)))
+            self._link.send(inbox_topic(best), self._request([slot]))
 
     def fetch(
         self,
@@ -130,7 +137,7 @@ class Backfill:
         if due and not wanted:  # nobody who may have it is within reach
             return now_s + _SPARE_ANSWERS_S
         for node, its_slots in wanted.items():
-            self._nacks.send(node, SignalsRequest(tuple(its_slots)), its_slots, now_s)
+            self._nacks.send(node, self._request(its_slots), its_slots, now_s)
         answer_bytes = round(self._received.backfill_bytes) + _ENVELOPE_BYTES
         self._budget.spend(len(wanted) * _ASK_BYTES + sum(map(len, wanted.values())) * answer_bytes, now_s)
         next_due_s = min((self._due_at_s(slot, senders) for slot in missing), default=math.inf)
@@ -138,6 +145,9 @@ class Backfill:
 
     def forget(self, slot: int) -> None:
         self._nacks.forget(slot)
+
+    def _request(self, slots: Sequence[int]) -> SignalsRequest:
+        return SignalsRequest(tuple(grid_slot(slot, self._offset) for slot in slots))
 
     def _rounds(self, slot: int, node: int, now_s: float) -> int:
         """How often a node has used up its tries. In a jam, and just after, they were probably only lost."""
@@ -156,7 +166,7 @@ class Backfill:
 
     def _whom_to_ask(self, slot: int, preferred: Sequence[int], senders: frozenset[int], now_s: float) -> list[int]:
         """One node at first, and more at once the more have said no."""
-        unrecorded = self._received.slots[slot].unrecorded
+        unrecorded = self.slots[slot].unrecorded
         everyone = dict.fromkeys([*preferred, *sorted(senders), *self._received.heard_at_s])
         candidates = [node for node in everyone if node not in unrecorded and self._may_answer(node, now_s)]
         candidates.sort(key=lambda node: self._rounds(slot, node, now_s))

@@ -4,7 +4,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from micmesh.dsp.codec.framing import frame_start_s
-from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S
 from micmesh.gateway.versions import Version
 from micmesh.protocol.messages import Frontier
 from micmesh.protocol.timesync.timekeeper import Timekeeper
@@ -23,19 +23,24 @@ class Position(Struct, frozen=True):
     silent: bool = False  # that frame was
     fragile_end: bool = False  # then the next must be from the same reference
     active_percent: int = _UNKNOWN_PERCENT  # of that frame
+    offset: int = 0  # see `GridOffset`
 
     @staticmethod
     def at(frontier: Frontier) -> "Position":
         """Of a new stream that begins at the moment of that frame."""
-        return Position(0, frontier.slot, 0, frontier.reference, frontier.captured_at - SLOT_S)
+        return Position(0, frontier.slot, 0, frontier.reference, frontier.captured_at - SLOT_S, offset=frontier.offset)
 
     def moved_to(self, slot: int) -> "Position":
         """Of a new stream that begins at that slot."""
-        return Position(0, slot, 0, self.reference, self.reached_at + (slot - self.slot) * SLOT_S)
+        return Position(0, slot, 0, self.reference, self.reached_at + (slot - self.slot) * SLOT_S, offset=self.offset)
+
+    def on_the_grid(self) -> "Position":
+        """Of the present time base, as a stream must be that is to go live."""
+        return replace(self, reached_at=self.reached_at - self.offset / RATE_HZ, offset=0)
 
     def after(self, version: Version) -> "Position":
         place = self.seq + 1, version.slot + 1, version.epoch, version.reference, version.captured_at
-        return Position(*place, not version.coded, version.fragile_end, version.active_percent)
+        return Position(*place, not version.coded, version.fragile_end, version.active_percent, self.offset)
 
     @property
     def expected_active_percent(self) -> int:
@@ -44,8 +49,12 @@ class Position(Struct, frozen=True):
 
 
 def rebased(frontier: Frontier, time: Timekeeper) -> Frontier:
-    """The same moments in the present time base, in which a node that lived through the change can still find them."""
-    slot = round((time.room_s(frontier.captured_at) - frame_start_s(0)) / SLOT_S)
+    """The same moments in the present time base, in which a node that lived through the change can still find them.
+
+    Frames from before that began keep their own grid, so that they join those which have been published.
+    """
+    sample = round((time.room_s(frontier.captured_at) - frame_start_s(0)) * RATE_HZ)
+    slot, offset = divmod(sample, BLOCK) if frontier.captured_at < time.began_at_s else (round(sample / BLOCK), 0)
     stop_slot = None if frontier.stop_slot is None else frontier.stop_slot - frontier.slot + slot
-    captured_at = time.local_s(frame_start_s(slot))
-    return replace(frontier, slot=slot, captured_at=captured_at, stop_slot=stop_slot, is_undated=False)
+    captured_at = time.local_s(frame_start_s(slot) + offset / RATE_HZ)
+    return replace(frontier, slot=slot, captured_at=captured_at, stop_slot=stop_slot, dating=offset or False)

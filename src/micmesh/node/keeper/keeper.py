@@ -25,6 +25,7 @@ from micmesh.protocol.messages import (
     inbox_topic,
     signal_topic,
 )
+from micmesh.protocol.messages.audio import slot_and_offset
 from micmesh.protocol.offers import Offers
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Synced
@@ -160,7 +161,7 @@ class Keeper:
                 self._overheard.setdefault((sound.slot, sound.reference), []).append(sound.coded)
         else:
             for slot, coded in self._fallbacks.hear(sender, sound):
-                self._overheard.setdefault((slot, sender), []).append(coded)
+                self._overheard.setdefault((slot_and_offset(slot)[0], sender), []).append(coded)
         while len(self._overheard) > _OVERHEARD:
             del self._overheard[next(iter(self._overheard))]
         while len(self._rescued) > _OVERHEARD:

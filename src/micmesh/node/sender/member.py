@@ -2,7 +2,9 @@
 
 import math
 from collections.abc import Sequence
+from itertools import groupby
 
+import numpy as np
 from msgspec.structs import replace
 
 from micmesh.dsp import codec
@@ -22,6 +24,7 @@ from micmesh.protocol.messages import (
     inbox_topic,
     signal_topic,
 )
+from micmesh.protocol.messages.audio import grid_slot, slot_and_offset
 from micmesh.protocol.plan import EARLIEST_SLOT, GATEWAY_ID, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
@@ -104,7 +107,8 @@ class Member:
         for requester, request in self._requests:
             if requester == GATEWAY_ID:
                 self._backfilled_at_s = room_s
-                self._backfill([slot for slot in request.slots if slot <= recorded], room_s)
+                for offset, asked in groupby(map(slot_and_offset, request.slots), key=lambda it: it[1]):
+                    self._backfill([slot for slot, _ in asked if slot <= recorded], room_s, offset)
                 self._asked_ahead |= {slot for slot in request.slots if 0 < slot - recorded <= _AHEAD_SLOTS}
             else:
                 self._retransmit(request.slots, room_s)
@@ -130,27 +134,34 @@ class Member:
             step = min(step, _UNSETTLED_STEP_PER_RMS * float(frame.std()))
         return codec.encode(frame, step, target_bytes)
 
-    def _has_recorded(self, slot: int) -> bool:
-        return self._spool.get(slot) is not None or self._capture.replay(slot) is not None
+    def _has_recorded(self, slot: int, offset: int = 0) -> bool:
+        return self._spool.get(slot, offset) is not None or self._replay(slot, offset) is not None
 
-    def _backfill(self, slots: Sequence[int], room_s: float) -> None:
+    def _replay(self, slot: int, offset: int) -> Samples | None:
+        if (frame := self._capture.replay(slot)) is None or not offset:
+            return frame
+        later = self._capture.replay(slot + 1)
+        return None if later is None else np.append(frame[offset:], later[:offset])
+
+    def _backfill(self, slots: Sequence[int], room_s: float, offset: int = 0) -> None:
         """Reports a gap as one range: the gateway needs the report from every node, which is slow slot by slot.
 
         The gateway never asks again for what a node has denied, so sound that is only held up is not reported.
         """
         reported_until = EARLIEST_SLOT
-        cut_before = min(int(room_s / SLOT_S) - 3, self._capture.first_awaited_slot(room_s))
+        cut_before = min(int(room_s / SLOT_S) - 3, self._capture.first_awaited_slot(room_s)) - bool(offset)
         for slot in slots:
-            if (block := self._capture.replay(slot)) is not None:
-                target_bytes = BITRATE_PROFILES[self._plans.congestion_level].signal_bytes
-                self._link.send(inbox_topic(GATEWAY_ID), BackfillFrame(slot, self._code_frame(block, target_bytes)))
-            elif (coded := self._spool.get(slot)) is not None:
-                self._link.send(inbox_topic(GATEWAY_ID), BackfillFrame(slot, coded))
+            block = self._replay(slot, offset)
+            target_bytes = BITRATE_PROFILES[self._plans.congestion_level].signal_bytes
+            coded = self._spool.get(slot, offset) if block is None else self._code_frame(block, target_bytes)
+            if coded is not None:
+                self._link.send(inbox_topic(GATEWAY_ID), BackfillFrame(grid_slot(slot, offset), coded))
             elif reported_until <= slot < cut_before and not self._spool.may_have(slot):
                 later = range(slot + 1, min(slot + LONGEST_GAP_SLOTS, cut_before))
-                reported_until = next(filter(self._has_recorded, later), later.stop)
+                reported_until = next((it for it in later if self._has_recorded(it, offset)), later.stop)
                 forgotten = self._capture.has_forgotten(range(slot, reported_until))
-                self._link.send(inbox_topic(GATEWAY_ID), Unrecorded(slot, reported_until - slot, forgotten))
+                gap = Unrecorded(grid_slot(slot, offset), reported_until - slot, forgotten)
+                self._link.send(inbox_topic(GATEWAY_ID), gap)
 
     def _retransmit(self, slots: Sequence[int], room_s: float) -> None:
         """One retransmission serves every head that sent a NACK, so that eight heads cannot jam the channel."""

@@ -84,13 +84,13 @@ class AudioSpool:
         self._leader = 0, -1  # its term and time base
         self._shifts: dict[int, float] = {}  # as its first announcement showed them, so that frames join up
 
-    def get(self, slot: int) -> bytes | None:
-        """That slot's frame, coded."""
-        own = self._frame(self._time.time_base, slot)
-        if own is not None or slot >= self._first_slot or self._leader[1] != self._time.time_base:
+    def get(self, slot: int, offset: int = 0) -> bytes | None:
+        """That slot's frame, or the one that begins so many samples later, coded."""
+        if not offset and (own := self._frame(self._time.time_base, slot)) is not None:
             return own
-        for time_base, shift in self._shifts.items():
-            first, skipped = divmod(round((slot + shift) * BLOCK), BLOCK)
+        may_be_earlier = slot < self._first_slot and self._leader[1] == self._time.time_base
+        for time_base, shift in ({self._time.time_base: 0.0} | (self._shifts if may_be_earlier else {})).items():
+            first, skipped = divmod(round((slot + shift) * BLOCK) + offset, BLOCK)
             if (earlier := self._frame(time_base, first)) and (later := self._frame(time_base, first + 1)):
                 sound = np.append(codec.decode(earlier), codec.decode(later))[skipped : skipped + BLOCK]
                 return codec.encode(sound, min(codec.step_of(earlier), codec.step_of(later)) / 2)
