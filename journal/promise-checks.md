@@ -24,6 +24,7 @@ Each seed is written down beforehand and played once, and every run is on this p
 | 7ca1e0c | [880001](#seed-880001-at-7ca1e0c) | 10 | 18 | 38 | 106,815 | 483 reported, all within an erasure |
 | e8ce1288 | [880002](#seed-880002-at-e8ce1288) | 10 | 9 | 47 | 105,764 | 0 |
 | 5f1d0d77 | [880003](#seed-880003-at-5f1d0d77) | 10 | 12 | 44 | 103,990 | 0 |
+| b58c6861 | [890001](#seed-890001-at-b58c6861) | 10 | 8 | 48 | 99,928 | 0 |
 
 Ten rooms show less than 55 do. A promise that broke in one or two of the 55 could well hold in ten by chance.
 
@@ -473,13 +474,52 @@ The run had 8 of a machine's 32 cores, and other work filled the rest. Heads res
 
 | Promise | Rooms | Count | Bug |
 |---|--:|---|---|
-| P50: resuming misses nothing | 1 of 9 | 3 clients without `since=` missed 201 frames that were rescued later | O260, new |
+| P50: resuming misses nothing | 1 of 9 | 3 clients without `since=` missed 201 frames that were rescued later | [O260](bugs/O260-a-stream-rescued-after-a-client-read-past-it.md), new |
 | P24: every live frame ends up in the archive | 3 of 10 | 49 frames | [X57](bugs/X57-live-frames-with-no-copy.md) |
 | P28: no `saved` is passed over | 1 of 10 | 3 times | X57 |
 | P4: a saved frame is on two nodes | 2 of 10 | 180 frames, on keepers that were wiped 0.6 to 0.7 s before | [A11](bugs/A11-wiped-keepers-and-booted-leaders.md) |
 | P11, P20 and P39: the right moment | 1 of 10 | One jump of 5.7 ms | [G3](bugs/G3-A13-clocks-kept-their-errors.md) |
-| P22: a stale node does not lead | 1 of 10 | 6 times. Five are false alarms, and one was probably a slow election. | O280, new |
+| P22: a stale node does not lead | 1 of 10 | 6 times. Five are false alarms, and one was probably a slow election. | [O280](bugs/O280-a-slow-kill-was-reported-wrongly.md), new |
 | P48: live again within 30 s | 3 of 5 | 7 streams | [C8](bugs/C8-A9-a-resting-head-keeps-its-streams.md) |
 | P13: never 1 dB below the best microphone | 3 of 10 | 198 frames | [A7](bugs/A7-the-1-db-promise-is-missed.md) |
 | P12: a fallback is the best microphone | 1 of 9 | 1 of 382 seconds | [X4](bugs/X4-the-best-microphone-coordinates.md) is open |
 | P10: no frame is withheld | 10 of 10 | 17,111 frames in 424 spells, up to 104 s old | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) |
+
+## Seed 890001, at b58c6861
+
+It was run once, unchanged. There were 281 faults, 145 takeovers and 99,964 frames. The large room had crashes.
+The run had 8 of a machine's 32 cores, and other work filled the rest: the load average was about 50. Heads rested 284 times in the first two parts, and never in the large room. All three parts gave their own verdicts.
+The causes below are read from the run's records. None was replayed, and none points to a new bug; what was not traced is named.
+
+### What was broken, worst first
+
+| Promise | Rooms | Count | Cause |
+|---|--:|---|---|
+| P24: every live frame ends up in the archive | 3 of 10 | 19 frames. Other streams have all their moments. | [X57](bugs/X57-live-frames-with-no-copy.md) |
+| P43: a takeover keeps the talker | 2 of 10 | 3 successors | 2 are fallbacks that carry a neighbour ([X4](bugs/X4-the-best-microphone-coordinates.md), [A7](bugs/A7-the-1-db-promise-is-missed.md)); 1 is the lab's (below) |
+| P20: a fault costs no right answer | 2 of 10 | Those successors | The same |
+| P15: a talker's streams are linked | 1 of 9 | 3 talkers, with two unlinked chains each | [H2](bugs/H2-A12-a-link-was-never-told.md) |
+| P48: live again within 30 s | 2 of 7 | 4 streams | [C8](bugs/C8-A9-a-resting-head-keeps-its-streams.md): no node had time |
+| P13: never 1 dB below the best microphone | 5 of 10 | 230 of 11,837 frames by the audit, the worst by 34.6 dB; none of 6,467 in the large room | A7, with [X5](bugs/X5-too-many-streams-in-an-echoing-room.md); 48 are the lab's |
+| P12: a fallback is the best microphone | 4 of 9 | 23 of 590 seconds were over 6 dB below it, and the worst 15.3 dB | 6 are the checker's; 17 are of X4's kind, and were not traced singly |
+| P10: no frame is withheld | 9 of 10 | 8,389 frames in 334 spells, up to 19.9 s old | [C7](bugs/C7-A6-frames-wait-for-the-lease.md); those with no fault were not traced |
+
+- **P24.** No keeper had synced any of the 19, and each left at most 0.08 s before its gateway was killed. 17 went with a wipe. Two (aimed scatter3, 94.46 s) left under 5 ms before a kill that kept the disk; that disk was rolled back 8 s later.
+  The records cannot tell a write that took over 2 ms from a rescue that the rollback overtook. Both are X57, and P25 excuses all.
+- **P43, audit benches2.** Two successors of 45.6 s have no filtered frame of clear speech. Every node had rebooted at 30 s, and the room was split from 47 s. Their fallbacks are mostly talker 1's (80 of 144, and 60 of 106), and mostly from nodes other than their predecessors' references.
+- **The lab's, in audit scatter3: 1 of P43, 6 of P12 and 48 of P13.** The room was muted at 74.8 s, and unmuted at 79.3 s while its gateway was cut off, so no node heard that before 83.6 s. Node 17 had rebooted at 79.0 s, and a lab node listens from boot (`micmesh node` does not).
+  So it alone recorded 79.4 to 83.6 s, and all three talkers' streams fetched from it. recheck.py takes the muted nodes for better microphones. Those 65 fallbacks also make the audit give `6445891097-…-8` to a neighbour, which accounts for its 48 misses and the takeover:
+  by their filtered frames it (38) and its successor (50) are both talker 0's.
+- **P15, audit horseshoe0.** Every node rebooted at 53 s while the gateway was down. The talkers were found anew, and three were never matched by voice; heads rested 32 times in that room.
+- **P48.** In aimed horseshoe0 three streams had no whole good second in the 30 s, with 58% of their last frames degraded; heads rested 10 times from the last fault on. In aimed horseshoe4 one stream went back to that, with 25 rests from 137 s on.
+- **P13.** 132 are in one extra stream of audit benches2 (`40277139181`, born at 89 s beside the three talkers' own), which never had a filtered frame of clear speech; 131 of them are muted frames. A7 describes this kind.
+  42 are in six streams of aimed benches2, between reboots in jams, and 37 of them are muted. Those and the other 8 were not traced.
+- **P10.** 5,232 frames were catching up, 1,836 were in a fault of the radio, 537 followed struck nodes, 4 waited for the lease, and 780 had no fault (up to 9.1 s old).
+
+### What held
+
+No saved frame was lost or changed, no label was wrong, no epoch fell, and no process crashed. No stretch of 2 s of speech that a living node had recorded was missing, and no takeover or plain link left a gap.
+Mutes, erasures and tokens held. The large room broke nothing: it gained 8.7 dB, 0.02% of its frames were late, and its worst second offered 3,523 kbps.
+
+- **Broken in 880002, and held here:** P28. **Held in 880002, and broken here:** none.
+- The check does not reach N400 to N404, which the same tester found at this commit: no room of it has 64 streams, a narrow wire, or a gateway outage of minutes.
