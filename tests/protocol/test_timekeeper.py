@@ -124,6 +124,15 @@ def test_a_master_whose_clock_has_stood_still_does_not_take_the_room_back(for_s:
     assert_agreed(room)
 
 
+def test_a_halted_master_gives_way_to_its_stand_ins_beacons_though_no_echo_shows_the_halt(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("micmesh.protocol.timesync.master.TimeMaster.has_stood_still", lambda *_: False)
+    room = halted_master(3)
+    assert_in_step(room, 18, NODES[1:], within_s=150e-6)
+    assert_agreed(room)
+
+
 @pytest.mark.parametrize("behind_s", [0.33, 0.35, 0.37, 0.5, 0.69, 0.7, 0.72])
 def test_a_master_and_its_stand_in_become_one_however_far_apart_they_are(behind_s: float) -> None:
     """The radio's delay makes each seem to the other further behind than it is."""
