@@ -60,6 +60,16 @@ def test_no_frame_is_withheld_while_the_gateway_hears_a_microphone_and_the_archi
         assert_all_is_saved(room)
 
 
+@pytest.mark.parametrize("seed", [4, 8])
+def test_a_burst_of_frames_in_a_jam_does_not_wait_for_the_keepers_answers_to_get_through(seed: int) -> None:
+    with StubbedRoom(nodes=8, talkers=1, seed=seed) as room:
+        room.run(4)
+        with waits_for_the_lease(room) as waits_s:
+            room.strike(do="radio", kbps=300, for_s=8)
+            room.run(12)
+        assert max(waits_s) < ON_TIME_S
+
+
 def test_a_gateway_that_no_node_hears_stays_on_time_and_gives_a_new_talker_a_stream() -> None:
     with StubbedRoom(nodes=8, talkers=1, loss=0) as room:
         room.run(4)

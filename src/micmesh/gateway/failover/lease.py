@@ -79,13 +79,13 @@ class Lease:
         """It rests on that, or soon will. Keepers who are sent no frames answer only if they are polled."""
         return self.rests_on_the_archive(now_s + _SHORT_S)
 
-    def for_the_archive(self, newest: ReplicaSet, held: Announced, is_in_a_minority: bool) -> Announced | None:
-        """That announcement, if the keepers have missed the one before, or most nodes are out of reach.
+    def for_the_archive(self, newest: ReplicaSet, held: Announced, is_urgent: bool) -> Announced | None:
+        """That announcement, if the keepers have missed the one before, or it `is_urgent` and cannot wait for them.
 
         Or else a blank, if what the archive has `held` is stale.
         """
         kept = self.kept
-        is_missed = is_in_a_minority or newest.number > kept.number + 1
+        is_missed = is_urgent or newest.number > kept.number + 1
         if self.may_use_archive and is_missed and newest.progress.frontiers:
             return Announced(*newest.rank, msgspec.msgpack.encode(newest))
         is_stale = held.number < kept.number if held.term == kept.term else (held.term, held.number) <= kept.inherited
