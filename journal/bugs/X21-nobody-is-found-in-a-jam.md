@@ -25,7 +25,12 @@ Streams from a node within 6 dB of their best then had 59% of their speech, wher
 
 **Open:** a talker who is new, speaks only while the room is blind, and is not found as that ends, has no stream if a known talker is near and as loud all the while, if the gateway restarts and the nodes near them have rebooted too,
 or if it dies just as it opens that stream. Their words are then only in the streams of others. One talker may also get two such streams, or one beside their own.
-An attempt to go further by levels failed: trusting all of a node's loss, and shorter speech, covered 77%, and made 33 needless streams. Left to try: nodes sketch the blind time afterwards, for a second tracker.
+An attempt to go further by levels failed: trusting all of a node's loss, and shorter speech, covered 77%, and made 33 needless streams.
+
+A second tracker, for sketches that nodes would make of the blind time afterwards, was tried on recorded sketches only: three rooms of that day (770001 to 770003, 41 to 51 nodes), with three spans of 12 s each.
+It began with the snapshots of all tracks but one talker's, and a new track counted once it had been heard three times. Those tracks had 90% of that talker's speech, from a node within 6 dB of their best.
+In 4 of 32 cases they had none, so it would not close this bug. Nine spans with no stranger gave no needless track. Each refresh took about 40 ms on a busy machine, which a gateway's live loop cannot spare.
+**It is not built into the mesh, so that fix is left to try.** It needs a request for past sketches, air for them just after a jam, and a place to run that delays no frame.
 
 **Test.** `tests/gateway/test_blind_rooms.py`, which plays real jams, and `tests/gateway/test_owed_sound.py::test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_rebooted`.
 The expected failure is `tests/gateway/test_blind_rooms.py::test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near`.
