@@ -8,7 +8,7 @@ Found by: a tester, by reading. A developer reproduced it on virtual time.
 
 **Cause.** A search takes every moment that it finds no sound of for the erased talker's. It ignored that the pages were in doubt.
 
-**Fix.** The search fails on such a page, or if it finds no page while a server is silent. The erasure waits, with the answer 503, and the talker is withheld meanwhile.
+**Fix.** The search fails on such a page, or if it finds no page of a time that is in such doubt. The erasure waits, with the answer 503, and the talker is withheld meanwhile.
 
 **Test.** `tests/proxy/test_destroying.py::test_an_erasure_takes_no_other_talkers_sound_that_only_a_silent_server_has`.
 

@@ -1253,3 +1253,17 @@ def test_a_gateway_knows_every_moment_of_an_erasure_before_its_search_is_over(ve
         assert not recent.is_searching(venue.clock("gateway")) and all(recent.is_deleted("702", *it) for it in moments)
 
     venue.play(story)
+
+
+def test_a_search_of_a_time_with_no_sound_waits_for_no_server_that_the_others_vouch_for(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        await venue.switch("mute")
+        venue.room.archive.servers[2].answers_from_s = math.inf
+        for _ in range(2):
+            await asyncio.sleep(40)
+            assert await venue.erase(meeting, "1") == 200
+
+    venue.play(story)
