@@ -458,6 +458,31 @@ def test_a_meeting_that_is_opened_before_the_nodes_are_on_is_deleted_with_no_dou
     venue.play(story)
 
 
+@pytest.mark.parametrize("has_had_a_meeting", [False, True])
+def test_a_meeting_that_is_opened_before_the_gateway_is_on_is_deleted_with_no_doubt(
+    venue: VirtualVenue, has_had_a_meeting: bool
+) -> None:
+    """The folder has no meeting, and the gateway's disk still has the revisions of yesterday."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        if has_had_a_meeting:
+            assert await venue.delete(await venue.hold("700")) == 200
+        await asyncio.sleep(5)
+        overheard, venue.gateway_answers = venue.room.listening.overheard, False
+        await venue.switch_off_for(3600)
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        venue.replace_the_gateway()
+        venue.room.listening.overheard, venue.gateway_answers = overheard, True
+        await venue.speak("701")
+        await asyncio.sleep(5)
+        await venue.switch("close")
+        assert await venue.delete(meeting) == 200 and not venue.on_disk and not venue.troubles
+
+    venue.play(story)
+
+
 @pytest.mark.parametrize("is_a_stop", [False, True])
 def test_nodes_tell_a_new_gateway_of_a_meeting_that_its_first_order_knows_nothing_of(is_a_stop: bool) -> None:
     """The order to listen is a control: a stopped node obeys none until it has answered the takeover with its own."""
