@@ -24,7 +24,8 @@ async def is_swept(hall: Hall, frames: list[Frame]) -> bool:
     sounds = [it.audio[1000:1032] for it in frames[::10] if len({*it.audio[1000:1032]}) > 12]
     try:
         on_servers = [path.read_bytes() for server in ARCHIVE for path in hall.files(server) if path.name != "reserve"]
-        sizes = {it: sum(path.stat().st_size for path in hall.files(it)) for it in (*hall.gateways, *hall.nodes)}
+        files = {it: hall.files(it) for it in (*hall.gateways, *hall.nodes)}
+        sizes = {it: sum(path.stat().st_size for path in its if path.name != "reserve") for it, its in files.items()}
     except FileNotFoundError:
         return False
     found = sum(sound in content for sound in sounds for content in on_servers)
