@@ -993,3 +993,25 @@ def test_an_erasure_that_must_wait_for_the_archive_reaches_the_gateway_before_it
             assert "701" in {it.stream for it in venue.room.recent.withheld}
 
     venue.play(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O281: the span ends at the proxy's own, later mute")
+def test_a_mute_that_the_folder_lacks_is_not_named_as_a_time_of_listening(tmp_path: Path) -> None:
+    """The gateway would ask the nodes for that time, and publish it as `lost` frames."""
+    venue = VirtualVenue(tmp_path)
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open()
+        await venue.speak("1-a")
+        backup = venue.back_up()
+        await venue.switch("mute")
+        muted_at = venue.clock("gateway")
+        await asyncio.sleep(5)
+        venue.room.archive_is_up = False
+        await venue.start_the_proxy(backup)
+        await venue.switch("unmute")
+        await asyncio.sleep(2)
+        assert venue.room.listening.state.earlier[-1][1] <= muted_at
+
+    venue.play(story)
