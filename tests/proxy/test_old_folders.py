@@ -1015,3 +1015,26 @@ def test_a_mute_that_the_folder_lacks_is_not_named_as_a_time_of_listening(tmp_pa
         assert venue.room.listening.state.earlier[-1][1] <= muted_at
 
     venue.play(story)
+
+
+@pytest.mark.parametrize("has_an_archive", [False, True])
+def test_a_backup_of_an_unmute_that_no_gateway_had_answered_does_not_undo_the_close(
+    venue: VirtualVenue, has_an_archive: bool
+) -> None:
+    """The backup has the blind span of an earlier start, which came before that unmute."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open()
+        await venue.switch("mute")
+        venue.gateway_answers = venue.room.archive_is_up = False
+        await venue.start_the_proxy()
+        await venue.switch("unmute")
+        backup, venue.gateway_answers, venue.room.archive_is_up = venue.back_up(), True, has_an_archive
+        await asyncio.sleep(3)
+        await venue.switch("close")
+        await asyncio.sleep(2)
+        await venue.start_the_proxy(backup)
+        assert venue.room.listening.state.stop is not None
+
+    venue.play(story)
