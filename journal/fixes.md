@@ -189,6 +189,38 @@ A second set ran on a busier host, above all in its first round. Twelve of its 2
 | seminar | 0e2a5134, 2 | -1.35 | 62.1 | 312 | 4.05 | 33.73 | 2 of 3864 | 1502, 2732 | 1.84 |
 | seminar | 0e2a5134, 3 | -0.01 | 52.5 | 303 | 3.52 | 27.11 | 1 of 4188 | 1461, 2507 | 1.86 |
 
+## The fifth batch
+
+These are the attempts on [F4](bugs/F4-one-voice-becomes-two-people.md), [W70](bugs/W70-alike-voices-became-one-person.md), [H2](bugs/H2-A12-a-link-was-never-told.md) and [A7](bugs/A7-the-1-db-promise-is-missed.md). None was kept, and the scripts were not committed.
+
+**Identity.** `benchmarks.identity` recorded 21 rooms (seeds 8000 to 8018, 8022 and 8031) with readers whom the speaker net was not fitted to. A replay has no radio, so it has no `snr_checked` or degraded frames. Figures are totals.
+A changed net needs its scores calibrated again, which was done on these same rooms, and so flatters it. Compare those rows with the second.
+
+| | Misses | Wrong talker, mean % | Intrusion, s | Ghosts | Unlinked | Wrong links | Talkers not found |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| As it is | 109 | 0.9 | 71 | 3 | 4 | 1 | 1 |
+| Only calibrated again | 58 | 1.1 | 80 | 3 | 4 | 0 | 2 |
+| And windows of 3 s | 58 | 1.3 | 81 | 4 | 5 | 0 | 2 |
+| And a last layer whitened on other rooms' filtered sound | 58 | 1.1 | 78 | 3 | 4 | 0 | 2 |
+| And one whitened between 484 readers | 57 | 1.3 | 84 | 4 | 6 | 1 | 2 |
+| Tracks whose filters speak in turn are never joined | 109 | 0.9 | 71 | 3 | 4 | 1 | 1 |
+| A voiceprint of 0.3 s may doubt | 109 | 0.9 | 72 | 3 | 4 | 1 | 1 |
+| The same, at odds that are e^1.5 shorter | 87 | 1.0 | 82 | 3 | 4 | 1 | 1 |
+| 15 of the rooms, with two neighbours' embeddings moved three quarters of the way together | 290 | 10.6 | 297 | 6 | 11 | 11 | 4 |
+| The same, and tracks whose filters speak in turn are never joined | 324 | 5.9 | 203 | 7 | 9 | 6 | 3 |
+
+Each fall in misses among the first eight rows is all but wholly one stream of room 8022. Three packages of other speaker nets were looked at, and none holds its weights.
+
+**The association net.** Of 43 rooms with loudspeakers or at most 16 nodes (seeds from 8100), 32 gave cases. The net was trained further on two thirds of those. Its loss on the other third rose at each of three rates, and at the slowest, a fourth, it did not change.
+The tracker alone was then replayed on the last 11 rooms, before and after: 37 and 31 doubles, 10 and 11 ghosts, 4 and 2 mixed streams, 84% and 82% of speech covered, and 3.5 and 3.2 dB.
+
+**Notes of speech beside the spool.** Six rooms of 8 nodes and 75 s (seeds 8800 to 8805) lost the gateway from 3 s to 41 s, and every node at 35 s. Each was played on virtual time with and without the notes.
+
+| | Unlinked changes | `wrong_same_talker` | Misses | `snr_checked` | Ghosts | Degraded, mean % |
+|---|--:|--:|--:|--:|--:|--:|
+| Without | 21 | 4 | 2 | 3,191 | 5 | 48 |
+| With | 11 | 8 | 2 | 3,170 | 5 | 48 |
+
 ## Not measured
 
 The tidy day of the release's seeds, days paired with 0b20f5c on 100 rooms, and whole halls.

@@ -33,7 +33,9 @@ To escape that, a rest would have to stay shut at every doubtful onset, or stay 
 Panel 6136's 45 are alike: a new stream's backfill has the amplified presenter, and is 57% of its sound.
 
 **Open:** the first half second after a change of seats; doubles behind loudspeakers, for which no doubt is listed; an onset in a head's spell of loss; a head that has just taken over under overload, and loses its talker for a second (13 misses in seed 880001, not reproduced); and the risks that the guard takes.
-A fix is left to try for the doubles: train the association net on more such rooms, and on rooms of a dozen nodes. The risks have a price: in a replay of 19 rooms, `--caution 2.25` saved 9 misses of 89 for 0.3 dB.
+Two attempts on the doubles failed ([the figures](../fixes.md#the-fifth-batch)). The association net was trained further on rooms with loudspeakers or few nodes: in 11 others it had 31 doubles for 37, but lost 0.3 dB.
+That was with 21 rooms, where its first training had some 400. And the worst run in a replay of 21 rooms, 51 of their 109 misses, was a double that was born of half a second behind a roving microphone, and so had too short a voiceprint to doubt anything.
+Letting such a voiceprint doubt saved no miss. At shorter odds it saved 22, all in that stream, for 15% more intrusion over all rooms. The risks have a price: in a replay of 19 rooms, `--caution 2.25` saved 9 misses of 89 for 0.3 dB.
 
 **Test.** `tests/node/test_head.py::test_a_stream_that_is_about_to_change_seats_carries_its_microphone_and_not_its_old_seats_voice`, `tests/dsp/test_guard.py::test_a_head_that_has_not_heard_its_talker_takes_no_more_risk_for_a_loud_sound`
 and the one after it, and `tests/dsp/test_tracker.py::test_a_track_leaps_to_another_place_only_once_that_has_been_heard_twice`.

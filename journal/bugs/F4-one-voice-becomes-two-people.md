@@ -14,7 +14,8 @@ And a voice that matches makes a doubt, whatever the hypotheses say. So a double
 A first form waited for 3 s, and gave a voice with shorter turns a new stream in one turn of four. It also joined two people who sound alike, so a far seat or little speech needs e^8 again: [W70](W70-alike-voices-became-one-person.md).
 
 **Open:** a voice that matches itself by under e^8 at a far place keeps two streams, which doubt each other. An attempt failed: a bar of e^5 there joined two people,
-which is [W70](W70-alike-voices-became-one-person.md), as are twins. A better speaker net is left to try.
+which is [W70](W70-alike-voices-became-one-person.md), as are twins. Three attempts at a better speaker net failed too: windows of 3 s, a last layer fitted on filtered sound, and one that flattens what groups of readers share.
+In a replay of 21 rooms none gave fewer ghosts or unlinked streams ([the figures](../fixes.md#the-fifth-batch)). No other net's weights were found, so none was tried.
 
 **Test.** `tests/dsp/test_talkers.py::test_one_voice_that_goes_to_and_fro_is_not_split_into_two_people`, and the three after it.
 The expected failure is `tests/dsp/test_talkers.py::test_one_voice_that_sounds_a_little_different_at_a_far_place_keeps_one_stream`.

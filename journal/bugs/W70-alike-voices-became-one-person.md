@@ -13,7 +13,9 @@ Six links joined two people, and 282 s of speech went to the other's stream. d13
 
 **Open:** such pairs as neighbours, at log odds of -3, have 542 s in the wrong stream and one wrong link, where d13e6eb has 396 s and none. From a match of about e^5 one may get no stream. About one reader in ten matches their own voice
 no better, so those are also the signs of one person who sways. Three more rules were tried. A bar of e^8 for all gave two of 34 recorded rooms more streams, and one a double for 42 s. Capping the odds of a join broke two tests of one voice at two places.
-Joining persons who have taken turns only at better than even odds changed nothing. F4's fix stays, since a double is the commoner, and these are the closest pairs in 300. Left to try: a better speaker net, or a head's own evidence of two places.
+Joining persons who have taken turns only at better than even odds changed nothing. F4's fix stays, since a double is the commoner, and these are the closest pairs in 300.
+Two more attempts failed ([the figures](../fixes.md#the-fifth-batch)). Three changes to the speaker net helped no room. And tracks were never joined if each one's filter had spoken for 1.5 s while the other's was at rest.
+With two neighbours made alike in each of 15 rooms, that took wrong links from 11 to 6, but misses from 290 to 324. Two of five real doubles gave the same evidence: it shows two places, and not two people.
 
 **Test.** `tests/dsp/test_talkers.py::test_two_alike_voices_that_take_turns_in_their_own_seats_keep_their_streams`. The rest is
 `tests/dsp/test_talkers.py::test_two_neighbours_whose_voices_match_as_one_persons_may_keep_their_streams` (an expected failure).
