@@ -211,6 +211,8 @@ A changed net needs its scores calibrated again, which was done on these same ro
 
 Each fall in misses among the first eight rows is all but wholly one stream of room 8022. Three packages of other speaker nets were looked at, and none holds its weights.
 
+Six real-day rooms were also played whole, to trace their runs of misses (seeds 8700 to 8707). They had none: 2 single misses in 11,780 checked frames, with one ghost and 1.3% degraded. One panel's gain was -2.9 dB (8706, not traced).
+
 **The association net.** Of 43 rooms with loudspeakers or at most 16 nodes (seeds from 8100), 32 gave cases. The net was trained further on two thirds of those. Its loss on the other third rose at each of three rates, and at the slowest, a fourth, it did not change.
 The tracker alone was then replayed on the last 11 rooms, before and after: 37 and 31 doubles, 10 and 11 ghosts, 4 and 2 mixed streams, 84% and 82% of speech covered, and 3.5 and 3.2 dB.
 

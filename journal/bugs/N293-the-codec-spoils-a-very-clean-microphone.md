@@ -19,7 +19,13 @@ That floor is the lower of the guard's and the one that the reference's node kno
 | 52, 8501 | 105, 2 | 377, 297 | 0.9, 19.5 | 7.6, 9.1 | 896, 901 |
 | 64, 4292 | 83, 0 | 143, 44 | 51, 84 | 13.1, 13.0 | 876, 897 |
 
-Marking alone had degraded 37% of the first case's frames. The few misses that are left have another cause, at the edges of frames.
+Marking alone had degraded 37% of the first case's frames. The few misses that are left are [O240](O240-a-click-between-plain-frames.md)'s.
+With both fixes, eleven ordinary rooms of 12 nodes and 40 s were played in pairs (seeds 8900 to 8915). A desk's signal now fits more often, so fewer of its frames are degraded. The ghost is the same stream in both runs, but judged nobody's, which cost that room 3.8 dB.
+
+| Rooms | Misses | `snr_checked` | Ghosts | Degraded, mean % | Gain, dB | kbps |
+|---|--:|--:|--:|--:|--:|--:|
+| Three with no loudspeakers | 0, 0 | 1,567, 1,569 | 0, 0 | 2.1, 2.0 | -0.07 ± 0.06 | 1,161, 1,161 |
+| Eight with a desk feed | 6, 4 | 3,765, 4,128 | 0, 1 | 14.9, 5.8 | -0.35 ± 0.52 | 1,260, 1,273 |
 
 **Test.** `tests/node/test_head.py::test_a_loud_vowel_at_a_very_clean_microphone_is_coded_finely_enough_to_go_out_undegraded`, the two after it,
 and `tests/dsp/test_codec.py::test_a_band_that_is_far_above_the_step_does_not_make_the_step_coarser`.
