@@ -13,6 +13,6 @@ Those 201 frames were then rescued and saved. The clients never got them, and we
 A client without `since=` that may have had the stream and left it out is not sent it again. That is [C2](C2-A4-streams-that-a-client-never-named.md).
 
 **Test.** `tests/gateway/test_saying_what_one_has.py::test_a_client_that_asked_for_the_whole_history_gets_a_stream_that_is_rescued_after_it_has_resumed` and the two after it.
-The finder's run was of real processes, and its records were read. It was not run again.
+The audit of seed 880003 was run again for that one room, and no client lacked a frame. Real processes do not meet the faults at the same points twice.
 
 **Cost.** One more number for each stream in a summary. A fresh client that joined before such a rescue, and resumes without `since=`, sends the same query, and so gets that stream too.
