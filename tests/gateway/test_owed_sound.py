@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
+from contextlib import AbstractContextManager
 from itertools import pairwise
 from typing import Any
 from unittest.mock import patch
@@ -28,6 +29,7 @@ from micmesh.node.sender.erasure import Eraser
 from micmesh.protocol.messages import Frontier, Listening, ListeningState
 from micmesh.protocol.parts import PART_BYTES
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.timesync import timekeeper
 from micmesh.stitching import Stitcher
 from micmesh.tombstones import Tombstone
 from tests.gateway.stories import fault_at, frames_of
@@ -157,7 +159,7 @@ def test_a_long_outage_is_not_dated_by_a_stream_from_before_the_power_cut_that_b
         assert len(past) == pytest.approx(2 / SLOT_S, abs=2) and all(map(has_its_sound, past))
 
 
-_TOO_MUCH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O221: a gateway that must exit has 18 s")
+_TOO_MUCH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O221: a gateway that must exit has 21 s")
 
 
 @pytest.mark.slow
@@ -167,11 +169,17 @@ def test_a_gateway_that_must_exit_just_after_a_long_outage_dates_and_fetches_it(
     frames_of(Trial(Schedule(1, faults, 4, cast=(ScriptedTalker(-math.inf, math.inf, math.inf),))))
 
 
+def slow_to_date() -> AbstractContextManager[object]:
+    """A past then waits for the longest that it can, 25 s."""
+    return patch.object(timekeeper, "_SURE_DATE_S", 0.0)
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("fault", [{"target": "gateway"}, {"target": "any", "count": 4}])
 def test_a_past_that_waits_to_be_dated_comes_once_though_there_is_a_restart_meanwhile(fault: dict[str, Any]) -> None:
-    with StubbedRoom(nodes=4, talkers=1, seed=763020) as room:
+    with slow_to_date(), StubbedRoom(nodes=4, talkers=1, seed=763020) as room:
         reboot_in_turn_in_an_outage(room, 4, 200, "empty")
+        assert any(it.is_undated for it in leader_of(room)._streams.owed)
         room.strike(do="kill", for_s=1, **fault)
         room.run(55)
         past_s = [it for it in heard_s(room) if it < 215]
@@ -180,7 +188,7 @@ def test_a_past_that_waits_to_be_dated_comes_once_though_there_is_a_restart_mean
 
 @pytest.mark.slow
 def test_a_past_that_waits_to_be_dated_is_dated_truly_though_its_gateway_restarts_meanwhile() -> None:
-    with StubbedRoom(nodes=4, talkers=1, seed=763020) as room:
+    with slow_to_date(), StubbedRoom(nodes=4, talkers=1, seed=763020) as room:
         reboot_in_turn_in_an_outage(room, 4, 500, "empty")
         room.strike(do="kill", target="gateway", for_s=1)
         room.run(30)
