@@ -742,6 +742,10 @@ def test_an_announcement_of_two_datagrams_gets_through_a_jam() -> None:
         assert max(at - frame.captured_at for frame, at in room.frames if frame.captured_at > struck_at) < 4.5
 
 
+def test_a_talker_who_came_and_went_in_an_outage_has_a_stream_though_its_birth_is_dated_to_just_before() -> None:
+    assert not play(draw(802047)).broken
+
+
 def test_a_talker_whose_stream_outlives_a_brief_new_time_base_leaves_no_gap() -> None:
     assert not play(draw(730403)).broken
 
