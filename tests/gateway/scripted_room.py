@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 
 from micmesh.archive.exchange import Original, Record, Request
-from micmesh.archive.history import History, Page, read_summary_at
+from micmesh.archive.history import History, IsSpared, Page, read_summary_at
 from micmesh.archive.summary import Summary
 from micmesh.archive.writer import Writer
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
@@ -192,8 +192,8 @@ class ScriptedRoom:
     def steady_since(self) -> float:
         return self._union.returned_at if self.archive_is_up else math.inf
 
-    async def pages_since(self, since: float) -> AsyncGenerator[Page, None]:
-        async for page in History(self._union, self.name, since, mends=True, waits=False).pages():
+    async def pages_since(self, since: float, is_spared: IsSpared | None = None) -> AsyncGenerator[Page, None]:
+        async for page in History(self._union, self.name, since, mends=True, waits=False, is_spared=is_spared).pages():
             self.pages_read += 1
             yield page
 

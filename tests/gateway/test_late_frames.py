@@ -120,7 +120,7 @@ def test_history_that_was_read_before_the_search_ended_has_none_of_what_it_found
     order, stale = Tombstone(0, room.now - 1), room.pages
     room.recent.note_a_search([order], room.now)
 
-    async def pages_since(_: float) -> AsyncGenerator[Page, None]:
+    async def pages_since(*_: object) -> AsyncGenerator[Page, None]:
         for page in stale:
             records = [(at, _fetched(it, room.now) if is_fetched else it) for at, it in page.records]
             yield replace(page, records=tuple(records))

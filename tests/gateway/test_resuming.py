@@ -10,7 +10,7 @@ from unittest.mock import patch
 import pytest
 
 from micmesh.archive.exchange import Request
-from micmesh.archive.history import Page
+from micmesh.archive.history import IsSpared, Page
 from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.archive.writer import Writer
 from micmesh.client.progress import Progress
@@ -197,7 +197,7 @@ def test_a_client_that_keeps_up_resumes_while_the_archive_is_away_and_misses_not
 
 
 def test_so_does_one_while_a_reading_of_the_archive_hangs() -> None:
-    async def frozen(_: float) -> AsyncGenerator[Page, None]:
+    async def frozen(*_: object) -> AsyncGenerator[Page, None]:
         yield await asyncio.Future[Page]()
 
     async def story() -> None:
@@ -448,8 +448,8 @@ def test_no_plan_is_missed_when_the_archive_fails_in_the_middle_of_history(fails
         room.store()
         pages_since = room.pages_since
 
-        async def failing_once(since: float) -> AsyncGenerator[Page, None]:
-            async for page in pages_since(since):
+        async def failing_once(since: float, is_spared: IsSpared | None = None) -> AsyncGenerator[Page, None]:
+            async for page in pages_since(since, is_spared):
                 if room.pages_read == fails_at_page + 1:
                     raise ArchiveUnreachableError
                 yield page
@@ -703,7 +703,7 @@ def test_a_client_that_went_live_without_the_archive_later_gets_a_whole_stream_a
 
 
 def test_a_search_of_the_archive_for_an_earlier_gateways_frames_holds_up_no_live_one() -> None:
-    async def frozen(_: float) -> AsyncGenerator[Page, None]:
+    async def frozen(*_: object) -> AsyncGenerator[Page, None]:
         yield await asyncio.Future[Page]()
 
     async def story() -> None:

@@ -12,7 +12,7 @@ import uvloop
 from msgspec.structs import replace
 
 from micmesh.archive.exchange import Request
-from micmesh.archive.history import Page
+from micmesh.archive.history import IsSpared, Page
 from micmesh.archive.writer import Writer
 from micmesh.client import Client
 from micmesh.client.progress import Progress
@@ -436,7 +436,7 @@ def test_a_link_that_is_published_while_history_is_read_comes_before_its_streams
         reached_at, pages_since = room.now, room.pages_since
         room.restart(after_s=40)
 
-        async def meanwhile(since: float) -> AsyncGenerator[Page, None]:
+        async def meanwhile(since: float, is_spared: IsSpared | None = None) -> AsyncGenerator[Page, None]:
             if not room._next_seq:
                 room._next_seq["1-2"] = 0
                 room._note(link)
@@ -447,7 +447,7 @@ def test_a_link_that_is_published_while_history_is_read_comes_before_its_streams
                     room.recent.extend([frame], now)
                 room.now = now
                 room.store()
-            async for page in pages_since(since):
+            async for page in pages_since(since, is_spared):
                 yield page
 
         with patch.object(room, "pages_since", meanwhile):

@@ -6,7 +6,7 @@ import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping, Sequence
 from typing import Any, TypeVar
 
-from micmesh.archive.history import History, Page, read_summary_at
+from micmesh.archive.history import History, IsSpared, Page, read_summary_at
 from micmesh.archive.nats_replica import NatsReplica
 from micmesh.archive.summary import Summary
 from micmesh.archive.union import Union
@@ -36,9 +36,9 @@ class RoomArchive:
         """When a server last came back, or infinity while too few answer."""
         return self.union.returned_at if len(self.union.views) >= self.union.majority else math.inf
 
-    def pages_since(self, since: float) -> AsyncGenerator[Page, None]:
+    def pages_since(self, since: float, is_spared: IsSpared | None = None) -> AsyncGenerator[Page, None]:
         """For a gateway's clients, from a Unix time to the present. Raises ArchiveUnreachableError."""
-        return History(self.union, self._room, since, mends=True, waits=False).pages()
+        return History(self.union, self._room, since, mends=True, waits=False, is_spared=is_spared).pages()
 
     async def summary_at(self, at: float) -> Summary:
         """Raises ArchiveUnreachableError."""
