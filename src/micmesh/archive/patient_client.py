@@ -1,0 +1,46 @@
+"""A NATS client that tells a narrow link from a silent server."""
+
+import asyncio
+import socket
+import struct
+from collections.abc import Coroutine
+from contextlib import suppress
+from typing import Any, TypeVar
+
+import nats
+from nats.aio.client import Client
+from nats.aio.msg import Msg
+
+T = TypeVar("T")
+
+_TCP_INFO = struct.Struct("@24xI92xQQ")  # of Linux: segments in flight, bytes acknowledged, and bytes received
+_BUSY_BYTES = 48_000  # in one timeout: as much as one stream
+MOST_TIMEOUTS = 4
+
+
+class PatientClient(Client):
+    async def request(
+        self, subject: str, payload: bytes = b"", timeout: float = 0.5, *options: Any, **named: Any
+    ) -> Msg:
+        answer = super().request(subject, payload, MOST_TIMEOUTS * timeout, *options, **named)
+        return await self.patiently(answer, timeout)
+
+    async def patiently(self, answer: Coroutine[Any, Any, T], timeout_s: float) -> T:
+        """Times out only while the link is not busy, since an answer may be queued behind sound."""
+        task, before = asyncio.create_task(answer), self._counts()
+        try:
+            while not (await asyncio.wait([task], timeout=timeout_s))[0]:
+                (_, acked, received), before = before, self._counts()
+                if max(before[2] - received, (before[1] - acked) * bool(before[0])) < _BUSY_BYTES:
+                    raise nats.errors.TimeoutError
+            return task.result()
+        finally:
+            task.cancel()
+
+    def _counts(self) -> tuple[int, ...]:
+        """Another system, or a closed connection, is never busy."""
+        with suppress(AttributeError, OSError, ValueError, struct.error):
+            transport: Any = self._transport  # nats-py has no public way to its socket
+            link = transport._bare_io_writer.get_extra_info("socket")
+            return _TCP_INFO.unpack(link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
+        return 0, 0, 0
