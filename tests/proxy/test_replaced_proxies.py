@@ -354,6 +354,21 @@ def test_no_tombstone_reaches_the_nodes_while_only_they_have_sound_of_a_blind_sp
     venue.play(story)
 
 
+def test_a_listed_stream_stays_the_meetings_own_however_many_the_next_gateway_adds(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("703")
+        venue.gateway_answers = False
+        await asyncio.sleep(20)
+        stream, venue.gateway_answers = start_a_new_term(venue), True
+        await venue.speak(stream)
+        await venue.speak(f"{stream}-1")
+        assert [it.streams for it in venue.meetings.find(ROOM, meeting).blind_spans if it.own_from] == [["703"]]
+
+    venue.play(story)
+
+
 def test_a_gateway_keeps_its_orders_through_a_power_cut() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         room.run(2)

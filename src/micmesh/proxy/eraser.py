@@ -223,7 +223,7 @@ class Eraser:
         while met := next(((it, near) for it in self._meetings.unsure(meeting) if (near := it.met(due()))), None):
             unsure, near = met
             start, stop = min(it.start for it in near), max(it.stop for it in near)
-            if unsure.streams and not any(it.is_missed for it in near):
+            if (unsure.streams or unsure.own_from) and not any(it.is_missed for it in near):
                 await self._await_the_fetch(meeting, min(stop, unsure.stop))
             heard = await self._archive.heard(meeting.room, max(start, unsure.start), min(stop, unsure.stop))
             kept, doubts = narrowed([it for it in near if it in meeting.erasures], unsure, heard)
