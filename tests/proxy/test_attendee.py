@@ -84,6 +84,16 @@ def test_after_a_restart_no_phone_keeps_its_lines_until_the_archive_has_said_wha
     assert edition(new) == obeyed_it
 
 
+def test_a_proxy_that_captioned_before_the_archive_answered_then_has_the_edition_that_the_next_will_have() -> None:
+    meeting, board, following = Meeting("m", "aspen", "Board", 0, 1), CaptionBoard(), CaptionBoard()
+    board.is_unsure = True
+    board.add(Caption(10, 12, "1", "meanwhile", True))
+    board.tick(meeting)
+    board.is_unsure = False
+    message = json.loads(board.tick(meeting) or b"{}")
+    assert message.get("edition") == json.loads(following.tick(meeting) or b"{}")["edition"] and message["lines"]
+
+
 def test_a_new_proxy_follows_deletions_though_nobody_has_read_its_captions(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(captioning, "_DELETIONS_EVERY_S", 0)
     archive = Mock(tombstones=AsyncMock(return_value=[]))
