@@ -1,6 +1,6 @@
 # O263: A slow reader of history got sound that had been erased, or had expired
 
-State: fixed
+State: partly fixed
 
 Found by: two leads in [the attacks](../attacks.md). In one, a client got erased frames up to 7 s after the order.
 
@@ -9,8 +9,11 @@ Found by: two leads in [the attacks](../attacks.md). In one, a client got erased
 **Cause.** A page of 15 s was checked once, and then written for up to 10 s. Expiry was left to the archive, which had been read before.
 
 **Fix.** After any order, the rest of a run is checked again before its next event leaves. What is erased becomes a gap. If some of it has expired or is to be searched, the client is closed with 1013, and resumes.
-What had been written to the socket before the order still arrives.
+
+**Open (N471):** what had been written before the order still arrives. The buffers of the gateway and the proxy hold about 0.5 MB, and a reader of 10 frames a second got erased sound for 23 s after the answer.
+A fix is left to try: at an erasure the proxy could reset each connection that has unsent bytes.
 
 **Test.** `tests/gateway/test_late_frames.py::test_a_slow_reader_is_sent_no_more_of_a_page_that_is_erased_while_it_is_being_sent` and `test_history_that_expires_while_it_waits_for_a_search_is_not_sent`.
+The expected failure is `tests/gateway/test_live_api.py::test_a_slow_reader_gets_no_erased_sound_from_the_buffers_on_its_way`.
 
 **Cost.** Such a client reconnects once.
