@@ -73,3 +73,22 @@ The first two rows have neither check, and the others have both. The drafts were
 
 That is 1,046 brief schedules, 539 lasting ones and 95 splits, which is still short of 2,500 of each. Nine lasting ones were stopped unjudged when their runs ended: 796322, 796352, 796353, 796449, 796572, 796576, 796578, 796645 and 796649.
 At 53514c2f brief seed 700756 and lasting seed 710802 pass, and so do the seeds that had failed, but for 796159, which was played only on a draft with its fix and passed there.
+
+## With no more time on a gateway's word
+
+The explorer no longer waits while a gateway says that sound is owed ([O221](bugs/O221-a-run-that-ends-just-after-a-long-outage.md)). Only the rows of b58c6861 were played with that wait.
+
+| Commit | Kind | Seeds | Played | Failed |
+|---|---|---|--:|---|
+| b58c6861 | brief | 800000-800199 | 200 | 800000 is [O220](bugs/O220-a-talker-in-another-time-base.md). |
+| b58c6861 | lasting | 810000-810049 | 50 | 810041, below. |
+| Three drafts of 85d32f5d | brief | 800200-800899 | 700 | 800568 is [O222](bugs/O222-a-talker-who-left-after-a-blind-spell.md). |
+| The same drafts | lasting | 810050-810079, 810090-810129 | 70 | None. |
+| aec41dbf | brief; lasting | 801000-801199; 811000-811034 | 200; 35 | None. |
+| aec41dbf, with each term's survey held up for 4 s | brief | 802000-802049, 802100-802149 | 100 | 802047 is [O224](bugs/O224-a-birth-dated-to-before-an-outage.md), and fails with no such delay too. |
+| de5871ae | brief; lasting | 803000-803099; 812000-812023 | 100; 24 | None. |
+
+That is 1,300 brief schedules and 179 lasting ones, which is short of 2,500 of each. Three runs were stopped unjudged: 810080-810089, 811035-811039 and 812024-812027.
+
+**Seed 810041 is not mended.** One node was alone for 50 s, and the scripted tracker gave it two talkers. One of them left, and gets no stream, since a gateway believes no single node that a stream came and went.
+The other's stream has that node's sound for the whole of that time, and a second stream could have had only the same.
