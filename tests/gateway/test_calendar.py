@@ -185,6 +185,17 @@ def test_an_idle_leader_sets_its_clock_on_past_a_time_that_the_room_has_already_
         assert room.gateway.leads and 3590 < room.world.clocks_ahead_s[GATEWAY_ID] < 3610
 
 
+def test_an_idle_leader_sets_its_clock_on_though_it_reaches_no_archive() -> None:
+    with StubbedRoom(talkers=0) as room:
+        room.strike(do="kill", target="archive", count=3, for_s=60)
+        room.strike(do="kill", target="gateway", for_s=1)
+        room.run(10)
+        assert room.gateway.leads
+        room.gateway.listening.not_before = room.now + 3600
+        room.run(8)
+        assert room.gateway.leads and 3590 < room.world.clocks_ahead_s.get(GATEWAY_ID, 0) < 3610
+
+
 def test_no_tombstone_sets_a_gateways_clock_beyond_what_a_proxy_believes() -> None:
     with StubbedRoom(talkers=0) as room:
         room.run(5)
