@@ -102,6 +102,26 @@ def test_an_export_through_the_proxy_has_what_is_left_and_says_what_is_not(
         assert {"meeting-b0a2d/MISSING.txt", "meeting-b0a2d/mixdown.flac"} <= set(packed.namelist())
 
 
+@pytest.mark.parametrize("lost", [0, 10])
+def test_a_transcript_is_not_called_whole_if_saved_sound_is_damaged(
+    servers: Servers, tmp_path: Path, lost: int
+) -> None:
+    async def transcript() -> dict[str, Any]:
+        settings: dict[str, Any] = {"archive_urls": servers.urls, "archive_token": TOKEN, "lab_opens_at": None}
+        recogniser, path = "tests.proxy.recognisers:Stopwatch", ("rooms", "fir", "meetings", "b0a2d", "transcript")
+        async with (
+            asyncio.timeout(120),
+            venue(ScriptedRoom("fir"), state=tmp_path, recogniser=recogniser, **settings) as it,
+        ):
+            while not ((answer := await Client(it.url).request("GET", *path))["whole"] or answer.get("lacking")):
+                await asyncio.sleep(0.2)
+        return answer
+
+    lose_everywhere(servers, asyncio.run(fill_with(servers, board(tmp_path, time.time() - 80)))[:lost])
+    answer = asyncio.run(transcript())
+    assert answer["lines"] and answer["whole"] == (not lost)
+
+
 def test_an_export_of_a_meeting_that_is_still_open_is_not_called_whole(
     servers: Servers, tmp_path: Path, capsys: Printed
 ) -> None:
