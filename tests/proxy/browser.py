@@ -28,6 +28,26 @@ _FLAGS = [
     "--window-size=1440,1000",
 ]
 _PATIENCE_S = 90
+_MOST_AIMS = 20
+# Gives the element's middle, if it is there to be clicked. A page that is starved of time finds its status stale, and
+# hides its controls, which may happen while the mouse is on its way. The page then gets no more of that click.
+_AIM = """(e) => {
+  const middle = (box = e.getBoundingClientRect()) => [box.x + box.width / 2, box.y + box.height / 2], at = middle();
+  if (e.getAnimations().length || !e.contains(document.elementFromPoint(...at))) return false;
+  const aim = (window.aim = {});
+  const watch = (event) => {
+    if (aim.isOver) return;
+    aim.hasDodged ||= e.isConnected && !e.contains(event.target) && String(middle()) !== String(at);
+    if (aim.hasDodged) event.preventDefault(), event.stopImmediatePropagation();
+    aim.isOver = event.type === "click";
+  };
+  for (const kind of ["mousedown", "mouseup", "click"]) addEventListener(kind, watch, true);
+  const isHidden = () => e.isConnected && !e.getClientRects().length;
+  e.addEventListener("blur", () => (aim.wasHidden ||= isHidden()));
+  e.addEventListener("input", () => (aim.hasText = true));
+  aim.lostTheText = () => !aim.hasText && (aim.wasHidden || isHidden());
+  return at;
+}"""
 _AXE = "axe_core_python/axe.min.js"
 
 
@@ -81,19 +101,22 @@ class Browser:
         return await self.evaluate(f"[...document.querySelectorAll({json.dumps(selector)})].map((e) => e.textContent)")
 
     async def click(self, selector: str) -> None:
-        """With the mouse, once the element is what lies under it."""
-        x, y = await self.until(
-            f"""(e => {{ const box = e.getBoundingClientRect(), at = [box.x + box.width / 2, box.y + box.height / 2];
-                return !e.getAnimations().length && e.contains(document.elementFromPoint(...at)) && at;
-            }})(document.querySelector({json.dumps(selector)}))"""
-        )
-        for kind in ("mousePressed", "mouseReleased"):
-            await self.call("Input.dispatchMouseEvent", type=kind, x=x, y=y, button="left", clickCount=1)
+        """With the mouse, once the element is what lies under it. It aims again only if the element has dodged."""
+        for _ in range(_MOST_AIMS):
+            x, y = await self.until(f"({_AIM})(document.querySelector({json.dumps(selector)}))")
+            for kind in ("mousePressed", "mouseReleased"):
+                await self.call("Input.dispatchMouseEvent", type=kind, x=x, y=y, button="left", clickCount=1)
+            if not await self.evaluate("window.aim && (aim.isOver = true) && aim.hasDodged"):
+                return
+        raise AssertionError(f"never still: {selector}")
 
     async def type(self, selector: str, text: str) -> None:
-        """And then presses Enter."""
-        await self.click(selector)
-        await self.call("Input.insertText", text=text)
+        """And then presses Enter. It begins again only if the field was hidden before it got the text."""
+        for _ in range(_MOST_AIMS):
+            await self.click(selector)
+            await self.call("Input.insertText", text=text)
+            if not await self.evaluate("window.aim?.lostTheText()"):
+                break
         await self.call("Input.dispatchKeyEvent", type="keyDown", key="Enter", text="\r", windowsVirtualKeyCode=13)
 
 
