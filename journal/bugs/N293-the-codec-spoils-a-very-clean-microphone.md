@@ -19,6 +19,7 @@ That floor is the lower of the guard's and the one that the reference's node kno
 | 52, 8501 | 105, 2 | 377, 297 | 0.9, 19.5 | 7.6, 9.1 | 896, 901 |
 | 64, 4292 | 83, 0 | 143, 44 | 51, 84 | 13.1, 13.0 | 876, 897 |
 
+A first form skipped steps when two layers did not fit, and left some blocks up to 4.5 dB coarser than before; `tests/dsp/test_codec.py::test_a_second_layer_never_leaves_a_block_coarser_than_one_alone` shows that, and the tables are of that form.
 Marking alone had degraded 37% of the first case's frames. The few misses that are left are [O240](O240-a-click-between-plain-frames.md)'s.
 With both fixes, the first case as real processes missed 4 of 261 frames, with 16% degraded.
 And eleven ordinary rooms of 12 nodes and 40 s were played in pairs (seeds 8900 to 8915). A desk's signal now fits more often, so fewer of its frames are degraded. The ghost is the same stream in both runs, but judged nobody's, which cost that room 3.8 dB.

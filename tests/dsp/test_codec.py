@@ -4,6 +4,7 @@ import contextlib
 
 import numpy as np
 import pytest
+from scipy.fft import idct
 from scipy.signal import butter, lfilter, sosfilt
 
 from micmesh.dsp.codec import MAX_BYTES, NoiseFloor, decode, encode, step_of
@@ -93,3 +94,12 @@ def test_a_sound_at_the_edge_of_the_band_stays_recognisable(band_hz: tuple[int, 
 def test_bytes_that_name_no_step_are_as_coarse_as_can_be(coded: bytes) -> None:
     """A head asks this of any signal that a node sends."""
     assert step_of(coded) == float("inf")
+
+
+def test_a_second_layer_never_leaves_a_block_coarser_than_one_alone(monkeypatch: pytest.MonkeyPatch) -> None:
+    random = np.random.default_rng(0)
+    spectra = random.standard_normal((300, BLOCK)) * np.exp(-np.arange(BLOCK) / random.uniform(20, 400, (300, 1)))
+    blocks = (0.1 * idct(spectra, norm="ortho")).astype(np.float32)
+    steps = [step_of(encode(block, 1e-6)) for block in blocks]
+    monkeypatch.setattr("micmesh.dsp.codec.pack_layers", lambda *_: None)
+    assert all(step <= step_of(encode(block, 1e-6)) for block, step in zip(blocks, steps, strict=True))

@@ -57,7 +57,8 @@ def encode(block: Samples, step: float, target_bytes: int = MAX_BYTES) -> bytes:
         if packed is None:
             index += 1
         elif (excess := 1 + len(packed) - (target_bytes if index < coarsest else most_bytes)) > 0:
-            index = max(index + 1, min(index + excess // _MOST_BYTES_SAVED, coarsest))
+            is_layered = first != index  # then the next step may need only one layer, and so save far more
+            index = index + 1 if is_layered else max(index + 1, min(index + excess // _MOST_BYTES_SAVED, coarsest))
         else:
             return bytes([first]) + packed
     raise ValueError("not a block of sound")
