@@ -50,3 +50,15 @@ def test_a_restored_first_machine_does_not_start_an_archive_of_its_own(tmp_path:
 )
 def test_a_machine_that_strands_no_copy_starts(index: int, hosts: str | None, has: list[str], tmp_path: Path) -> None:
     assert refusal(tmp_path, index, hosts, *has) is None
+
+
+def test_the_backup_of_the_proxys_folder_remembers_the_hosts(tmp_path: Path) -> None:
+    def machine(name: str, hosts: str | None) -> host._Host:
+        return host._Host(Namespace(room="main", disk=tmp_path / name, interface="lo", hosts=hosts))
+
+    (tmp_path / "old").mkdir()
+    asyncio.run(machine("old", HOSTS)._spread_the_archive())
+    (tmp_path / "old" / "proxy").mkdir(exist_ok=True)
+    (tmp_path / "new" / "archive-0").mkdir(parents=True)  # as a trial leaves it
+    (tmp_path / "old" / "proxy").rename(tmp_path / "new" / "proxy")
+    assert machine("new", None)._hosts == HOSTS.split(",")
