@@ -2,7 +2,6 @@
 
 import math
 from collections import Counter, defaultdict
-from contextlib import AbstractContextManager
 from itertools import pairwise
 from typing import Any
 from unittest.mock import patch
@@ -13,7 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S
-from micmesh.events import Frame, Talkers, plan_id_of
+from micmesh.events import Frame, SameTalker, Talkers, plan_id_of
 from micmesh.gateway.failover.closed_streams import ClosedStreams
 from micmesh.gateway.playout import streams as playouts
 from micmesh.gateway.playout.streams import Streams
@@ -50,6 +49,13 @@ def await_a_leader(room: StubbedRoom) -> None:
 def heard_s(room: StubbedRoom) -> list[float]:
     """The true time of every frame that has sound."""
     return sorted(frame.captured_at - STARTED_AT for frame, _ in room.frames if not frame.lost)
+
+
+def taken_over_s(room: StubbedRoom) -> list[float]:
+    """Those of the frames that a takeover says its successor repeats."""
+    links = (it for it, _ in room.notices if isinstance(it, SameTalker) and it.takeover)
+    from_seq = {it.earlier: it.from_seq or 0 for it in links}
+    return [it.captured_at - STARTED_AT for it, _ in room.frames if it.seq >= from_seq.get(it.stream, math.inf)]
 
 
 def times_by_talker(room: StubbedRoom) -> list[list[float]]:
@@ -169,26 +175,34 @@ def test_a_gateway_that_must_exit_just_after_a_long_outage_dates_and_fetches_it(
     frames_of(Trial(Schedule(1, faults, 4, cast=(ScriptedTalker(-math.inf, math.inf, math.inf),))))
 
 
-def slow_to_date() -> AbstractContextManager[object]:
-    """A past then waits for the longest that it can, 25 s."""
-    return patch.object(timekeeper, "_SURE_DATE_S", 0.0)
+@pytest.fixture(params=[False, True], ids=["as soon as it can", "after 25 s"])
+def is_slow_to_date(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> bool:
+    if request.param:
+        monkeypatch.setattr(timekeeper, "_SURE_DATE_S", 0.0)
+    return bool(request.param)
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("fault", [{"target": "gateway"}, {"target": "any", "count": 4}])
-def test_a_past_that_waits_to_be_dated_comes_once_though_there_is_a_restart_meanwhile(fault: dict[str, Any]) -> None:
-    with slow_to_date(), StubbedRoom(nodes=4, talkers=1, seed=763020) as room:
+def test_a_past_that_waits_to_be_dated_comes_once_though_there_is_a_restart_meanwhile(
+    fault: dict[str, Any], is_slow_to_date: bool
+) -> None:
+    with StubbedRoom(nodes=4, talkers=1, seed=763020) as room:
         reboot_in_turn_in_an_outage(room, 4, 200, "empty")
-        assert any(it.is_undated for it in leader_of(room)._streams.owed)
+        assert not is_slow_to_date or any(it.is_undated for it in leader_of(room)._streams.owed)
         room.strike(do="kill", for_s=1, **fault)
         room.run(55)
         past_s = [it for it in heard_s(room) if it < 215]
-        assert not holes_s(past_s) and sum(11 < it < 200 for it in past_s) == pytest.approx(189 / SLOT_S, abs=2)
+        is_taken_over = fault["target"] == "gateway" and not is_slow_to_date  # since its fetch had begun
+        repeats = sum(11 < it < 200 for it in taken_over_s(room)) if is_taken_over else 0
+        assert not holes_s(past_s) and repeats <= 1 / SLOT_S
+        assert sum(11 < it < 200 for it in past_s) - repeats == pytest.approx(189 / SLOT_S, abs=2)
 
 
 @pytest.mark.slow
+@pytest.mark.usefixtures("is_slow_to_date")
 def test_a_past_that_waits_to_be_dated_is_dated_truly_though_its_gateway_restarts_meanwhile() -> None:
-    with slow_to_date(), StubbedRoom(nodes=4, talkers=1, seed=763020) as room:
+    with StubbedRoom(nodes=4, talkers=1, seed=763020) as room:
         reboot_in_turn_in_an_outage(room, 4, 500, "empty")
         room.strike(do="kill", target="gateway", for_s=1)
         room.run(30)
