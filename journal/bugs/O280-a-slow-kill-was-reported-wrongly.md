@@ -9,7 +9,7 @@ The check took the others for nodes that had been up for 3 s, with the plans of 
 
 **Cause.** The lab reported a strike before it had set `landing_s`. It also waited for each victim to exit before it signalled the next, which took seconds on a busy machine, and `until` was only the time that had been planned.
 
-**Fix.** All victims are signalled at once. The strike is reported when it has landed, and its `until` is no earlier than that. No checker changed. The run of 880003 was not played again.
+**Fix.** All victims are signalled at once. The strike is reported when it has landed, and its `until` is no earlier than that. `landing_s` is only the time until the signal, since the judges excuse it; a first form had the time until the exit. No checker changed. The run of 880003 was not played again.
 
 **Test.** `tests/lab/test_slow_kills.py`.
 

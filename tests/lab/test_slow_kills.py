@@ -72,11 +72,11 @@ def kill_three_for_a_second(folder: Path, monkeypatch: pytest.MonkeyPatch) -> tu
     return machine, reported[0].record(started_at=0)
 
 
-def test_run_json_says_how_long_a_kill_took_and_when_its_victims_came_back(
+def test_run_json_excuses_no_time_after_a_kill_and_says_when_its_victims_came_back(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     machine, entry = kill_three_for_a_second(tmp_path, monkeypatch)
-    assert entry["landing_s"] == 3 * EXIT_S
+    assert not entry.get("landing_s")  # the judges excuse what a victim publishes in that time
     assert machine.started_s[3:] == [entry["until"]] * 3
 
 

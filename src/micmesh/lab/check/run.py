@@ -53,7 +53,7 @@ class Fault:
     disk: str  # after a kill
     loss: float  # of a fault of the radio
     with_gateway: bool = False  # a partition had the leading gateway on its nodes' side
-    landing_s: float = 0.0  # until the victims of a kill had exited
+    landing_s: float = 0.0  # until the victims of a kill had been signalled
 
     @property
     def stops_process(self) -> bool:

@@ -28,12 +28,13 @@ class InjectedFault(Struct, frozen=True):
     room: str | None
     victims: tuple[int, ...]
     stream: str | None = None
-    landing_s: float = 0.0  # from `at_s` until the victims of a kill had exited
+    landing_s: float = 0.0  # from `at_s` until the victims of a kill had been signalled
+    exiting_s: float = 0.0  # and until they had exited
 
     @property
     def until_s(self) -> float | None:
         """No victim is started again before all have exited."""
-        return None if self.fault.for_s is None else self.at_s + max(self.fault.for_s, self.landing_s)
+        return None if self.fault.for_s is None else self.at_s + max(self.fault.for_s, self.exiting_s)
 
     def __str__(self) -> str:
         fault, span = self.fault, "for good" if self.until_s is None else f"for {self.fault.for_s:g} s"

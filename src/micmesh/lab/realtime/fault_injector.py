@@ -102,19 +102,22 @@ class FaultInjector:
         if stage.room is not None:
             stage.faults.observer.gateway = GATEWAY_ID + self._gateways.leader(stage.room)
         injected = stage.faults.aim(fault, self._site.time.now_s())
-        self._carry_out(injected)
-        landed = replace(injected, landing_s=self._site.time.now_s() - injected.at_s)
+        landing_s = self._carry_out(injected) - injected.at_s
+        landed = replace(injected, landing_s=landing_s, exiting_s=self._site.time.now_s() - injected.at_s)
         self.struck.append(landed)
         self._on_strike(landed)
         return landed
 
-    def _carry_out(self, injected: InjectedFault) -> None:
+    def _carry_out(self, injected: InjectedFault) -> float:
+        """Returns when the victims of a kill had been signalled."""
         stage = self._stages[injected.room]
         if injected.fault.do == "kill":
             stage.send_sigkill(injected.victims)
+        signalled_s = self._site.time.now_s()
         stage.faults.begin(injected)
         if injected.until_s is not None:
             self.later(injected.until_s - self._site.time.now_s(), partial(stage.faults.end, injected))
+        return signalled_s
 
     async def _follow(self, home: int) -> None:
         joined_s = self._site.time.now_s()
