@@ -17,6 +17,7 @@ from micmesh.gateway.failover.closed_streams import ClosedStreams
 from micmesh.gateway.playout import streams as playouts
 from micmesh.gateway.playout.streams import Streams
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
+from micmesh.lab.emulation.equipment import CLOSING_S
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.fuzz.schedule import Schedule, draw
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
@@ -173,6 +174,19 @@ _TOO_MUCH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O221: 
 def test_a_gateway_that_must_exit_just_after_a_long_outage_dates_and_fetches_it(for_s: float) -> None:
     faults = fault_at(1, "kill", "any", 2, count=4), fault_at(1, "kill", "gateway", for_s)
     frames_of(Trial(Schedule(1, faults, 4, cast=(ScriptedTalker(-math.inf, math.inf, math.inf),))))
+
+
+@pytest.mark.slow
+def test_a_gateway_that_must_exit_while_it_fetches_a_far_past_ends_its_streams_before_the_run_stops() -> None:
+    with StubbedRoom(nodes=4, talkers=3) as room:
+        room.run(4)
+        room.strike(do="kill", target="gateway", for_s=161)
+        room.strike(do="kill", target="any", count=4, for_s=2)
+        room.run(167)
+        assert any(it.is_undated or it.was_undated for it in leader_of(room)._streams.playouts)
+        room.gateway.close(room.now)
+        room.run(CLOSING_S)
+        assert room.gateway.finished
 
 
 @pytest.fixture(params=[False, True], ids=["as soon as it can", "after 25 s"])

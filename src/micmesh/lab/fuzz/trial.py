@@ -19,7 +19,7 @@ from micmesh.events import Event
 from micmesh.gateway.core import Gateway
 from micmesh.lab.emulation.equipment import Boot
 from micmesh.lab.fuzz.damage import Damage, Span
-from micmesh.lab.fuzz.gateways import APPENDING, ROOM, Gateways
+from micmesh.lab.fuzz.gateways import APPENDING, CLOSING_S, ROOM, Gateways
 from micmesh.lab.fuzz.liar import make_lie
 from micmesh.lab.fuzz.promises import STEP_S, Promises
 from micmesh.lab.fuzz.schedule import FIRST_FAULT_S, LabFault, Moment, Schedule, ScheduledFault
@@ -38,7 +38,6 @@ from micmesh.protocol.station import Append, Effect, Note, Send, Station
 RECOVERY_S = 30.0
 _MOMENT_WAITS_S = 1.5
 _RECOVERED_FRAMES = 12  # in a row, on time and not degraded
-_CLOSING_S = 25.0
 _BEHIND_S = 3.0
 
 
@@ -87,7 +86,7 @@ class Trial:
             self._sound_ends_s = STARTED_AT + world.now_s + 0.1
             for machine in self._machines.values():
                 machine.close(self._sound_ends_s)
-            self._wait("closing", _CLOSING_S, lambda: self._is_finished() and not promises.is_behind(math.inf))
+            self._wait("closing", CLOSING_S, lambda: self._is_finished() and not promises.is_behind(math.inf))
         if not promises.broken:
             living = [server for server in self.archive.memory.servers if server.answers]
             settle(promises, [event for page in self.archive.memory.read_back(ROOM) for event in page.events], living)
