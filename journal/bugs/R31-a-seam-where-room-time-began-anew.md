@@ -13,7 +13,7 @@ P54 promises no gap and no repeat, and P44 no gap. Their check allows 32 ms, so 
 at the plain link that follows a second later. So it lost more sound than it mended, and was not kept. Two grids that differ must meet somewhere, unless a frame may have another length, on which every reader counts.
 Rounding down would make every seam a repeat, but one of up to 64 ms, which the check forbids.
 Now a stream that goes on from before the time base keeps its predecessor's grid. Its frontier, its requests and their answers say by how many samples its frames lie after those of their slots, and nodes cut them there.
-So the two grids meet in the power cut, where no node has sound.
+So the two grids meet in the power cut, where no node has sound. A gateway that came back long after the nodes still left a seam: [O313](O313-a-gateway-that-is-back-long-after-the-nodes.md).
 
 **Test.** `tests/gateway/test_owed_sound.py::test_a_stitched_stream_neither_skips_nor_repeats_where_every_node_has_rebooted_in_an_outage`, and the test after it. Both are on virtual time; the first case was not played again with real processes.
 

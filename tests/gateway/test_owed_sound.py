@@ -806,6 +806,20 @@ def test_a_stitched_stream_neither_skips_nor_repeats_where_every_node_has_reboot
     assert all(max(seams_s(seed)) < 0.005 for seed in range(1, 7))
 
 
+@pytest.mark.slow
+def test_the_sound_before_a_power_cut_is_dated_truly_though_the_gateway_is_back_long_after_the_nodes() -> None:
+    with StubbedRoom(nodes=4, talkers=1, seed=2) as room:
+        room.cast.append(ScriptedTalker(12, math.inf, math.inf))
+        room.run(4)
+        room.strike(do="kill", target="gateway", for_s=322)
+        room.run(20)
+        room.strike(do="kill", target="any", count=4, for_s=2)
+        room.run(342)
+        fetched = [it for it, _ in room.frames if 5 < it.captured_at - STARTED_AT < 21]
+        since = [it for it, _ in room.frames if 28 < it.captured_at - STARTED_AT < 40]
+        assert len(fetched) * SLOT_S > 24 and since and all(map(has_its_sound, fetched + since))
+
+
 @pytest.mark.parametrize("fault", [{"do": "kill"}, {"do": "kill", "disk": "empty"}, {"do": "partition"}])
 def test_the_sound_before_a_power_cut_keeps_its_grid_through_links_and_a_restart(fault: dict[str, Any]) -> None:
     with StubbedRoom(nodes=4, talkers=1, seed=2) as room:

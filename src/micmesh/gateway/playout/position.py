@@ -53,8 +53,11 @@ def rebased(frontier: Frontier, time: Timekeeper) -> Frontier:
 
     Frames from before that began keep their own grid, so that they join those which have been published.
     """
-    sample = round((time.room_s(frontier.captured_at) - frame_start_s(0)) * RATE_HZ)
-    slot, offset = divmod(sample, BLOCK) if frontier.captured_at < time.began_at_s else (round(sample / BLOCK), 0)
+    if frontier.captured_at < time.began_at_s:
+        slot, offset = divmod(round((frontier.captured_at - time.date_s - frame_start_s(0)) * RATE_HZ), BLOCK)
+        captured_at = time.date_s + frame_start_s(slot) + offset / RATE_HZ
+    else:
+        slot, offset = round((time.room_s(frontier.captured_at) - frame_start_s(0)) / SLOT_S), 0
+        captured_at = time.local_s(frame_start_s(slot))
     stop_slot = None if frontier.stop_slot is None else frontier.stop_slot - frontier.slot + slot
-    captured_at = time.local_s(frame_start_s(slot) + offset / RATE_HZ)
     return replace(frontier, slot=slot, captured_at=captured_at, stop_slot=stop_slot, dating=offset or False)
