@@ -90,5 +90,5 @@ The explorer no longer waits while a gateway says that sound is owed ([O221](bug
 
 That is 1,300 brief schedules and 179 lasting ones, which is short of 2,500 of each. Three runs were stopped unjudged: 810080-810089, 811035-811039 and 812024-812027.
 
-**Seed 810041 is not mended.** One node was alone for 50 s, and the scripted tracker gave it two talkers. One of them left, and gets no stream, since a gateway believes no single node that a stream came and went.
+**Seed 810041 is not mended:** it is [O311](bugs/O311-more-talkers-than-nodes.md). One node was alone for 50 s, and the scripted tracker gave it three talkers. Two had empty groups, and so no streams.
 The other's stream has that node's sound for the whole of that time, and a second stream could have had only the same.

@@ -18,7 +18,7 @@ from micmesh.gateway.playout import streams as playouts
 from micmesh.gateway.playout.streams import Streams
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.lab.emulation.equipment import CLOSING_S
-from micmesh.lab.fuzz import stubs
+from micmesh.lab.fuzz import lasting, stubs
 from micmesh.lab.fuzz.schedule import Schedule, draw
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import LEVEL_A_SECOND, ScriptedTalker, ZigzagMicrophone, level
@@ -772,6 +772,12 @@ def test_an_announcement_of_two_datagrams_gets_through_a_jam() -> None:
 
 def test_a_talker_who_came_and_went_in_an_outage_has_a_stream_though_its_birth_is_dated_to_just_before() -> None:
     assert not play(draw(802047)).broken
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O311: a talker with an empty group has no stream")
+def test_each_talker_has_a_stream_though_there_are_more_talkers_than_nodes() -> None:
+    assert not play(lasting.draw(810041)).broken
 
 
 def test_a_talker_whose_stream_outlives_a_brief_new_time_base_leaves_no_gap() -> None:
