@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack
+from itertools import pairwise
 from unittest.mock import patch
 
 import pytest
@@ -59,6 +60,22 @@ def test_speech_is_not_lost_if_every_node_reboots_in_a_jam() -> None:
         assert sum(sum(10 < it < 18 for it in times_s) * SLOT_S > 7.9 for times_s in times_by_talker(room)) == 2
         assert not holes_s([it for it in heard_s(room) if it > 10])
         assert_all_is_saved(room)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O312: they are dated back over their earlier stream")
+def test_a_talker_who_had_only_far_nodes_in_a_jam_is_not_repeated_once_found_anew() -> None:
+    with StubbedRoom(talkers=1, seed=2) as room:
+        room.run(2)
+        for near in (0, 1, 4):
+            room.strike(do="kill", target=near, for_s=8)
+        room.run(4)
+        jam(room, 10)
+        room.run(1)
+        for far in (2, 3, 5):
+            room.strike(do="kill", target=far, for_s=1)
+        room.run(28)
+        times_s = sorted(times_by_talker(room), key=min)
+        assert all(min(later) > max(earlier) - 1 for earlier, later in pairwise(times_s))
 
 
 @pytest.mark.parametrize("for_s", [12, pytest.param(140, marks=pytest.mark.slow)])

@@ -1,0 +1,17 @@
+# O312: A talker who is found anew after a jam may have the jam's speech twice
+
+State: open
+
+Found by: `test_speech_is_not_lost_if_every_node_reboots_in_a_jam`, which failed once, on a draft whose messages were a byte longer.
+
+**How it showed.** Every node rebooted in a jam. Afterwards a known talker was found under a new id, and that stream repeated 17 s of their earlier one. With today's messages, one room of 14 other seeds repeats 10 s. Nothing is lost.
+
+**Cause.** Whoever is found as a blind spell ends is dated back to its start ([X21](X21-nobody-is-found-in-a-jam.md)), unless an orphan's reference was among their three nearest nodes (`Blindness.birth`).
+In both rooms the jam had left the orphan with only a far node. No node had its track, so the coordinator could not know that the two were one talker.
+
+**Open:** a fix is left to try, and none was tried. The gateway could begin such a stream where the one that it is linked to ends.
+That would keep only the far microphone's sound, and would lose speech whenever the link was wrong.
+
+**Test.** The expected failure is `tests/gateway/test_blind_rooms.py::test_a_talker_who_had_only_far_nodes_in_a_jam_is_not_repeated_once_found_anew`.
+
+**Cost.** None.
