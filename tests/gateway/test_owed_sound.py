@@ -826,6 +826,18 @@ def test_the_sound_before_a_power_cut_is_dated_truly_though_the_gateway_is_back_
         assert len(fetched) * SLOT_S > 24 and since and all(map(has_its_sound, fetched + since))
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O313: a successor keeps slots that nodes date anew")
+def test_the_sound_before_a_power_cut_is_dated_truly_though_its_fetching_is_broken_off_for_minutes() -> None:
+    with StubbedRoom(nodes=4, talkers=1, seed=2) as room:
+        reboot_every_node_in_an_outage(room, do="kill")
+        while max((it for it in heard_s(room) if it < 24), default=0) < 10:
+            room.run(0.02)
+        room.strike(do="kill", target="gateway", for_s=400)
+        room.run(415)
+        assert all(has_its_sound(it) for it, _ in room.frames if 5 < it.captured_at - STARTED_AT < 21)
+
+
 @pytest.mark.parametrize("fault", [{"do": "kill"}, {"do": "kill", "disk": "empty"}, {"do": "partition"}])
 def test_the_sound_before_a_power_cut_keeps_its_grid_through_links_and_a_restart(fault: dict[str, Any]) -> None:
     with StubbedRoom(nodes=4, talkers=1, seed=2) as room:
