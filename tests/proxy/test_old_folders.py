@@ -1038,3 +1038,28 @@ def test_a_backup_of_an_unmute_that_no_gateway_had_answered_does_not_undo_the_cl
         assert venue.room.listening.state.stop is not None
 
     venue.play(story)
+
+
+def test_nor_does_it_if_only_the_archive_knows_of_the_close_and_answers_after_a_new_gateway(
+    venue: VirtualVenue,
+) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open()
+        await venue.switch("mute")
+        venue.gateway_answers = venue.room.archive_is_up = False
+        await venue.start_the_proxy()
+        await venue.switch("unmute")
+        backup, venue.gateway_answers, venue.room.archive_is_up = venue.back_up(), True, True
+        await asyncio.sleep(3)
+        await venue.switch("close")
+        await asyncio.sleep(2)
+        await venue.stop_the_proxy()
+        venue.room.archive_is_up = False
+        venue.replace_the_gateway()
+        await venue.start_the_proxy(backup)
+        venue.room.archive_is_up = True
+        await asyncio.sleep(5)
+        assert venue.room.listening.state.stop is not None
+
+    venue.play(story)
