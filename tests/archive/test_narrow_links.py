@@ -9,6 +9,11 @@ import pytest
 from nats.aio.transport import TcpTransport
 
 from micmesh.archive.patient_client import PatientClient
+from micmesh.archive.scrub import Scrubber
+from micmesh.archive.segment import Segment
+from micmesh.archive.union import Copy, Union
+from micmesh.lab.emulation.memory_archive import at_once
+from tests.gateway.scripted_room import ScriptedRoom
 
 
 @pytest.mark.parametrize(
@@ -57,3 +62,24 @@ def test_the_kernel_counts_a_connections_bytes() -> None:
             assert client._counts() == (0, 0, 0)
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="N501: a new gateway reads the last pages as fast as the link allows")
+def test_a_survey_leaves_half_of_a_narrow_link_to_saving() -> None:
+    room = ScriptedRoom()
+    room.begin("1")
+    room.advance(2000)
+    room.restart()
+    scrubber, fetch, busy_s, rested_s = Scrubber(room._union, room._writer), Union.fetch, 0.0, 0.0
+
+    async def at_1500_kbps(union: Union, copy: Copy) -> Segment | None:
+        nonlocal busy_s
+        segment = await fetch(union, copy)
+        took_s = 8 * len(segment.body) / 1.5e6 if segment else 0
+        room.now, busy_s = room.now + took_s, busy_s + took_s
+        return segment
+
+    with patch.object(Union, "fetch", at_1500_kbps):
+        while not room._writer.is_surveyed:
+            rested_s += at_once(scrubber.step())
+    assert rested_s >= busy_s
