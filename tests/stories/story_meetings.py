@@ -1,10 +1,14 @@
 """Meetings that close, expire or are deleted, and folders that are restored from a backup."""
 
 import os
+import re
 import sys
 import time
-from asyncio import create_subprocess_exec, sleep
+import zlib
+from asyncio import create_subprocess_exec, sleep, to_thread
 from asyncio.subprocess import PIPE, STDOUT
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 
 from micmesh.events import Frame, Saved
@@ -19,16 +23,47 @@ _OF_ORDERS = "promise", "mute", "crash", "failed", "two contents", "epoch falls"
 _EMPTY_BYTES = 8000  # a key, a roster and a few notes; a second of one stream takes about as much
 
 
+def sounds_of(frames: Iterable[Frame]) -> set[bytes]:
+    return {it.audio[1000:1032] for it in frames if len({*it.audio[1000:1032]}) > 12}
+
+
+def inflated(content: bytes) -> Iterator[bytes]:
+    """Each zlib stream that begins anywhere in it, as far as it can be read."""
+    for header in re.finditer(rb"\x78[\x01\x5e\x9c\xda]", content):
+        stream, pieces = zlib.decompressobj(), list[bytes]()
+        with suppress(zlib.error):
+            for at in range(header.start(), len(content), 256):
+                pieces.append(stream.decompress(content[at : at + 256]))
+                if stream.eof:
+                    break
+        yield b"".join(pieces)
+
+
+def found_on(hall: Hall, server: str, sounds: set[bytes]) -> set[bytes]:
+    """The servers store sound compressed, in files that have much else."""
+    contents = [path.read_bytes() for path in hall.files(server) if path.name != "reserve"]
+    readable = b"".join(it for content in contents for it in (content, *inflated(content)))
+    return {it for it in sounds if it in readable}
+
+
+async def expect_on_the_servers(hall: Hall, frames: list[Frame]) -> None:
+    """A search that does not find the sound now shows nothing by not finding it later."""
+    kept = await hall.archived()
+    sounds = sounds_of(it for it in frames[::10] if (it.stream, it.seq) in kept)
+    found = [await to_thread(found_on, hall, server, sounds) for server in ARCHIVE]
+    hall.say(f"of {len(sounds)} frames the servers have", [len(it) for it in found])
+    hall.expect(all(found) and set().union(*found) == sounds, "the search finds the sound while it is kept")
+
+
 async def is_swept(hall: Hall, frames: list[Frame]) -> bool:
-    """The servers store sound as it is. Other disks hold it coded or encrypted, so they must be as good as empty."""
-    sounds = [it.audio[1000:1032] for it in frames[::10] if len({*it.audio[1000:1032]}) > 12]
+    """Other disks than the servers' hold sound coded or encrypted, so they must be as good as empty."""
+    sounds = sounds_of(frames[::10])
     try:
-        on_servers = [path.read_bytes() for server in ARCHIVE for path in hall.files(server) if path.name != "reserve"]
+        found = sum([len(await to_thread(found_on, hall, server, sounds)) for server in ARCHIVE])
         files = {it: hall.files(it) for it in (*hall.gateways, *hall.nodes)}
         sizes = {it: sum(path.stat().st_size for path in its if path.name != "reserve") for it, its in files.items()}
     except FileNotFoundError:
         return False
-    found = sum(sound in content for sound in sounds for content in on_servers)
     if found or max(sizes.values()) > _EMPTY_BYTES:
         hall.say(f"the servers have {found} copies of {len(sounds)} frames, and the others", sizes)
         await sleep(5)
@@ -43,6 +78,7 @@ def test_a_deleted_meeting_leaves_every_disk_even_those_that_were_off(tmp_path: 
         await sleep(8)
         meeting, frames = await hall.order("close"), hall.record.of("events", Frame)
         await sleep(3)
+        await expect_on_the_servers(hall, frames)
         assert not await is_swept(hall, frames)
         hall.say("delete", (await hall.call("DELETE", f"{IN_ROOM}/meetings/{meeting['id']}")).status)
         hall.restart("door", *hall.nodes[4:6])
@@ -70,6 +106,7 @@ def test_a_meeting_expires_from_every_disk_across_restarts_and_not_before_its_ti
         frames = [it for it in hall.record.of("events", Frame) if it.captured_at > opened_at]
         kept = await hall.archived()
         hall.expect(frames and all((it.stream, it.seq) in kept for it in frames), "a meeting is kept until it expires")
+        await expect_on_the_servers(hall, frames)
         await hall.expect_soon(lambda: is_swept(hall, frames), 120, "an expired meeting leaves every disk")
 
     assert not broken(tell(story, Hall(tmp_path)), "promise", "crash")
