@@ -883,3 +883,42 @@ def test_a_talker_who_came_and_went_has_a_stream_though_the_gateway_first_follow
         room.strike(do="kill", target=4, for_s=2)
         room.run(25)
         assert any(4 < min(it) < 7 and 10.5 < max(it) < 12.5 and not holes_s(it) for it in times_by_talker(room))
+
+
+def mute_anew_and_unmute(room: StubbedRoom, began: float) -> None:
+    """As a proxy does whose folder lacks the room's last orders."""
+    order(room, muted := ListeningState(8, "m", began, room.now))
+    room.run(3)
+    order(room, replace(muted.resumed(room.now), revision=9))
+    room.run(20)
+
+
+def test_a_mute_that_the_gateway_has_watched_brings_no_lost_frames_though_the_proxy_forgets_it() -> None:
+    with StubbedRoom(talkers=2) as room:
+        order(room, ListeningState(1, "m", began := room.now - 5))
+        room.run(5)
+        order(room, ListeningState(2, "m", began, muted_at := room.now))
+        room.run(5)
+        mute_anew_and_unmute(room, began)
+        assert not any(frame.lost for frame, _ in room.frames)
+        assert [len(holes_s(it)) for it in times_by_talker(room)] == [1, 1]
+        assert all(holes_s(it)[0][0] > muted_at - STARTED_AT - 0.5 for it in times_by_talker(room))
+
+
+@pytest.mark.parametrize("doubt", ["the gateway was cut off", "a node was cut off", "a node is off", "a guess"])
+def test_a_forgotten_mute_is_still_owed_if_some_node_may_have_listened_in_it(doubt: str) -> None:
+    with StubbedRoom(talkers=1) as room:
+        order(room, ListeningState(1, "m", began := room.now - 5))
+        room.run(5)
+        order(room, ListeningState(2, "m", began, room.now, is_guessed=doubt == "a guess"))
+        room.run(1)
+        if doubt.endswith("cut off"):
+            room.strike(do="partition", target="gateway" if "gateway" in doubt else 3, for_s=5)
+        elif doubt == "a node is off":
+            room.strike(do="kill", target=3, for_s=60)
+        room.run(9)
+        mute_anew_and_unmute(room, began)
+        listening = room.gateway.listening
+        assert (listening.first_slot - listening.earlier_spans[-1].stop) * SLOT_S < 4, (
+            "only the second mute is left out"
+        )

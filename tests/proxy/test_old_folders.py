@@ -997,7 +997,7 @@ def test_an_erasure_that_must_wait_for_the_archive_reaches_the_gateway_before_it
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="O281: the span ends at the proxy's own, later mute")
 def test_a_mute_that_the_folder_lacks_is_not_named_as_a_time_of_listening(tmp_path: Path) -> None:
-    """The gateway would ask the nodes for that time, and publish it as `lost` frames."""
+    """A gateway that has not watched that mute would ask the nodes for that time, and publish `lost` frames."""
     venue = VirtualVenue(tmp_path)
 
     async def story() -> None:
@@ -1013,6 +1013,28 @@ def test_a_mute_that_the_folder_lacks_is_not_named_as_a_time_of_listening(tmp_pa
         await venue.switch("unmute")
         await asyncio.sleep(2)
         assert venue.room.listening.state.earlier[-1][1] <= muted_at
+
+    venue.play(story)
+
+
+def test_a_gateway_that_tells_a_restarted_proxy_of_a_false_mute_costs_no_sound(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open()
+        await asyncio.sleep(1)
+        muted_at = venue.clock("gateway")
+        await venue.speak("1-a")
+        await venue.stop_the_proxy()
+        state = venue.room.listening.state
+        venue.room.listening.set(replace(state, revision=state.revision + 1, stop=muted_at), venue.clock("gateway"))
+        await venue.start_the_proxy()
+        await asyncio.sleep(10)
+        assert venue.meetings.all()[-1].heard_until > muted_at + 3, "readers get it"
+        await venue.switch("unmute")
+        await asyncio.sleep(10)
+        assert venue.whole == {"1-a"}
+        assert all(it.start > muted_at + 3 for it in venue.meetings.all()[-1].withheld)
+        assert venue.room.listening.state.earlier[-1][1] > muted_at + 3, "nodes keep it, and gateways owe it"
 
     venue.play(story)
 
