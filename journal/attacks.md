@@ -706,3 +706,43 @@ The worst two need no rare fault: [N243](bugs/N243-an-upgraded-room-recorded-not
 
 **The clients' leads, followed.** Plain PCM's silence led to [O262](bugs/O262-a-held-frame-made-a-listener-wait-for-the-archive.md), and the slow reader and the expiry to [O263](bugs/O263-a-slow-reader-got-erased-sound.md).
 `listen` held: in four runs with real processes, two with both gateways down, it wrote nothing of the next meeting. It exits only after its stream's `end`, which came 6 to 12 s later.
+
+## Before the release of 0.3.1
+As before, each tester wrote none of what they tried, and used real processes.
+
+**Three testers of b58c6861** made 19 finds: N400 to N404 in the core, N420 to N423 in the clients, and N440 to N449 in the operator's tools. None lost a saved frame.
+The worst were [N400](bugs/N400-too-many-streams-stopped-all-saving.md), which stopped all saving, and [N444](bugs/N444-an-export-read-on-into-the-next-meeting.md), which put one meeting's words into another's export.
+
+**Each batch of fixes then got a new tester, and again each broke something.** No run destroyed sound without an order.
+
+| Fix | Broken by | Then |
+|---|---|---|
+| O203, N351 | N460, N463, which they had caused; and the older N461 and N462 | Each is fixed, and held. |
+| N401 | N470, and its fix by [N501](bugs/N501-the-survey-crowds-out-saving.md) | N501 is open. |
+| O263, N224 | N471, N472 | O263 is partly fixed, and N472 is fixed. |
+| O221, R31 | N480, N481 | See their pages. |
+| N442 | N490 | It is fixed. |
+| N293 | Steps that were skipped, in synthetic blocks | That is fixed. |
+| O208 | N500 | It is fixed. |
+
+- **Held:** A1, C2, N293, N330, N351's own case, N400, N402 to N404, N420 to N423, N440, N441, N444 to N449, O118, O200, O201, O220, O240, O260, O261, X12, and upgrades from 0.3 with unsaved and unfetched sound.
+- **Held in a story that may not reach the changed lines:** O42, O202, O206, O207, O223.
+- **Only read:** N443, O204, O222, O224, O262, O264, and the checkers' N291, L13, O280 and O300.
+
+**Leads that nobody has followed.**
+- An export's talker files with over 256 links; over 512 streams in a gateway's memory; erasing a talker who has over 32 streams.
+- An export that is under way may ignore `archive retain --yes`. Exports timed out with one full or narrow server.
+- Adding or dropping a loopback archive's token may hide its data. `micmesh host` may not start on a full disk, and knows microphones by position, so a revoked one may return.
+- A standby that made its own key raises no alarm. A rotten tombstone is neither repaired nor reported. `meeting export` may hang if the proxy loses power.
+- Once each: 38 `lost` frames at a gateway's restart under TLS and overload; 21 s of one talker twice, after a second power cut in mid-fetch.
+- Clients without `epoch=` got live frames 5 to 8 s late after an outage, on a busy machine.
+
+**The audit on virtual time** (`benchmarks/stubbed_audit.py`, rooms 5000 to 5023) had a breach in 8 rooms before N404's fix, and in 7 after it:
+
+| Rooms | Breach | Why |
+|---|---|---|
+| 5000, only before | A client without `saved=` missed 447 of them | It left while frames from the archive ran ahead of their `saved`. They now come from memory. |
+| 5005, 5011, 5017 | Erased sound was still in the archive at the end | In the first two the erasure waited for speech that a dead node may hold. 5017 was not traced. |
+| 5004, 5006 | A slow client was not told of the close | It was still reading when the run ended. 5006 also lost 3 live frames with three gateways' deaths, as in [X57](bugs/X57-live-frames-with-no-copy.md). |
+| 5009 | A gap of 23 s | A late client without `since=` was sent 8 older frames, which is the cost of [O260](bugs/O260-a-stream-rescued-after-a-client-read-past-it.md). |
+| 5019 | 0.4 s of a mute was heard | Its gateway was paused, and the rig takes an order with no answer for a confirmed one. |

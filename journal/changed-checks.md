@@ -391,3 +391,19 @@ Each verdict is by someone who did not make the change, and by reading unless it
 | O142's own new test is an expected failure | Not read by another | Its fix was undone. Its body is the same. |
 | O119's expected failure passes, and names its backup | As strict | Another fix made its seed draw a harmless backup. With the first one it was run, and fails without its own fix. |
 | N340's test of the nodes, under an order to listen | Guards nothing | It also passes without the nodes' part of that fix. It now says that it is a control, and a new test shows the fix under both orders. |
+
+## Before the release of 0.3.1
+The four tests that were called weaker above are as they were, and someone who did not undo them has compared each with its old form. These verdicts are by such readers too.
+
+| Change | Verdict | Why |
+|---|---|---|
+| The judge of split rooms, and its sound cards, go by the monotonic clock (O300) | As strict | Only the clock changed. |
+| The explorer is as it was, but a gateway that must exit has 21 s for a dated past | As strict | The explorer's limit is the same. The gateway uses more of it. |
+| The two tests of a past that waits to be dated were made to wait 25 s | Narrower, and put back | Both forms run. Where the fetch has begun and its gateway is killed, the takeover's own repeat of at most 1 s is not counted. |
+| `run.json` had the time until a kill's victims had exited, which the judges excuse (O280) | Weaker, and undone | It has the time until the signal. |
+| The two judges of whose a stream is (N291), and of the second after a fault (L13) | Stricter | They count more. The README's figures are by the old ones. |
+| N293's expected failure passes, with its error measured above 100 Hz | Stricter on marking | Lower sound is outside the promise's band. |
+| The desk's test compares with `Passthrough` | As strict | It is still exact. |
+| O142's expected failure | Justified | Its body is the same, and it fails at its first assertion. |
+| Expected failures of A1, C2, N224, N330, N351, O118 and R31 pass | As strict, or stricter | They keep their assertions. |
+| Stand-ins for a search and for the archive's reader, and refitted planted bugs | As strict | They follow the code that they stand in for. |

@@ -89,3 +89,5 @@ The scripted nodes do not, so that the room's time goes back often, and the othe
 In seed 89672 the room's clock was 18 s behind and the servers' a day, so a retention of a minute withheld sound 18 s early. Nothing was destroyed. Dates are meant to withhold, but the oracle has no excuse for this.
 Testers with real processes found ways to destroy sound that these stories had missed: see [the attacks](attacks.md).
 The stories that hung before 701ada4 were not all traced; Q8 and Q13 explain two.
+
+Since 0.3, seeds 98000 to 98249 had one failure, [O208](bugs/O208-a-backup-with-two-blind-spans.md), and 98300 to 98699 had none at 3f6c2e6b. The fixes of N462, N463 and N500 came after them.
