@@ -9,8 +9,11 @@ Found by: `test_speech_is_not_lost_if_every_node_reboots_in_a_jam`, which failed
 **Cause.** Whoever is found as a blind spell ends is dated back to its start ([X21](X21-nobody-is-found-in-a-jam.md)), unless an orphan's reference was among their three nearest nodes (`Blindness.birth`).
 In both rooms the jam had left the orphan with only a far node. No node had its track, so the coordinator could not know that the two were one talker.
 
-**Open:** a fix is left to try, and none was tried. The gateway could begin such a stream where the one that it is linked to ends.
-That would keep only the far microphone's sound, and would lose speech whenever the link was wrong.
+**Open:** an attempt failed, since it loses speech if a link is wrong. The gateway began such a stream where the one that it is linked to ends.
+That removed the repeat of 10 s in the expected failure's room, and in four variants of it in which far nodes rebooted again. The jam's speech then came only from the earlier stream, mostly or wholly by a far microphone.
+Then a second talker began in a jam in which every node rebooted, and the plans were made to link them wrongly to the first. In two rooms of 12 nodes their stream began 13.6 s and 3.9 s later than without the change.
+That speech was then in no stream from their nearest node. In two rooms of 6 nodes nothing changed. All of these rooms had stubbed acoustics, and how often a real link is wrong after a jam was not measured.
+The gateway cannot tell a wrong link from a right one, and a repeat is the lesser harm, so the change was not kept.
 
 **Test.** The expected failure is `tests/gateway/test_blind_rooms.py::test_a_talker_who_had_only_far_nodes_in_a_jam_is_not_repeated_once_found_anew`.
 
