@@ -13,7 +13,7 @@ Found by: two leads in [the attacks](../attacks.md). In one, a client got erased
 What had been written before the order still arrived (N471): the buffers hold about 0.5 MB, and a reader of 10 frames a second got erased sound for 23 s after the answer.
 So at an order to erase or delete, the proxy now resets each of the room's clients for which it has unsent bytes. In N471's run, both slow readers were then reset 7 s before the answer, and the fast one stayed. None got a destroyed frame after the answer.
 
-**Open.** The buffers are not emptied for a client that goes around the proxy, for an expiry, or for `micmesh archive delete`. Nor can the proxy empty a socket that it had closed before the order. Off Linux it sees a backlog only once the kernel's buffer is full.
+**Open.** The buffers are not emptied for a client that goes around the proxy, for an expiry, or for `micmesh archive delete`. Nor can the proxy empty a socket that it had closed before the order. An export that is cut short is not reset, so the kernel still sends its queue: 166 KB in one run. Off Linux it sees a backlog only once the kernel's buffer is full.
 A fix is left to try, and was not tried: the gateway could reset its own clients in the same way, and the proxy could pass a reset on.
 
 **Test.** `tests/gateway/test_late_frames.py::test_a_slow_reader_is_sent_no_more_of_a_page_that_is_erased_while_it_is_being_sent` and `test_history_that_expires_while_it_waits_for_a_search_is_not_sent`.

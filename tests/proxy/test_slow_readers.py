@@ -10,8 +10,10 @@ from pathlib import Path
 import aiohttp
 import pytest
 import uvloop
+from aiohttp import web
 
 from micmesh.events import Frame, from_message
+from micmesh.proxy.archivist_api import ArchivistApi
 from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected
 
@@ -23,14 +25,14 @@ _REQUEST = (
 _OWN_BUFFER_BYTES = 4096
 
 
-def _stalled_reader(port: int, trusting: ssl.SSLContext | None) -> socket.socket:
+def _stalled_reader(port: int, trusting: ssl.SSLContext | None, request: bytes = _REQUEST) -> socket.socket:
     """It stops reading once sound has begun to come."""
     reader = socket.socket()
     reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _OWN_BUFFER_BYTES)
     reader.settimeout(60)
     reader.connect(("127.0.0.1", port))
     reader = trusting.wrap_socket(reader, server_hostname="127.0.0.1") if trusting else reader
-    reader.sendall(_REQUEST)
+    reader.sendall(request)
     assert _read(reader, 65_536) >= 65_536
     return reader
 
@@ -69,4 +71,24 @@ def test_an_erasure_takes_back_a_slow_readers_backlog_and_leaves_a_live_listener
                 pass
             assert event.stream == "2"
 
+    uvloop.run(story())
+
+
+def test_an_erasure_takes_back_a_clip_that_is_being_downloaded(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def clip(*_: object) -> web.Response:
+        return web.Response(body=bytes(1_900_000), content_type="audio/wav")
+
+    async def story() -> None:
+        room, inner, outer = ScriptedRoom(), free_access(), free_access()
+        room.begin("1")
+        room.advance(100)
+        request = f"GET {_ROOM}/meetings/current/talkers/1/audio HTTP/1.1\r\nHost: localhost\r\n\r\n".encode()
+        async with aiohttp.ClientSession(outer.url) as session, room.serving(inner), proxy({"aspen": inner.url}, outer):
+            while not (await (await session.get(f"{_ROOM}/meetings/current")).json())["talkers"]:
+                await asyncio.sleep(0.05)
+            with await asyncio.to_thread(_stalled_reader, outer.port, None, request) as reader:
+                await session.delete(f"{_ROOM}/meetings/current/talkers/1")
+                assert await asyncio.to_thread(_read, reader, 65_536) <= 4 * _OWN_BUFFER_BYTES
+
+    monkeypatch.setattr(ArchivistApi, "_audio", clip)
     uvloop.run(story())

@@ -1,4 +1,4 @@
-"""Takes back what waits in the buffers for a gateway's clients, since it may be sound that has just been erased."""
+"""Takes back what waits in the buffers for a room's listeners, since it may be sound that has just been erased."""
 
 import fcntl
 import socket
