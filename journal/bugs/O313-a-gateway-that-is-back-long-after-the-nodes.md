@@ -13,10 +13,16 @@ On virtual time, after 5 minutes, a talker who had begun in the outage was 5 to 
 The first case was played again with real processes: the seam is within 0.1 ms.
 To count so for every moment before the time base was tried first. That misdated by 28 ms the streams that begin just before the base and go on in it.
 
-**Open:** if the gateway dies while it fetches that sound, and is away for minutes again, its successor keeps the slots while the nodes take a new date. After 400 s, two rooms on virtual time were 23 and 39 ms out.
-A fix is left to try, and was not tried: the successor could rebase those frontiers too.
+**Second fix.** If the gateway died while it fetched that sound, and was away for minutes again, its successor kept the slots while the nodes took a new date. After 400 s, three rooms on virtual time were 7, 39 and 23 ms out.
+Now a successor rebases every frontier that ends before the time base began (`calendar.inherited`). That alone left each stream's first frames as far out, since it asked for them before its first announcement.
+So such streams also wait for the first 0.3 s of a term. In those three rooms no frame is now over 5 ms out. This was not played with real processes.
+Explorer seeds 805000 to 805059 broke no promise, but their totals are the same as without this fix, so they say little of it.
 
-**Test.** `tests/gateway/test_owed_sound.py::test_the_sound_before_a_power_cut_is_dated_truly_though_the_gateway_is_back_long_after_the_nodes`.
-The expected failure is the test after it.
+**Open:** a node that misses the announcements of those 0.3 s answers by the last term's date until it hears one, so those frames are as far out as before.
+A fix is left to try, and was not tried: a request could name its term, and a node answer only once it has that term's date. That changes the protocol.
 
-**Cost.** None was seen.
+**Test.** `tests/gateway/test_owed_sound.py::test_the_sound_before_a_power_cut_is_dated_truly_though_the_gateway_is_back_long_after_the_nodes`, and the test after it for the second fix.
+The expected failure follows those.
+
+**Cost.** Of the first fix (b3971d5e): in two of three virtual rooms the first frames after the reboot were 3 to 5 ms out, against 1 to 2 ms before, and the third improved. That was not traced.
+Of the second: the sound from before a power cut is asked for up to about 0.3 s later.

@@ -26,6 +26,7 @@ from micmesh.lab.fuzz.trial import Trial, play
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.keeper import unattended
 from micmesh.node.sender.erasure import Eraser
+from micmesh.node.sender.spool import AudioSpool
 from micmesh.protocol.messages import Frontier, Listening, ListeningState
 from micmesh.protocol.parts import PART_BYTES
 from micmesh.protocol.plan import GATEWAY_ID
@@ -827,7 +828,6 @@ def test_the_sound_before_a_power_cut_is_dated_truly_though_the_gateway_is_back_
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O313: a successor keeps slots that nodes date anew")
 def test_the_sound_before_a_power_cut_is_dated_truly_though_its_fetching_is_broken_off_for_minutes() -> None:
     with StubbedRoom(nodes=4, talkers=1, seed=2) as room:
         reboot_every_node_in_an_outage(room, do="kill")
@@ -835,6 +835,22 @@ def test_the_sound_before_a_power_cut_is_dated_truly_though_its_fetching_is_brok
             room.run(0.02)
         room.strike(do="kill", target="gateway", for_s=400)
         room.run(415)
+        assert all(has_its_sound(it) for it, _ in room.frames if 5 < it.captured_at - STARTED_AT < 21)
+        assert not holes_s([it for it in heard_s(room) if it < 24]) and any(21 < it < 24 for it in heard_s(room))
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O313: a node answers by the last term's date")
+def test_the_sound_before_a_power_cut_is_dated_truly_though_nodes_miss_a_successors_first_announcements() -> None:
+    with StubbedRoom(nodes=4, talkers=1, seed=2) as room:
+        reboot_every_node_in_an_outage(room, do="kill")
+        while max((it for it in heard_s(room) if it < 24), default=0) < 10:
+            room.run(0.02)
+        room.strike(do="kill", target="gateway", for_s=400)
+        room.run(399)
+        with patch.object(AudioSpool, "receive"):
+            room.run(4)
+        room.run(12)
         assert all(has_its_sound(it) for it, _ in room.frames if 5 < it.captured_at - STARTED_AT < 21)
 
 
