@@ -723,11 +723,14 @@ The worst were [N400](bugs/N400-too-many-streams-stopped-all-saving.md), which s
 | O221, R31 | N480, N481 | See their pages. |
 | N442 | N490 | It is fixed. |
 | N293 | Steps that were skipped, in synthetic blocks | That is fixed. |
-| O208 | N500 | It is fixed. |
+| O208 | N500 | It is fixed, and held. |
+| O263's resets | N510 | It is fixed, and held. |
+| O322 | Cues twice in a file that is appended to | That is fixed. |
 
-- **Held:** A1, C2, N293, N330, N351's own case, N400, N402 to N404, N420 to N423, N440, N441, N444 to N449, O118, O200, O201, O220, O240, O260, O261, X12, and upgrades from 0.3 with unsaved and unfetched sound.
-- **Held in a story that may not reach the changed lines:** O42, O202, O206, O207, O223.
-- **Only read:** N443, O204, O222, O224, O262, O264, and the checkers' N291, L13, O280 and O300.
+- **Held:** A1, C2, N490, O281's story, O310, O313's first part, N293, N330, N351's own case, N400, N402 to N404, N420 to N423, N440, N441, N444 to N449, O118, O200, O201, O220, O240, O260, O261, X12, and upgrades from 0.3 with unsaved and unfetched sound.
+- **Held in a story that may not reach the changed lines:** O42, O202, O206, O207, O223, O320, O322.
+- **Only read:** N443, O204, O222, O224, O262, O264, O313's second part, and the checkers' N291, L13, O280 and O300.
+- **Tried by nobody else:** O301, and the amendments of O321 and O322.
 
 **Leads that nobody has followed.**
 - An export's talker files with over 256 links; over 512 streams in a gateway's memory; erasing a talker who has over 32 streams.
@@ -735,6 +738,7 @@ The worst were [N400](bugs/N400-too-many-streams-stopped-all-saving.md), which s
 - Adding or dropping a loopback archive's token may hide its data. `micmesh host` may not start on a full disk, and knows microphones by position, so a revoked one may return.
 - A standby that made its own key raises no alarm. A rotten tombstone is neither repaired nor reported. `meeting export` may hang if the proxy loses power.
 - Once each: 38 `lost` frames at a gateway's restart under TLS and overload; 21 s of one talker twice, after a second power cut in mid-fetch.
+- N480's scenario misses the 1 dB promise in 18 to 27 frames, all by identity. That may be the checker's attribution.
 - Clients without `epoch=` got live frames 5 to 8 s late after an outage, on a busy machine.
 
 **The audit on virtual time** (`benchmarks/stubbed_audit.py`, rooms 5000 to 5023) had a breach in 8 rooms before N404's fix, and in 7 after it:

@@ -399,7 +399,9 @@ The four tests that were called weaker above are as they were, and someone who d
 |---|---|---|
 | The judge of split rooms, and its sound cards, go by the monotonic clock (O300) | As strict | Only the clock changed. |
 | The explorer is as it was, but a gateway that must exit has 21 s for a dated past | As strict | The explorer's limit is the same. The gateway uses more of it. |
-| The two tests of a past that waits to be dated were made to wait 25 s | Narrower, and put back | Both forms run. Where the fetch has begun and its gateway is killed, the takeover's own repeat of at most 1 s is not counted. |
+| The two tests of a past that waits to be dated were made to wait 25 s | As strict where the past waits; **weaker in one of six cases** | Both forms run. With prompt dating the past no longer waits, so a killed gateway is an ordinary takeover, and its declared repeat of at most 1 s is not counted. The old form fails there. |
+| The tests' mouse aims again (O321) | Slightly weaker, and narrowed | It forgave a control that moved. It now forgives only one that a stale page has hidden. |
+| The deletion stories must find the sound on the servers first | Stricter | They had searched compressed files, and found none even before. Their check of stations' disks leaves out the file `reserve`. |
 | `run.json` had the time until a kill's victims had exited, which the judges excuse (O280) | Weaker, and undone | It has the time until the signal. |
 | The two judges of whose a stream is (N291), and of the second after a fault (L13) | Stricter | They count more. The README's figures are by the old ones. |
 | N293's expected failure passes, with its error measured above 100 Hz | Stricter on marking | Lower sound is outside the promise's band. |
@@ -407,3 +409,5 @@ The four tests that were called weaker above are as they were, and someone who d
 | O142's expected failure | Justified | Its body is the same, and it fails at its first assertion. |
 | Expected failures of A1, C2, N224, N330, N351, O118 and R31 pass | As strict, or stricter | They keep their assertions. |
 | Stand-ins for a search and for the archive's reader, and refitted planted bugs | As strict | They follow the code that they stand in for. |
+
+**The planted bugs.** All 157 were planted at f99bc487, with the likeliest test first. Three survived, each hidden by a second safeguard, and now have tests of their own. One is caught only by a timeout.

@@ -13,3 +13,5 @@ Found by: reading the source.
 **Test.** `tests/client/test_captions.py::test_the_cues_of_a_stream_that_is_fetched_late_go_before_those_that_were_written_meanwhile`
 
 **Cost.** The cues stay in memory. A program that follows the file as it grows misses a late cue, and sees the end of the later ones again.
+
+A first form wrote cues twice into a file that is appended to. Such a file, or a compressed one, now gets each cue once, as it comes.

@@ -4,35 +4,33 @@ One file for each bug that was known at 0b20f5c or has been found since: how it 
 A bug that was found twice has two ids. Letters A to L are of the review of 0b20f5c, and later letters came of mending those. N is for what testers found with real processes.
 What is open or partly fixed is in the README's [known issues](../../README.md#known-issues), worst first.
 
-## Open: 13
+## Open: 11
 
 | Id | What happened |
 |---|---|
 | [C10](C10-a-plan-that-was-never-told.md) | A client without `epoch=` misses a plan that was stored and never told |
 | [G10](G10-missed-card-delays.md) | The survey misses some late cards, and fits the rest only roughly |
-| [N291](N291-two-judges-of-whose-a-stream-is.md) | The audit and `micmesh check` differ on whose a nearly silent stream is |
-| [N293](N293-the-codec-spoils-a-very-clean-microphone.md) | The codec spoils the plain frames of a very clean microphone |
-| [N330](N330-rescue-waits-longer-in-an-old-meeting.md) | After a takeover, the last frames wait the longer for `saved` the older the meeting is |
-| [N351](N351-four-mutes-push-out-the-trace.md) | Four mutes pushed out the trace of another proxy's meeting |
+| [N501](N501-the-survey-crowds-out-saving.md) | On a narrow link, a new gateway's survey crowds out saving |
 | [O101](O101-a-jump-in-a-calm-room.md) | A stream jumped once in a room with no fault |
-| [O118](O118-sound-dated-after-a-forgotten-meeting.md) | Sound that an unseen step dated after a forgotten meeting's close outlives its retention |
 | [O142](O142-a-noise-gate-degraded-most-frames.md) | Behind noise gates most frames were degraded |
+| [O205](O205-two-proxies-in-a-split-room.md) | In a split room, a proxy erases a meeting that a spare proxy holds on the other side |
+| [O311](O311-more-talkers-than-nodes.md) | A talker for whom no node is left has no stream |
+| [O312](O312-a-talker-found-again-after-a-jam.md) | A talker who is found anew after a jam may have the jam's speech twice |
 | [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
-| [R31](R31-a-seam-where-room-time-began-anew.md) | A stitched stream skips or repeats up to 32 ms where every node has rebooted in an outage |
 | [X2](X2-the-plans-before-the-first-frame.md) | A client that asks for the whole history without `epoch=` misses the first plans |
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 
-## Partly fixed: 48
+## Partly fixed: 53
 
 | Id | What happened |
 |---|---|
-| [A1](A1-every-node-reboots-in-an-outage.md) | Speech was lost when every node rebooted while the gateway was away |
 | [A7](A7-the-1-db-promise-is-missed.md) | The 1 dB promise is missed |
 | [A11](A11-wiped-keepers-and-booted-leaders.md) | A `saved` named a wiped node, and a rebooted node led with an old epoch |
 | [B15](B15-erasing-on-a-full-disk.md) | A keeper with a full disk lost a whole file by erasing one frame |
 | [C1, A5, K7](C1-A5-K7-late-frames-at-a-takeover.md) | Readers dropped frames that came late at a takeover |
 | [C2, A4](C2-A4-streams-that-a-client-never-named.md) | A resumed client was never sent whole saved streams |
 | [C7, A6](C7-A6-frames-wait-for-the-lease.md) | Frames are withheld though the gateway has them |
+| [C8, A9](C8-A9-a-resting-head-keeps-its-streams.md) | A head rested for up to 72 s, and kept its streams meanwhile |
 | [D8](D8-two-crystals-confirm-room-time.md) | Stolen nodes could move the room's calendar, and stop the room for good |
 | [D11](D11-rosters-remember-removals.md) | A change to an old roster let a revoked node back in |
 | [E1](E1-a-tone-is-not-clipping.md) | A tone of 3 s turned the room's filtering off for five minutes |
@@ -51,15 +49,20 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [L6](L6-strangers-at-enrolment-and-ports.md) | A stranger could be approved, take new nodes, or race for a port |
 | [L11](L11-breaches-that-were-not-traced.md) | Breaches with no known cause |
 | [L12](L12-over-4-mbps-for-a-second.md) | A room can offer over 4,000 kbps in its worst second |
-| [L13](L13-what-the-checkers-did-not-see.md) | The checkers were blind to lost speech and to splits |
 | [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
 | [N62, N66](N62-a-tombstone-on-a-silent-server.md) | A deleted meeting was served while the only server with its tombstone was off |
 | [N134](N134-a-dropout-lowers-the-floor.md) | One microphone that was faint for a second took away the gain of all talkers |
 | [N161](N161-withdrawn-in-an-outage-and-restored.md) | A code that was replaced while the archive was away came back with a restore |
-| [N224](N224-captions-across-a-restart-of-the-proxy.md) | A restart of the proxy wiped the phones' captions, and skips some phrases |
+| [N441](N441-a-retired-rooms-open-meeting.md) | A meeting that is open when its room is retired never expires |
 | [O42, N103](O42-new-sound-under-an-old-deletion.md) | New sound with an old date falls under an old deletion |
 | [O72](O72-an-end-before-its-stream.md) | An `end` that was dated before its stream hid that stream's frames from a reading of the whole archive |
 | [O143](O143-one-of-two-talkers-lost-in-an-outage.md) | Of two people who spoke at once in an outage, one was often not captioned |
+| [O207](O207-nodes-erase-a-blind-span.md) | Nodes erased another meeting's unfetched speech for a tombstone that named a stream |
+| [O221](O221-a-run-that-ends-just-after-a-long-outage.md) | A run of the lab that ends just after a long outage lacks that outage's sound |
+| [O240](O240-a-click-between-plain-frames.md) | A faint click between two plain frames cost a very clean microphone its 1 dB |
+| [O263](O263-a-slow-reader-got-erased-sound.md) | A slow reader of history got sound that had been erased, or had expired |
+| [O281](O281-a-forgotten-mute-comes-as-lost-frames.md) | A mute that the proxy's folder lacks comes out as `lost` frames |
+| [O313](O313-a-gateway-that-is-back-long-after-the-nodes.md) | The sound before a power cut was misdated if the gateway came back long after the nodes |
 | [S2](S2-a-flood-from-the-operators-address.md) | A mute waits behind TLS greetings from the operator's own address |
 | [T10](T10-two-clocks-at-a-plain-link.md) | Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ |
 | [T11](T11-a-stream-goes-on-after-its-takeover.md) | In a split room, a stream goes on after its takeover |
@@ -75,10 +78,11 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [Y10](Y10-erased-sound-was-fetched.md) | Sound that was erased while the gateway was away reached live clients |
 | [Y12](Y12-a-second-takeover-in-a-split.md) | A split made a second takeover while the archive was away |
 
-## Fixed: 339
+## Fixed: 396
 
 | Id | What happened |
 |---|---|
+| [A1](A1-every-node-reboots-in-an-outage.md) | Speech was lost when every node rebooted while the gateway was away |
 | [A2](A2-a-mute-in-an-outage.md) | A mute while the gateway was away lost the speech from before it |
 | [A8](A8-gaps-and-repeats-at-plain-links.md) | Plain links hid gaps and repeats |
 | [B1, D3](B1-D3-orders-dated-by-a-wrong-clock.md) | A gateway that booted with its clock behind misdated every order |
@@ -103,7 +107,6 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [C4](C4-frames-before-their-link.md) | A successor's frames came before its link |
 | [C5](C5-a-takeover-was-too-sure.md) | A takeover repeated over 1 s |
 | [C6](C6-gateways-deposed-each-other.md) | Two gateways deposed each other for as long as a room was split |
-| [C8, A9](C8-A9-a-resting-head-keeps-its-streams.md) | A head rested for up to 72 s, and kept its streams meanwhile |
 | [C9](C9-a-term-from-the-future.md) | A clock that was ahead made epochs fall later |
 | [C11](C11-a-vanished-stream-never-ended.md) | A stream that had vanished never ended |
 | [C12](C12-whole-streams-twice.md) | The Python client got whole streams twice |
@@ -181,6 +184,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [L8](L8-false-rot-after-an-erasure.md) | An erasure raised the alarm that a disk was damaged |
 | [L9](L9-a-new-meeting-got-the-last-ones-talkers.md) | A meeting that opened while the gateway was away got the last meeting's talkers |
 | [L10](L10-a-frozen-recogniser.md) | A frozen recogniser was not noticed, and captions waited for a dead archive |
+| [L13](L13-what-the-checkers-did-not-see.md) | The checkers were blind to lost speech and to splits |
 | [M1](M1-an-erasure-after-an-outage-took-everyone.md) | Erasing a talker just after an outage took everyone's unsaved speech |
 | [M10](M10-a-verdict-took-another-meeting.md) | `settle --erase` destroyed more than the person had decided |
 | [M11](M11-only-a-hundred-were-withheld.md) | Of over 100 spans to withhold, the oldest were served |
@@ -263,6 +267,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [N221](N221-saved-for-frames-that-were-withheld.md) | A client with an `audio` token got `saved` for frames that it never had, at each reconnection |
 | [N222](N222-plain-pcm-gave-404-at-a-takeover.md) | Plain PCM said that a stream was gone while its talker went on |
 | [N223](N223-tls-cut-off-the-close-code.md) | With TLS, a very slow client never got its close code |
+| [N224](N224-captions-across-a-restart-of-the-proxy.md) | A restart of the proxy wiped the phones' captions, and skips some phrases |
 | [N225](N225-listen-hung-across-two-meetings.md) | With an `audio` token, `listen` and captions hung if the next meeting opened in a gateway's outage |
 | [N240](N240-one-stream-took-an-outage.md) | Deleting one old stream destroyed the speech that the gateway had yet to fetch |
 | [N241](N241-an-open-meetings-export-was-called-whole.md) | An export of an open meeting was called whole while its gateway was away |
@@ -277,14 +282,45 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [N281](N281-a-span-of-a-lagging-stream.md) | The deletion of a span of a stream that lagged was called done |
 | [N282](N282-a-missed-close-and-a-restore.md) | What was said after a missed close was served, if the folder was restored from before that close |
 | [N290](N290-a-phone-kept-deleted-captions.md) | A phone that had been away kept deleted captions after a restart of the proxy |
+| [N291](N291-two-judges-of-whose-a-stream-is.md) | The audit and `micmesh check` differ on whose a nearly silent stream is |
 | [N292](N292-faint-frames-went-out-undegraded.md) | A faint room's plain frames went out undegraded, and broke the 1 dB promise |
+| [N293](N293-the-codec-spoils-a-very-clean-microphone.md) | The codec spoils the plain frames of a very clean microphone |
 | [N300](N300-a-search-lapsed-and-let-the-voice-out.md) | A held-up proxy let a waiting client hear an erased talker |
 | [N301](N301-kept-up-clients-waited-after-a-standby.md) | Clients that had kept up got no sound if a talker was erased during a standby's takeover |
 | [N310, N311](N310-N311-the-only-trace-of-another-proxy.md) | A gateway kept one revision, and so lost the trace of another proxy's meeting |
 | [N320](N320-an-unread-board-missed-a-deletion.md) | A proxy that no phone had read missed a deletion |
+| [N330](N330-rescue-waits-longer-in-an-old-meeting.md) | After a takeover, the last frames wait the longer for `saved` the older the meeting is |
 | [N340, N341](N340-N341-two-more-ways-to-lose-that-trace.md) | A replaced proxy destroyed another's meeting in two more orders of the same faults |
 | [N342](N342-a-refusal-blamed-the-gateway.md) | A deletion that waited for the nodes blamed the gateway |
 | [N350](N350-a-false-doubt-in-the-first-meeting.md) | A meeting that was opened before the nodes were on could not be deleted whole |
+| [N351](N351-four-mutes-push-out-the-trace.md) | Four mutes pushed out the trace of another proxy's meeting |
+| [N400](N400-too-many-streams-stopped-all-saving.md) | With 256 unsaved streams a gateway never saved again |
+| [N401](N401-a-narrow-link-never-caught-up.md) | Over a narrow link, saving never caught up after an outage |
+| [N402](N402-an-old-takeover-came-after-its-frames.md) | An old takeover's link came after its stream's frames |
+| [N403](N403-saved-events-of-streams-that-were-left-out.md) | The Python client never got the `saved` of streams that it had left out |
+| [N404](N404-a-resuming-client-chased-the-catch-up.md) | After a long outage, a resuming client was not live for 40 s |
+| [N420](N420-listen-stopped-at-a-link-by-voice.md) | `micmesh listen` stopped at a link by voice, and exited with 0 |
+| [N421](N421-a-paused-attendees-server.md) | A paused attendees' server was not replaced |
+| [N422](N422-a-paused-transcript-held-up-all-others.md) | One paused transcript held up all the others |
+| [N423](N423-a-false-recogniser-failed.md) | The captions said that their recogniser had failed, long after a gateway was back |
+| [N440](N440-a-retired-room-ended-the-proxy.md) | An erasure in a retired room ended the proxy at every start |
+| [N442](N442-a-host-stranded-a-copy.md) | `micmesh host` left a copy of the archive where no erasure reached it |
+| [N443](N443-a-node-that-is-moved-while-off.md) | A node that was moved while it was off never joined a room on another network |
+| [N444](N444-an-export-read-on-into-the-next-meeting.md) | The export of an open meeting read on into the next one |
+| [N445](N445-an-export-outlived-archive-delete.md) | An export that was being made still had sound that `archive delete` had deleted |
+| [N446](N446-beginning-anew-left-the-last-minutes.md) | The documented way to begin a room anew left its last minutes, and their date |
+| [N447](N447-the-host-died-with-its-terminal.md) | `micmesh host` died when a part exited, if its terminal or its logs were gone |
+| [N448](N448-an-export-left-a-stub.md) | An interrupted `micmesh meeting export` left a stub under its final name |
+| [N449](N449-an-idle-room-never-caught-up.md) | A room that was ahead was not mended by staying idle, as the documents said |
+| [N460](N460-one-silent-server-held-up-a-second-erasure.md) | One silent server held up an erasure whose span had no sound |
+| [N461](N461-a-meeting-opened-before-the-gateway.md) | A meeting that was opened before the gateway was on could not be deleted whole |
+| [N462](N462-never-set-on-without-the-archive.md) | A gateway that was behind and reached no archive was never set on, so its room stayed deaf |
+| [N463](N463-a-listed-stream-in-doubt.md) | A blind span forgot a stream that its meeting had listed |
+| [N470](N470-a-busy-link-was-taken-for-silence.md) | Over a link that was narrow both ways, a restart of the gateway stopped all saving |
+| [N472](N472-a-second-restart-wiped-the-phones.md) | After a restart with the archive away, the next restart wiped the phones' lines |
+| [N490](N490-a-restore-forgot-the-hosts.md) | A restored first machine forgot the other hosts, if it had been tried before |
+| [N500](N500-a-backup-outbid-a-close-after-a-power-cut.md) | After a power cut, a backup still switched the microphones on after a close |
+| [N510](N510-a-clip-outlived-its-erasure.md) | A clip that was being downloaded arrived whole after its talker's erasure |
 | [O1](O1-an-empty-signal-ended-a-head.md) | An empty signal ended a head |
 | [O2](O2-a-stop-that-was-dated-anew.md) | A restored proxy erased the last frames of a meeting that it stopped by itself |
 | [O40](O40-an-expiry-takes-new-sound-by-its-date.md) | The room's retention erased new sound that had an old date |
@@ -307,6 +343,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [O115](O115-a-waiting-erasure-was-restored-away.md) | Sound from after a missed close stayed, since its erasure was still waiting at a restore |
 | [O116](O116-sound-saved-during-a-deletion.md) | A deletion was called done though more of its sound had just been saved |
 | [O117](O117-a-meeting-that-went-on-after-its-close.md) | A deletion left the part of a meeting that went on from another backup |
+| [O118](O118-sound-dated-after-a-forgotten-meeting.md) | Sound that an unseen step dated after a forgotten meeting's close outlives its retention |
 | [O119](O119-a-missed-stop-after-two-restores.md) | Sound from after a missed stop was served, after two restores and a deletion |
 | [O120](O120-a-rolling-reboot-hid-where-a-stream-ended.md) | A rolling reboot in an outage hid where a stream had ended, so that speech was lost or came twice |
 | [O121](O121-a-talker-among-nodes-never-heard.md) | A gateway that had restarted in a split did not fetch a talker who began on the other side |
@@ -322,6 +359,28 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [O153](O153-two-keys-shared-a-journal.md) | Two gateways shared a journal if their keys differed only after a dot |
 | [O154](O154-a-tokens-limit-left-a-hole.md) | A token's limit on history left a hole with no `gap` |
 | [O170](O170-slow-keepers-saved-almost-nothing.md) | While every node's disk was slow, almost nothing was saved |
+| [O200](O200-a-deletion-that-the-register-lacked.md) | A deletion was called done though the register lacked it |
+| [O201](O201-a-full-token-could-not-open-the-mutes-line.md) | A token with 32 connections could not open the line for a mute |
+| [O202](O202-a-series-of-revocations-kept-the-old-key.md) | A series of revocations kept the old room key in use |
+| [O203](O203-a-search-with-a-server-silent.md) | An erasure destroyed other talkers' sound that only a silent server had |
+| [O204](O204-a-search-ended-before-the-gateway-knew-its-moments.md) | With over 100 erased moments, a search ended before the gateway knew them all |
+| [O206](O206-an-export-before-the-watch.md) | An export could have a missed mute that keepers had just handed over |
+| [O208](O208-a-backup-with-two-blind-spans.md) | A backup switched the microphones on after a confirmed close |
+| [O220](O220-a-talker-in-another-time-base.md) | A talker was lost while the gateway followed a lone node's time base |
+| [O222](O222-a-talker-who-left-after-a-blind-spell.md) | A talker who was found as a blind spell ended, and left at once, was in no stream |
+| [O223](O223-frames-waited-for-the-lease-in-a-jam.md) | In a jam, frames waited up to 0.4 s for the lease though the archive answered |
+| [O224](O224-a-birth-dated-to-before-an-outage.md) | A talker who came and went in an outage was in no stream if their birth was dated to before it |
+| [O260](O260-a-stream-rescued-after-a-client-read-past-it.md) | A resumed client never got streams that were rescued after it had read past them |
+| [O261](O261-a-restored-proxy-left-a-search-to-lapse.md) | A restored proxy left a search to lapse, and the room's clients were dropped |
+| [O262](O262-a-held-frame-made-a-listener-wait-for-the-archive.md) | One held frame made a live listener wait for the archive while an erasure waited |
+| [O264](O264-a-resume-passed-over-saved-events.md) | A resume passed over `saved` events, and said that they would never come |
+| [O280](O280-a-slow-kill-was-reported-wrongly.md) | `run.json` did not say that a kill took seconds to land |
+| [O300](O300-a-step-of-the-date-failed-two-tests.md) | A step of the test machine's date failed two tests of split rooms |
+| [O301](O301-a-refused-deletion-hid-frames-from-the-expiry.md) | Frames that a refused deletion had taken outlived their expiry on a keeper |
+| [O310](O310-a-run-stopped-before-its-streams-ended.md) | A run that ended just after a long outage stopped before its streams had ended |
+| [O320](O320-a-transcript-of-damaged-sound-was-called-whole.md) | A transcript of damaged sound was called whole |
+| [O321](O321-a-test-missed-a-click.md) | A test of the technician's page missed a click on a busy machine |
+| [O322](O322-a-late-cue-was-written-out-of-order.md) | A cue that came late was written out of order |
 | [Q1](Q1-a-deletion-took-the-next-meeting.md) | `archive delete --all` destroyed what the room said next |
 | [Q2](Q2-a-restored-meeting-ended-too-early.md) | A restored meeting was deleted with 200, and its sound stayed |
 | [Q3](Q3-a-backup-switched-the-microphones-on.md) | A backup switched the microphones on after a confirmed close |
@@ -350,6 +409,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [R14](R14-a-standby-withheld-what-was-kept.md) | A standby went on withholding sound that a person had decided to keep |
 | [R15](R15-a-slow-stop-hid-what-followed.md) | A stop that was under 3 s late hid what had been said since its end |
 | [R30](R30-a-node-denied-sound-that-was-held-up.md) | Nodes denied sound that was only held up, and it was never fetched |
+| [R31](R31-a-seam-where-room-time-began-anew.md) | A stitched stream skips or repeats up to 32 ms where every node has rebooted in an outage |
 | [R32](R32-a-missed-mute-is-heard-until-it-is-answered.md) | A missed mute could be heard live until its order was answered |
 | [R50](R50-an-undated-plan-cut-a-stream-short.md) | A plan that was made without room time cut a stream short |
 | [R51](R51-a-few-nodes-never-found-anyone.md) | A few nodes that had outlived the rest never found anyone again |

@@ -35,14 +35,14 @@ _AIM = """(e) => {
   const middle = (box = e.getBoundingClientRect()) => [box.x + box.width / 2, box.y + box.height / 2], at = middle();
   if (e.getAnimations().length || !e.contains(document.elementFromPoint(...at))) return false;
   const aim = (window.aim = {});
+  const isHidden = () => e.isConnected && !e.getClientRects().length;
   const watch = (event) => {
     if (aim.isOver) return;
-    aim.hasDodged ||= e.isConnected && !e.contains(event.target) && String(middle()) !== String(at);
+    aim.hasDodged ||= isHidden();
     if (aim.hasDodged) event.preventDefault(), event.stopImmediatePropagation();
     aim.isOver = event.type === "click";
   };
   for (const kind of ["mousedown", "mouseup", "click"]) addEventListener(kind, watch, true);
-  const isHidden = () => e.isConnected && !e.getClientRects().length;
   e.addEventListener("blur", () => (aim.wasHidden ||= isHidden()));
   e.addEventListener("input", () => (aim.hasText = true));
   aim.lostTheText = () => !aim.hasText && (aim.wasHidden || isHidden());
@@ -101,7 +101,7 @@ class Browser:
         return await self.evaluate(f"[...document.querySelectorAll({json.dumps(selector)})].map((e) => e.textContent)")
 
     async def click(self, selector: str) -> None:
-        """With the mouse, once the element is what lies under it. It aims again only if the element has dodged."""
+        """With the mouse, once the element is what lies under it. It aims again only if the element was hidden."""
         for _ in range(_MOST_AIMS):
             x, y = await self.until(f"({_AIM})(document.querySelector({json.dumps(selector)}))")
             for kind in ("mousePressed", "mouseReleased"):

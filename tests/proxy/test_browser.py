@@ -37,3 +37,7 @@ def test_a_field_that_is_hidden_after_its_click_is_typed_into_once_when_it_is_ba
 
 def test_a_click_that_a_page_loses_by_replacing_its_control_stays_lost(tmp_path: Path) -> None:
     assert "click " not in seen_after(tmp_path, "mousedown", "field.replaceWith(field.cloneNode())")
+
+
+def test_a_click_that_a_page_loses_by_moving_its_control_stays_lost(tmp_path: Path) -> None:
+    assert "click " not in seen_after(tmp_path, "mousedown", "(field.style.marginTop = '300px')")

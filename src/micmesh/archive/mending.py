@@ -27,7 +27,7 @@ class Diagnosis:
     stale: list[tuple[int, Handle]] = field(default_factory=list)
     intact: dict[bytes, list[Copy]] = field(default_factory=dict)  # of the segments that were read, erased or not
     damaged: set[tuple[int, Handle]] = field(default_factory=set)
-    expired: list[Label] = field(default_factory=list)
+    expired: list[list[Copy]] = field(default_factory=list)  # by segment
     lost: int = 0  # segments whose every copy is damaged
 
     @property
@@ -58,7 +58,7 @@ async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, 
     diagnosis, named = Diagnosis(set(listing)), by_name(listing)
     held = [(server, handle, label) for server, labels in listing.items() for handle, label in labels.items()]
     expired = {name for name, its in named.items() if all(union.has_expired(it.label) for it in its)}
-    diagnosis.expired = [named.pop(name)[0].label for name in expired]
+    diagnosis.expired = [named.pop(name) for name in sorted(expired)]
     spares = {name: it for name, it in spares.items() if not union.has_expired(it.label)}
     tombstones = union.deleted_in(page)
     kept = set[tuple[int, Handle]]()
@@ -107,10 +107,17 @@ async def mend(union: Union, page: int, *, deep: bool, spares: Iterable[Segment]
     return diagnosis
 
 
-async def _note_the_terms(union: Union, expired: list[Label]) -> None:
-    """Before those segments go, since only they show how far each gateway's sound has expired."""
-    runs = (run for it in expired for run in (*it.settled, *it.unsaved) if term_of(run.stream))
-    terms = latest_terms(ExpiredTerm(it.reached_at + FRAME_S / 2, term_of(it.stream)) for it in runs)
+async def _note_the_terms(union: Union, expired: list[list[Copy]]) -> None:
+    """Before those segments go, since only they show how far each gateway's sound has expired.
+
+    Their last summary counts too, since full servers may have given up frames for a deletion that they then refused.
+    """
+    labels = (copies[0].label for copies in expired)
+    reached = [(run.stream, run.reached_at) for it in labels for run in (*it.settled, *it.unsaved)]
+    last = max((it for it in expired if it[0].label.has_summary), key=lambda it: it[0].label.latest, default=[])
+    if last and (segment := await union.fetch_any(last)) and (summary := segment.contents().summary):
+        reached += [(s, it.reached_at) for s, it in summary.streams.items() if it.reached_at < segment.label.latest]
+    terms = latest_terms(ExpiredTerm(at + FRAME_S / 2, term_of(stream)) for stream, at in reached if term_of(stream))
     if terms and (rules := union.rules.merged(Rules(expired_terms=terms))) != union.rules:
         union.rules = rules
         await union.look()
