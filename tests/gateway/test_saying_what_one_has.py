@@ -885,3 +885,30 @@ def test_a_client_does_not_ask_for_ever_for_a_saved_that_never_comes(unsaved: in
                 progress.record(event)
         asks.append("unsaved" in progress.query())
     assert any(asks) == (unsaved > 1) and not asks[-1]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="N520: its query does not show that it has had the last plan")
+def test_a_client_that_got_only_the_last_plan_is_not_taken_back_when_it_resumes_again() -> None:
+    async def story() -> list[int]:
+        room, epochs = ScriptedRoom(), list[int]()
+        room.begin("1-1")
+        room.advance(56)
+        room.store()
+        room.archive_is_up = room.recovers = False
+        room.restart()
+        room.advance(20)
+        room.archive_is_up, room.now = True, room.now + 5
+        for _ in range(3):  # its gateway stores three plans, and dies
+            room._epoch, room.now = room._epoch + 1, room.now + 0.01
+            at_once(room._writer.exchange(Request(2, ((room.now, Groups("aspen", room._epoch, {"1-2": (1,)})),))))
+        room._next_seq.clear()
+        room.restart()
+        for _ in range(2):
+            async with connected(room, {"from": "1-1:56,1-2:20"}) as got:
+                await live(room, 16)
+            epochs += [it.epoch for it in got if isinstance(it, Groups)]
+            room.recovers = True
+            room.advance(8)
+        return epochs
+
+    assert (epochs := asyncio.run(story())) == sorted(epochs)

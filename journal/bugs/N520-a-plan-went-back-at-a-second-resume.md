@@ -1,0 +1,15 @@
+# N520: A client without `epoch=` got an older plan at its second resume
+
+State: open
+
+Found by: the independent check of the promises, with seed 890002
+
+**How it showed.** After three gateways in a row had given it only old frames, such a client got a `groups` with a lower epoch than the one before, which breaks P2. No frame's epoch fell. Version 0.3 does the same in a scripted room.
+
+**Cause.** While a stream that it names is not yet rescued, it is sent only the last plan, as [T13](T13-an-older-plan-when-the-archive-returns.md) says. If it resumes after the rescue, with no frame from after those plans, its query is that of a client which has had none of them.
+
+**Fix.** None has been tried. With this query, one client would miss a plan or the other go back. A fix is left to try: send no plan while its place is in doubt. A client that gives `epoch=`, as the Python client does, is not affected.
+
+**Test.** The expected failure is `tests/gateway/test_saying_what_one_has.py::test_a_client_that_got_only_the_last_plan_is_not_taken_back_when_it_resumes_again`.
+
+**Cost.** None so far.
