@@ -134,7 +134,8 @@ In both, and in the two longest runs of seed 880001's large room (50 of its 62),
 
 **The real day** is in the README: seeds 900100 to 900199, played once, at 0e2a5134. It is not paired with 0b20f5c. It missed the 1 dB promise in 451 of 344,991 frames, or 1 in 765, where other seeds at ec3dfbd missed 1 in 730.
 So **the misses have not been halved**. Of them 274 are by identity, 113 muted and 64 by the filter, in 69 rooms. The leak was -25 dB, 0.89% of frames were degraded, and 22 rooms had a ghost or an unlinked change. One room had an `order_jump` ([O101](bugs/O101-a-jump-in-a-calm-room.md)).
-The fixes after that commit are meant to act only under faults. Two short rooms were compared for some of them, and were the same bit for bit.
+**The tidy day** is of the same seeds, played once, at 6650279b. It was stopped after 32 rooms and resumed. It missed the promise in 257 of 348,751 frames, or 1 in 1,357, and 127 of those are in one panel. 0.50% of frames were degraded, and 9 rooms had a ghost or an unlinked change.
+The fixes between those two commits are meant to act only under faults. Two short rooms were compared for some of them, and were the same bit for bit.
 
 **Real processes**, with the two commits in turn. Four scenarios ran at once, on 8 cores each of a virtual machine whose host was shared:
 

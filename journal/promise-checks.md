@@ -25,6 +25,7 @@ Each seed is written down beforehand and played once, and every run is on this p
 | e8ce1288 | [880002](#seed-880002-at-e8ce1288) | 10 | 9 | 47 | 105,764 | 0 |
 | 5f1d0d77 | [880003](#seed-880003-at-5f1d0d77) | 10 | 12 | 44 | 103,990 | 0 |
 | b58c6861 | [890001](#seed-890001-at-b58c6861) | 10 | 8 | 48 | 99,928 | 0 |
+| 0434fd36 | [890002](#seed-890002-at-0434fd36) | 10 | 6 | 50 | 96,462 | 0 |
 
 Ten rooms show less than 55 do. A promise that broke in one or two of the 55 could well hold in ten by chance.
 
@@ -523,3 +524,42 @@ Mutes, erasures and tokens held. The large room broke nothing: it gained 8.7 dB,
 
 - **Broken in 880002, and held here:** P28. **Held in 880002, and broken here:** none.
 - The check does not reach N400 to N404, which the same tester found at this commit: no room of it has 64 streams, a narrow wire, or a gateway outage of minutes.
+
+## Seed 890002, at 0434fd36
+
+It was run once, unchanged. **50 promises held and 6 were broken. None of 96,462 saved frames was lost or changed.** There were 266 faults (the archive's count once in each room), 157 takeovers and 96,494 frames. The large room had partitions.
+The run had 8 of a machine's 32 cores, and other work filled the rest: the load average was 27 to 46 in the first two parts. Heads rested 190 times in those, and never in the large room. All three parts gave their own verdicts.
+One breach is a new bug, and was reproduced in a scripted room. The other causes are read from the run's records, and were not replayed; what was not traced is named.
+
+### What was broken, worst first
+
+| Promise | Rooms | Count | Cause |
+|---|--:|---|---|
+| P2: epochs only increase | 1 of 10 | Once, a client without `epoch=` got a `groups` that was two plans older than its last | [N520](bugs/N520-a-plan-went-back-at-a-second-resume.md), new, akin to [T13](bugs/T13-an-older-plan-when-the-archive-returns.md) and [C10](bugs/C10-a-plan-that-was-never-told.md) |
+| P24: every live frame ends up in the archive | 2 of 10 | 13 frames. Other streams have all their moments. | [X57](bugs/X57-live-frames-with-no-copy.md) |
+| P15: a talker's streams are linked | 1 of 9 | 3 talkers, with two unlinked chains each | Of [H2](bugs/H2-A12-a-link-was-never-told.md)'s kind; why no voice matched was not traced |
+| P13: never 1 dB below the best microphone | 7 of 10 | 68 of 12,935 frames by the audit, the worst by 37.8 dB; 1 of 6,425 in the large room, by 1.1 dB | [A7](bugs/A7-the-1-db-promise-is-missed.md): 47 are traced, and 22 are not |
+| P12: a fallback is the best microphone | 6 of 9 | 12 of 696 seconds were over 6 dB below it, and the worst 9.9 dB | Of [X4](bugs/X4-the-best-microphone-coordinates.md)'s kind; not traced singly |
+| P10: no frame is withheld | 10 of 10 | 8,236 frames in 329 spells, up to 63.9 s old | [C7](bugs/C7-A6-frames-wait-for-the-lease.md); those with no fault were not traced |
+
+- **P2, audit ring0.** No earlier run broke this promise. A gateway stored three plans at 46 s, after the archive had been away, and was wiped at 48 s. Its successor came 39 s later, and was wiped while it caught up.
+  So the steady client, which gives only `from=`, had since 15 s been sent only frames that were captured before their gateway's first plan. At 98.5 s it was sent only the last of the three plans. It resumed again at 111.8 s, and was sent all three, from the first.
+  While a stream that a client names has not been rescued, the client may have had any plan, and gets only the last (T13). After the rescue that doubt is gone, and the client is placed by its frames, before those plans.
+  A scripted room shows just that: the same `from=` gets plan 5, and after the rescue plan 3. It does so at 6650279b and b58c6861 too, so no fix since then caused it.
+  No frame's epoch fell, nor did that of any other client. The Python client gives `epoch=`.
+- **P24.** No keeper had synced any of the 13, and each left at most 0.12 s before its gateway was wiped, in a fault of the radio. P25 excuses all.
+- **P15, audit ring0.** Every node was wiped at 39 s, while the gateway was paused and the archive was away. The gateway was wiped at 48 s. The talkers were found anew in its absence, and never linked to their earlier streams.
+- **P13.** 47 are muted frames of one successor in aimed horseshoe3, which lasted 8 s and had no filtered frame of clear speech. Its 29 audible frames are a bare microphone, and 16 of them are mostly a neighbour's.
+  45 of the misses are in that neighbour's speech, and none is in its own talker's. A7 describes this kind. Of the audit's other 21, 17 are muted frames, and 11 of those are in two runs in aimed scatter2.
+- **P12.** In 8 of the seconds the best node was in the stream's own group, in 1 in another, and in 3 in none. Three were of sound that was fetched 7 to 17 s late.
+- **P10.** 6,163 frames were catching up, 1,793 were in a fault of the radio, 182 followed struck nodes, 22 waited for the lease, and 76 had no fault (up to 3.0 s old).
+
+### What held
+
+No saved frame was lost or changed, no frame's label was wrong, and no process crashed. No stretch of 2 s of speech that a living node had recorded was missing, and no takeover or plain link left a gap.
+Mutes and erasures held in the 2 rooms that had them, and tokens in 1. One erasure was answered 503 and one 202. Only 8 rooms were calm for long enough to judge P48.
+The large room broke only P10 and P13: it gained 3.1 dB, 8.7% of its frames were late, and its worst second offered 3,578 kbps.
+
+- **Broken in 890001, and held here:** P20, P43 and P48. Their causes are still open, and heads rested less, so that may be chance. **Held in 890001, and broken here:** P2.
+- No check counts this: around P2's breach, that client got nothing for 17 s, over two connections, while the lab's recorder got frames. It lacked plans, and [api.md](../docs/api.md) lets such a client wait for the archive. Why it waited so long was not traced.
+- The fix of O301 and an amendment of O322 came after this run.
