@@ -91,5 +91,6 @@ Testers with real processes found ways to destroy sound that these stories had m
 The stories that hung before 701ada4 were not all traced; Q8 and Q13 explain two.
 
 Since 0.3, seeds 98000 to 98249 had one failure, [O208](bugs/O208-a-backup-with-two-blind-spans.md), and 98300 to 98699 had none at 3f6c2e6b. The fixes of N462, N463 and N500 came after them.
+On the code of 0.3.1, seeds 99000 to 99999 saved 668,200 frames. One story broke a promise, and destroyed 3 frames without an order: [O302](bugs/O302-a-margin-across-a-hidden-power-cut.md).
 
 The stories with real processes (`tests/stories`) were each played once, at 5a18b1bb or ae27e2c7: 45 of 48 passed. One failure was [O281](bugs/O281-a-forgotten-mute-comes-as-lost-frames.md), and two took a station's reserve for sound. All three passed once those were mended.

@@ -77,3 +77,8 @@ def test_sound_from_after_a_missed_stop_is_withheld_though_the_folder_is_restore
     really_restore = Venue.restore
     with patch.object(Venue, "restore", restore):
         _require_no_breach(96768)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="O302: by the room's clock there was no power cut")
+def test_an_erasures_margin_takes_nothing_from_after_a_power_cut_that_a_wrong_date_hides() -> None:
+    _require_no_breach(99924)
