@@ -4,7 +4,7 @@ One file for each bug that was known at 0b20f5c or has been found since: how it 
 A bug that was found twice has two ids. Letters A to L are of the review of 0b20f5c, and later letters came of mending those. N is for what testers found with real processes.
 What is open or partly fixed is in the README's [known issues](../../README.md#known-issues), worst first.
 
-## Open: 13
+## Open: 14
 
 | Id | What happened |
 |---|---|
@@ -16,6 +16,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [O142](O142-a-noise-gate-degraded-most-frames.md) | Behind noise gates most frames were degraded |
 | [O205](O205-two-proxies-in-a-split-room.md) | In a split room, a proxy erases a meeting that a spare proxy holds on the other side |
 | [O302](O302-a-margin-across-a-hidden-power-cut.md) | An erasure's margin took three frames from after a power cut |
+| [O303](O303-a-starved-venue-ends-unsaved.md) | A starved venue of 1,020 nodes ended with frames unsaved |
 | [O311](O311-more-talkers-than-nodes.md) | A talker for whom no node is left has no stream |
 | [O312](O312-a-talker-found-again-after-a-jam.md) | A talker who is found anew after a jam may have the jam's speech twice |
 | [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
