@@ -1,4 +1,4 @@
-# Prometheus alerting rules for the proxy's /metrics, scraped as the job `micmesh`.
+# Prometheus alerting rules for the proxy's /metrics, scraped as in prometheus.yml.
 # docs/operating.md says what to do about each kind of alarm.
 groups:
   - name: micmesh

@@ -224,7 +224,7 @@ paths:
               required: [who, role]
               properties:
                 who: { type: string, maxLength: 80 }
-                role: { enum: [captions, audio, archive, operate, staff, owner] }
+                role: { enum: [metrics, captions, audio, archive, operate, staff, owner] }
                 room: { type: string, default: "*" }
                 days: { type: number, default: 90, maximum: 366 }
       responses:

@@ -1,6 +1,7 @@
 """Prints a signed, expiring token for one role in one room, or with '*' in every room.
 
 MICMESH_TOKEN holds the venue's secret, or an owner's token and then the proxy is asked. The roles:
+  metrics   reads /metrics, for Prometheus, and nothing else; it is for '*', and lasts a year
   captions  reads the captions, and gets no audio
   audio     also hears the talkers, from now on
   archive   finds, exports and erases meetings, and hears their history
@@ -35,7 +36,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("room", metavar="ROOM")
     parser.add_argument("--url", default=DEFAULT_URL, help="of the proxy (default: %(default)s)")
     parser.add_argument("--who", metavar="NAME", help="who will hold it, for the access log")
-    parser.add_argument("--hours", type=float, default=12, help="until it expires (default: %(default)g)")
+    parser.add_argument("--hours", type=float, help="until it expires (default: 12, and a year for metrics)")
 
 
 def run(arguments: argparse.Namespace) -> int:
@@ -56,6 +57,10 @@ def run(arguments: argparse.Namespace) -> int:
         return 0
     if not arguments.who:
         raise InputError("say with --who who will hold the token; the access log names them")
+    if arguments.role == "metrics" and arguments.room != tokens.EVERY_ROOM:
+        raise InputError("the metrics are of the whole venue; give '*' as the room")
+    if arguments.hours is None:
+        arguments.hours = _MOST_HOURS if arguments.role == "metrics" else 12
     if not 0 < arguments.hours <= _MOST_HOURS:
         raise InputError(f"--hours must be above 0 and at most {_MOST_HOURS}")
     if tokens.id_in(secret):

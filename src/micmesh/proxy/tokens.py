@@ -14,7 +14,7 @@ from msgspec import Struct, field
 
 from micmesh.common import MALFORMED, printable
 
-Role: TypeAlias = Literal["captions", "audio", "archive", "operate", "staff", "owner"]
+Role: TypeAlias = Literal["metrics", "captions", "audio", "archive", "operate", "staff", "owner"]
 Leads: TypeAlias = tuple[tuple[str, float], ...]  # rooms, each with by how many seconds its clock is ahead
 UNKNOWN_LEAD_S = 2.0**32  # no gateway had answered, so the token counts from its first use
 

@@ -11,6 +11,7 @@ from msgspec import Meta, Struct
 from yarl import URL
 
 from micmesh.common import InputError, is_loopback, room_secret
+from micmesh.web.certificate import server_context
 
 TOO_SLOW = 4408  # a WebSocket close code
 LAPSED = 4401  # another: the token or the code is good no longer
@@ -74,14 +75,7 @@ class Access:
         return str(URL.build(scheme="https" if self.tls_cert else "http", host=self.host, port=self.port))
 
     def tls(self) -> ssl.SSLContext | None:
-        if self.tls_cert is None:
-            return None
-        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-        try:
-            context.load_cert_chain(self.tls_cert, self.tls_key)
-        except OSError as error:
-            raise InputError(f"cannot use {self.tls_cert} for TLS ({error}); give a PEM certificate and key") from None
-        return context
+        return server_context(self.tls_cert, self.tls_key) if self.tls_cert else None
 
     def admit(self, headers: Mapping[str, str], query: Mapping[str, str], room: str = "") -> None:
         """Raises RefusalError unless the request may be served. `headers` must ignore case."""

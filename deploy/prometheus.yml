@@ -1,0 +1,10 @@
+# Scrapes a venue's proxy. Make the token once a year, where the venue's secret is:
+#   micmesh token metrics '*' --who Prometheus > /etc/prometheus/micmesh.token
+rule_files: [alerts.yml]
+scrape_configs:
+  - job_name: micmesh
+    scrape_interval: 15s
+    scheme: https # or http, for a proxy with no --tls-cert
+    authorization: { credentials_file: /etc/prometheus/micmesh.token }
+    static_configs:
+      - targets: ["venue.example:8700"]
