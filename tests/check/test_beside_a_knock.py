@@ -72,7 +72,7 @@ def test_a_streams_only_sound_is_not_placed_at_a_knock_300_ms_later(
     for frame in frames:
         frame.waveform = frame.waveform * (frame is lone)
     knock_after(monkeypatch, lone, gap=3776)
-    assert MadeUpRun(scene, frames).report(tmp_path)["broken"] == {}
+    assert MadeUpRun(scene, frames).report(tmp_path)["broken"] == {"talkers_missing": 1}  # one frame is no stream
 
 
 @pytest.mark.parametrize("coding_share", [0, 0.1])

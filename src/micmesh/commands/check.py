@@ -1,4 +1,4 @@
-"""Holds a run against the four promises and measures it. Exits 1 if a promise was broken.
+"""Holds a run against the five promises and measures it. Exits 1 if a promise was broken.
 
 Writes RUN/report.html and RUN/report.json. Each broken promise is in RUN/detail/broken.jsonl, and each frame in
 RUN/detail/ROOM.csv.

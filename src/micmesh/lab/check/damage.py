@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 from micmesh.common import Floats
 from micmesh.lab.check.run import Fault, Run
-from micmesh.lab.check.signals import Mask
+from micmesh.lab.check.signals import Indices, Mask
 from micmesh.lab.scenario import Room
 
 _BOOT_S = 2.0  # before a restarted node knows what time it is
@@ -34,6 +34,13 @@ class Damage:
         gateways_out = sum(fault.hits_gateway for fault in self._at_the_end)
         nodes_out = {node for fault in self._at_the_end for node in fault.nodes}
         return self.can_archive and gateways_out <= self._room.standby_gateway and len(nodes_out) < self._room.nodes - 1
+
+    def living(self, times_s: Floats) -> Indices:
+        """How many nodes were neither killed nor paused at each time."""
+        down = np.zeros((self._room.nodes, len(times_s)), bool)
+        for fault in (fault for fault in self.faults if fault.stops_process):
+            down[list(fault.nodes)] |= (times_s >= fault.at_s) & (times_s < fault.until_s)
+        return np.asarray(np.sum(~down, axis=0))
 
     def recorded(self, spans_s: Floats, until_s: Floats | float) -> Mask:
         """The spans that some node recorded whole, and then lived until `until_s`."""

@@ -102,6 +102,7 @@ def _share_of_time(part: str, whole: str, counts: Counter[str]) -> float | None:
 def _quality(outcomes: Sequence[Outcome], violations: int) -> Figures:
     talkers = [talker for outcome in outcomes for talker in outcome.talkers]
     speakers = [talker for talker in talkers if talker.turns_s >= LEAST_DATA_S]
+    main_talkers = [max(it.talkers, key=lambda talker: talker.turns_s) for it in outcomes if it.talkers]
     margins_db = _joined(outcome.margins_db for outcome in outcomes)
     losses_db, counts = _joined(outcome.fallback_losses_db for outcome in outcomes), _counts(outcomes)
     amplified = counts["amplified_turns"]
@@ -112,6 +113,7 @@ def _quality(outcomes: Sequence[Outcome], violations: int) -> Figures:
     quality = {
         "gain_db": _over(mean, gains_db("all")),
         "worst_gain_db": _over(min, gains_db("all")),
+        "main_talker_gain_db": _over(mean, (talker.spans["all"].gain_db for talker in main_talkers)),
         "solo_gain_db": _over(mean, gains_db("solo")),
         "overlap_gain_db": _over(mean, gains_db("overlap")),
         "gain_after_fault_db": reduce(add, (t.spans["after_fault"] for t in talkers)).gain_db if talkers else None,

@@ -27,6 +27,7 @@ MEANINGS = {
     "order_degraded": "a degraded frame is not the recording of one node",
     "order_lost": "a lost frame is not empty, or a living node had recorded that moment",
     "never_worse": "a frame's SNR is more than 1 dB below that of its best contributing microphone",
+    "talkers_missing": "under three quarters of a room's talkers got a stream, and at least two did not",
 }
 _MOST_CASES = 5000  # of each kind
 

@@ -20,6 +20,7 @@ from micmesh.lab.check.findings import Findings
 from micmesh.lab.check.history import History, read_history
 from micmesh.lab.check.identity import causes_of_misses, identity_counts
 from micmesh.lab.check.labels import check_epochs, check_frame_labels, flag
+from micmesh.lab.check.left_out import check_nobody_left_out
 from micmesh.lab.check.order import check_order
 from micmesh.lab.check.presence import find_presence
 from micmesh.lab.check.run import Run
@@ -117,6 +118,7 @@ def judge(evidence: Evidence, findings: Findings) -> Outcome:
         score_talker(talker, [sound for sound in sounds if sound.talker == talker], best_mic, truth, faults)
         for talker, best_mic in enumerate(evidence.best_mics)
     ]
+    check_nobody_left_out(talkers, truth, damage, findings)
     counts.update(clear_counts(run, name, [(sound, speech_frames(sound, truth)) for sound in sounds]))
     counts.update(_link_counts(history, sounds, talkers))
     counts.update(identity_counts(sounds, truth, presence, history.identity))

@@ -7,6 +7,7 @@ SECTIONS = {
     "sound": {
         "gain_db": "gain over the best microphone, dB",
         "worst_gain_db": "for the worst talker",
+        "main_talker_gain_db": "for the one who talks most",
         "solo_gain_db": "while nobody else talks",
         "overlap_gain_db": "while others talk",
         "first_ten_minutes_gain_db": "in the first ten minutes",
@@ -111,8 +112,8 @@ def headlines(report: Figures) -> list[tuple[str, str]]:
 
 def verdict(report: Figures) -> str:
     if broken := len({name.partition("_")[0] for name in report["broken"]}):
-        return f"{broken} of the four promises {'was' if broken == 1 else 'were'} broken."
-    return "All four promises were kept." if report["frames"] else "No frame arrived, so no promise was tested."
+        return f"{broken} of the five promises {'was' if broken == 1 else 'were'} broken."
+    return "All five promises were kept." if report["frames"] else "No frame arrived, so no promise was tested."
 
 
 def summary(report: Figures) -> str:

@@ -88,7 +88,7 @@ def _totals(cells: NDArray[np.void], where: Mask) -> Floats:
 
 def score_talker(talker: int, sounds: list[Sound], best_mic: Microphone, truth: Truth, faults: list[Fault]) -> Talker:
     """`sounds` are the streams that belong to this talker."""
-    middles = _cell_middles(truth)
+    middles = cell_middles(truth)
     times_s = middles / RATE_HZ
     in_turn, scored = _turn_cells(truth, talker)
     others = np.zeros(len(middles), bool)
@@ -175,13 +175,13 @@ def learning_curve_db(sounds: list[Sound], best_mic: Microphone, truth: Truth, t
     return np.asarray(ours - theirs)
 
 
-def _cell_middles(truth: Truth) -> Floats:
+def cell_middles(truth: Truth) -> Floats:
     return (np.arange(cell_count(truth)) + 0.5) * CELL
 
 
 def _turn_cells(truth: Truth, talker: int) -> tuple[Mask, Mask]:
     """The cells in the talker's turns, and those of them that are scored."""
-    middles = _cell_middles(truth)
+    middles = cell_middles(truth)
     in_turn = truth.in_turn(talker, middles)
     begun = np.cumsum(in_turn) * CELL_S > _UNSCORED_START_S
     return in_turn, in_turn & begun & (middles / RATE_HZ < truth.duration_s - _UNSCORED_END_S)

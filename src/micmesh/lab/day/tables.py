@@ -32,6 +32,7 @@ TABLES = {
         _GAIN,
         Column("least", "gain_db", min, ".1f"),
         Column("worst talker", "worst_gain_db", median, ".1f"),
+        Column("main talker", "main_talker_gain_db", median, ".1f"),
         Column("solo", "solo_gain_db", median, ".1f"),
         Column("overlap", "overlap_gain_db", median, ".1f"),
         Column("leak dB", "leak_db", median, ".0f"),
