@@ -127,6 +127,18 @@ def test_an_export_joins_the_streams_of_one_talker_under_one_name(run: Path) -> 
     assert np.array_equal(*(soundfile.read(run / f"out/{name}.flac")[0] for name in ("talker-Ada", "mixdown")))
 
 
+@pytest.mark.parametrize("are_merged", [False, True])
+def test_an_export_has_a_track_for_each_talker_whatever_they_are_called(run: Path, are_merged: bool) -> None:
+    two = {1: Talker(["1"], "Audience"), 2: Talker(["2"], "Audience")}
+    names = meeting_file(run, {1: Talker(["1", "2"], "Audience")} if are_merged else two)
+    assert archive("export", run, "aspen", "--out", run / "out", "--meeting", names) == 0
+    expected = {"Audience": "mixdown"} if are_merged else {"Audience": "1", "Audience+2": "2"}
+    assert {it.stem for it in run.glob("out/talker-*")} == {f"talker-{name}" for name in expected}
+    assert {turn.speaker_id for turn in RTTM.load(run / "out/turns.rttm")} == expected.keys()
+    for name, same in expected.items():
+        assert np.array_equal(*(soundfile.read(run / f"out/{it}.flac")[0] for it in (f"talker-{name}", same)))
+
+
 def test_an_export_says_exactly_what_it_cut_to_follow_drift(run: Path) -> None:
     def hurried(event: Event) -> Event:
         return replace(event, captured_at=event.captured_at - 3e-4 * event.seq) if isinstance(event, Frame) else event
@@ -219,7 +231,10 @@ def test_a_deleted_span_is_gone_and_the_rest_still_reads(
     assert archive("export", server, room, "--start", "+4.5", "--stop", "+5", "--out", tmp_path / "hole") == 2
     assert archive("verify", server, room) == 0
     assert "0 damaged, 2 holes" in capsys.readouterr().out
+    assert archive("list", server, room) == 0 and capsys.readouterr().out.startswith("1\t")
     assert archive("delete", server, room, "--all", "--yes") == 0
+    capsys.readouterr()
+    assert archive("list", server, room) == 0 and not capsys.readouterr().out, "a stream with no sound left is listed"
     assert archive("list", server) == 0 and f"{room}\tno audio" in capsys.readouterr().out
 
 

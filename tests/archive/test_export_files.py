@@ -5,6 +5,7 @@ import resource
 from collections.abc import AsyncIterator, Iterable, Mapping
 from pathlib import Path
 from random import Random
+from unicodedata import normalize
 
 import numpy as np
 import pytest
@@ -56,9 +57,18 @@ def test_a_meeting_of_more_streams_than_a_process_may_open_files_can_be_exported
     assert np.array_equal(mixdown, np.arange(1, 201).repeat(2048)) and not [*tmp_path.glob("out/*.pcm")]
 
 
-@pytest.mark.parametrize("names", [("मीना", "मोना"), ("Ada", "ada")])
+@pytest.mark.parametrize("names", [("मीना", "मोना"), ("Ada", "ada"), ("Ada", "Ada"), ("Se\u00e1n", "Sea\u0301n")])
 def test_two_names_never_share_a_file(names: tuple[str, str], tmp_path: Path) -> None:
-    """Devanagari's vowel signs are not letters to a regular expression, and some file systems ignore case."""
+    """Some file systems ignore case, or how an accent is encoded."""
     exported([*steady("1", 1, range(9)), *steady("2", 2, range(9))], tmp_path / "out", {"1": names[0], "2": names[1]})
-    files = {it.name.casefold(): it for it in tmp_path.glob("out/talker-*.flac")}
+    files = {normalize("NFC", it.name.casefold()): it for it in tmp_path.glob("out/talker-*.flac")}
     assert sorted(soundfile.read(it, dtype="int16")[0].max() for it in files.values()) == [1, 2]
+
+
+@pytest.mark.parametrize(
+    ("name", "stem"),
+    [("मुख्य वक्ता", "मुख्य_वक्ता"), ("ผู้พูด", "ผู้พูด"), ("مُحَمَّد", "مُحَمَّد"), ("Sea\u0301n", "Se\u00e1n"), ("../a: b", "_a_b")],
+)
+def test_a_files_name_keeps_the_marks_of_any_script(name: str, stem: str, tmp_path: Path) -> None:
+    exported(steady("1", 1, range(9)), tmp_path / "out", {"1": name})
+    assert [it.stem for it in tmp_path.glob("out/talker-*")] == [normalize("NFC", f"talker-{stem}")]
