@@ -133,6 +133,15 @@ paths:
       responses:
         "200": { description: The order was sent. }
         default: *refused
+  /v1/rooms/{room}/fleet/{node}/off:
+    parameters: [*room, *fingerprint]
+    put:
+      summary: Mark a node as switched off, so that a mute is confirmed without it.
+      description: The mark lasts until the node is heard, or another gateway leads. A node that is being heard is refused with 409.
+      responses: *fleet
+    delete:
+      summary: Take that mark back.
+      responses: *fleet
   /v1/meetings:
     get:
       summary: Find meetings, newest first.
@@ -355,6 +364,7 @@ components:
               x: { type: integer }
               y: { type: integer }
               desk: { type: boolean, description: It is plugged into the mixing desk. }
+              "off": &off { type: boolean, description: It is marked as switched off. }
         air_kbps: *integer_or_null
         delay_p50_ms: &number_or_null { type: [number, "null"] }
         delay_p99_ms: *number_or_null
@@ -382,6 +392,7 @@ components:
         battery_percent: *integer_or_null
         battery_low: { type: boolean }
         revoked: { type: boolean }
+        "off": *off
     Meeting:
       type: object
       properties:

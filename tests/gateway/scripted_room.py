@@ -18,6 +18,7 @@ from micmesh.archive.summary import Summary
 from micmesh.archive.writer import Writer
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved, digest, to_audio
+from micmesh.gateway.api.fleet import FleetApi
 from micmesh.gateway.api.listening import listening_routes
 from micmesh.gateway.api.live import LiveApi
 from micmesh.gateway.api.monitor import Monitor
@@ -25,6 +26,7 @@ from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.api.withdrawals import Withdrawals
 from micmesh.gateway.clear import ClearFrames
 from micmesh.gateway.listening import ListeningAnnouncer
+from micmesh.gateway.registrar import Registrar
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.lab.emulation.keys import LabKeys
 from micmesh.lab.emulation.memory_archive import MemoryArchive, at_once
@@ -104,8 +106,9 @@ class ScriptedRoom:
         """A new gateway takes every stream over, under the id TALKER-TERM, and says that it repeats so many frames."""
         self.recent, self._union = Recent(self.name), self.archive.open(self.name)
         self._writer, self._term = Writer(self._union), self._term + 1
-        self.monitor = Monitor(self.name, Link(GATEWAY_ID, self.keys, Random(0)), self.recent, Alarms())
         self.listening = _PromptNodes(self, Link(GATEWAY_ID, self.keys, Random(self.now)))
+        link = Link(GATEWAY_ID, self.keys, Random(0))
+        self.monitor = Monitor(self.name, link, self.recent, Alarms(), off=self.listening.off)
         self.now += after_s
         self.recent.open(self.now, self._term - 1)
         self._exchange([])
@@ -205,6 +208,7 @@ class ScriptedRoom:
         api = LiveApi(self.name, self.recent, self.monitor, self, lambda: self.now, self.clear)
         routes = [*api.routes(), *listening_routes(self.name, self.listening, self.recent, self.clock)]
         routes += self.withdrawals.routes()
+        routes += FleetApi(Registrar(self.keys, Random(0)), None, self.monitor, lambda: self.now).routes()
         async with http_protocol(routes, access) as protocol, listening(protocol, access):
             yield
 

@@ -39,9 +39,13 @@ def test_a_recogniser_that_freezes_is_reported_and_replaced(monkeypatch: pytest.
         ):
             while '"recogniser_failed":true' not in await feed.receive_str():
                 pass
+            assert "captions_down" in (await Client(access.url).request("GET", "rooms", "aspen", "status"))["alarms"]
             script_captions(monkeypatch, [("1", "good morning", True)])
             while "good morning" not in await feed.receive_str():
                 pass
+            assert (
+                "captions_down" not in (await Client(access.url).request("GET", "rooms", "aspen", "status"))["alarms"]
+            )
 
     asyncio.run(story())
 

@@ -216,5 +216,6 @@ def _show(meeting: dict[str, Any]) -> None:
     if unmuted := meeting["unmuted_nodes"]:
         muted = f"Muted on {meeting['nodes'] - len(unmuted)} of {meeting['nodes']} nodes."
         print(f"{muted} These may still be listening: {', '.join(unmuted.values())}.", file=sys.stderr)
+        print("If you have seen that a node is switched off, mark it so on the page Nodes.", file=sys.stderr)
     elif not meeting["confirmed"]:
         print("The room's gateway has not confirmed this yet, so its nodes may still be listening.", file=sys.stderr)

@@ -78,6 +78,10 @@ class Captioning:
     def is_running(self, room: str) -> bool:
         return bool(self._meetings.current(room)) and time.monotonic() - self.rooms[room].read_at_s < _LINGER_S
 
+    def has_failed(self, room: str) -> bool:
+        """Whether readers are being told that captions have stopped."""
+        return self.rooms[room].has_failed and self.is_running(room)
+
     async def run(self) -> None:
         chores = [chore(room) for room in self.rooms for chore in (self._recognise_when_read, self._follow_deletions)]
         async with vital.alongside(self._attendees.run(), self._marks.keep_saving(), *chores):

@@ -22,7 +22,8 @@ class FleetRelay:
         fleet = "/v1/rooms/{room}/fleet"
         node = fleet + "/{node:[0-9a-f]+}"
         changes = web.post(fleet, self._relay), web.delete(node, self._relay), web.post(f"{node}/identify", self._relay)
-        return [web.get(fleet, self._list), *changes]
+        marks = web.put(f"{node}/off", self._relay), web.delete(f"{node}/off", self._relay)
+        return [web.get(fleet, self._list), *changes, *marks]
 
     async def _relay(self, request: web.Request) -> web.StreamResponse:
         room, resource = request.match_info["room"], request.rel_url.parts[4:]

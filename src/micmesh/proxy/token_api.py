@@ -12,6 +12,7 @@ from aiohttp import web
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from micmesh.common import printable
 from micmesh.proxy import tokens
 from micmesh.proxy.admission import ATTEMPT
 from micmesh.proxy.files import read_file, write_through
@@ -31,7 +32,7 @@ class _Register(Struct):
 
 
 class _Wish(Struct, forbid_unknown_fields=True):
-    who: Annotated[str, Meta(max_length=80, pattern=r"\S")]
+    who: Annotated[str, Meta(max_length=80)]
     role: Role
     room: Annotated[str, Meta(max_length=64)] = EVERY_ROOM
     days: Annotated[float, Meta(gt=0, le=366)] = 90
@@ -97,7 +98,8 @@ class TokenApi:
     async def _issue(self, request: web.Request) -> web.StreamResponse:
         if not self._secret:
             raise RefusalError(409, "this proxy has no secret, so it lets in everyone on its machine and nobody else")
-        wish = await read_json(request, _Wish)
+        if not printable((wish := await read_json(request, _Wish)).who):
+            raise RefusalError(400, "the name has nothing that can be shown")
         grant = tokens.new_grant(wish.who, wish.role, wish.room, wish.days * DAY_S, request[ATTEMPT].grant)
         self._register.issued = [*self._current(), grant]
         await self._save()
@@ -105,7 +107,11 @@ class TokenApi:
             self._secret,
             grant if "archive" in grant.roles else replace(grant, ahead_s=self._meetings.leads_s(grant.room)),
         )
-        return json_response({"id": grant.id, "token": token, **link_and_qr(origin_of(request), token=token)}, 201)
+        if grant.role == "captions":  # that is the one page that it may see
+            link = link_and_qr(origin_of(request) / "captions", room=grant.room, token=token)
+        else:
+            link = link_and_qr(origin_of(request), token=token)
+        return json_response({"id": grant.id, "token": token, **link}, 201)
 
     async def _revoke(self, request: web.Request) -> web.StreamResponse:
         id = request.match_info["token"]

@@ -28,6 +28,7 @@ class Alarm(StrEnum):
     ARCHIVE_DAMAGED = auto()
     SAVING_BEHIND = auto()
     MUTE_UNCONFIRMED = auto()
+    CAPTIONS_DOWN = auto()
     ERASURE_HELD = auto()
     STANDBY_DOWN = auto()
     CLOCKS_DISAGREE = auto()

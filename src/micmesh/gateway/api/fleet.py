@@ -1,4 +1,4 @@
-"""A room's nodes as a technician manages them: list, approve, identify, move and revoke."""
+"""A room's nodes as a technician manages them: list, approve, identify, mark as off, move and revoke."""
 
 import asyncio
 import logging
@@ -43,6 +43,7 @@ class FleetNode(Struct):
     battery_percent: int | None
     battery_low: bool
     revoked: bool
+    off: bool = False
 
 
 class _Newcomer(Struct):
@@ -66,6 +67,7 @@ class FleetApi:
         self._lobby = lobby
         self._monitor = monitor
         self._unix_s = unix_s
+        registrar.on_hello = monitor.off.unmark
         self._saving = asyncio.Lock()
         self._has_listened_at = unix_s() + HELLO_EVERY_S + 1
 
@@ -76,6 +78,8 @@ class FleetApi:
             web.post(fleet, self._approve),
             web.delete(fleet + "/{node}", self._remove),
             web.post(fleet + "/{node}/identify", self._identify),
+            web.put(fleet + "/{node}/off", self._mark),
+            web.delete(fleet + "/{node}/off", self._mark),
         ]
 
     def enrolling(self) -> AbstractAsyncContextManager[None]:
@@ -103,9 +107,11 @@ class FleetApi:
             await asyncio.sleep(_STEP_S)
 
     async def _list(self, _: web.Request) -> web.StreamResponse:
-        registrar, now = self._registrar, self._unix_s()
+        registrar, monitor, now = self._registrar, self._monitor, self._unix_s()
         members = [
-            _describe(it.public_key, it.name, it.node, self._monitor.hears(it.node, now), registrar.reports)
+            _describe(
+                it.public_key, it.name, it.node, monitor.hears(it.node, now), registrar.reports, it in monitor.off
+            )
             for it in sorted(registrar.roster.members, key=lambda member: member.node)
         ]
         waiting = [
@@ -134,6 +140,19 @@ class FleetApi:
             raise RefusalError(404, str(error)) from None
         return json_response({})
 
+    async def _mark(self, request: web.Request) -> web.StreamResponse:
+        try:
+            member = self._registrar.member(request.match_info["node"])
+        except InputError as error:
+            raise RefusalError(404, str(error)) from None
+        if request.method == "DELETE":
+            self._monitor.off.unmark(member.node)
+        elif self._monitor.hears(member.node, self._unix_s()):
+            raise RefusalError(409, f"{member.name} was heard a moment ago; switch it off first")
+        else:
+            self._monitor.off.mark(member)
+        return await self._list(request)
+
     async def _change(self, request: web.Request, change: Callable[[float], None]) -> web.StreamResponse:
         if self._lobby is None:
             raise RefusalError(409, "this is a lab room, whose nodes are set by its scenario")
@@ -161,9 +180,11 @@ def _is_low(hello: Hello) -> bool:
     return hello.battery_percent is not None and hello.battery_percent <= _LOW_BATTERY_PERCENT
 
 
-def _describe(public_key: bytes, name: str, node: int | None, alive: bool, reports: dict[str, Hello]) -> FleetNode:
+def _describe(
+    public_key: bytes, name: str, node: int | None, alive: bool, reports: dict[str, Hello], is_off: bool = False
+) -> FleetNode:
     hello = reports.get(fingerprint(public_key))
     version, battery = (hello.version, hello.battery_percent) if hello else (None, None)
     revoked = node is None and hello is not None and hello.serial > 0
     is_low = hello is not None and _is_low(hello)
-    return FleetNode(fingerprint(public_key), public_key, name, node, alive, version, battery, is_low, revoked)
+    return FleetNode(fingerprint(public_key), public_key, name, node, alive, version, battery, is_low, revoked, is_off)

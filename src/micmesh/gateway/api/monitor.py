@@ -10,6 +10,7 @@ from micmesh.dsp.identity.talkers import MOST_FILTERED
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Event, Frame, Saved
 from micmesh.gateway.api.recent import Recent
+from micmesh.gateway.off_nodes import OffNodes
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import (
     DurableAck,
@@ -48,6 +49,7 @@ class Monitor:
         alarms: Alarms,
         stream_of: Callable[[int], str] = str,
         unsaved_of: Callable[[str], float] = lambda _: math.inf,
+        off: OffNodes | None = None,
     ) -> None:
         """`stream_of` gives the id that clients know a planned stream by.
 
@@ -56,6 +58,7 @@ class Monitor:
         self._unsaved_of = unsaved_of
         self._stream_of = stream_of
         self.alarms = alarms
+        self.off = off or OffNodes()
         self.totals = Totals()
         self.clients = 0
         self._room = room
@@ -155,7 +158,7 @@ class Monitor:
         node = member.node
         health = self._health.get(node) or NodeHealth(node, False, False, 0, *_on_the_rim(node))
         facts = health.faulty, health.drift_ppm, health.x, health.y
-        return NodeStatus(node, self.hears(node, now), *facts, member.name, health.desk)
+        return NodeStatus(node, self.hears(node, now), *facts, member.name, health.desk, member in self.off)
 
     def _stream_troubles(self, status: RoomStatus, frames: list[Frame], now: float) -> Iterator[tuple[Alarm, str]]:
         if self._recent.opened_at is None and status.nodes:
@@ -187,7 +190,7 @@ class Monitor:
     def _node_troubles(self, nodes: list[NodeStatus], now: float) -> Iterator[tuple[Alarm, str]]:
         if self._is_silent(now):
             yield Alarm.MESH_SILENT, "no node is heard" if nodes else "no node has been approved"
-        if silent := sum(not node.alive for node in nodes):
+        if silent := sum(not (node.alive or node.off) for node in nodes):
             yield Alarm.NODES_MISSING, f"{silent} of {len(nodes)} nodes not heard"
         if faulty := sum(node.alive and node.faulty for node in nodes):
             yield Alarm.MICROPHONES_FAULTY, f"{faulty} of {len(nodes)} microphones faulty"
