@@ -16,11 +16,11 @@ from scipy.io import wavfile
 import micmesh
 from micmesh.common import RATE_HZ, Samples, to_pcm16
 from micmesh.dsp.identity.separability import Separability
+from micmesh.dsp.primitives.polyphase import Resampler, resampled
 from micmesh.lab.rooms import render
 from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene
 from micmesh.offline import pipeline, programme, separation
-from micmesh.offline.resampler import Resampler, resampled
 
 NODES = range(4)
 NOISE = np.random.default_rng(0).normal(0, 0.01, (3, 2 * RATE_HZ))

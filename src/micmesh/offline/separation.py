@@ -6,13 +6,13 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from micmesh.common import InputError
+from micmesh.dsp.primitives.polyphase import resampled
 from micmesh.dsp.primitives.resample import read_at
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples
 from micmesh.offline import alignment
 from micmesh.offline.arrays import as_samples, require_microphones, whole_rate
 from micmesh.offline.programme import Programme, play, put_in_step
 from micmesh.offline.recording import SHORTEST_S, Recording, of_channels, of_device
-from micmesh.offline.resampler import resampled
 
 _LEAST_S = 1
 # Recordings of one length whose clocks seem to differ by less than both of these came from one sound card.

@@ -7,19 +7,20 @@ from scipy import signal
 
 from micmesh.dsp.primitives.units import Samples
 
-_HALF_PERIODS = 24  # of the lower rate, on either side of an output sample
-_KAISER_BETA = 7.5
+_WINDOW = ("kaiser", 7.5)
 
 
 class Resampler:
     """Output sample i is at input time i * from_hz / to_hz, and is given as soon as all that it draws on has come."""
 
-    def __init__(self, from_hz: int, to_hz: int) -> None:
+    def __init__(self, from_hz: int, to_hz: int, half_periods: int = 24, cutoff: float = 1.0) -> None:
+        """The filter reaches `half_periods` of the lower rate to either side, and is 6 dB down at `cutoff` times that
+        rate's Nyquist frequency."""
         self._up, self._down = to_hz // math.gcd(from_hz, to_hz), from_hz // math.gcd(from_hz, to_hz)
         slower = max(self._up, self._down)
         # A multiple of `down`, so that the filter's delay is a whole number of output samples.
-        self._half = self._down * math.ceil(_HALF_PERIODS * slower / self._down) if slower > 1 else 0
-        taps = signal.firwin(2 * self._half + 1, 1 / slower, window=("kaiser", _KAISER_BETA)) if self._half else [1]
+        self._half = self._down * math.ceil(half_periods * slower / self._down) if slower > 1 else 0
+        taps = signal.firwin(2 * self._half + 1, cutoff / slower, window=_WINDOW) if self._half else [1]
         self._taps = self._up * np.asarray(taps, np.float32)
         self._held = np.zeros((0, 0), np.float32)
         self._held_from = 0  # a multiple of `down`
