@@ -1,0 +1,89 @@
+"""A holder's ledger on its disk, in SQLite. It may be lost, or be any old copy: the holder is then only behind."""
+
+import asyncio
+import sqlite3
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from micmesh.common import MALFORMED, InputError
+from micmesh.orders.ledger import Document, Ledger
+
+T = TypeVar("T")
+
+_COUNT_EVERY_S = 20.0  # so much of each age is lost in a crash, unless another holder has counted it
+_SCHEMA = """
+    PRAGMA secure_delete = ON;
+    PRAGMA synchronous = EXTRA;
+    CREATE TABLE IF NOT EXISTS documents (meeting TEXT PRIMARY KEY, uptime_s REAL, packed BLOB);
+    CREATE TABLE IF NOT EXISTS uptime (only INTEGER PRIMARY KEY, seconds REAL);
+"""
+
+
+class LedgerFile:
+    """Each row has its document's ages as of an uptime, which is all the time that this file has seen pass."""
+
+    def __init__(self, path: Path, ledger: Ledger) -> None:
+        """Merges what the file has. Raises InputError if it is damaged."""
+        self._path, self._ledger = path, ledger
+        self._writing = asyncio.Lock()
+        unsaved = set(ledger.unsaved)
+        try:
+            uptime_s = self._load() if path.exists() else 0.0
+        except (sqlite3.Error, *MALFORMED) as error:
+            raise InputError(f"cannot read {path} ({error}); remove it, and the other holders fill it again") from None
+        ledger.unsaved = unsaved
+        self._counted_at_s = ledger.steady_s()
+        self._started_at_s = self._counted_at_s - uptime_s
+
+    async def save(self) -> None:
+        """Returns when the disk has all that the ledger had at the call. Raises OSError."""
+        await asyncio.shield(self._save())
+
+    def save_now(self) -> None:
+        """As `save`, for a caller with no event loop."""
+        self._write(*self._changes())
+
+    async def _save(self) -> None:
+        async with self._writing:
+            if self._ledger.unsaved or self._ledger.steady_s() > self._counted_at_s + _COUNT_EVERY_S:
+                uptime_s, documents = self._changes()
+                try:
+                    await in_a_thread(lambda: self._write(uptime_s, documents))
+                except OSError:
+                    self._ledger.unsaved.update(it.meeting for it in documents)
+                    raise
+
+    def _changes(self) -> tuple[float, list[Document]]:
+        ledger = self._ledger
+        ids, ledger.unsaved, self._counted_at_s = ledger.unsaved, set(), ledger.steady_s()
+        return self._counted_at_s - self._started_at_s, [ledger.export(it) for it in ledger.changed if it in ids]
+
+    def _load(self) -> float:
+        with closing(sqlite3.connect(self._path)) as database:
+            database.executescript(_SCHEMA)
+            uptime_s: float = database.execute("SELECT coalesce(max(seconds), 0) FROM uptime").fetchone()[0]
+            for then_s, packed in database.execute("SELECT uptime_s, packed FROM documents ORDER BY uptime_s"):
+                stored = msgspec.msgpack.decode(packed, type=Document)
+                ages = {id: age_s + max(uptime_s - then_s, 0) for id, age_s in stored.ages.items()}
+                self._ledger.merge(Document(stored.meeting, stored.facts, ages))
+        return uptime_s
+
+    def _write(self, uptime_s: float, documents: list[Document]) -> None:
+        self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._path.touch(mode=0o600)
+        rows = [(it.meeting, uptime_s, msgspec.msgpack.encode(it)) for it in documents]
+        try:
+            with closing(sqlite3.connect(self._path)) as database, database:
+                database.executescript(_SCHEMA)
+                database.executemany("REPLACE INTO documents VALUES (?, ?, ?)", rows)
+                database.execute("REPLACE INTO uptime VALUES (0, ?)", (uptime_s,))
+        except sqlite3.Error as error:
+            raise OSError(f"{self._path}: {error}") from None
+
+
+async def in_a_thread(work: Callable[[], T]) -> T:
+    return await asyncio.to_thread(work)

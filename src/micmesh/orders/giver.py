@@ -1,0 +1,165 @@
+"""Gives orders, and places them. A giver lasts as long as its process, so it alone knows its orders' exact ages."""
+
+import math
+import secrets
+from collections.abc import Callable, Iterable
+from typing import TypeVar
+
+from micmesh.orders.facts import Clock, Delete, Floor, Forget, Listen, Order, Placement, Stop, Why, bounded
+from micmesh.orders.ledger import DRIFT, Ledger
+from micmesh.orders.meeting import Meeting
+from micmesh.orders.takes import new_label
+
+T = TypeVar("T", bound=Order)
+
+_WORTH_S = 0.02  # by which a floor must rise to be written again
+_IN_A_TURN = 32  # meetings
+
+
+class Giver:
+    def __init__(
+        self,
+        ledger: Ledger,
+        name: str,
+        date: Callable[[], float],
+        sealed: Callable[[Listen], Listen] = lambda it: it,
+    ) -> None:
+        """`name` is new for each start."""
+        self._ledger, self._name, self._date, self._sealed = ledger, name, date, sealed
+        self._count = self._placed_at_version = self._aged_at_version = 0
+        self._given: dict[str, list[Order]] = {}  # by each document whose clocks may need their floors
+        self._wish: tuple[Listen | Stop, set[str]] | None = None  # a person's last, and the orders then known
+        self._ageing: dict[str, None] = {}  # in turn: the meetings that time alone can change
+
+    def open(
+        self, retention_s: float | None, for_s: float | None, label: str = "", date: float | None = None
+    ) -> Listen:
+        return self._listen(secrets.token_hex(4), retention_s, for_s, label, date)
+
+    def unmute(self, meeting: Meeting) -> Listen:
+        last = meeting.listens[-1]
+        left_s = None if last.for_s is None else max(last.for_s - self._ledger.age_s(last), 0.0)
+        return self._listen(meeting.id, last.retention_s, left_s)
+
+    def stop(self, meeting: Meeting, *, closes: bool) -> Stop:
+        """For a person."""
+        self._wish = (stop := self._give(Stop(*self._head(meeting.id), closes))), self._known()
+        return stop
+
+    def presume(self, meeting: Meeting, *, closes: bool, date: float | None = None) -> Stop:
+        return self._give(Stop(*self._head(meeting.id, date), closes, is_presumed=True))
+
+    def forget(self, meeting: Meeting, plans: Iterable[int], moment_of: str = "") -> Forget:
+        return self._give(Forget(*self._head(meeting.id), tuple(sorted(plans)), moment_of))
+
+    def delete(self, meeting: Meeting, why: Why = "deleted") -> Delete:
+        if not all(map(meeting.closes_of, meeting.listens)):
+            self.presume(meeting, closes=True)
+        return self._give(Delete(*self._head(meeting.id), why))
+
+    def place(self) -> None:
+        """Writes its orders' floors on the clocks that it has learnt of. Call it after each merge."""
+        changed = self._ledger.changed_since(self._placed_at_version)
+        for id in (it for it in changed if it in self._given):
+            for order in self._given[id]:
+                self._place(order, self._ledger.meeting(id).all(Clock))
+        self._placed_at_version = self._ledger.version
+
+    def follow_the_ages(self) -> list[Stop | Delete]:
+        """Closes the meetings whose hours have passed, and deletes those whose retention has. Returns those orders."""
+        ledger, given = self._ledger, list[Stop | Delete]()
+        self._ageing |= dict.fromkeys(ledger.changed_since(self._aged_at_version))
+        self._aged_at_version = ledger.version
+        for id in dict.fromkeys([*[it.meeting for it in ledger.ranked[-1:]], *list(self._ageing)[:_IN_A_TURN]]):
+            self._ageing.pop(id, None)
+            if (meeting := ledger.meeting(id)).listens and not meeting.is_deleted:
+                self._ageing[id] = None
+                given += self._due(meeting)
+        return given
+
+    def reconcile(self) -> None:
+        """Call it when the ledger is in step with another holder's, which may have had orders that this one lacked."""
+        ledger = self._ledger
+        if self._wish:
+            self._review(*self._wish)
+        for meeting in map(ledger.meeting, list(self._ageing)):
+            is_superseded = meeting.state != "closed" and ledger.latest and ledger.latest.meeting != meeting.id
+            if is_superseded or (meeting.closes and not all(map(meeting.closes_of, meeting.listens))):
+                self.presume(meeting, closes=True)
+
+    def _due(self, meeting: Meeting) -> list[Stop | Delete]:
+        age_s = self._ledger.age_s
+        if meeting.state != "closed":
+            over_s = max((age_s(it) - it.for_s for it in meeting.listens if it.for_s is not None), default=-math.inf)
+            return (
+                [self._give(Stop(*self._head(meeting.id, self._date() - over_s), True), over_s)] if over_s >= 0 else []
+            )
+        if all(any(age_s(close) > meeting.retention_s for close in meeting.closes_of(it)) for it in meeting.listens):
+            return [self.delete(meeting, "expired")]
+        return []
+
+    def _review(self, wish: Listen | Stop, known: set[str]) -> None:
+        """A person's order may have been given from an old folder, and so about the wrong meeting or under a low rank.
+
+        It is given again if all that it missed is surely older. An order to listen that may have been overtaken stops.
+        """
+        ledger, own = self._ledger, self._ledger.meeting(wish.meeting)
+        others = next((ledger.meeting(it.meeting) for it in reversed(ledger.ranked) if it.meeting != own.id), own)
+        missed = [
+            it
+            for it in {*own.orders, *others.orders}
+            if isinstance(it, Listen | Stop) and it.giver != self._name and it.id not in known
+        ]
+        is_newest = all(ledger.age_s(it) > ledger.age_s(wish) * (1 + 2 * DRIFT) for it in missed)
+        if isinstance(wish, Stop):
+            if (live := ledger.live) and live in missed and is_newest:
+                self._give(Stop(*self._head(live.meeting), closes=False, is_presumed=True), ledger.age_s(wish))
+        elif any(it.listen == wish.label for it in own.all(Placement)) or own.state == "closed":
+            self._wish = None
+        elif missed and is_newest and ledger.live != wish:
+            self.unmute(own)
+        elif missed and not is_newest and ledger.live == wish:
+            self.presume(own, closes=False)
+
+    def _listen(
+        self, id: str, retention_s: float | None, for_s: float | None, label: str = "", date: float | None = None
+    ) -> Listen:
+        rank = self._ledger.latest.rank + 1 if self._ledger.latest else 1
+        known = self._known()
+        times_s = _as_float(retention_s), _as_float(for_s)
+        listen = self._give(self._sealed(Listen(*self._head(id, date), label or new_label(), rank, *times_s)))
+        self._wish = listen, known | self._known()
+        return listen
+
+    def _known(self) -> set[str]:
+        meetings = list(dict.fromkeys(it.meeting for it in reversed(self._ledger.ranked)))[:2]
+        return {it.id for id in meetings for it in self._ledger.meeting(id).orders}
+
+    def _head(self, id: str, date: float | None = None) -> tuple[str, str, int, tuple[tuple[str, int], ...], float]:
+        self._count += 1
+        return id, self._name, self._count, self._ledger.meeting(id).seen, float(max(date or self._date(), 0))
+
+    def _give(self, order: T, age_s: float = 0.0) -> T:
+        """A gateway that misses an opening goes on in the last meeting's take, so that has a floor too."""
+        ledger = self._ledger
+        before = [it.meeting for it in ledger.ranked[-1:] if isinstance(order, Listen)]
+        ledger.add(order, age_s=age_s)
+        for id in {order.meeting, *before}:
+            self._given.setdefault(id, []).append(order)
+            self._place(order, ledger.meeting(id).all(Clock))
+        return order
+
+    def _place(self, order: Order, clocks: Iterable[Clock]) -> None:
+        """A clock that counts back across a power cut dates that sound as its predecessor did."""
+        ledger = self._ledger
+        for clock in sorted(clocks, key=lambda it: it.term):
+            floors = ledger.meeting(order.meeting).floors(order)
+            at = clock.at + ledger.age_s(clock) * (1 - DRIFT) - ledger.age_s(order) * (1 + DRIFT)
+            if at < clock.true_from:
+                at = min(at, max((it for term, it in floors.items() if term < clock.term), default=at))
+            if at > floors.get(clock.term, -math.inf) + _WORTH_S:
+                ledger.add(Floor(order.meeting, order.id, clock.term, bounded(at)))
+
+
+def _as_float(seconds: float | None) -> float | None:
+    return None if seconds is None else float(seconds)

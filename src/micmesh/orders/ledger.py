@@ -1,0 +1,197 @@
+"""One holder's copy of a room's facts, and their ages.
+
+A holder counts each age on its steady clock, and passes it on with the fact, as HTTP does with `Age`. Of two counts
+the greater stands. Time in flight, on a disk or switched off is not counted, so an age is never too great.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterable, Mapping
+from typing import TypeVar
+
+from msgspec import Struct
+
+from micmesh.orders.facts import (
+    ROOM,
+    Clock,
+    Fact,
+    Horizon,
+    Link,
+    Listen,
+    Mark,
+    Name,
+    Note,
+    OfATake,
+    Order,
+    Seconds,
+    Voice,
+    as_it_travels,
+)
+from micmesh.orders.meeting import Meeting
+from micmesh.orders.takes import label_of
+
+F = TypeVar("F", bound=OfATake)
+
+DRIFT = 100e-6  # of one steady clock against another, at most
+_FREE_RANKS = 2**20
+_MOST_VOICES = 4096  # and links, of one meeting: a stolen gateway can write any number
+_LEAP_S = 5.0
+
+
+class Document(Struct, frozen=True, array_like=True):
+    """A meeting's facts as they travel or are stored. With none, it only brings ages."""
+
+    meeting: Name
+    facts: tuple[Fact, ...] = ()
+    ages: dict[Name, Seconds] = {}  # by the fact's id
+
+
+class Ledger:
+    def __init__(self, steady_s: Callable[[], float], accepts: Callable[[Fact], bool] = lambda _: True) -> None:
+        """It merges only the facts that it `accepts`."""
+        self.steady_s = steady_s
+        self.version = 0  # rises with each change of the facts
+        self.changed: dict[str, int] = {}  # by document, in the order of the versions that last changed them
+        self.unsaved: set[str] = set()  # documents whose facts have changed, or whose ages have leapt
+        self.listens: dict[str, Listen] = {}  # by label
+        self._accepts = accepts
+        self._facts: dict[str, dict[Hashable, Fact]] = {}  # by document and slot
+        self._born_s: dict[str, float] = {}  # by id, on the steady clock
+        self._views: dict[str, Meeting] = {}
+        self._holders = defaultdict[str, set[str]](set)  # by take, the documents that speak of it
+        self._in_step_with: dict[int, int] = {}  # by term
+        self._ranked: list[Listen] | None = []
+
+    def meeting(self, id: str) -> Meeting:
+        """One of which nothing is known has no facts."""
+        if id not in self._facts:
+            return Meeting(id, ())
+        if id not in self._views:
+            self._views[id] = Meeting(id, self._facts[id].values())
+        return self._views[id]
+
+    def changed_since(self, version: int) -> list[str]:
+        """The documents, the last to change first."""
+        found = []
+        for id in reversed(self.changed):
+            if self.changed[id] <= version:
+                break
+            found.append(id)
+        return found
+
+    @property
+    def ranked(self) -> list[Listen]:
+        """The bound rises with each new one, so that a stolen gateway cannot write a rank that nobody can pass."""
+        if self._ranked is None:
+            credible = (it for it in self.listens.values() if it.rank <= _FREE_RANKS + 2 * len(self.listens))
+            self._ranked = sorted(credible, key=lambda it: (it.rank, it.label))
+        return self._ranked
+
+    @property
+    def latest(self) -> Listen | None:
+        return self.ranked[-1] if self.ranked else None
+
+    @property
+    def live(self) -> Listen | None:
+        """The order by which the room is to listen now."""
+        return self.latest if self.latest and self.meeting(self.latest.meeting).state == "open" else None
+
+    @property
+    def takes(self) -> list[str]:
+        return list(self._holders)
+
+    def documents_of(self, take: str) -> set[str]:
+        return self._holders.get(take, set())
+
+    def document_for(self, take: str) -> str:
+        """Where a fact about all of that take goes."""
+        return listen.meeting if (listen := self.listens.get(label_of(take))) else ROOM
+
+    def of_take(self, take: str, kind: type[F]) -> list[F]:
+        return [it for id in sorted(self.documents_of(take)) for it in self.meeting(id).all(kind) if it.take == take]
+
+    def family(self, term: int) -> int:
+        """The first of the terms whose clocks are in step with this one's."""
+        while 0 < self._in_step_with.get(term, 0) < term:
+            term = self._in_step_with[term]
+        return term
+
+    def floor(self, order: Order, term: int) -> float:
+        """On that term's clock, a place before which the order had not been given."""
+        return self._bound(self.meeting(order.meeting).floors(order), term, -math.inf)
+
+    def ceiling(self, order: Order, term: int) -> float:
+        return self._bound(self.meeting(order.meeting).ceilings(order), term, math.inf)
+
+    def age_s(self, fact: Fact) -> float:
+        now_s = self.steady_s()
+        return max(now_s - self._born_s.get(fact.id, now_s), 0.0)
+
+    def add(self, *facts: Fact, age_s: float = 0.0) -> None:
+        """This holder's own. They must be true, since nothing takes them back."""
+        for fact in map(as_it_travels, facts):
+            self.merge(Document(fact.meeting, (fact,), {fact.id: age_s}))
+
+    def export(self, id: str, *, with_facts: bool = True) -> Document:
+        facts = self.meeting(id).facts
+        return Document(id, tuple(facts) * with_facts, {it.id: self.age_s(it) for it in facts if it.is_timed})
+
+    def merge(self, document: Document) -> None:
+        id, now_s = document.meeting, self.steady_s()
+        if news := self._news_in(document):
+            self._take(id, news, now_s)
+        for fact in self.meeting(id).facts if document.ages else ():
+            if fact.is_timed and (born_s := now_s - document.ages.get(fact.id, 0.0)) < self._born_s[fact.id]:
+                self.unsaved.update([id] if born_s < self._born_s[fact.id] - _LEAP_S else ())
+                self._born_s[fact.id] = born_s
+
+    def _news_in(self, document: Document) -> dict[Hashable, Fact]:
+        held, news = self._facts.get(document.meeting, {}), dict[Hashable, Fact]()
+        for fact in document.facts:
+            known = news.get(fact.slot) or held.get(fact.slot)
+            if fact != known and fact.meeting == document.meeting and self._accepts(fact):
+                joined = known.joined(fact) if known else fact  # type: ignore[arg-type]  # one slot, so one kind
+                news |= {} if joined == known else {fact.slot: joined}
+        return news
+
+    def _take(self, id: str, news: Mapping[Hashable, Fact], now_s: float) -> None:
+        held = self._facts.get(id, {})
+        merged = {it.slot: it for it in _worth_keeping(Meeting(id, (held | dict(news)).values()))}
+        if merged == held:
+            return
+        for fact in (it for slot, it in held.items() if it.is_timed and merged.get(slot) != it):
+            del self._born_s[fact.id]
+        for fact in (it for slot, it in news.items() if slot in merged):
+            self._index(fact, now_s)
+        self.version += 1
+        self.changed.pop(id, None)
+        self._facts[id], self.changed[id] = merged, self.version
+        self._views.pop(id, None)
+        self.unsaved.add(id)
+
+    def _index(self, fact: Fact, now_s: float) -> None:
+        if fact.is_timed:
+            self._born_s[fact.id] = now_s
+        if isinstance(fact, Listen):
+            self.listens[fact.label] = min(fact, self.listens.get(fact.label, fact), key=lambda it: it.id)
+            self._ranked = None
+        elif isinstance(fact, Clock) and fact.in_step_with:
+            self._in_step_with[fact.term] = fact.in_step_with
+        elif isinstance(fact, OfATake):
+            self._holders[fact.take].add(fact.meeting)
+
+    def _bound(self, by_term: Mapping[int, float], term: int, default: float) -> float:
+        if term in by_term:
+            return by_term[term]
+        family = self.family(term)
+        return next((by_term[it] for it in sorted(by_term) if self.family(it) == family), default)
+
+
+def _worth_keeping(meeting: Meeting) -> Iterable[Fact]:
+    """A deleted meeting has no text and no talkers, whoever still holds them."""
+    dropped: set[Fact] = {*meeting.all(Voice)[_MOST_VOICES:], *meeting.all(Link)[_MOST_VOICES:]}
+    if meeting.is_deleted:
+        dropped.update(meeting.all(Voice), meeting.all(Link), meeting.all(Note))
+    horizons = {it.take: it.until for it in meeting.all(Horizon)}
+    dropped.update(it for it in meeting.all(Mark) if it.until <= horizons.get(it.take, -math.inf))
+    return (it for it in meeting.facts if it not in dropped)

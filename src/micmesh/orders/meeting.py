@@ -1,0 +1,93 @@
+"""What one document's facts say of its meeting. It is a view of one moment, and a change makes a new one."""
+
+import hashlib
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from functools import cached_property
+from typing import Literal, TypeVar, cast
+
+from micmesh.orders.facts import Ceiling, Delete, Fact, Floor, Forget, Listen, Order, Stop
+
+F = TypeVar("F", bound=Fact)
+
+
+class Meeting:
+    def __init__(self, id: str, facts: Iterable[Fact]) -> None:
+        self.id = id
+        self.facts = list(facts)
+        self._by_kind = defaultdict[type, list[Fact]](list)
+        self._enders: dict[Listen, list[Stop]] = {}
+        for fact in self.facts:
+            self._by_kind[type(fact)].append(fact)
+
+    def all(self, kind: type[F]) -> Sequence[F]:
+        return cast(list[F], self._by_kind.get(kind, []))
+
+    @cached_property
+    def digest(self) -> bytes:
+        return hashlib.blake2b("".join(sorted(it.id for it in self.facts)).encode(), digest_size=8).digest()
+
+    @cached_property
+    def orders(self) -> list[Order]:
+        """Each after all that it has seen."""
+        orders: list[Order] = [*self.all(Listen), *self.all(Stop), *self.all(Forget), *self.all(Delete)]
+        return sorted(orders, key=lambda it: (sum(number for _, number in it.seen), it.id))
+
+    @cached_property
+    def seen(self) -> tuple[tuple[str, int], ...]:
+        """For an order that is given now."""
+        return tuple(dict(sorted(one for it in self.orders for one in (*it.seen, (it.giver, it.number)))).items())
+
+    @cached_property
+    def listens(self) -> list[Listen]:
+        return sorted(self.all(Listen), key=lambda it: (it.rank, it.label))
+
+    @cached_property
+    def closes(self) -> list[Stop]:
+        return [it for it in self.orders if isinstance(it, Stop) and it.closes]
+
+    @property
+    def is_deleted(self) -> bool:
+        return bool(self.all(Delete))
+
+    @property
+    def state(self) -> Literal["open", "muted", "closed"]:
+        if self.closes or self.is_deleted or not self.listens:
+            return "closed"
+        return "muted" if self.enders(self.listens[-1]) else "open"
+
+    @property
+    def retention_s(self) -> float:
+        retentions = (math.inf if it.retention_s is None else it.retention_s for it in self.listens)
+        return max(retentions, default=math.inf)
+
+    def enders(self, listen: Listen) -> list[Stop]:
+        """The stops that it has not seen, but for those that are known to come after another such."""
+        if listen not in self._enders:
+            found = self._enders[listen] = list[Stop]()
+            for stop in (it for it in self.orders if isinstance(it, Stop) and not listen.has_seen(it)):
+                found += [] if any(map(stop.has_seen, found)) else [stop]
+        return self._enders[listen]
+
+    def closes_of(self, listen: Listen) -> list[Stop]:
+        """Those that surely came after it, so that its retention counts from them."""
+        return [it for it in self.closes if it.has_seen(listen)]
+
+    def moment_of(self, forget: Forget) -> Forget:
+        return next((it for it in self.all(Forget) if it.id == forget.moment_of), forget)
+
+    def floors(self, order: Order) -> dict[int, float]:
+        """By term."""
+        return self._bounds.get((Floor, order.id), {})
+
+    def ceilings(self, order: Order) -> dict[int, float]:
+        return self._bounds.get((Ceiling, order.id), {})
+
+    @cached_property
+    def _bounds(self) -> dict[tuple[type, str], dict[int, float]]:
+        bounds = defaultdict[tuple[type, str], dict[int, float]](dict)
+        both: list[Floor | Ceiling] = [*self.all(Floor), *self.all(Ceiling)]
+        for it in both:
+            bounds[type(it), it.order][it.term] = it.at
+        return bounds

@@ -1,0 +1,223 @@
+"""A leading gateway's part: it places the orders on its own clock, and erases what it recorded against a stop.
+
+An age is never too great, so the present less an order's age is never too early. Only the gateway that made a take
+destroys any of it for a stop, since only it knows whether some proxy was still showing the room as listening.
+"""
+
+import math
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from micmesh.events import plan_id_of
+from micmesh.orders.facts import (
+    LAST,
+    Ceiling,
+    Clock,
+    Erase,
+    Forget,
+    Link,
+    Listen,
+    Order,
+    Placement,
+    Stop,
+    Voice,
+    Withhold,
+    bounded,
+)
+from micmesh.orders.ledger import DRIFT, Ledger
+from micmesh.orders.spans import Moment, Moments
+from micmesh.orders.takes import label_of, take_for, take_of, term_of_take
+from micmesh.orders.talkers import number_for
+from micmesh.orders.verdict import FRAME_S, SLIVER_S, Verdicts
+
+SHOWN_FOR_S = 4.0  # a page may say "Listening" for so long after its proxy last vouched for the order
+_READ_EVERY_S = 15.0  # its clock, for the floors of orders that it may never hear of
+_CLOSE_S = 0.1  # two places that are nearer are one
+
+
+class Span(NamedTuple):
+    """In which the room listened by one order, as far as its nodes can have sound."""
+
+    listen: Listen
+    start: float
+    stop: float  # infinity while it lasts
+
+
+class Recorder:
+    def __init__(self, ledger: Ledger, term: int, in_step_with: int, horizon_s: float) -> None:
+        """Nodes hold no sound that is older than `horizon_s`. See `Clock` for `in_step_with`."""
+        self.spans: list[Span] = []  # in order. The last is the room's latest order, however old.
+        self._ledger, self._verdicts = ledger, Verdicts(ledger)
+        self._term, self._in_step_with, self._horizon_s = term, in_step_with, horizon_s
+        self._version, self._step_at, self._true_from = -1, -math.inf, -math.inf
+        self._learnt_at: dict[str, float] = {}  # these two are by order
+        self._ceilings: dict[str, float] = {}
+        self._vouched_at: dict[str, float] = {}  # by label
+        self._streams: dict[str, Moment] = {}  # the first and last places of those that it may yet have to list
+        self._reach: dict[str, float] = {}  # by label: the end of its last frame
+        self._links: set[tuple[str, str]] = set()
+
+    def vouch(self, label: str, now: float) -> None:
+        """A proxy that is in touch shows the room as listening by that order."""
+        self._vouched_at[label] = now
+
+    def note_frame(self, stream: str, captured_at: float) -> None:
+        """Each that it publishes or rescues."""
+        if stream not in self._streams:
+            self._step_at = -math.inf
+        first, last = self._streams.get(stream, (captured_at, captured_at))
+        self._streams[stream] = min(first, captured_at), max(last, captured_at)
+        if term_of_take(take := take_of(stream)) == self._term:
+            label, end = label_of(take), captured_at + FRAME_S
+            self._reach[label] = max(self._reach.get(label, -math.inf), end)
+            if any(it.listen.label == label and it.stop < end for it in self.spans):
+                self._step_at = -math.inf
+
+    def note_link(self, stream: str, earlier: str) -> None:
+        if plan_id_of(stream) != plan_id_of(earlier):
+            self._links.add((stream, earlier))
+            self._step_at = -math.inf
+
+    def step(self, now: float, true_from: float) -> None:
+        """Call it after each merge, and before anything is served. It is cheap while nothing has changed."""
+        if self._version == self._ledger.version and now < self._step_at:
+            return
+        self._true_from = true_from
+        self._ledger.add(*self._readings(now, [it.meeting for it in self._ledger.ranked[-1:]]))
+        self.spans = self._spans(now)
+        meetings = list(dict.fromkeys(it.listen.meeting for it in self.spans))
+        self._ledger.add(*self._readings(now, meetings))
+        for index, span in enumerate(self.spans):
+            self._write_take(span, self.spans[index + 1 :], now)
+        for forget in (it for id in meetings for it in self._ledger.meeting(id).all(Forget)):
+            self._ledger.add(Ceiling(forget.meeting, forget.id, self._term, max(self._ceiling(forget, now), true_from)))
+        self._list_talkers(now)
+        self._version, self._step_at = self._ledger.version, now + SLIVER_S
+
+    def _readings(self, now: float, meetings: list[str]) -> Iterator[Clock]:
+        live = self._ledger.live
+        for id in meetings:
+            last = next((it.at for it in self._ledger.meeting(id).all(Clock) if it.term == self._term), None)
+            if last is None or (live and live.meeting == id and now > last + _READ_EVERY_S):
+                yield Clock(id, self._term, now, bounded(self._true_from), self._in_step_with)
+
+    def _spans(self, now: float) -> list[Span]:
+        """Backwards from the latest, since each must end before the next begins."""
+        spans = list[Span]()
+        for listen in reversed(self._ledger.ranked):
+            stops = self._ledger.meeting(listen.meeting).enders(listen)
+            if spans and any(self._ledger.age_s(it) > self._horizon_s for it in stops):
+                break
+            start, stop = self._start(listen, now), self._cut(listen, now)
+            if spans:
+                later = spans[-1]
+                resumes = max(later.start if stop < math.inf else self._learnt_at[later.listen.id], start)
+                if self._attended_until(listen, resumes) > resumes:  # the two were given apart, by two proxies
+                    resumes = max(min(self._attended_until(listen, resumes), self._learnt_at[later.listen.id]), resumes)
+                spans[-1] = later._replace(start=min(resumes, later.stop))
+                stop = min(stop, resumes) if self._is_a_pause(listen, spans[-1]) else resumes
+                if stop < now - self._horizon_s:
+                    break
+            spans.append(Span(listen, min(start, stop), stop))
+        return spans[::-1]
+
+    def _start(self, listen: Listen, now: float) -> float:
+        ceiling, floor = self._ceiling(listen, now), self._ledger.floor(listen, self._term)
+        if earlier := self._inherited(listen, ceiling):
+            return earlier.start if ceiling < self._true_from else min(earlier.start, ceiling)
+        if ceiling < self._true_from and self._follows_another(listen):
+            return self._true_from  # earlier sound stays the last order's, and is withheld from its stop
+        return floor if ceiling - _CLOSE_S < floor < ceiling else ceiling
+
+    def _cut(self, listen: Listen, now: float) -> float:
+        """Where its sound ends. All that follows is surely against a stop, or is from after the gateway knew."""
+        cuts = [self._cut_by(it, listen, now) for it in self._ledger.meeting(listen.meeting).enders(listen)]
+        if not cuts and self._ledger.meeting(listen.meeting).state == "closed":
+            cuts = [self._learnt_at.setdefault(listen.meeting, now)]
+        cut = min(cuts, default=math.inf)
+        earlier = self._inherited(listen, cut)
+        return min(cut, earlier.stop) if earlier and earlier.stop < LAST else cut
+
+    def _cut_by(self, stop: Stop, listen: Listen, now: float) -> float:
+        ceiling, floor = self._ceiling(stop, now), self._ledger.floor(stop, self._term)
+        if stop.is_presumed or not stop.has_seen(listen):
+            return self._learnt_at[stop.id]
+        if floor > ceiling + SLIVER_S and self._reach.get(listen.label, -math.inf) > ceiling > self._true_from:
+            take, spans = take_for(self._term, listen.label), ((ceiling, floor),)
+            self._ledger.add(Withhold(stop.meeting, take, spans, "clock"))  # one of the two clocks has stood still
+        cut = max(ceiling, floor, self._true_from)
+        return min(max(cut, self._attended_until(listen, cut)), self._learnt_at[stop.id])
+
+    def _is_a_pause(self, listen: Listen, later: Span) -> bool:
+        """Whether the room was surely not to listen again any sooner. Nodes erase what they have of a pause."""
+        stops = self._ledger.meeting(listen.meeting).enders(listen)
+        was_obeyed = any(self._learnt_at[it.id] < self._learnt_at[later.listen.id] for it in stops)
+        is_placed = self._ledger.floor(later.listen, self._term) > later.start - SLIVER_S
+        earlier = self._inherited(listen, later.start)
+        return was_obeyed or is_placed or bool(earlier and earlier.stop < LAST)
+
+    def _attended_until(self, listen: Listen, since: float) -> float:
+        vouched_at = self._vouched_at.get(listen.label, -math.inf)
+        return vouched_at + SHOWN_FOR_S if vouched_at > since + _CLOSE_S else -math.inf
+
+    def _ceiling(self, order: Order, now: float) -> float:
+        self._learnt_at.setdefault(order.id, now)
+        at = now - self._ledger.age_s(order) * (1 - DRIFT)
+        if at < self._ceilings.get(order.id, math.inf) - _CLOSE_S / 4:
+            self._ceilings[order.id] = at
+        return self._ceilings[order.id]
+
+    def _inherited(self, listen: Listen, near: float) -> Placement | None:
+        """As the last gateway placed it, if its clock is in step, or if nodes have dated that sound by its clock."""
+        ledger, found = self._ledger, list[Placement]()
+        for it in ledger.meeting(listen.meeting).all(Placement):
+            if it.listen == listen.label == label_of(it.take) and (term := term_of_take(it.take)) != self._term:
+                is_before_a_cut = near <= self._true_from and it.start < self._true_from
+                found += [it] * (is_before_a_cut or ledger.family(term) == ledger.family(self._term))
+        return max(found, key=lambda it: term_of_take(it.take), default=None)
+
+    def _follows_another(self, listen: Listen) -> bool:
+        return self._ledger.ranked[0] != listen
+
+    def _write_take(self, span: Span, later: list[Span], now: float) -> None:
+        """If it missed orders, its take has run on through their pauses and their spans."""
+        take, reach = take_for(self._term, span.listen.label), self._reach.get(span.listen.label, -math.inf)
+        self._write(take, span, max(reach, span.stop))
+        for one, following in zip([span, *later], [*later, None], strict=True):
+            if one is not span and one.start < reach:
+                self._write(take, one, reach)
+            resumes = min(following.start, self._ledger.floor(following.listen, self._term)) if following else math.inf
+            erased = Moments(part for it in self._ledger.of_take(take, Erase) if not it.only for part in it.spans)
+            if self._is_against_a_stop(one) and (missed := Moments([(one.stop, min(resumes, reach))]) - erased):
+                self._ledger.add(Erase(one.listen.meeting, take, tuple(missed)))
+
+    def _is_against_a_stop(self, span: Span) -> bool:
+        """Whether what follows the span is. A place that only a predecessor chose may be of a stop that it presumed."""
+        stops = self._ledger.meeting(span.listen.meeting).enders(span.listen)
+        sure = (it for it in stops if not it.is_presumed and it.has_seen(span.listen))
+        return any(self._ceilings[it.id] <= span.stop + _CLOSE_S for it in sure)
+
+    def _write(self, take: str, span: Span, reach: float) -> None:
+        listen = span.listen
+        new = Placement(listen.meeting, take, listen.label, bounded(span.start), bounded(span.stop), bounded(reach))
+        old = next((it for it in self._ledger.meeting(listen.meeting).all(Placement) if it.slot == new.slot), None)
+        if old is None or replace(old, version=0) != new:
+            self._ledger.add(replace(new, version=old.version + 1 if old else 0))
+
+    def _list_talkers(self, now: float) -> None:
+        ledger, listed = self._ledger, dict[str, set[str]]()
+        for stream, (first, last) in self._streams.items():
+            for piece in self._verdicts.take(take_of(stream)).pieces:
+                if piece.listen and piece.span[0] <= last and first < piece.span[1]:
+                    meeting = ledger.meeting(piece.meeting.id)
+                    if stream not in listed.setdefault(meeting.id, {it.stream for it in meeting.all(Voice)}):
+                        ledger.add(Voice(meeting.id, stream, max(first, piece.span[0]), number_for(meeting, stream)))
+                        listed[meeting.id].add(stream)
+        for stream, earlier in sorted(self._links):
+            for id in (id for id, streams in listed.items() if {stream, earlier} <= streams):
+                ledger.add(Link(id, plan_id_of(stream), plan_id_of(earlier)))
+                self._links.discard((stream, earlier))
+        self._streams = {stream: it for stream, it in self._streams.items() if it[1] > now - self._horizon_s}
+        self._links = {it for it in self._links if it[0] in self._streams or it[1] in self._streams}

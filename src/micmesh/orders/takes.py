@@ -1,0 +1,39 @@
+"""A take is the sound that one gateway recorded, in one term, under one order to listen.
+
+A stream's id is `PLAN-TERM-LABEL`, and perhaps `-N`. The label is the id of that order. So every frame names its take,
+whatever else has been lost. A place in a take is a frame's `captured_at`. A gateway's clock never steps within a term,
+so a place means the same to everybody, however wrong it is as a date.
+"""
+
+import re
+import secrets
+from functools import lru_cache
+
+import numpy as np
+
+from micmesh.terms import term_of
+
+UNORDERED = "x"  # the label of nodes that listen from their boot, as the lab's do
+UNLABELLED = ""  # the label and the take of all that format 2 stored
+_LABELLED = re.compile(r"[0-9]+-([a-z0-9]+-[a-z][a-z0-9]*)(-[0-9]+)?")
+
+
+def new_label() -> str:
+    return "l" + np.base_repr(int(secrets.token_hex(4), 16), 36).lower()
+
+
+def take_for(term: int, label: str) -> str:
+    return f"{np.base_repr(term, 36).lower()}-{label}" if label else UNLABELLED
+
+
+@lru_cache(4096)
+def take_of(stream: str) -> str:
+    return found[1] if (found := _LABELLED.fullmatch(stream)) else UNLABELLED
+
+
+def label_of(take: str) -> str:
+    return take.partition("-")[2]
+
+
+def term_of_take(take: str) -> int:
+    return term_of(f"-{take}")

@@ -1,0 +1,71 @@
+"""Who a meeting's talkers are. The leading gateway numbers each plan id, and links and merges join them."""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from micmesh.events import plan_id_of
+from micmesh.orders.facts import Forget, Link, Suspect, Voice
+from micmesh.orders.meeting import Meeting
+
+
+@dataclass
+class Talker:
+    number: int
+    plans: list[int]
+    streams: list[str] = field(default_factory=list)  # in the order of their first frames
+    name: str = ""
+    erased_by: Forget | None = None  # the last
+    is_guessed: bool = False  # the mesh has joined some of the streams by their voice alone, which can be wrong
+
+
+def number_for(meeting: Meeting, stream: str) -> int:
+    voices = meeting.all(Voice)
+    own = (it.number for it in voices if plan_id_of(it.stream) == plan_id_of(stream))
+    return min(own, default=max((it.number for it in voices), default=0) + 1)
+
+
+def renumbered(meeting: Meeting) -> list[Voice]:
+    """If the two sides of a split gave one number to two plan ids, both get new ones. So an old one names nobody."""
+    voices, numbers = meeting.all(Voice), _numbers(meeting)
+    counts = Counter(numbers.values())
+    clashing = sorted(plan for plan, number in numbers.items() if counts[number] > 1)
+    new = {plan: number for number, plan in enumerate(clashing, max((it.number for it in voices), default=0) + 1)}
+    return [
+        replace(it, number=new[plan_id_of(it.stream)], version=it.version + 1)
+        for it in voices
+        if plan_id_of(it.stream) in new
+    ]
+
+
+def talkers_of(meeting: Meeting, names: Mapping[int, str]) -> dict[int, Talker]:
+    """By number, given each plan id's name. The voice never joins two whom staff have told apart, or one in doubt."""
+    numbers = _numbers(meeting) | {plan_id_of(it.stream): it.number for it in renumbered(meeting)}
+    erasures = {plan: it for it in meeting.orders if isinstance(it, Forget) for plan in it.plans}
+    suspects = {it.plan for it in meeting.all(Suspect)} - erasures.keys()
+    of = {plan: Talker(it, [plan], [], names.get(plan, ""), erasures.get(plan)) for plan, it in numbers.items()}
+    for link in sorted(meeting.all(Link), key=lambda it: (it.merge, numbers.get(it.plan, 0), it.into)):
+        one, kept = of.get(link.plan), of.get(link.into)
+        if one is None or kept is None or one is kept or one.erased_by != kept.erased_by:
+            continue
+        if not link.merge:
+            if len({one.name, kept.name} - {""}) > 1 or {link.plan, link.into} & suspects:
+                continue
+            kept, one = sorted((one, kept), key=lambda it: it.number)
+        kept.plans += one.plans
+        kept.name = kept.name or one.name
+        kept.is_guessed |= one.is_guessed or not (link.merge or kept.erased_by)
+        of |= dict.fromkeys(one.plans, kept)
+    for voice in sorted(meeting.all(Voice), key=lambda it: (it.began_at, it.stream)):
+        of[plan_id_of(voice.stream)].streams.append(voice.stream)
+    return {it.number: it for it in sorted(of.values(), key=lambda it: it.number)}
+
+
+def _numbers(meeting: Meeting) -> dict[int, int]:
+    """By plan id."""
+    given = defaultdict[int, list[int]](list)
+    for voice in meeting.all(Voice):
+        given[plan_id_of(voice.stream)].append(voice.number)
+    return {plan: min(numbers) for plan, numbers in given.items() if plan >= 0}

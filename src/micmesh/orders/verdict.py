@@ -1,0 +1,271 @@
+"""The one function that says whether a frame is served, withheld or gone.
+
+Two readers ask it: a gateway as it writes to a client, and the archive's reader. Whoever holds a copy of a frame
+destroys that if it is gone, and for no other reason.
+"""
+
+import hashlib
+import math
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Literal, NamedTuple, TypeAlias
+
+from micmesh.events import RATE_HZ, plan_id_of
+from micmesh.orders.facts import (
+    ROOM,
+    Delete,
+    Erase,
+    Extent,
+    Forget,
+    Horizon,
+    Listen,
+    Placement,
+    Release,
+    Retention,
+    Suspect,
+    Why,
+    Withhold,
+)
+from micmesh.orders.ledger import Ledger
+from micmesh.orders.meeting import Meeting
+from micmesh.orders.spans import ALWAYS, Moment, Moments
+from micmesh.orders.takes import UNLABELLED, UNORDERED, label_of, take_of, term_of_take
+
+FRAME_S = 1024 / RATE_HZ
+SLIVER_S = 1.0  # an order's floor and ceiling are so close unless something has failed
+BY_DATE = "date"  # as the cause of a `Release`: the meeting's dates were wrong
+_TOUCH_S = 1e-4  # a frame that reaches less far into a span has no sample in it
+
+Kind: TypeAlias = Literal[
+    "gone",
+    "stopped",  # from after a mute or a close
+    "searched",  # it may have an erased talker's voice, and has yet to be searched
+    "suspected",  # the stream may be an erased talker's
+    "held",  # see `Withhold`
+    "unseen",  # its meeting has been deleted, by an order that did not know of it
+    "orphaned",  # nobody knows by which order it was recorded
+    "overdue",  # by the dates it has expired
+]
+
+
+class Verdict(NamedTuple):
+    """Why a frame is not served."""
+
+    kind: Kind
+    why: Why = "deleted"
+
+    @property
+    def is_gone(self) -> bool:
+        return self.kind == "gone"
+
+
+@dataclass(frozen=True, slots=True)
+class Cover:
+    """It is for the frames that begin in `places`."""
+
+    verdict: Verdict
+    places: Moments
+    only: str = ""  # as in `Erase`
+    cause: str = ""  # what a `Release` must name
+
+    def is_for(self, stream: str) -> bool:
+        return self.only in ("", stream, every_stream_of(plan_id_of(stream)))
+
+
+class Piece:
+    """The part of a take that is one `Listen`'s. Nearly every take is one piece."""
+
+    def __init__(self, ledger: Ledger, take: str, label: str, span: Moment) -> None:
+        self.take, self.term, self.span = take, term_of_take(take), span
+        self.listen = ledger.listens.get(label)
+        self.meeting = ledger.meeting(self.listen.meeting if self.listen else ROOM)
+        self._ledger, self._label = ledger, label
+
+    @cached_property
+    def placement(self) -> Placement | None:
+        return next(
+            (it for it in self.meeting.all(Placement) if (it.take, it.listen) == (self.take, self._label)), None
+        )
+
+    @cached_property
+    def covers(self) -> list[Cover]:
+        """What its meeting's orders withhold or destroy. An order that has no floor here may be from before all."""
+        if self.listen is None:
+            is_lost = self._label not in (UNLABELLED, UNORDERED)
+            return [self._withheld("orphaned", ALWAYS, self._label)] * is_lost
+        stops = self.meeting.enders(self.listen)
+        stopped = [self._withheld("stopped", (self._ledger.floor(it, self.term), math.inf), it.id) for it in stops]
+        return [it for it in (*self._deleted(self.listen), *stopped, *self._forgotten(self.listen)) if it.places]
+
+    @cached_property
+    def overdue_after(self) -> float:
+        """The date."""
+        if self.listen is None or any(it.cause == BY_DATE for it in self.meeting.all(Release)):
+            return math.inf
+        return min((it.date for it in self.meeting.closes_of(self.listen)), default=math.inf) + self.meeting.retention_s
+
+    def _deleted(self, listen: Listen) -> Iterator[Cover]:
+        """Sound from after the close may be the next meeting's, if the gateway missed both orders."""
+        for delete in self.meeting.all(Delete):
+            stops = (
+                it for it in (*self.meeting.closes_of(listen), *self.meeting.enders(listen)) if delete.has_seen(it)
+            )
+            until = max((self._ledger.floor(it, self.term) for it in stops), default=-math.inf)
+            if self.placement and until < self.placement.stop < until + SLIVER_S:
+                until = self.placement.stop
+            if delete.has_seen(listen):
+                yield Cover(Verdict("gone", delete.why), Moments([(self.span[0], min(until, self.span[1]))]))
+            yield self._withheld("unseen", ALWAYS, delete.id, why=delete.why)
+
+    def _forgotten(self, listen: Listen) -> Iterator[Cover]:
+        for forget in self.meeting.all(Forget):
+            if not listen.has_seen(moment := self.meeting.moment_of(forget)):
+                past = -math.inf, self._ledger.ceiling(moment, self.term)
+                yield self._withheld("searched", past, forget.id)
+                for suspect in (it for it in self.meeting.all(Suspect) if it.order == forget.id):
+                    yield self._withheld("suspected", past, suspect.id, every_stream_of(suspect.plan))
+
+    def _withheld(self, kind: Kind, span: Moment, cause: str, only: str = "", why: Why = "deleted") -> Cover:
+        reach = self.placement.reach - FRAME_S + _TOUCH_S if self.placement else math.inf
+        places = Moments([(max(span[0], self.span[0]), min(span[1], self.span[1], reach))])
+        return Cover(Verdict(kind, why), places - _released(self.meeting, self.take, cause), only, cause)
+
+
+class Take:
+    """All that the facts say of one take."""
+
+    def __init__(self, ledger: Ledger, take: str) -> None:
+        self.id, self._ledger = take, ledger
+        later = sorted((it.start, it.listen) for it in ledger.of_take(take, Placement) if it.listen != label_of(take))
+        self._starts = [-math.inf, *(start for start, _ in later)]
+        labels, stops = [label_of(take), *(label for _, label in later)], [*self._starts[1:], math.inf]
+        self.pieces = [Piece(ledger, take, it, (a, b)) for it, a, b in zip(labels, self._starts, stops, strict=True)]
+
+    @cached_property
+    def extent(self) -> Moments:
+        """Where the archive may have its frames."""
+        extents = self._ledger.of_take(self.id, Extent)
+        return Moments([(min(it.first for it in extents), max(it.last for it in extents))] if extents else ())
+
+    @cached_property
+    def erased(self) -> list[Cover]:
+        spans = defaultdict[tuple[Why, str], list[Moment]](list)
+        for it in self._ledger.of_take(self.id, Erase):
+            spans[it.why, it.only] += map(frames_touching, it.spans)
+        spans["expired", ""] += [(-math.inf, it.until) for it in self._ledger.of_take(self.id, Horizon)]
+        return [Cover(Verdict("gone", why), Moments(its), only) for (why, only), its in spans.items() if its]
+
+    @cached_property
+    def held(self) -> list[tuple[Withhold, Cover]]:
+        found = []
+        for it in self._ledger.of_take(self.id, Withhold):
+            released = _released(self._ledger.meeting(it.meeting), self.id, it.id)
+            found.append(
+                (it, Cover(Verdict("held"), Moments(map(frames_touching, it.spans)) - released, it.only, it.id))
+            )
+        return found
+
+    @cached_property
+    def gone(self) -> list[Cover]:
+        return [*self.erased, *(it for piece in self.pieces for it in piece.covers if it.verdict.is_gone)]
+
+    def piece_at(self, at: float) -> Piece:
+        return self.pieces[bisect_right(self._starts, at) - 1]
+
+    def left_of(self, cover: Cover) -> Moments:
+        """Its places in which the archive may still have a frame."""
+        gone = (span for it in self.gone if it.only in ("", cover.only) for span in it.places)
+        return (cover.places & self.extent) - gone
+
+
+class Verdicts:
+    """It follows its ledger, and works a take out anew only when a document that speaks of it has changed."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        self.ledger = ledger
+        self._takes: dict[str, Take] = {}
+        self._version = ledger.version
+
+    def of(self, stream: str, captured_at: float, date: float = -math.inf, stored_at: float = 0.0) -> Verdict | None:
+        """None if the frame is served. `date` is today's, and `stored_at` may show the frame to be newer."""
+        take = self.take(take_of(stream))
+        piece = take.piece_at(captured_at)
+        covers = (*take.erased, *piece.covers, *(it for _, it in take.held))
+        if verdicts := [it.verdict for it in covers if captured_at in it.places and it.is_for(stream)]:
+            return min(verdicts, key=lambda it: (not it.is_gone, it.kind == "searched"))
+        if date > min(piece.overdue_after, max(captured_at + FRAME_S, stored_at) + self.retention_s):
+            return Verdict("overdue", "expired")
+        return None
+
+    def meeting_of(self, stream: str, captured_at: float) -> str:
+        """Its id, or `ROOM` if the frame is of none that is known."""
+        return self.take(take_of(stream)).piece_at(captured_at).meeting.id
+
+    @property
+    def retention_s(self) -> float:
+        """Of the whole room."""
+        settings = self.ledger.meeting(ROOM).all(Retention)
+        return next((it.seconds for it in settings if it.seconds is not None), math.inf)
+
+    def take(self, id: str) -> Take:
+        if self._version != self.ledger.version:
+            self._forget_what_has_changed()
+        if id not in self._takes:
+            self._takes[id] = Take(self.ledger, id)
+        return self._takes[id]
+
+    def takes_of(self, meeting: Meeting) -> list[Take]:
+        """Those of which some piece is that meeting's."""
+        placed = {*(it.take for it in meeting.all(Placement)), *(it.take for it in meeting.all(Extent))}
+        labels = {it.label for it in meeting.listens}
+        placed.update(it.take for it in self.ledger.meeting(ROOM).all(Extent) if label_of(it.take) in labels)
+        return [self.take(it) for it in sorted(placed)]
+
+    def pieces_of(self, meeting: Meeting) -> list[tuple[Take, Piece]]:
+        return [(take, it) for take in self.takes_of(meeting) for it in take.pieces if it.meeting.id == meeting.id]
+
+    def edition(self, meeting: Meeting) -> str:
+        """It changes when any of that meeting's stored sound is withheld, released or destroyed, and seldom else."""
+        hidden = [
+            (take.id, it.only, it.verdict.kind, places.spans)
+            for take, piece in self.pieces_of(meeting)
+            for it in (*take.erased, *piece.covers, *(cover for _, cover in take.held))
+            if (places := it.places & [piece.span]) & take.extent
+            if it.verdict.kind != "stopped" or not _is_a_sliver(piece, places)
+        ]
+        return hashlib.blake2b(repr((meeting.is_deleted, sorted(hidden))).encode(), digest_size=8).hexdigest()
+
+    def _forget_what_has_changed(self) -> None:
+        ledger, changed = self.ledger, set(self.ledger.changed_since(self._version))
+        self._version = ledger.version
+        self._takes = {
+            id: it
+            for id, it in self._takes.items()
+            if changed.isdisjoint({*ledger.documents_of(id), ledger.document_for(id), it.pieces[0].meeting.id})
+        }
+
+
+def every_stream_of(plan_id: int) -> str:
+    return f"{plan_id}-*"
+
+
+def frames_touching(span: Moment) -> Moment:
+    """Where the frames begin that have a sample in that span."""
+    return span[0] - FRAME_S + _TOUCH_S, span[1]
+
+
+def touched_by(places: Moment) -> Moment:
+    """The span of which `frames_touching` gives those places."""
+    return places[0] + FRAME_S - _TOUCH_S, places[1]
+
+
+def _is_a_sliver(piece: Piece, places: Moments) -> bool:
+    """Between a stop's floor and its gateway's word of where the sound ended."""
+    return piece.placement is not None and piece.placement.reach < places.spans[0][0] + SLIVER_S
+
+
+def _released(meeting: Meeting, take: str, cause: str) -> list[Moment]:
+    return [span for it in meeting.all(Release) if (it.take, it.cause) == (take, cause) for span in it.spans]
