@@ -5,9 +5,7 @@ import ssl
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated
 
-from msgspec import Meta, Struct
 from yarl import URL
 
 from micmesh.common import InputError, is_loopback, room_secret
@@ -17,18 +15,7 @@ TOO_SLOW = 4408  # a WebSocket close code
 LAPSED = 4401  # another: the token or the code is good no longer
 LINGER_S = 300.0  # how long a dropped client has to read its backlog, and the reason at the end of it
 HISTORY_FROM = "Micmesh-History-From"  # a header from the proxy: the Unix time of the oldest frame to send
-HISTORY_OF = "Micmesh-History-Of"  # another: an earlier time, and the plan ids of the streams for which that holds
-MOST_REVOCATIONS_HELD = 20_000  # by a gateway
-MOST_MEETINGS_HELD = 32  # whose codes were replaced
-
-
-class Withdrawn(Struct, frozen=True):
-    """What each gateway holds for the proxy: signed ids of revoked tokens, and each meeting's count of new codes."""
-
-    revoked: Annotated[
-        list[Annotated[str, Meta(pattern=r"^[0-9a-f.]{25}$")]], Meta(max_length=MOST_REVOCATIONS_HELD)
-    ] = []
-    codes: dict[Annotated[str, Meta(max_length=64)], int] = {}
+HISTORY_OF = "Micmesh-History-Of"  # another: the one meeting whose past may be sent
 
 
 class RefusalError(Exception):
