@@ -1,1 +1,1 @@
-"""A room's archive: an append-only log of batches of the same events that clients get, audio included."""
+"""A room's archive: the union of immutable segments, and of its orders, on servers that never talk to each other."""

@@ -2,18 +2,20 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from operator import itemgetter
-from typing import TypeVar
+from typing import TypeAlias, TypeVar
 
 from micmesh.archive.segment import page_of
 from micmesh.archive.summary import FRAME_S, Extent, Record, Summary
 from micmesh.events import End, Frame, Gap, Groups, SameTalker, Saved
-from micmesh.tombstones import Tombstone
+from micmesh.orders.facts import Why
 
 K = TypeVar("K")
 V = TypeVar("V")
+
+Holes: TypeAlias = Callable[[str], Sequence[tuple[float, float, Why]]]  # see `Union.holes`
 
 _REMEMBERED = 4096  # streams, and notices; far more than any summary names
 _SLACK_S = 0.5
@@ -32,7 +34,7 @@ class Collator:
     vanished: dict[str, None] = field(default_factory=dict)  # streams that were told as gaps, before any frame
 
     def collate(
-        self, records: Sequence[Record], summary: Summary, page: int, tombstones: Sequence[Tombstone]
+        self, records: Sequence[Record], summary: Summary, page: int, holes: Holes
     ) -> "tuple[list[Record], Collator]":
         """The page in order, and the collator for the next. A hole's time is when its first frame was captured."""
         next_seqs, told, epoch = dict(self.next_seqs), dict(self.told), self.epoch
@@ -47,7 +49,7 @@ class Collator:
             next_seqs.pop(stream, None)
         keyed, last_at = list[tuple[float, Record]](), dict[str, float]()
         for stream in sorted(places.keys() | extents.keys()):
-            for at, event in self._stream(stream, places[stream], extents.get(stream), next_seqs, tombstones):
+            for at, event in self._stream(stream, places[stream], extents.get(stream), next_seqs, holes):
                 last_at[stream] = max(last_at.get(stream, at), at)
                 keyed.append((last_at[stream], (at, event)))
         ends = [(it.reached_at, End(self.room, s, it.frames - 1)) for s, it in extents.items() if it.ended]
@@ -70,7 +72,7 @@ class Collator:
         places: dict[int, list[Record]],
         extent: Extent | None,
         next_seqs: dict[str, int],
-        tombstones: Sequence[Tombstone],
+        holes: Holes,
     ) -> Iterator[Record]:
         """One stream's frames and gaps. It moves the stream on in `next_seqs`."""
         next_seq = next_seqs.pop(stream, None)
@@ -79,13 +81,13 @@ class Collator:
             if next_seq is None or seq > next_seq:
                 after = Extent.up_to(seq, event.captured_at if isinstance(event, Frame) else at)
                 next_seq = self._first_seq(after) if next_seq is None else next_seq
-                yield from self._gaps(stream, range(next_seq, seq), after, tombstones)
+                yield from self._gaps(stream, range(next_seq, seq), after, holes)
             if seq >= next_seq:
                 next_seq = seq + 1
                 yield from records
         if extent and (next_seq is not None or extent.reached_at > self.since + _SLACK_S):
             next_seq = self._first_seq(extent) if next_seq is None else next_seq
-            yield from self._gaps(stream, range(next_seq, extent.frames), extent, tombstones)
+            yield from self._gaps(stream, range(next_seq, extent.frames), extent, holes)
             next_seq = max(next_seq, extent.frames)
         if next_seq is not None:
             next_seqs[stream] = next_seq
@@ -96,15 +98,14 @@ class Collator:
         sure_seq = (self.since + extent.doubt_s(seq) + _SLACK_S - extent.time_of(0)) / FRAME_S
         return min(math.ceil(max(sure_seq, 0)), extent.frames - 1)
 
-    def _gaps(self, stream: str, hole: range, extent: Extent, tombstones: Sequence[Tombstone]) -> Iterator[Record]:
-        """Whatever no tombstone accounts for is damage. Tombstones come in the order of their starts."""
+    def _gaps(self, stream: str, hole: range, extent: Extent, holes: Holes) -> Iterator[Record]:
+        """Whatever no order accounts for is damage."""
         seq = hole.start
-        for tombstone in tombstones if hole else ():
-            covered = _covered(tombstone, extent, range(seq, hole.stop))
-            if covered and tombstone.stream in (None, stream):
+        for start, stop, why in holes(stream) if hole else ():
+            if start < stop and (covered := _covered(start, stop, extent, range(seq, hole.stop))):
                 if covered.start > seq:
                     yield extent.time_of(seq), Gap(self.room, stream, seq, covered.start - 1, "damaged")
-                yield extent.time_of(covered.start), Gap(self.room, stream, covered.start, covered[-1], tombstone.why)
+                yield extent.time_of(covered.start), Gap(self.room, stream, covered.start, covered[-1], why)
                 seq = covered.stop
         if seq < hole.stop:
             yield extent.time_of(seq), Gap(self.room, stream, seq, hole[-1], "damaged")
@@ -137,11 +138,10 @@ def _places(records: Sequence[Record]) -> defaultdict[str, dict[int, list[Record
     return places
 
 
-def _covered(tombstone: Tombstone, extent: Extent, hole: range) -> range:
-    """The part of a hole that a tombstone may cover. The times of frames that are gone can only be estimated."""
+def _covered(start_s: float, stop_s: float, extent: Extent, hole: range) -> range:
+    """The part of a hole that may lie in that span. The times of frames that are gone can only be estimated."""
     doubt_s = extent.doubt_s(hole.start)
-    start_s, stop_s = tombstone.start - FRAME_S - doubt_s, tombstone.stop + doubt_s
-    first, stop = ((at - extent.time_of(0)) / FRAME_S for at in (start_s, stop_s))
+    first, stop = ((at - extent.time_of(0)) / FRAME_S for at in (start_s - doubt_s, stop_s + doubt_s))
     return range(*(math.ceil(min(max(seq, hole.start), hole.stop)) for seq in (first, stop)))
 
 

@@ -6,7 +6,6 @@ from micmesh.archive.replica import UNANNOUNCED, Announced
 from micmesh.archive.segment import Original
 from micmesh.archive.summary import Record, Summary
 from micmesh.protocol.runs import joined
-from micmesh.tombstones import Tombstone
 
 __all__ = ["UNANNOUNCED", "Announced", "Answer", "Holds", "Known", "Original", "Record", "Request"]
 
@@ -21,8 +20,6 @@ class Request:
     originals: tuple[Original, ...] = ()  # of those
     announced: Announced = UNANNOUNCED
     claims: int = 0  # a candidate's term, which shuts out lower ones as a leader's does
-    listens_under: int = 0  # the revision of the last order to listen, for a proxy that has been replaced
-    overheard: tuple[int, ...] = ()  # likewise, the last that it has held, or that other stations held
 
 
 class Holds:
@@ -45,14 +42,10 @@ class Holds:
 class Known:
     term: int  # the highest that any gateway has told the archive
     summary: Summary
-    tombstones: tuple[Tombstone, ...]  # all that has been deleted from the room, or has expired
     holds: Holds | None  # None until the servers have listed their recent pages in this term
     losses: int  # rises whenever `holds` shrinks because the servers have lost something
     is_whole: bool = True  # no server, silent or just back, may have more than the summary says
-    stop: str = ""  # the listening state of the last mute or close that the proxy has noted, in JSON
     announced: Announced = UNANNOUNCED
-    expired_until: float = 0.0  # which `tombstones` stop short of if this gateway's date is behind
-    erasures: tuple[Tombstone, ...] = ()  # what stations destroy: `tombstones`, but an expiry takes only its own terms
     is_unread: bool = False  # `holds` rests on labels alone, and a label can outlive its audio
 
     @property

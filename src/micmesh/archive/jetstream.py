@@ -8,9 +8,11 @@ from typing import Any, TypeVar
 
 from micmesh.archive.history import History, IsSpared, Page, read_summary_at
 from micmesh.archive.nats_replica import NatsReplica
+from micmesh.archive.orders import StoredOrders
 from micmesh.archive.summary import Summary
 from micmesh.archive.union import Union
 from micmesh.archive.writer import Writer
+from micmesh.orders.ledger import Ledger
 
 T = TypeVar("T")
 
@@ -21,11 +23,16 @@ class RoomArchive:
     """Connects when first used. Tasks may share it."""
 
     def __init__(
-        self, urls: Sequence[str], room: str, token: str | None = None, unix_s: Callable[[], float] = time.time
+        self,
+        urls: Sequence[str],
+        room: str,
+        token: str | None = None,
+        unix_s: Callable[[], float] = time.time,
+        orders: Ledger | StoredOrders | None = None,
     ) -> None:
         names = dict[str, str]()
         self.replicas = [NatsReplica(url, room, token, names) for url in sorted(set(urls))]
-        self.union = Union(self.replicas, self.gather, unix_s, time.monotonic)
+        self.union = Union(self.replicas, self.gather, unix_s, time.monotonic, orders)
         self.writer = Writer(self.union)
         self._room = room
         self._is_first_use = True

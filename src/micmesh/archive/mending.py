@@ -8,11 +8,10 @@ from collections.abc import AsyncIterator, Iterable, Mapping
 from dataclasses import dataclass, field
 from itertools import groupby
 
-from micmesh.archive.replica import ExpiredTerm, Handle, Rules, latest_terms
+from micmesh.archive.replica import Handle
 from micmesh.archive.segment import Label, Segment
-from micmesh.archive.summary import FRAME_S
 from micmesh.archive.union import ArchiveUnreachableError, Copy, Union, by_name
-from micmesh.terms import term_of
+from micmesh.orders.takes import take_of
 
 _MOST_READINGS = 8  # of one page
 
@@ -27,7 +26,6 @@ class Diagnosis:
     stale: list[tuple[int, Handle]] = field(default_factory=list)
     intact: dict[bytes, list[Copy]] = field(default_factory=dict)  # of the segments that were read, erased or not
     damaged: set[tuple[int, Handle]] = field(default_factory=set)
-    expired: list[list[Copy]] = field(default_factory=list)  # by segment
     lost: int = 0  # segments whose every copy is damaged
 
     @property
@@ -57,15 +55,15 @@ async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, 
     listing = await union.listing(page)
     diagnosis, named = Diagnosis(set(listing)), by_name(listing)
     held = [(server, handle, label) for server, labels in listing.items() for handle, label in labels.items()]
-    expired = {name for name, its in named.items() if all(union.has_expired(it.label) for it in its)}
-    diagnosis.expired = [named.pop(name) for name in sorted(expired)]
-    spares = {name: it for name, it in spares.items() if not union.has_expired(it.label)}
-    tombstones = union.deleted_in(page)
+    labels = {name: it.label for name, it in spares.items()} | {name: its[0].label for name, its in named.items()}
+    for label in labels.values():
+        union.orders.widen(label)  # in case every holder has lost that
+    kept_names = labels.keys() - _expired(union, labels)
     kept = set[tuple[int, Handle]]()
-    for name in sorted(named.keys() | spares.keys()):
+    for name in sorted(kept_names):
         copies, wanted = named.get(name, []), None
         is_even = [it.server for it in copies] == sorted(listing) and len({it.label.unstamped for it in copies}) == 1
-        if deep or not is_even or any(map(copies[0].label.is_near, tombstones)):
+        if deep or not is_even or copies[0].label.may_have_gone_frames(union.verdicts):
             fetched = {copy: await union.fetch(copy) for copy in copies}
             intact = [segment for segment in (*fetched.values(), spares.get(name)) if segment]
             diagnosis.intact[name] = [copy for copy, segment in fetched.items() if segment]
@@ -73,8 +71,8 @@ async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, 
             if not intact:
                 diagnosis.lost += 1
                 continue
-            stamps = max(it.label.stored_at for it in intact), max(it.label.count_s for it in intact)
-            wanted = min(intact, key=lambda it: it.label.frames).redacted(tombstones).stored(*stamps)
+            stored_at = max(it.label.stored_at for it in intact)
+            wanted = min(intact, key=lambda it: it.label.frames).erased(union.verdicts).stored(stored_at)
             copies = [it for it in diagnosis.intact[name] if it.label.unstamped == wanted.label.unstamped]
         diagnosis.labels[name] = wanted.label if wanted else copies[0].label
         for server in listing:
@@ -88,11 +86,21 @@ async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, 
     return diagnosis
 
 
+def _expired(union: Union, labels: Mapping[bytes, Label]) -> set[bytes]:
+    """Of a page, the segments that the room's retention takes whole. Its other events go with its last sound."""
+
+    def has_expired(label: Label) -> bool:
+        reached = [*((it, label.latest) for it in label.audible), *((it.stream, it.reached_at) for it in label.settled)]
+        return all(at < union.verdicts.take(take_of(stream)).horizon for stream, at in reached)
+
+    of_sound = {name: has_expired(it) for name, it in labels.items() if it.audible or it.settled}
+    return set(labels) if of_sound and all(of_sound.values()) else {name for name, it in of_sound.items() if it}
+
+
 async def mend(union: Union, page: int, *, deep: bool, spares: Iterable[Segment] = ()) -> Diagnosis:
     """In the diagnosis that it returns, `servers` are those on which the page is now as it should be."""
-    deleted = union.rules.deletions
+    erasures = union.orders.erasures
     diagnosis = await diagnose(union, page, deep=deep, spares=spares)
-    await _note_the_terms(union, diagnosis.expired)
     refusing = set[int]()
     async for refused in restore(union, diagnosis):
         refusing |= refused
@@ -102,25 +110,9 @@ async def mend(union: Union, page: int, *, deep: bool, spares: Iterable[Segment]
             diagnosis.servers.remove(server)
     if diagnosis.lacking:  # a deletion may have swept this page while its audio was on the way to another server
         await union.look()
-        if union.rules.deletions != deleted:
+        if union.orders.erasures != erasures:
             return await mend(union, page, deep=False)
     return diagnosis
-
-
-async def _note_the_terms(union: Union, expired: list[list[Copy]]) -> None:
-    """Before those segments go, since only they show how far each gateway's sound has expired.
-
-    Their last summary counts too, since full servers may have given up frames for a deletion that they then refused.
-    """
-    labels = (copies[0].label for copies in expired)
-    reached = [(run.stream, run.reached_at) for it in labels for run in (*it.settled, *it.unsaved)]
-    last = max((it for it in expired if it[0].label.has_summary), key=lambda it: it[0].label.latest, default=[])
-    if last and (segment := await union.fetch_any(last)) and (summary := segment.contents().summary):
-        reached += [(s, it.reached_at) for s, it in summary.streams.items() if it.reached_at < segment.label.latest]
-    terms = latest_terms(ExpiredTerm(at + FRAME_S / 2, term_of(stream)) for stream, at in reached if term_of(stream))
-    if terms and (rules := union.rules.merged(Rules(expired_terms=terms))) != union.rules:
-        union.rules = rules
-        await union.look()
 
 
 async def restore(union: Union, diagnosis: Diagnosis) -> AsyncIterator[set[int]]:

@@ -1,21 +1,16 @@
 """When a talker spoke. Every microphone hears everyone, so to erase a voice is to erase those moments of the room."""
 
-import math
-from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 from itertools import pairwise
-from typing import TypeAlias
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from micmesh.archive.summary import FRAME_S
 from micmesh.events import RATE_HZ, Frame, SameTalker, Talkers, plan_id_of
+from micmesh.orders.spans import Moment, Moments
 from micmesh.protocol.plan import GATEWAY_ID, author_of
-from micmesh.tombstones import Tombstone
-
-Moment: TypeAlias = tuple[float, float]  # its start and its stop, in Unix time
 
 _MAY_SPEAK = 0.1  # of a frame's `active`; journal/erasure.md has what this and the margins cost and save
 _SPEAKS = 0.5
@@ -30,32 +25,12 @@ def is_nameless(stream: str) -> bool:
     return plan_id_of(stream) > 0 and author_of(plan_id_of(stream)) == GATEWAY_ID
 
 
-class Moments:
-    """A union of spans of time."""
-
-    def __init__(self, moments: Iterable[Moment], joined_within_s: float = 0) -> None:
-        self.spans: list[Moment] = []
-        for start, stop in sorted(it for it in moments if it[0] < it[1]):
-            if self.spans and start <= self.spans[-1][1] + joined_within_s:
-                self.spans[-1] = self.spans[-1][0], max(self.spans[-1][1], stop)
-            else:
-                self.spans.append((start, stop))
-
-    def without(self, others: "Moments") -> list[Moment]:
-        between = list(pairwise([(-math.inf, -math.inf), *others.spans, (math.inf, math.inf)]))
-        cut = ((max(start, one[1]), min(stop, other[0])) for start, stop in self.spans for one, other in between)
-        return [it for it in cut if it[0] < it[1]]
-
-    def overlap(self, start: float, stop: float) -> bool:
-        index = bisect_right(self.spans, start, key=lambda span: span[1])
-        return index < len(self.spans) and self.spans[index][0] < stop
-
-
 class Speech(Struct):
     streams: list[str]
     moments: list[Moment]
     own_s: float  # for how long the talker speaks within them
     others_s: float  # and everyone else, added up
+    spoken: list[Moment] = []  # the part of the moments that their own frames show
     linked: list[str] = []  # other streams that were taken for theirs by the voice, which can be wrong, or are nameless
 
 
@@ -72,7 +47,7 @@ class SpeechFinder:
         self._frames[frame.stream].append((frame.seq, frame.captured_at, stop, frame.active))
 
     def speech_of_talker(
-        self, streams: Collection[str], start: float, stop: float, talkers: Talkers, tombstones: Iterable[Tombstone]
+        self, streams: Collection[str], start: float, stop: float, talkers: Talkers, erased: Iterable[Moment]
     ) -> Speech:
         """The archive may have more streams of theirs than these, as from a gateway that was cut off.
 
@@ -81,7 +56,6 @@ class SpeechFinder:
         """
         plan_ids, voices = set(map(plan_id_of, streams)), set(map(talkers.of, streams))
         theirs = [it for it in self._frames if plan_id_of(it) in plan_ids]
-        erased = [(it.start, it.stop) for it in tombstones if it.stream and plan_id_of(it.stream) in plan_ids]
         voices |= set(map(talkers.of, theirs))
         linked = [it for it in self._frames if it not in theirs and (talkers.of(it) in voices or is_nameless(it))]
         return replace(self.speech_of(theirs, start, stop, talkers.takeovers, erased), linked=linked)
@@ -115,15 +89,17 @@ class SpeechFinder:
             last = track[-1][1]
             saving_stops = min((first for first, until in unsaved.spans if until > last), default=stop)
             found += [(last, saving_stops)] if saving_stops < last + _SAVING_LAGS_S else []
-        found = Moments(found).without(Moments((first - FRAME_S, last + FRAME_S) for first, last in erased))
-        found += Moments(spoken, _JOINED_WITHIN_S).spans  # others' sound between two holes is no pause in their speech
+        # Others' sound between two holes is no pause in their speech.
+        spoken = (Moments(spoken, _JOINED_WITHIN_S) & [(start, stop)]).spans
+        found = [*(Moments(found) - ((first - FRAME_S, last + FRAME_S) for first, last in erased)), *spoken]
         moments = Moments(((max(first, start), min(last, stop)) for first, last in found), _SAME_TIME_S)
         speech_s = {
             stream: sum(it[2] - it[1] for it in frames if it[3] >= _SPEAKS and moments.overlap(it[1], it[2]))
             for stream, frames in self._frames.items()
         }
         own_s = sum(seconds for stream, seconds in speech_s.items() if stream in streams)
-        return Speech(sorted(streams), moments.spans, round(own_s, 1), round(sum(speech_s.values()) - own_s, 1))
+        others_s = sum(speech_s.values()) - own_s
+        return Speech(sorted(streams), moments.spans, round(own_s, 1), round(others_s, 1), spoken)
 
     def _unsaved_before(self, stream: str, links: Mapping[str, SameTalker]) -> int:
         """The frames of the streams that it took over from, back to one of which something is saved."""

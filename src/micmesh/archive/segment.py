@@ -10,7 +10,7 @@ import hashlib
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -21,7 +21,7 @@ from msgspec.structs import astuple, replace
 from micmesh.archive.summary import FRAME_S, Record, Summary
 from micmesh.common import MALFORMED
 from micmesh.events import Frame, Gap, Saved
-from micmesh.tombstones import Tombstone, gaps_for
+from micmesh.orders.verdict import Verdict, Verdicts
 
 PAGE_S = 15
 PAGES_A_DAY = 86_400 // PAGE_S
@@ -55,7 +55,7 @@ class Label(Struct, array_like=True, frozen=True):
     has_summary: bool
     has_notices: bool  # a plan, an end or a link
     stored_at: float = 0.0  # by the servers, if long after its own date
-    count_s: float = 0.0  # the room's count had come no further when it was stored
+    count_s: float = 0.0  # only format 2 wrote it: how long its gateways had run when it was stored
     unsaved: tuple[Run, ...] = ()  # the frames that have their originals here
 
     @property
@@ -75,9 +75,8 @@ class Label(Struct, array_like=True, frozen=True):
     def has_any_of(self, streams: Set[str]) -> bool:
         return not streams.isdisjoint([*self.audible, *(run.stream for run in self.settled)])
 
-    def is_near(self, tombstone: Tombstone) -> bool:
-        has_stream = bool(self.audible) if tombstone.stream is None else tombstone.stream in self.audible
-        return has_stream and tombstone.overlaps(self.earliest, self.latest + 1)
+    def may_have_gone_frames(self, verdicts: Verdicts) -> bool:
+        return any(verdicts.gone(stream, self.earliest, self.latest) for stream in self.audible)
 
 
 class Original(NamedTuple):
@@ -135,19 +134,20 @@ class Segment:
     def _decoded(self) -> Contents:
         return _decode(zlib.decompress(self.body[_CRC_BYTES:]))
 
-    def redacted(self, tombstones: Sequence[Tombstone]) -> "Segment":
-        if not (near := [it for it in tombstones if self.label.is_near(it)]):
+    def erased(self, verdicts: Verdicts) -> "Segment":
+        """Without the frames that are gone."""
+        if not self.label.may_have_gone_frames(verdicts):
             return self
         contents = self._decoded()  # or an erasure would pass over what it cannot read
-        if (records := redacted(contents.records, near)) == contents.records:
+        records = redacted(contents.records, lambda *frame: it if (it := verdicts.of(*frame)) and it.is_gone else None)
+        if records == contents.records:
             return self
         label, rest = self.label, Contents(records, contents.summary, _of_frames(contents.originals, records))
-        return Segment.of(rest, (label.earliest, label.latest), label.name).stored(label.stored_at, label.count_s)
+        return Segment.of(rest, (label.earliest, label.latest), label.name).stored(label.stored_at)
 
-    def stored(self, at: float, count_s: float, late_s: float = 0.0) -> "Segment":
+    def stored(self, at: float, late_s: float = 0.0) -> "Segment":
         """Sound that comes long after its date may be new, and dated by a wrong clock."""
-        stored_at = at if at > self.label.latest + late_s else 0.0
-        return Segment(replace(self.label, stored_at=stored_at, count_s=count_s), self.body)
+        return Segment(replace(self.label, stored_at=at if at > self.label.latest + late_s else 0.0), self.body)
 
 
 def page_of(unix_s: float) -> int:
@@ -180,9 +180,13 @@ def filed(records: Sequence[Record]) -> Iterator[tuple[float, Record]]:
         yield captured_at.get((event.stream, event.seq), at) if isinstance(event, Frame | Saved) else at, (at, event)
 
 
-def redacted(records: Sequence[Record], tombstones: Sequence[Tombstone]) -> tuple[Record, ...]:
-    """The records with a gap in place of each covered frame, and without its `saved`."""
-    gaps, kept = gaps_for((event for _, event in records), tombstones), list[Record]()
+def redacted(records: Sequence[Record], judge: Callable[[str, float], Verdict | None]) -> tuple[Record, ...]:
+    """The records with a gap in place of each frame that has a verdict, and without its `saved`."""
+    gaps, kept = dict[tuple[str, int], Gap](), list[Record]()
+    for frame in (it for _, it in records if isinstance(it, Frame)):
+        if verdict := judge(frame.stream, frame.captured_at):
+            place = frame.room, frame.stream, frame.seq, frame.seq
+            gaps[frame.stream, frame.seq] = Gap(*place, verdict.why, unsure=verdict.kind == "searched")
     for at, event in records:
         if not (isinstance(event, Frame | Saved) and (event.stream, event.seq) in gaps):
             kept.append((at, event))

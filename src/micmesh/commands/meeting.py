@@ -28,6 +28,7 @@ from micmesh.client import Client
 from micmesh.commands.connecting import add_client_arguments, add_ungated, client_from
 from micmesh.common import InputError, printable
 
+_PROGRESS_EVERY_S = 2.0
 _ACTIONS = {
     "open": "open a meeting, so that the room listens",
     "mute": "make the room's nodes drop all sound",
@@ -107,11 +108,31 @@ async def _act(client: Client, arguments: argparse.Namespace) -> bool:
         return await _export(client, path, arguments.out, gated=not arguments.ungated)
     if getattr(arguments, "yes", False) or getattr(arguments, "erase", False):
         await _require_an_id(client, path, arguments.action)
-    _show(meeting := await _change(client, path, arguments))
+    _show(meeting := await _swept(client, await _change(client, path, arguments), arguments))
     if arguments.action in ("mute", "close"):
         return bool(meeting["confirmed"])
     is_unswept = meeting["erasing"] or meeting.get("unswept_servers")
     return not (arguments.action in ("erase", "delete", "settle") and is_unswept)
+
+
+async def _swept(client: Client, meeting: dict[str, Any], arguments: argparse.Namespace) -> dict[str, Any]:
+    """Waits for an erasure to leave the disks, unless the room raises the alarm that it is held up."""
+    path, began_at_s = ("rooms", arguments.room), time.monotonic()
+    while meeting["erasing"] and arguments.action in ("erase", "delete", "settle"):
+        print(
+            f"Nobody can read it any more. Sweeping the disks: {time.monotonic() - began_at_s:.0f} s", file=sys.stderr
+        )
+        await asyncio.sleep(_PROGRESS_EVERY_S)
+        listed = (await client.request("GET", "rooms"))["rooms"]
+        if any(f"meeting {meeting['id']} is held up" in text for it in listed for text in it["troubles"]):
+            break
+        try:
+            meeting |= await client.request("GET", *path, "meetings", meeting["id"])
+        except InputError as error:
+            if "there is no meeting" not in str(error):
+                raise
+            meeting["erasing"] = False
+    return meeting
 
 
 async def _require_an_id(client: Client, path: tuple[str, ...], action: str) -> None:
@@ -127,7 +148,9 @@ async def _change(client: Client, path: tuple[str, ...], arguments: argparse.Nam
     match arguments.action:
         case "open":
             if not (0 <= arguments.retain_days <= 36_500 and 0 < arguments.hours <= 24 * 366):
-                raise InputError("--retain-days must be from 0 to 36500, and --hours above 0 and at most a year")
+                raise InputError(
+                    "--retain-days must be above 0 and at most 36500, and --hours above 0 and at most a year"
+                )
             body = {"title": arguments.title, "retention_days": arguments.retain_days, "hours": arguments.hours}
             return await client.request("POST", *path[:-1], body=body)
         case "settle":

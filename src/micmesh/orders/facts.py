@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from micmesh.events import STREAM_ID
 
 ROOM = ""  # the document for what belongs to no meeting
+TOKENS = "tokens-"  # and one hex digit: the documents of the venue's tokens, which every room has
 
 Name: TypeAlias = Annotated[str, Meta(pattern=r"^[a-z0-9-]{0,40}\Z")]  # of a document, a giver, a fact, a label, a take
 Count: TypeAlias = Annotated[int, Meta(ge=0, lt=2**62)]
@@ -67,7 +68,7 @@ class Listen(_Order, frozen=True, tag=1):
     """An opening or an unmute."""
 
     label: Name
-    rank: Count  # above all that its giver knew in the room
+    rank: Count  # above all that its giver knew in the room; 0 if it only stands in for an order that was lost
     retention_s: Seconds | None  # of the meeting, from its close; None keeps it for ever
     for_s: Seconds | None  # what was left of the meeting's hours
     seal: bytes = b""  # shows a proxy that a proxy gave it
@@ -243,7 +244,10 @@ class Link(_Fact, frozen=True, tag=15):
 
 
 class Note(_Fact, frozen=True, tag=16):
-    """Text that only proxies can read or write: a title, a name, a code, a token. The last writer wins."""
+    """Text that only proxies can read or write: a title, a name, a code, a token.
+
+    The last writer wins. But those of version 0 are all kept, so that nothing can take their place.
+    """
 
     key: Annotated[str, Meta(max_length=64)]
     version: Count
@@ -251,7 +255,7 @@ class Note(_Fact, frozen=True, tag=16):
 
     @property
     def slot(self) -> Hashable:
-        return "note", self.key
+        return ("note", self.key) if self.version else self.id
 
     @property
     def precedence(self) -> int:

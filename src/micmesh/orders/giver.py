@@ -3,17 +3,21 @@
 import math
 import secrets
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import TypeVar
 
-from micmesh.orders.facts import Clock, Delete, Floor, Forget, Listen, Order, Placement, Stop, Why, bounded
+from micmesh.orders.doubts import kept_sound
+from micmesh.orders.facts import LAST, Clock, Delete, Floor, Forget, Listen, Order, Placement, Stop, Why, bounded
 from micmesh.orders.ledger import DRIFT, Ledger
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.takes import new_label
+from micmesh.orders.verdict import Verdicts
 
 T = TypeVar("T", bound=Order)
 
 _WORTH_S = 0.02  # by which a floor must rise to be written again
 _IN_A_TURN = 32  # meetings
+_REVIEWED = 4  # the last meetings, in which a person's order may have missed something
 
 
 class Giver:
@@ -26,7 +30,8 @@ class Giver:
     ) -> None:
         """`name` is new for each start."""
         self._ledger, self._name, self._date, self._sealed = ledger, name, date, sealed
-        self._count = self._placed_at_version = self._aged_at_version = 0
+        self._count = self._placed_at_version = self._aged_at_version = self._reconciled_at_version = 0
+        self._unreconciled: set[str] = set()  # meetings
         self._given: dict[str, list[Order]] = {}  # by each document whose clocks may need their floors
         self._wish: tuple[Listen | Stop, set[str]] | None = None  # a person's last, and the orders then known
         self._ageing: dict[str, None] = {}  # in turn: the meetings that time alone can change
@@ -55,7 +60,25 @@ class Giver:
     def delete(self, meeting: Meeting, why: Why = "deleted") -> Delete:
         if not all(map(meeting.closes_of, meeting.listens)):
             self.presume(meeting, closes=True)
+        self._ledger.add(*kept_sound(Verdicts(self._ledger), meeting, why))
         return self._give(Delete(*self._head(meeting.id), why))
+
+    def adopt(self, label: str) -> Listen:
+        """Gives a meeting to sound whose order every holder has lost. Its close has no floor, so a person decides."""
+        listen = self._give(Listen(*self._head(secrets.token_hex(4)), label, 0, None, None))
+        self.presume(self._ledger.meeting(listen.meeting), closes=True)
+        return listen
+
+    def recall(self) -> None:
+        """After a restart: takes up a person's last stop, if no gateway had it. Call it before any exchange."""
+        if (latest := self._ledger.latest) is not None:
+            meeting = self._ledger.meeting(latest.meeting)
+            is_taken = any(it.listen == latest.label and it.stop < LAST for it in meeting.all(Placement))
+            asked = (it for it in meeting.enders(latest) if not (it.is_presumed or is_taken))
+            self._wish = next(((it, self._known()) for it in asked), None)
+
+    def has_given(self, order: Order) -> bool:
+        return order.giver == self._name
 
     def place(self) -> None:
         """Writes its orders' floors on the clocks that it has learnt of. Call it after each merge."""
@@ -82,19 +105,27 @@ class Giver:
         ledger = self._ledger
         if self._wish:
             self._review(*self._wish)
-        for meeting in map(ledger.meeting, list(self._ageing)):
+        self._unreconciled.update(ledger.changed_since(self._reconciled_at_version))
+        self._reconciled_at_version = ledger.version
+        for meeting in map(ledger.meeting, sorted(self._unreconciled)):
             is_superseded = meeting.state != "closed" and ledger.latest and ledger.latest.meeting != meeting.id
             if is_superseded or (meeting.closes and not all(map(meeting.closes_of, meeting.listens))):
                 self.presume(meeting, closes=True)
+            if meeting.state == "closed":
+                self._unreconciled.discard(meeting.id)
 
     def _due(self, meeting: Meeting) -> list[Stop | Delete]:
         age_s = self._ledger.age_s
         if meeting.state != "closed":
-            over_s = max((age_s(it) - it.for_s for it in meeting.listens if it.for_s is not None), default=-math.inf)
+            over_s = max(
+                (age_s(it) * (1 - DRIFT) - it.for_s for it in meeting.listens if it.for_s is not None),
+                default=-math.inf,
+            )
             return (
                 [self._give(Stop(*self._head(meeting.id, self._date() - over_s), True), over_s)] if over_s >= 0 else []
             )
-        if all(any(age_s(close) > meeting.retention_s for close in meeting.closes_of(it)) for it in meeting.listens):
+        has_passed = partial(self._ledger.has_passed, meeting.retention_s)
+        if all(any(map(has_passed, meeting.closes_of(it))) for it in meeting.listens):
             return [self.delete(meeting, "expired")]
         return []
 
@@ -104,22 +135,34 @@ class Giver:
         It is given again if all that it missed is surely older. An order to listen that may have been overtaken stops.
         """
         ledger, own = self._ledger, self._ledger.meeting(wish.meeting)
-        others = next((ledger.meeting(it.meeting) for it in reversed(ledger.ranked) if it.meeting != own.id), own)
-        missed = [
-            it
-            for it in {*own.orders, *others.orders}
-            if isinstance(it, Listen | Stop) and it.giver != self._name and it.id not in known
-        ]
-        is_newest = all(ledger.age_s(it) > ledger.age_s(wish) * (1 + 2 * DRIFT) for it in missed)
+        orders = {it for id in (own.id, *self._last_meetings(_REVIEWED)) for it in ledger.meeting(id).orders}
+        missed = [it for it in orders if isinstance(it, Listen | Stop) and not (self.has_given(it) or it.id in known)]
+        older = {it for it in missed if ledger.has_passed(ledger.age_s(wish) * (1 + DRIFT), it)}
         if isinstance(wish, Stop):
-            if (live := ledger.live) and live in missed and is_newest:
-                self._give(Stop(*self._head(live.meeting), closes=False, is_presumed=True), ledger.age_s(wish))
+            self._stop_the_others(wish, older)
         elif any(it.listen == wish.label for it in own.all(Placement)) or own.state == "closed":
             self._wish = None
-        elif missed and is_newest and ledger.live != wish:
+        elif missed and older == {*missed} and ledger.live != wish:
             self.unmute(own)
-        elif missed and not is_newest and ledger.live == wish:
+        elif older != {*missed} and ledger.live == wish:
             self.presume(own, closes=False)
+        self._follow_the_clocks_of(wish, older)
+
+    def _stop_the_others(self, wish: Stop, older: set[Listen | Stop]) -> None:
+        """If the room was then listening for another meeting, that is withheld from the same moment."""
+        ledger = self._ledger
+        last = next((it for it in reversed(ledger.ranked) if it in older or it.meeting == wish.meeting), None)
+        if last and last.meeting != wish.meeting and older.isdisjoint(ledger.meeting(last.meeting).enders(last)):
+            id, name, number, _, date = self._head(last.meeting, wish.date)
+            seen = Meeting(id, [last]).seen
+            self._give(Stop(id, name, number, seen, date, closes=False, is_presumed=True), ledger.age_s(wish))
+            self._wish = None
+
+    def _follow_the_clocks_of(self, wish: Listen | Stop, older: set[Listen | Stop]) -> None:
+        for id in {it.meeting for it in older} if isinstance(wish, Listen) else ():
+            if wish not in self._given.setdefault(id, []):
+                self._given[id].append(wish)
+                self._place(wish, self._ledger.meeting(id).all(Clock))
 
     def _listen(
         self, id: str, retention_s: float | None, for_s: float | None, label: str = "", date: float | None = None
@@ -132,8 +175,15 @@ class Giver:
         return listen
 
     def _known(self) -> set[str]:
-        meetings = list(dict.fromkeys(it.meeting for it in reversed(self._ledger.ranked)))[:2]
-        return {it.id for id in meetings for it in self._ledger.meeting(id).orders}
+        return {it.id for id in self._last_meetings(_REVIEWED) for it in self._ledger.meeting(id).orders}
+
+    def _last_meetings(self, count: int) -> list[str]:
+        found = dict[str, None]()
+        for listen in reversed(self._ledger.ranked):
+            if len(found) == count and listen.meeting not in found:
+                break
+            found[listen.meeting] = None
+        return list(found)
 
     def _head(self, id: str, date: float | None = None) -> tuple[str, str, int, tuple[tuple[str, int], ...], float]:
         self._count += 1

@@ -5,14 +5,17 @@ the greater stands. Time in flight, on a disk or switched off is not counted, so
 """
 
 import math
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Mapping
+from itertools import islice
 from typing import TypeVar
 
 from msgspec import Struct
 
 from micmesh.orders.facts import (
     ROOM,
+    TOKENS,
     Clock,
     Fact,
     Horizon,
@@ -27,14 +30,15 @@ from micmesh.orders.facts import (
     Voice,
     as_it_travels,
 )
-from micmesh.orders.meeting import Meeting
+from micmesh.orders.meeting import NAME, Meeting
 from micmesh.orders.takes import label_of
 
 F = TypeVar("F", bound=OfATake)
 
 DRIFT = 100e-6  # of one steady clock against another, at most
 _FREE_RANKS = 2**20
-_MOST_VOICES = 4096  # and links, of one meeting: a stolen gateway can write any number
+_IN_STEP_S = 0.2  # two clocks of one family agree so well
+MOST_VOICES = 6000  # and links, of one meeting, so that its document fits one message
 _LEAP_S = 5.0
 
 
@@ -83,8 +87,8 @@ class Ledger:
     def ranked(self) -> list[Listen]:
         """The bound rises with each new one, so that a stolen gateway cannot write a rank that nobody can pass."""
         if self._ranked is None:
-            credible = (it for it in self.listens.values() if it.rank <= _FREE_RANKS + 2 * len(self.listens))
-            self._ranked = sorted(credible, key=lambda it: (it.rank, it.label))
+            credible = (it for it in self.listens.values() if 0 < it.rank <= _FREE_RANKS + 2 * len(self.listens))
+            self._ranked = sorted(credible, key=_rank)
         return self._ranked
 
     @property
@@ -118,14 +122,23 @@ class Ledger:
 
     def floor(self, order: Order, term: int) -> float:
         """On that term's clock, a place before which the order had not been given."""
-        return self._bound(self.meeting(order.meeting).floors(order), term, -math.inf)
+        return self._bound(self.meeting(order.meeting).floors(order), term, -1)
 
     def ceiling(self, order: Order, term: int) -> float:
-        return self._bound(self.meeting(order.meeting).ceilings(order), term, math.inf)
+        return self._bound(self.meeting(order.meeting).ceilings(order), term, 1)
 
     def age_s(self, fact: Fact) -> float:
         now_s = self.steady_s()
         return max(now_s - self._born_s.get(fact.id, now_s), 0.0)
+
+    def has_passed(self, seconds: float, since: Fact) -> bool:
+        """Surely, though the fastest holder's clock has done the counting."""
+        return self.age_s(since) * (1 - DRIFT) > seconds
+
+    def next_meetings(self, listen: Listen) -> Listen | None:
+        """The first order to listen that outranks this one, and is of another meeting."""
+        later = islice(self.ranked, bisect_right(self.ranked, (listen.rank, listen.label), key=_rank), None)
+        return next((it for it in later if it.meeting != listen.meeting), None) if listen.rank else None
 
     def add(self, *facts: Fact, age_s: float = 0.0) -> None:
         """This holder's own. They must be true, since nothing takes them back."""
@@ -149,7 +162,7 @@ class Ledger:
         held, news = self._facts.get(document.meeting, {}), dict[Hashable, Fact]()
         for fact in document.facts:
             known = news.get(fact.slot) or held.get(fact.slot)
-            if fact != known and fact.meeting == document.meeting and self._accepts(fact):
+            if fact != known and _belongs(fact, document.meeting) and self._accepts(fact):
                 joined = known.joined(fact) if known else fact  # type: ignore[arg-type]  # one slot, so one kind
                 news |= {} if joined == known else {fact.slot: joined}
         return news
@@ -173,23 +186,43 @@ class Ledger:
         if fact.is_timed:
             self._born_s[fact.id] = now_s
         if isinstance(fact, Listen):
-            self.listens[fact.label] = min(fact, self.listens.get(fact.label, fact), key=lambda it: it.id)
+            self.listens[fact.label] = max(
+                fact, self.listens.get(fact.label, fact), key=lambda it: (it.rank > 0, it.id)
+            )
             self._ranked = None
         elif isinstance(fact, Clock) and fact.in_step_with:
             self._in_step_with[fact.term] = fact.in_step_with
         elif isinstance(fact, OfATake):
             self._holders[fact.take].add(fact.meeting)
 
-    def _bound(self, by_term: Mapping[int, float], term: int, default: float) -> float:
+    def _bound(self, by_term: Mapping[int, float], term: int, side: int) -> float:
         if term in by_term:
             return by_term[term]
         family = self.family(term)
-        return next((by_term[it] for it in sorted(by_term) if self.family(it) == family), default)
+        lent = (by_term[it] + side * _IN_STEP_S for it in sorted(by_term) if self.family(it) == family)
+        return next(lent, side * math.inf)
+
+
+def _rank(listen: Listen) -> tuple[int, str]:
+    return listen.rank, listen.label
+
+
+def _belongs(fact: Fact, document: str) -> bool:
+    is_a_meetings = document != ROOM and not document.startswith(TOKENS)
+    return fact.meeting == document and (is_a_meetings or not isinstance(fact, Order))
+
+
+def _is_erased(key: str, meeting: Meeting) -> bool:
+    plan = key.removeprefix(NAME).partition("/")[0]
+    current = meeting.name_key(int(plan)) if plan.isascii() and plan.isdecimal() else key
+    return (len(key), key) < (len(current), current)
 
 
 def _worth_keeping(meeting: Meeting) -> Iterable[Fact]:
     """A deleted meeting has no text and no talkers, whoever still holds them."""
-    dropped: set[Fact] = {*meeting.all(Voice)[_MOST_VOICES:], *meeting.all(Link)[_MOST_VOICES:]}
+    dropped: set[Fact] = {*sorted(meeting.all(Voice), key=lambda it: (it.began_at, it.stream))[MOST_VOICES:]}
+    dropped.update(sorted(meeting.all(Link), key=lambda it: (-it.merge, it.plan, it.into))[MOST_VOICES:])
+    dropped.update(it for it in meeting.all(Note) if it.key.startswith(NAME) and _is_erased(it.key, meeting))
     if meeting.is_deleted:
         dropped.update(meeting.all(Voice), meeting.all(Link), meeting.all(Note))
     horizons = {it.take: it.until for it in meeting.all(Horizon)}

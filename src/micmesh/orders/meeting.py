@@ -2,14 +2,16 @@
 
 import hashlib
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from functools import cached_property
 from typing import Literal, TypeVar, cast
 
-from micmesh.orders.facts import Ceiling, Delete, Fact, Floor, Forget, Listen, Order, Stop
+from micmesh.orders.facts import Ceiling, Delete, Fact, Floor, Forget, Listen, Order, Stop, Suspect
 
 F = TypeVar("F", bound=Fact)
+
+NAME = "name/"
 
 
 class Meeting:
@@ -76,6 +78,16 @@ class Meeting:
 
     def moment_of(self, forget: Forget) -> Forget:
         return next((it for it in self.all(Forget) if it.id == forget.moment_of), forget)
+
+    def name_key(self, plan: int) -> str:
+        """Of the note that has that plan id's name. An erasure changes it, so that no holder brings the name back."""
+        return f"{NAME}{plan}/{self._erasures[plan]}"
+
+    @cached_property
+    def _erasures(self) -> Counter[int]:
+        return Counter(
+            [*(plan for it in self.all(Forget) for plan in it.plans), *(it.plan for it in self.all(Suspect))]
+        )
 
     def floors(self, order: Order) -> dict[int, float]:
         """By term."""

@@ -18,8 +18,8 @@ def expire(verdicts: Verdicts) -> None:
             meeting = ledger.meeting(extent.meeting)
             done = max((it.until for it in meeting.all(Horizon) if it.take == take), default=extent.first)
             marks = [it for it in meeting.all(Mark) if it.take == take]
-            until = max((it.until for it in marks if ledger.age_s(it) > retention_s), default=done)
-            if ledger.age_s(extent) > retention_s + AHEAD_S:
+            until = max((it.until for it in marks if ledger.has_passed(retention_s, it)), default=done)
+            if ledger.has_passed(retention_s + AHEAD_S, extent):
                 until = extent.last
             if until > done:
                 ledger.add(Horizon(extent.meeting, take, until))

@@ -10,11 +10,12 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from typing import Literal, NamedTuple, TypeAlias
 
 from micmesh.events import RATE_HZ, plan_id_of
 from micmesh.orders.facts import (
+    LAST,
     ROOM,
     Delete,
     Erase,
@@ -22,9 +23,11 @@ from micmesh.orders.facts import (
     Forget,
     Horizon,
     Listen,
+    Order,
     Placement,
     Release,
     Retention,
+    Stop,
     Suspect,
     Why,
     Withhold,
@@ -37,7 +40,7 @@ from micmesh.orders.takes import UNLABELLED, UNORDERED, label_of, take_of, term_
 FRAME_S = 1024 / RATE_HZ
 SLIVER_S = 1.0  # an order's floor and ceiling are so close unless something has failed
 BY_DATE = "date"  # as the cause of a `Release`: the meeting's dates were wrong
-_TOUCH_S = 1e-4  # a frame that reaches less far into a span has no sample in it
+TOUCH_S = 1e-4  # a frame that reaches less far into a span has no sample in it
 
 Kind: TypeAlias = Literal[
     "gone",
@@ -47,7 +50,8 @@ Kind: TypeAlias = Literal[
     "held",  # see `Withhold`
     "unseen",  # its meeting has been deleted, by an order that did not know of it
     "orphaned",  # nobody knows by which order it was recorded
-    "overdue",  # by the dates it has expired
+    "overdue",  # by the dates its meeting has expired
+    "outdated",  # by the dates it is older than the room's retention
 ]
 
 
@@ -91,34 +95,49 @@ class Piece:
         )
 
     @cached_property
+    def successor(self) -> Listen | None:
+        """The next meeting's order, into which the take may have run on, unless its gateway has said where it ends."""
+        has_ended = self.placement is not None and self.placement.stop < LAST
+        return self._ledger.next_meetings(self.listen) if self.listen and not has_ended else None
+
+    @cached_property
     def covers(self) -> list[Cover]:
         """What its meeting's orders withhold or destroy. An order that has no floor here may be from before all."""
         if self.listen is None:
             is_lost = self._label not in (UNLABELLED, UNORDERED)
             return [self._withheld("orphaned", ALWAYS, self._label)] * is_lost
         stops = self.meeting.enders(self.listen)
-        stopped = [self._withheld("stopped", (self._ledger.floor(it, self.term), math.inf), it.id) for it in stops]
+        ends: list[tuple[Order, float]] = [(it, self._ledger.floor(it, self.term)) for it in stops]
+        if self.successor and (resumed := self._ledger.floor(self.successor, self.term)) > -math.inf:
+            ends.append((self.successor, resumed))
+        stopped = [self._withheld("stopped", (floor, math.inf), order.id) for order, floor in ends]
         return [it for it in (*self._deleted(self.listen), *stopped, *self._forgotten(self.listen)) if it.places]
 
     @cached_property
     def overdue_after(self) -> float:
         """The date."""
-        if self.listen is None or any(it.cause == BY_DATE for it in self.meeting.all(Release)):
+        is_kept = any(it.cause == BY_DATE for it in self.meeting.all(Release))
+        if self.listen is None or is_kept or self.meeting.is_deleted:
             return math.inf
         return min((it.date for it in self.meeting.closes_of(self.listen)), default=math.inf) + self.meeting.retention_s
 
     def _deleted(self, listen: Listen) -> Iterator[Cover]:
-        """Sound from after the close may be the next meeting's, if the gateway missed both orders."""
         for delete in self.meeting.all(Delete):
-            stops = (
-                it for it in (*self.meeting.closes_of(listen), *self.meeting.enders(listen)) if delete.has_seen(it)
-            )
-            until = max((self._ledger.floor(it, self.term) for it in stops), default=-math.inf)
-            if self.placement and until < self.placement.stop < until + SLIVER_S:
-                until = self.placement.stop
             if delete.has_seen(listen):
+                until = self._surely_its_until([it for it in self.meeting.closes_of(listen) if delete.has_seen(it)])
                 yield Cover(Verdict("gone", delete.why), Moments([(self.span[0], min(until, self.span[1]))]))
             yield self._withheld("unseen", ALWAYS, delete.id, why=delete.why)
+
+    def _surely_its_until(self, closes: list[Stop]) -> float:
+        """Sound from after the first close may be the next meeting's, if the gateway missed both orders."""
+        floor, asked = partial(self._ledger.floor, term=self.term), [it for it in closes if not it.is_presumed]
+        until = min(map(floor, asked or closes), default=-math.inf)
+        if self.successor and (floor(self.successor) > -math.inf or not asked):
+            until = min(until, floor(self.successor))
+        mutes = (it for it in self.meeting.enders(self.listen) if not it.is_presumed) if self.listen else ()
+        until = max(until, min(map(floor, mutes), default=until))
+        is_a_sliver = self.placement and until < self.placement.stop < until + SLIVER_S
+        return self.placement.stop if self.placement and is_a_sliver else until
 
     def _forgotten(self, listen: Listen) -> Iterator[Cover]:
         for forget in self.meeting.all(Forget):
@@ -129,7 +148,7 @@ class Piece:
                     yield self._withheld("suspected", past, suspect.id, every_stream_of(suspect.plan))
 
     def _withheld(self, kind: Kind, span: Moment, cause: str, only: str = "", why: Why = "deleted") -> Cover:
-        reach = self.placement.reach - FRAME_S + _TOUCH_S if self.placement else math.inf
+        reach = self.placement.reach - FRAME_S + TOUCH_S if self.placement else math.inf
         places = Moments([(max(span[0], self.span[0]), min(span[1], self.span[1], reach))])
         return Cover(Verdict(kind, why), places - _released(self.meeting, self.take, cause), only, cause)
 
@@ -144,6 +163,12 @@ class Take:
         labels, stops = [label_of(take), *(label for _, label in later)], [*self._starts[1:], math.inf]
         self.pieces = [Piece(ledger, take, it, (a, b)) for it, a, b in zip(labels, self._starts, stops, strict=True)]
 
+    @property
+    def documents(self) -> set[str]:
+        """Those on which it depends."""
+        found = {*self._ledger.documents_of(self.id), self._ledger.document_for(self.id), self.pieces[0].meeting.id}
+        return found.union(it.successor.meeting for it in self.pieces if it.successor)
+
     @cached_property
     def extent(self) -> Moments:
         """Where the archive may have its frames."""
@@ -151,11 +176,16 @@ class Take:
         return Moments([(min(it.first for it in extents), max(it.last for it in extents))] if extents else ())
 
     @cached_property
+    def horizon(self) -> float:
+        """The room's retention has destroyed all before it."""
+        return max((it.until for it in self._ledger.of_take(self.id, Horizon)), default=-math.inf)
+
+    @cached_property
     def erased(self) -> list[Cover]:
         spans = defaultdict[tuple[Why, str], list[Moment]](list)
         for it in self._ledger.of_take(self.id, Erase):
             spans[it.why, it.only] += map(frames_touching, it.spans)
-        spans["expired", ""] += [(-math.inf, it.until) for it in self._ledger.of_take(self.id, Horizon)]
+        spans["expired", ""].append((-math.inf, self.horizon))
         return [Cover(Verdict("gone", why), Moments(its), only) for (why, only), its in spans.items() if its]
 
     @cached_property
@@ -175,6 +205,16 @@ class Take:
     def piece_at(self, at: float) -> Piece:
         return self.pieces[bisect_right(self._starts, at) - 1]
 
+    def pieces_in(self, first: float, last: float) -> list[Piece]:
+        return self.pieces[bisect_right(self._starts, first) - 1 : bisect_right(self._starts, last)]
+
+    @cached_property
+    def by_meeting(self) -> dict[str, list[Piece]]:
+        found = defaultdict[str, list[Piece]](list)
+        for piece in self.pieces:
+            found[piece.meeting.id].append(piece)
+        return found
+
     def left_of(self, cover: Cover) -> Moments:
         """Its places in which the archive may still have a frame."""
         gone = (span for it in self.gone if it.only in ("", cover.only) for span in it.places)
@@ -187,7 +227,7 @@ class Verdicts:
     def __init__(self, ledger: Ledger) -> None:
         self.ledger = ledger
         self._takes: dict[str, Take] = {}
-        self._version = ledger.version
+        self._version, self._listens = ledger.version, len(ledger.listens)
 
     def of(self, stream: str, captured_at: float, date: float = -math.inf, stored_at: float = 0.0) -> Verdict | None:
         """None if the frame is served. `date` is today's, and `stored_at` may show the frame to be newer."""
@@ -196,9 +236,16 @@ class Verdicts:
         covers = (*take.erased, *piece.covers, *(it for _, it in take.held))
         if verdicts := [it.verdict for it in covers if captured_at in it.places and it.is_for(stream)]:
             return min(verdicts, key=lambda it: (not it.is_gone, it.kind == "searched"))
-        if date > min(piece.overdue_after, max(captured_at + FRAME_S, stored_at) + self.retention_s):
-            return Verdict("overdue", "expired")
-        return None
+        if date > max(captured_at + FRAME_S, stored_at) + self.retention_s:
+            return Verdict("outdated", "expired")
+        return Verdict("overdue", "expired") if date > piece.overdue_after else None
+
+    def gone(self, stream: str, first: float = -math.inf, last: float = math.inf) -> list[tuple[float, float, Why]]:
+        """In order, the places from `first` to `last` in which that stream's frames are gone."""
+        take = self.take(take_of(stream))
+        covers = (*take.erased, *(it for piece in take.pieces_in(first, last) for it in piece.covers))
+        gone = (it for it in covers if it.verdict.is_gone and it.is_for(stream))
+        return sorted((*span, it.verdict.why) for it in gone for span in it.places & [(first, last + TOUCH_S)])
 
     def meeting_of(self, stream: str, captured_at: float) -> str:
         """Its id, or `ROOM` if the frame is of none that is known."""
@@ -225,27 +272,24 @@ class Verdicts:
         return [self.take(it) for it in sorted(placed)]
 
     def pieces_of(self, meeting: Meeting) -> list[tuple[Take, Piece]]:
-        return [(take, it) for take in self.takes_of(meeting) for it in take.pieces if it.meeting.id == meeting.id]
+        return [(take, it) for take in self.takes_of(meeting) for it in take.by_meeting.get(meeting.id, ())]
 
     def edition(self, meeting: Meeting) -> str:
-        """It changes when any of that meeting's stored sound is withheld, released or destroyed, and seldom else."""
+        """It changes when any of that meeting's stored sound is withheld, released or destroyed, but by a stop."""
         hidden = [
             (take.id, it.only, it.verdict.kind, places.spans)
             for take, piece in self.pieces_of(meeting)
             for it in (*take.erased, *piece.covers, *(cover for _, cover in take.held))
             if (places := it.places & [piece.span]) & take.extent
-            if it.verdict.kind != "stopped" or not _is_a_sliver(piece, places)
+            if it.verdict.kind != "stopped"
         ]
         return hashlib.blake2b(repr((meeting.is_deleted, sorted(hidden))).encode(), digest_size=8).hexdigest()
 
     def _forget_what_has_changed(self) -> None:
         ledger, changed = self.ledger, set(self.ledger.changed_since(self._version))
         self._version = ledger.version
-        self._takes = {
-            id: it
-            for id, it in self._takes.items()
-            if changed.isdisjoint({*ledger.documents_of(id), ledger.document_for(id), it.pieces[0].meeting.id})
-        }
+        is_reranked, self._listens = self._listens != len(ledger.listens), len(ledger.listens)
+        self._takes = {id: it for id, it in self._takes.items() if not is_reranked and changed.isdisjoint(it.documents)}
 
 
 def every_stream_of(plan_id: int) -> str:
@@ -254,17 +298,12 @@ def every_stream_of(plan_id: int) -> str:
 
 def frames_touching(span: Moment) -> Moment:
     """Where the frames begin that have a sample in that span."""
-    return span[0] - FRAME_S + _TOUCH_S, span[1]
+    return span[0] - FRAME_S + TOUCH_S, span[1]
 
 
 def touched_by(places: Moment) -> Moment:
     """The span of which `frames_touching` gives those places."""
-    return places[0] + FRAME_S - _TOUCH_S, places[1]
-
-
-def _is_a_sliver(piece: Piece, places: Moments) -> bool:
-    """Between a stop's floor and its gateway's word of where the sound ended."""
-    return piece.placement is not None and piece.placement.reach < places.spans[0][0] + SLIVER_S
+    return places[0] + FRAME_S - TOUCH_S, places[1]
 
 
 def _released(meeting: Meeting, take: str, cause: str) -> list[Moment]:

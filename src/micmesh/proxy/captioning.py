@@ -14,13 +14,14 @@ from typing import TypeAlias
 import msgspec
 
 from micmesh import vital
-from micmesh.archive.stores import Servers
-from micmesh.common import MALFORMED, InputError
+from micmesh.common import MALFORMED
 from micmesh.proxy.access_log import AccessLog
 from micmesh.proxy.attendee_process import AttendeeProcess
 from micmesh.proxy.caption_board import TICK_S, Caption, CaptionBoard
 from micmesh.proxy.caption_marks import CaptionMarks
-from micmesh.proxy.meetings import Meeting, Meetings
+from micmesh.proxy.meetings.hidden import hidden_in
+from micmesh.proxy.meetings.venue import Meetings
+from micmesh.proxy.meetings.view import MeetingView
 from micmesh.proxy.programs import Watchdog
 from micmesh.proxy.readers import Readers
 
@@ -29,7 +30,6 @@ _RESTART_AFTER_S = 5.0  # a recogniser that keeps failing must not keep a core b
 _LOADS_WITHIN_S = 300.0
 _STUCK_S = 15.0
 _HEALTHY_BEATS = 5  # after so many a recogniser has taken over from one that failed, even if nobody speaks
-_DELETIONS_EVERY_S = 2.0
 _HEARTBEAT_S = 2.0  # a browser cannot ping, so only a message shows a page that its connection lives
 
 # Takes a room, and how far each plan id's lines have come if it is to go on from there.
@@ -58,14 +58,9 @@ class Captioning:
         recogniser: Recogniser,
         attendees: AttendeeProcess,
         access_log: AccessLog,
-        archive: Servers,
-        is_in_effect: Callable[[Meeting], bool],
-        is_code_unsure: Callable[[Meeting], bool],
         marks_file: Path | None = None,
     ) -> None:
         self._marks = CaptionMarks(marks_file)
-        self._is_code_unsure = is_code_unsure
-        self._is_in_effect = is_in_effect
         self.rooms = {room: RoomCaptions() for room in rooms}
         for room in self.rooms.values():
             room.board.is_unsure = True
@@ -73,7 +68,6 @@ class Captioning:
         self._recogniser = recogniser
         self._attendees = attendees
         self._access_log = access_log
-        self._archive = archive
 
     def is_running(self, room: str) -> bool:
         return bool(self._meetings.current(room)) and time.monotonic() - self.rooms[room].read_at_s < _LINGER_S
@@ -83,7 +77,7 @@ class Captioning:
         return self.rooms[room].has_failed and self.is_running(room)
 
     async def run(self) -> None:
-        chores = [chore(room) for room in self.rooms for chore in (self._recognise_when_read, self._follow_deletions)]
+        chores = map(self._recognise_when_read, self.rooms)
         async with vital.alongside(self._attendees.run(), self._marks.keep_saving(), *chores):
             while True:
                 self._attendees.publish({room: await self._tick(room) for room in self.rooms})
@@ -114,29 +108,27 @@ class Captioning:
             room.read_at_s = time.monotonic()
         if meeting:
             self._log_attendees(room, meeting, attendees)
-        change = room.board.tick(meeting, room.has_failed, meeting is None or self._is_in_effect(meeting))
+        orders, liaison, _ = self._meetings.of(name)
+        room.board.hidden = hidden_in(orders, meeting) if meeting else ()
+        room.board.is_unsure = not liaison.has_read_the_archive
+        change = room.board.tick(meeting, room.has_failed, meeting is None or liaison.is_in_effect(meeting))
         if change or time.monotonic() - room.sent_at_s >= _HEARTBEAT_S:
             change, room.sent_at_s = change or b"{}", time.monotonic()
         snapshot = room.board.snapshot()
         await room.staff.send(change, snapshot)
-        return meeting.code if meeting else None, change, snapshot, bool(meeting and self._is_code_unsure(meeting))
+        return (
+            meeting.code if meeting else None,
+            change,
+            snapshot,
+            bool(meeting and not liaison.knows_the_code(meeting)),
+        )
 
-    def _log_attendees(self, room: RoomCaptions, meeting: Meeting, count: int) -> None:
+    def _log_attendees(self, room: RoomCaptions, meeting: MeetingView, count: int) -> None:
         """They have no names, so only their number is logged, each time that it has more than doubled."""
         logged_meeting, logged = room.logged_attendees
         if count > (2 * logged if logged_meeting == meeting.id else 0):
             room.logged_attendees = meeting.id, count
             self._access_log.write("attendees", "read captions", room=meeting.room, meeting=meeting.id, readers=count)
-
-    async def _follow_deletions(self, name: str) -> None:
-        """`micmesh archive delete` goes around the proxy, so the archive is asked."""
-        room = self.rooms[name]
-        while True:
-            if self._meetings.current(name):  # even with no reader, since a phone may come back with lines
-                with contextlib.suppress(InputError):  # while the archive is away, nothing is deleted from it
-                    room.board.tombstones = await self._archive.tombstones(name)
-                    room.board.is_unsure = False
-            await asyncio.sleep(_DELETIONS_EVERY_S)
 
     async def _recognise_when_read(self, room: str) -> None:
         while True:

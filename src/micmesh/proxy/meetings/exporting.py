@@ -7,11 +7,13 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from zipfile import ZipFile
 
+import msgspec
 from aiohttp import web
 
 from micmesh import vital
-from micmesh.proxy.deletion_watch import DeletionWatch
-from micmesh.proxy.meetings import Meeting
+from micmesh.archive.meeting_file import MeetingFile
+from micmesh.proxy.meetings.view import MeetingView
+from micmesh.proxy.meetings.watch import EditionWatch
 from micmesh.proxy.programs import MICMESH, job
 from micmesh.web.access import RefusalError
 
@@ -33,9 +35,7 @@ class Exporter:
         self._options = ["--transcript", *(["--recogniser", recogniser] if recogniser else [])]
         self._turn = asyncio.Lock()
 
-    async def send(
-        self, request: web.Request, meeting: Meeting, meeting_file: Path, watch: DeletionWatch
-    ) -> web.StreamResponse:
+    async def send(self, request: web.Request, meeting: MeetingView, watch: EditionWatch) -> web.StreamResponse:
         """Making and sending can take many minutes, so nothing more goes once the watch refuses it."""
         # `gate=off` keeps the 0.14% of a talker's own energy that the gate mutes. It is not the default since word
         # errors are then 27.8%, and not 26.9%. Ask for it to get the exact frames. See journal/gate.md.
@@ -46,7 +46,7 @@ class Exporter:
             try:
                 # Or an erased voice would stay on this disk.
                 async with vital.alongside(_keep_requiring(watch.require_allowed)):
-                    packed = await self._make(meeting, meeting_file, gate)
+                    packed = await self._make(meeting, gate)
                 await watch.look()
                 watch.require_allowed()
                 response = web.StreamResponse(headers={"Content-Disposition": f'attachment; filename="{packed.name}"'})
@@ -65,8 +65,15 @@ class Exporter:
                 shutil.rmtree(self._scratch, ignore_errors=True)
         return response
 
-    async def _make(self, meeting: Meeting, meeting_file: Path, gate: Sequence[str]) -> Path:
-        folder = self._scratch / f"meeting-{meeting.id}"
+    async def _make(self, meeting: MeetingView, gate: Sequence[str]) -> Path:
+        folder, meeting_file = self._scratch / f"meeting-{meeting.id}", self._scratch / "meeting.json"
+        numbers = {stream: str(number) for number, it in meeting.talkers.items() for stream in it.streams}
+        start, stop = meeting.span[0], None if meeting.state == "open" else meeting.span[1]
+        about = MeetingFile(meeting.room, meeting.id, start, stop, meeting.names, numbers, meeting.is_saving)
+        try:
+            meeting_file.write_bytes(msgspec.json.encode(about))
+        except OSError as error:
+            raise RefusalError(409, f"cannot export {meeting.title!r}: {error}") from None
         words = ["archive", "export", self._source, meeting.room, "--meeting", str(meeting_file), "--out", str(folder)]
         async with job([*MICMESH, *words, *gate, *self._options], self._secrets, _NICENESS, stderr=PIPE) as process:
             _, complaint = await process.communicate()

@@ -7,7 +7,7 @@ from dataclasses import replace
 from aiohttp import WSMsgType, web
 
 from micmesh.proxy.admission import ATTEMPT, Admission
-from micmesh.proxy.meeting_api import MeetingApi
+from micmesh.proxy.meetings.api import MeetingApi
 from micmesh.web.access import LAPSED, RefusalError
 from micmesh.web.server import accept_websocket
 
@@ -44,8 +44,8 @@ class MuteLine:
     async def _mute(self, request: web.Request) -> dict[str, object]:
         attempt = replace(request[ATTEMPT], route=_MUTE, meeting=None, is_logged=False)
         try:
-            attempt.meeting = (meeting := self._meeting_api.find(request)).id
-            await self._meeting_api.switch(meeting, "mute")
+            attempt.meeting = self._admission.meeting_of(attempt)
+            meeting = await self._meeting_api.switch(request, "mute")
         except RefusalError as refusal:
             self._admission.answered(attempt, refusal.status)
             return {"error": str(refusal)}

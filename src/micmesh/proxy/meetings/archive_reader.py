@@ -21,6 +21,8 @@ from micmesh.archive.moments import Speech, SpeechFinder
 from micmesh.archive.stores import Servers
 from micmesh.common import MALFORMED, RATE_HZ, InputError, Samples, to_pcm16
 from micmesh.events import Event, Frame, plan_id_of
+from micmesh.orders.takes import take_of, term_of_take
+from micmesh.orders.verdict import touched_by
 from micmesh.orphans import PARENT_PID, die_with_parent
 from micmesh.proxy import programs
 from micmesh.proxy.caption_board import Caption
@@ -35,34 +37,39 @@ _PEAK, _MOST_GAIN = 0.7, 100
 
 
 class _Job(Struct):
-    kind: _Kind
     urls: Sequence[str]
     recogniser: str | None
+    kind: _Kind
     room: str
+    meeting: str
     span: spans.Span
     streams: Sequence[str]
+    family: int | None = None  # of clocks, if only its takes are read
 
 
 class ArchiveReader:
     """Every method raises InputError if the archive cannot be read."""
 
     def __init__(self, urls: Sequence[str], token: str | None, recogniser: str | None) -> None:
-        self._urls = urls
+        self._job = partial(_Job, urls, recogniser)
         self._secrets = {_TOKEN: token} if token else {}
-        self._recogniser = recogniser
 
-    async def speech(self, room: str, span: spans.Span, streams: Sequence[str]) -> Speech:
-        output = b"".join([piece async for piece in self._run("speech", room, span, streams)])
+    async def speech(
+        self, room: str, meeting: str, span: spans.Span, streams: Sequence[str], family: int | None = None
+    ) -> Speech:
+        output = b"".join(
+            [piece async for piece in self._run(self._job("speech", room, meeting, span, streams, family))]
+        )
         return msgspec.json.decode(output, type=Speech)
 
-    async def clip(self, room: str, span: spans.Span, streams: Sequence[str]) -> bytes:
+    async def clip(self, room: str, meeting: str, span: spans.Span, streams: Sequence[str]) -> bytes:
         """These streams together, as a WAV file."""
-        return b"".join([piece async for piece in self._run("clip", room, span, streams)])
+        return b"".join([piece async for piece in self._run(self._job("clip", room, meeting, span, streams, None))])
 
-    async def transcribe(self, room: str, span: spans.Span, lines: list[Caption]) -> bool:
+    async def transcribe(self, room: str, meeting: str, span: spans.Span, lines: list[Caption]) -> bool:
         """Appends each phrase as soon as it is recognised. False if some sound is damaged, or on a silent server."""
         rest, has_all = b"", True
-        async for piece in self._run("transcript", room, span, ()):
+        async for piece in self._run(self._job("transcript", room, meeting, span, (), None)):
             *whole, rest = (rest + piece).split(b"\n")
             has_all &= _LACKING not in whole
             for line in whole:
@@ -70,13 +77,11 @@ class ArchiveReader:
                     lines.append(msgspec.json.decode(line, type=Caption))
         return has_all
 
-    async def _run(self, kind: _Kind, room: str, span: spans.Span, streams: Sequence[str]) -> AsyncIterator[bytes]:
-        job = msgspec.json.encode(_Job(kind, self._urls, self._recogniser, room, span, streams)).decode()
+    async def _run(self, job: _Job) -> AsyncIterator[bytes]:
+        command = [sys.executable, "-m", __name__, msgspec.json.encode(job).decode()]
         try:
             with TemporaryFile() as complaints:
-                async with programs.job(
-                    [sys.executable, "-m", __name__, job], self._secrets, _NICENESS[kind], stderr=complaints
-                ) as it:
+                async with programs.job(command, self._secrets, _NICENESS[job.kind], stderr=complaints) as it:
                     while it.stdout and (piece := await it.stdout.read(2**16)):
                         yield piece
                     if await it.wait():
@@ -87,22 +92,36 @@ class ArchiveReader:
             raise InputError(f"cannot start a process ({error})") from None
 
 
+async def find_speech(
+    servers: Servers, room: str, meeting: str, span: spans.Span, streams: Sequence[str], family: int | None = None
+) -> Speech:
+    """It reads all that is not gone, since it takes whatever it is not given for the talker's speech."""
+    servers.sight, servers.meeting = "all", meeting
+    finder, verdicts = SpeechFinder(), await servers.orders(room)
+
+    def is_wanted(stream: str) -> bool:
+        return family in (None, verdicts.ledger.family(term_of_take(take_of(stream))))
+
+    async for frame, _ in spans.frames_to_search(servers, room, span):
+        if is_wanted(frame.stream):
+            finder.receive(frame)
+    erased = [touched_by(it[:2]) for stream in filter(is_wanted, streams) for it in verdicts.gone(stream)]
+    return finder.speech_of_talker(streams, span.start, span.stop, await spans.talkers_of(servers, room, span), erased)
+
+
 def _servers(job: _Job) -> Servers:
     servers = Servers(job.urls, os.environ.get(_TOKEN))
-    servers.withholds = job.kind != "speech"  # a search takes whatever it is not given for the talker's speech
+    servers.meeting = job.meeting
     return servers
 
 
-async def _find_speech(job: _Job, frames: AsyncIterator[Frame]) -> None:
-    finder = SpeechFinder()
-    async for frame in frames:
-        finder.receive(frame)
-    talkers, tombstones = (
-        await spans.talkers_of(_servers(job), job.room, job.span),
-        await _servers(job).tombstones(job.room),
-    )
-    speech = finder.speech_of_talker(job.streams, job.span.start, job.span.stop, talkers, tombstones)
-    sys.stdout.buffer.write(msgspec.json.encode(speech))
+async def _work(job: _Job, missing: spans.Missing | None) -> None:
+    if job.kind == "speech":
+        speech = await find_speech(_servers(job), job.room, job.meeting, job.span, job.streams, job.family)
+        sys.stdout.buffer.write(msgspec.json.encode(speech))
+    else:
+        frames = (frame async for frame, _ in spans.frames_of(_servers(job), job.room, job.span, missing))
+        await (_transcribe if job.kind == "transcript" else _cut_clip)(job, frames)
 
 
 async def _transcribe(job: _Job, frames: AsyncIterator[Frame]) -> None:
@@ -145,11 +164,8 @@ async def _cut_clip(job: _Job, frames: AsyncIterator[Frame]) -> None:
 def _main(job: _Job) -> None:
     die_with_parent(int(os.environ[PARENT_PID]))
     missing = spans.Missing() if job.kind == "transcript" else None
-    read = spans.frames_to_search if job.kind == "speech" else partial(spans.frames_of, missing=missing)
-    saved = read(_servers(job), job.room, job.span)
-    work = {"speech": _find_speech, "transcript": _transcribe, "clip": _cut_clip}[job.kind]
     try:
-        asyncio.run(work(job, (frame async for frame, _ in saved)))
+        asyncio.run(_work(job, missing))
     except InputError as error:
         sys.exit(str(error))
     if missing and missing.is_fault:

@@ -1,0 +1,13 @@
+"""What the proxy tells `micmesh archive export` of a meeting."""
+
+from msgspec import Struct
+
+
+class MeetingFile(Struct):
+    room: str
+    id: str
+    start: float
+    stop: float | None  # None while it listens
+    names: dict[str, str]  # these two are by stream
+    numbers: dict[str, str]
+    is_saving: bool

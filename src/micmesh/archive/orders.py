@@ -1,0 +1,180 @@
+"""Keeps a ledger in step with the copy on each of a room's servers, and knows which disks have yet to be swept."""
+
+import hashlib
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from itertools import islice
+
+import msgspec
+
+from micmesh.archive.replica import Filed, Replica, View
+from micmesh.archive.segment import PAGE_S, Label
+from micmesh.common import MALFORMED
+from micmesh.orders.facts import Erase, Extent, Horizon
+from micmesh.orders.ledger import Document, Ledger
+from micmesh.orders.spans import Moment, Moments
+from micmesh.orders.takes import take_of
+from micmesh.orders.verdict import Verdicts, frames_touching
+
+_TRIES = 4  # to write a document that others are writing too
+_AGED_IN_TURN = 2  # documents, at each look
+_LAG_S, _LAG_SHARE = 5.0, 0.1  # by which the ages on a server may be behind, since it counts no time itself
+
+
+@dataclass
+class _Copy:
+    """What is known of one server's documents, since it last started."""
+
+    boot: str
+    index: dict[str, Filed] = field(default_factory=dict)
+    listed: int = 0  # the sequence up to which the index is whole
+    noticed: int = 0  # the ledger's version up to which its changes are in `due`
+    due: dict[str, None] = field(default_factory=dict)  # in order: documents that may differ from the ledger's
+    unread: set[str] = field(default_factory=set)  # those of them that the ledger may lack something of
+    unswept: set[str] = field(default_factory=set)  # and more, until they are next compared
+    given: dict[str, int] = field(default_factory=dict)  # by document: the ledger's version that it last took
+    turn: int = 0
+
+
+class StoredOrders:
+    """Several connections to one room may share it. Each coroutine gives False if its server stopped answering."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        self.ledger, self.verdicts = ledger, Verdicts(ledger)
+        self._erasures = 0
+        self._copies: dict[str, _Copy] = {}  # by the replica's name
+        self._gone: dict[str, tuple[bytes, Moments]] = {}  # by document: a digest of what is, and its places
+        self._gone_version = 0
+
+    @property
+    def erasures(self) -> int:
+        """Rises whenever more of the archive is gone."""
+        self._note_what_is_gone()
+        return self._erasures
+
+    def widen(self, label: Label) -> set[str]:
+        """Puts a segment within its takes' extents. Returns their documents, which must be stored before it is."""
+        ledger, first, documents = self.ledger, label.page * PAGE_S, set[str]()
+        for take in set(map(take_of, label.audible)):
+            extents = ledger.of_take(take, Extent)
+            holder = next((it.meeting for it in extents if it.first <= first and first + PAGE_S <= it.last), None)
+            if holder is None:
+                ledger.add(Extent(holder := ledger.document_for(take), take, first, first + PAGE_S))
+            documents.add(holder)
+        return documents
+
+    def has(self, replica: Replica, view: View, versions: Mapping[str, int]) -> bool:
+        """Whether that server has each document as it was at that version of the ledger, or later."""
+        copy = self._copy(replica, view)
+        return all(copy.given.get(id, 0) >= version or not self._lacks(copy, id) for id, version in versions.items())
+
+    def unswept(self, replica: Replica, view: View) -> dict[str, tuple[bytes, Moments]]:
+        """The documents for which that disk may still have sound that is gone."""
+        copy = self._copy(replica, view)
+        self._note_what_is_gone()
+        gone = {id: self._gone[id] for id in copy.unswept if id in self._gone}
+        unswept = {id: it for id, it in gone.items() if id not in copy.index or copy.index[id].swept != it[0]}
+        copy.unswept = set(unswept)
+        return unswept
+
+    async def read(self, replica: Replica, view: View) -> bool:
+        copy = self._copy(replica, view)
+        if copy.listed < view.orders_at and not await self._list(replica, copy):
+            return False
+        copy.listed = max(copy.listed, view.orders_at)
+        return await self._fetch(replica, copy)
+
+    async def write(self, replica: Replica, view: View, swept: dict[str, bytes] | None = None) -> bool:
+        """Gives the server what it lacks, and notes what its disk has been `swept` of. A full one may refuse."""
+        copy, ledger = self._copy(replica, view), self.ledger
+        copy.turn = copy.turn + _AGED_IN_TURN if copy.turn + _AGED_IN_TURN < len(ledger.changed) else 0
+        aged = [*islice(ledger.changed, copy.turn, copy.turn + _AGED_IN_TURN), *islice(reversed(ledger.changed), 1)]
+        for id in dict.fromkeys([*reversed(copy.due), *(swept or ()), *aged]):
+            if (is_taken := await self._write(replica, copy, id, (swept or {}).get(id))) is None:
+                return False
+            if not is_taken:
+                break
+        copy.due = {id: None for id in copy.due if self._lacks(copy, id)}
+        return True
+
+    async def _write(self, replica: Replica, copy: _Copy, id: str, swept: bytes | None) -> bool | None:
+        for _ in range(_TRIES):
+            if not await self._fetch(replica, copy):
+                return None
+            filed = copy.index.get(id, Filed())
+            new = Filed(filed.sequence, self.ledger.meeting(id).digest, self._age_s(id), swept or filed.swept)
+            is_behind = new.age_s > filed.age_s * (1 + _LAG_SHARE) + _LAG_S
+            if id not in self.ledger.changed or not (self._lacks(copy, id) or is_behind or new.swept != filed.swept):
+                return True
+            packed, version = msgspec.msgpack.encode(self.ledger.export(id)), self.ledger.version
+            if (sequence := await replica.put_orders(copy.boot, id, new, packed)) is None:
+                return None
+            if sequence:
+                copy.index[id] = max(new._replace(sequence=sequence), copy.index.get(id, new))
+                copy.given[id] = max(version, copy.given.get(id, 0))
+                return True
+            if not await self._list(replica, copy):
+                return None
+            if copy.index.get(id, Filed()).sequence == filed.sequence:  # so nobody else was quicker
+                break
+        return False
+
+    async def _list(self, replica: Replica, copy: _Copy) -> bool:
+        if (found := await replica.list_orders(copy.boot, copy.listed)) is None:
+            return False
+        for id, filed in sorted(found.items(), key=lambda it: it[1]):
+            if filed.sequence > copy.index.get(id, Filed()).sequence:
+                copy.index[id], copy.due[id] = filed, None
+                copy.unread.add(id)
+                copy.unswept.add(id)
+            copy.listed = max(copy.listed, filed.sequence)
+        return True
+
+    async def _fetch(self, replica: Replica, copy: _Copy) -> bool:
+        """One that is damaged counts as empty, so whoever has it writes it again."""
+        while copy.unread:
+            filed = copy.index[id := min(copy.unread)]
+            if filed.digest != self.ledger.meeting(id).digest or filed.age_s > self._age_s(id) + 1:
+                if (packed := await replica.get_orders(copy.boot, id)) is None:
+                    return False
+                try:
+                    self.ledger.merge(msgspec.msgpack.decode(packed, type=Document))
+                except MALFORMED:
+                    copy.index[id] = filed = filed._replace(digest=b"")
+            if copy.index[id] == filed:
+                copy.unread.discard(id)
+        return True
+
+    def _copy(self, replica: Replica, view: View) -> _Copy:
+        copy = self._copies.get(replica.name)
+        if copy is None or copy.boot != view.boot:
+            copy = self._copies[replica.name] = _Copy(view.boot)
+        changed, copy.noticed = self.ledger.changed_since(copy.noticed), self.ledger.version
+        copy.due |= dict.fromkeys(reversed(changed))
+        copy.unswept.update(changed)
+        return copy
+
+    def _lacks(self, copy: _Copy, id: str) -> bool:
+        return id in self.ledger.changed and copy.index.get(id, Filed()).digest != self.ledger.meeting(id).digest
+
+    def _age_s(self, id: str) -> float:
+        """Of its newest order, or else of its newest fact that has one."""
+        meeting = self.ledger.meeting(id)
+        return min(map(self.ledger.age_s, meeting.orders or (it for it in meeting.facts if it.is_timed)), default=0.0)
+
+    def _note_what_is_gone(self) -> None:
+        for id in self.ledger.changed_since(self._gone_version):
+            if gone := sorted((take, only, it.spans) for take, only, it in self._gone_by(id) if it):
+                digest = hashlib.blake2b(repr(gone).encode(), digest_size=8).digest()
+                self._erasures += self._gone.get(id, (b"",))[0] != digest
+                self._gone[id] = digest, Moments(span for *_, spans in gone for span in spans)
+        self._gone_version = self.ledger.version
+
+    def _gone_by(self, id: str) -> list[tuple[str, str, Moments]]:
+        """By take and streams, the places of the archive that this document's facts destroy."""
+        meeting, found = self.ledger.meeting(id), list[tuple[str, str, list[Moment]]]()
+        found += [(it.take, it.only, [*map(frames_touching, it.spans)]) for it in meeting.all(Erase)]
+        found += [(it.take, "", [(0.0, it.until)]) for it in meeting.all(Horizon)]
+        for take, piece in self.verdicts.pieces_of(meeting) if meeting.is_deleted else ():
+            found += [(take.id, "", it.places.spans) for it in piece.covers if it.verdict.is_gone]
+        return [(take, only, Moments(spans) & self.verdicts.take(take).extent) for take, only, spans in found]

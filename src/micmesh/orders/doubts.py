@@ -1,0 +1,90 @@
+"""Sound that stays withheld until a person decides, and the facts that carry out their decision."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import NamedTuple
+
+from micmesh.orders.facts import LAST, Erase, Fact, Placement, Release, Stop, Why, bounded
+from micmesh.orders.meeting import Meeting
+from micmesh.orders.spans import Moment, Moments
+from micmesh.orders.verdict import SLIVER_S, Cover, Piece, Take, Verdicts, touched_by
+
+_REASONS = {
+    "stopped": "may be from after a mute or a close that its gateway missed",
+    "unseen": "was not known of when the meeting was deleted, and may be another's",
+    "suspected": "may be an erased talker's, by its voice or since it is from a jam",
+    "voice": "may have an erased talker's voice",
+    "clock": "may be from after a mute or a close, since a clock has stood still",
+    "older": "was in doubt before the upgrade",
+}
+
+
+class Doubt(NamedTuple):
+    meeting: str
+    take: str
+    only: str  # as in `Erase`
+    places: Moment  # in which its frames begin
+    reason: str
+    causes: tuple[str, ...]
+    streams: tuple[str, ...] = ()  # that have sound in it, once the archive has been asked
+
+
+def candidates(verdicts: Verdicts, meeting: Meeting) -> list[Doubt]:
+    """Each is a doubt if the archive has sound in it. None reaches across an order."""
+    found = list[Doubt]()
+    for take, piece in verdicts.pieces_of(meeting):
+        by_streams = defaultdict[str, list[tuple[str, str, Moments]]](list)
+        for reason, cover in _doubtful(take, piece):
+            by_streams[cover.only].append((reason, cover.cause, take.left_of(cover) & [piece.span]))
+        for only, parts in sorted(by_streams.items()):
+            places = Moments(span for *_, its in parts for span in its) - _sliver(piece)
+            for span in (it for between in pairwise(_edges(verdicts, piece)) for it in places & [between]):
+                near = [(reason, cause) for reason, cause, its in parts if its.overlap(*span)]
+                found.append(Doubt(meeting.id, take.id, only, span, _REASONS[near[0][0]], tuple(it for _, it in near)))
+    return found
+
+
+def erasing(doubt: Doubt, why: Why = "deleted") -> Erase:
+    start, stop = touched_by(doubt.places)
+    return Erase(doubt.meeting, doubt.take, ((bounded(start), bounded(stop)),), doubt.only, why)
+
+
+def keeping(verdicts: Verdicts, doubt: Doubt) -> list[Fact]:
+    """What was said after the next meeting had been opened is that meeting's."""
+    ledger, places = verdicts.ledger, (bounded(doubt.places[0]), bounded(doubt.places[1]))
+    piece = verdicts.take(doubt.take).piece_at(places[0])
+    facts: list[Fact] = [Release(doubt.meeting, it, doubt.take, (places,)) for it in doubt.causes]
+    if (later := piece.successor) and -math.inf < (start := ledger.floor(later, piece.term)) <= places[0]:
+        facts.append(Placement(later.meeting, doubt.take, later.label, start, LAST, LAST))
+        stops = ledger.meeting(later.meeting).enders(later)
+        facts += [Release(later.meeting, it.id, doubt.take, (places,)) for it in stops]
+    return facts
+
+
+def kept_sound(verdicts: Verdicts, meeting: Meeting, why: Why) -> Iterator[Erase]:
+    """For a deletion, which by itself goes no further than the close: what a person has said to be the meeting's."""
+    pieces = verdicts.pieces_of(meeting)
+    causes = {it.id for it in meeting.all(Stop)}
+    for release in (it for it in meeting.all(Release) if it.cause in causes):
+        for span in Moments(release.spans) & (piece.span for take, piece in pieces if take.id == release.take):
+            yield erasing(Doubt(meeting.id, release.take, "", span, "", ()), why)
+
+
+def _doubtful(take: Take, piece: Piece) -> Iterator[tuple[str, Cover]]:
+    yield from ((it.verdict.kind, it) for it in piece.covers if it.verdict.kind in _REASONS)
+    yield from ((it.reason, cover) for it, cover in take.held)
+
+
+def _sliver(piece: Piece) -> list[Moment]:
+    """Between a stop's floor and where its gateway ended the sound. It is not worth a person's time."""
+    floors = (it.places.spans[0][0] for it in piece.covers if it.verdict.kind == "stopped")
+    floor = min(floors, default=math.inf)
+    return [(floor, piece.placement.stop)] if piece.placement and piece.placement.stop < floor + SLIVER_S else []
+
+
+def _edges(verdicts: Verdicts, piece: Piece) -> list[float]:
+    ledger = verdicts.ledger
+    orders = [*piece.meeting.orders, *(ledger.meeting(piece.successor.meeting).orders if piece.successor else ())]
+    return sorted({-math.inf, math.inf, *(ledger.floor(it, piece.term) for it in orders)})

@@ -1,0 +1,284 @@
+"""The endpoints that open, mute, find, erase and export meetings. docs/meetings.md describes them."""
+
+import asyncio
+import re
+import textwrap
+import unicodedata
+from datetime import datetime
+from typing import Annotated
+
+from aiohttp import web
+from msgspec import Meta, Struct
+
+from micmesh.common import InputError, printable
+from micmesh.orders.talkers import Talker
+from micmesh.outputs.desk import CHANNELS
+from micmesh.proxy.admission import ATTEMPT
+from micmesh.proxy.meetings.custodian import describe
+from micmesh.proxy.meetings.venue import Meetings
+from micmesh.proxy.meetings.view import MeetingView
+from micmesh.proxy.pages import link_and_qr, origin_of
+from micmesh.web.access import RefusalError
+from micmesh.web.server import json_response, read_json
+
+_HOUR_S = 3600
+_LAST_DATE = 2**36
+NO_RETENTION = (
+    "0 days could mean for ever, or not at all; to keep the meeting for good give 36500, "
+    "and to have it erased a quarter of an hour after its close give 0.01"
+)
+_SEARCHED_AT_ONCE = 100  # meetings; the rooms' frames get a turn in between
+
+
+class _Opening(Struct, forbid_unknown_fields=True):
+    title: Annotated[str, Meta(max_length=200)]
+    retention_days: Annotated[float, Meta(ge=0, le=36_500)]
+    hours: Annotated[float, Meta(gt=0, le=24 * 366)] = 12
+
+
+class _TalkerChange(Struct, forbid_unknown_fields=True):
+    name: Annotated[str, Meta(max_length=80)] | None = None
+    channel: Annotated[int, Meta(ge=1, le=CHANNELS)] | None = None
+    same_as: int | None = None  # the number of the talker whom this one becomes
+
+
+class _Verdict(Struct, forbid_unknown_fields=True):
+    erase: bool
+    doubts: list[str] = []  # by id
+
+
+class MeetingApi:
+    def __init__(self, meetings: Meetings, attendee_port: int) -> None:
+        self._meetings = meetings
+        self._attendee_port = attendee_port
+
+    def routes(self) -> list[web.RouteDef]:
+        meeting = "/v1/rooms/{room}/meetings/{meeting}"
+        return [
+            web.get("/v1/meetings", self._search),
+            web.post("/v1/rooms/{room}/meetings", self._open),
+            web.get(meeting, self._get),
+            web.delete(meeting, self._delete),
+            *(web.post(f"{meeting}/{action}", self._switch) for action in ("mute", "unmute", "close")),
+            web.post(f"{meeting}/settle", self._decide),
+            web.get(f"{meeting}/invitation", self._invitation),
+            web.post(f"{meeting}/invitation", self._invitation),
+            web.patch(f"{meeting}/talkers/{{talker}}", self._change_talker),
+            web.delete(f"{meeting}/talkers/{{talker}}", self._erase_talker),
+        ]
+
+    def describe(self, meeting: MeetingView) -> dict[str, object]:
+        room, liaison, custodian = self._meetings.of(meeting.room)
+        report = liaison.report_on(meeting := room.fresh(meeting))
+        shown = "id", "room", "title", "state", "opened_at", "closed_at", "retention_days", "expires_at"
+        return {
+            **{key: getattr(meeting, key) for key in shown},
+            "talkers": meeting.listed_talkers,
+            "confirmed": liaison.is_confirmed(meeting),
+            "nodes": report and report.nodes,
+            "unmuted_nodes": report.unmuted_nodes if report else {},
+            "erasing": custodian.is_erasing(meeting),
+            "doubt": custodian.doubt(meeting),
+            "doubts": {id: describe(it) for id, it in custodian.doubts.get(meeting.id, {}).items()},
+        }
+
+    def find(self, request: web.Request, *, or_being_erased: bool = False) -> MeetingView:
+        room, id = request.match_info["room"], request.match_info.get("meeting", "current")
+        return self._meetings.find(room, id, or_being_erased=or_being_erased)
+
+    async def find_afresh(self, request: web.Request) -> MeetingView:
+        """Another proxy may just have given an order."""
+        await self._meetings.of(request.match_info["room"]).liaison.catch_up()
+        return self.find(request)
+
+    async def switch(self, request: web.Request, action: str) -> MeetingView:
+        """A stop waits for nothing. It is given again unless the nodes bear out that they are stopped."""
+        room, liaison, _ = self._meetings.of(request.match_info["room"])
+        is_urgent = action != "unmute" and (current := room.current) is not None and current.state == "open"
+        meeting = self.find(request) if is_urgent else await self.find_afresh(request)
+        if meeting.state == "closed" and action != "close":
+            raise RefusalError(409, f"the meeting {meeting.title!r} has ended; open a new one")
+        if action == "unmute":
+            if meeting.state == "muted" or not room.seals.is_genuine(meeting.facts.listens[-1]):
+                room.giver.unmute(meeting.facts)
+        elif meeting.state == "open" or (meeting.state == "muted" and (action == "close" or not liaison.report)):
+            room.giver.stop(meeting.facts, closes=action == "close")
+        return await self._apply(meeting)
+
+    async def settle_for_reading(self, meeting: MeetingView) -> MeetingView:
+        """A reader follows the archive's copy of the orders, and is refused what it could give only in part."""
+        room, _, custodian = self._meetings.of(meeting.room)
+        try:
+            await custodian.share()
+            await custodian.carry_out(meeting.id)
+            await custodian.find_doubts(meeting.id)
+        except InputError as error:
+            is_erasing = custodian.is_erasing(meeting)
+            raise RefusalError(503, f"{'an erasure is noted, and waits: ' * is_erasing}{error}") from None
+        meeting = room.fresh(meeting)
+        if meeting.facts.is_deleted or custodian.is_overdue(meeting):
+            raise RefusalError(409, f"the meeting is withheld: {custodian.doubt(meeting) or 'it has expired'}")
+        if meeting.id in custodian.doubts:
+            doubt = custodian.doubt(meeting)
+            raise RefusalError(409, f"the meeting is withheld until `micmesh meeting settle` has decided this: {doubt}")
+        return meeting
+
+    async def _search(self, request: web.Request) -> web.StreamResponse:
+        grant, words = request[ATTEMPT].grant, _folded(request.query.get("q", "")).split()
+        rooms = (it.room for it in self._meetings if grant is None or grant.covers(it.room.name))
+        found = list[tuple[float, dict[str, object]]]()
+        for count, meeting in enumerate((it for room in rooms for it in room), 1):
+            if self._meetings.is_listed(meeting) and _matches(meeting, words):
+                found.append((meeting.opened_at, self.describe(meeting)))
+            if count % _SEARCHED_AT_ONCE == 0:
+                await asyncio.sleep(0)
+        return json_response({"meetings": [it for _, it in sorted(found, key=lambda it: -it[0])]})
+
+    async def _open(self, request: web.Request) -> web.StreamResponse:
+        room, liaison, _ = self._meetings.of(request.match_info["room"])
+        asked = await read_json(request, _Opening)
+        if not printable(asked.title):
+            raise RefusalError(400, "the title has nothing that can be shown")
+        if not asked.retention_days:
+            raise RefusalError(400, NO_RETENTION)
+        liaison.require_a_gateway()
+        await liaison.catch_up()
+        meeting = room.open(printable(asked.title), asked.retention_days, asked.hours * _HOUR_S)
+        request[ATTEMPT].meeting = meeting.id
+        return json_response(self.describe(await self._apply(meeting)), 201)
+
+    async def _get(self, request: web.Request) -> web.StreamResponse:
+        meeting = self.find(request, or_being_erased=True)
+        return json_response(self.describe(meeting) | {"erased": meeting.erased})
+
+    async def _switch(self, request: web.Request) -> web.StreamResponse:
+        return json_response(self.describe(await self.switch(request, request.rel_url.name)))
+
+    async def _change_talker(self, request: web.Request) -> web.StreamResponse:
+        change, meeting = await read_json(request, _TalkerChange), await self.find_afresh(request)
+        room, talker = self._meetings.of(meeting.room).room, talker_in(meeting, request)
+        if change.same_as is not None:
+            if (other := _talker(meeting, str(change.same_as))).erased_by or talker.erased_by:
+                raise RefusalError(409, "an erased talker cannot be merged; erase the other too")
+            if other is not talker:
+                room.merge(meeting, talker, other)
+            talker = _talker(meeting := room.fresh(meeting), other.streams[0])
+        if change.name is not None:
+            room.rename(meeting, talker, printable(change.name))
+        if change.channel is not None:
+            room.put_on_channel(meeting, talker, change.channel)
+        await self._pass_on(meeting)
+        return json_response(self.describe(meeting))
+
+    async def _erase_talker(self, request: web.Request) -> web.StreamResponse:
+        talker = talker_in(meeting := await self.find_afresh(request), request)
+        if (named := {*request.query.get("streams", "").split(",")} - {""}) and named.isdisjoint(talker.streams):
+            raise RefusalError(409, "nothing was done: none of the streams that are named is this talker's now")
+        self._meetings.of(meeting.room).room.erase(meeting, talker, {request.match_info["talker"], *named})
+        return await self._erase(meeting)
+
+    async def _delete(self, request: web.Request) -> web.StreamResponse:
+        if (meeting := await self.find_afresh(request)).state != "closed":
+            raise RefusalError(409, f"the meeting {meeting.title!r} is open; close it first")
+        self._meetings.of(meeting.room).room.delete(meeting)
+        return await self._erase(meeting)
+
+    async def _decide(self, request: web.Request) -> web.StreamResponse:
+        verdict, meeting = await read_json(request, _Verdict), await self.find_afresh(request)
+        room, _, custodian = self._meetings.of(meeting.room)
+        if not custodian.doubt(meeting):
+            raise RefusalError(409, "nothing of this meeting is in doubt")
+        doubts = custodian.doubts.get(meeting.id, {})
+        if not doubts.keys() >= {*verdict.doubts} or (verdict.erase and doubts and not verdict.doubts):
+            raise RefusalError(409, "nothing was done: name each doubt by an id that `micmesh meeting show` lists now")
+        for id in verdict.doubts or doubts:
+            room.settle(doubts[id], erases=verdict.erase)
+        if not doubts and verdict.erase:
+            room.delete(meeting, "expired")
+        elif not doubts:
+            custodian.keep_despite_the_dates(meeting)
+        return await self._erase(meeting, is_a_verdict=True)
+
+    async def _erase(self, meeting: MeetingView, *, is_a_verdict: bool = False) -> web.Response:
+        room, liaison, custodian = self._meetings.of(meeting.room)
+        await custodian.save()
+        is_told = await liaison.tell()  # at once, since the archive may make the rest wait
+        room.on_erasing()  # the gateway has been writing until now
+        try:
+            await custodian.share()
+            await custodian.carry_out(meeting.id)
+            await custodian.await_sweep(meeting)
+            await custodian.find_doubts(meeting.id)
+        except InputError as error:
+            await self._save(meeting)
+            raise RefusalError(503, f"an erasure is noted, and waits: {error}") from None
+        await self._pass_on(meeting)
+        if meeting.id in custodian.doubts and not is_a_verdict:
+            doubt, settle = custodian.doubt(meeting), f"micmesh meeting settle {meeting.room} --id {meeting.id}"
+            raise RefusalError(409, f"some is only withheld, until `{settle}` has decided this: {doubt}")
+        if meeting.is_saving and not is_told:
+            why = "the gateway does not answer, and may have sound that the archive lacks"
+            raise RefusalError(503, f"what the archive has is erased, and the rest will be: {why}")
+        more = {"erased": room.fresh(meeting).erased, "unswept_servers": custodian.unswept_servers}
+        return json_response(self.describe(meeting) | more, 202 if custodian.is_erasing(meeting) else 200)
+
+    async def _invitation(self, request: web.Request) -> web.StreamResponse:
+        if (meeting := await self.find_afresh(request)).state == "closed":
+            raise RefusalError(409, f"the meeting {meeting.title!r} has ended")
+        if request.method == "POST" or meeting.code is None:
+            (room := self._meetings.of(meeting.room).room).replace_code(meeting.id)
+            await self._pass_on(meeting := room.fresh(meeting))
+        site, code = origin_of(request).with_port(self._attendee_port), "-".join(textwrap.wrap(meeting.code or "", 3))
+        link = link_and_qr(site / "captions", room=meeting.room, token=code)
+        return json_response({**link, "site": str(site), "code": code})
+
+    async def _apply(self, meeting: MeetingView) -> MeetingView:
+        room, liaison, _ = self._meetings.of(meeting.room)
+        room.follow()
+        is_latest = room.latest is not None and room.latest.id == meeting.id
+        is_told = not is_latest or await liaison.tell_the_nodes()
+        await self._save(meeting := room.fresh(meeting))
+        if not is_told:
+            raise RefusalError(
+                503,
+                f"the meeting is now {meeting.state}, but the gateway of room {meeting.room!r} does not answer, so its "
+                "nodes do not know yet; they will be told as soon as it does",
+            )
+        return meeting
+
+    async def _pass_on(self, meeting: MeetingView) -> None:
+        """So that it outlasts this proxy, folder and all."""
+        await self._meetings.of(meeting.room).liaison.tell_all()
+        await self._save(meeting)
+
+    async def _save(self, meeting: MeetingView) -> None:
+        try:
+            await self._meetings.of(meeting.room).room.file.save()
+        except OSError as error:
+            raise RefusalError(503, f"it is done, but a restart of the proxy may undo it: {error}") from None
+
+
+def talker_in(meeting: MeetingView, request: web.Request) -> Talker:
+    return _talker(meeting, request.match_info["talker"])
+
+
+def _talker(meeting: MeetingView, key: str) -> Talker:
+    """By number, or by the id of one of their streams."""
+    for number, talker in meeting.talkers.items():
+        if key == str(number):
+            return talker
+    for talker in (it for it in meeting.talkers.values() if key in it.streams):
+        return talker
+    numbers = ", ".join(map(str, meeting.talkers)) or "none"
+    raise RefusalError(404, f"the meeting has no talker {key!r}; its talkers are {numbers}")
+
+
+def _matches(meeting: MeetingView, words: list[str]) -> bool:
+    day = datetime.fromtimestamp(min(max(meeting.opened_at, 0), _LAST_DATE)).date().isoformat()
+    text = " ".join([meeting.id, meeting.room, meeting.title, day, *(it.name for it in meeting.talkers.values())])
+    return all(word in _folded(text) for word in words)
+
+
+def _folded(text: str) -> str:
+    """With no capitals and no accents, as the pages search too."""
+    return re.sub("[\u0300-\u036f]", "", unicodedata.normalize("NFKD", text.casefold()))

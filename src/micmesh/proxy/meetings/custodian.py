@@ -1,0 +1,275 @@
+"""A proxy's care of one room's archive: it stores the orders there, searches, sweeps, and finds what is in doubt."""
+
+import asyncio
+import hashlib
+import logging
+import math
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+
+from micmesh import vital
+from micmesh.archive.spans import Span
+from micmesh.archive.stores import Servers
+from micmesh.common import InputError
+from micmesh.events import plan_id_of
+from micmesh.orders.doubts import Doubt, candidates
+from micmesh.orders.facts import ROOM, Delete, Extent, Forget, Release
+from micmesh.orders.ledger import DRIFT
+from micmesh.orders.takes import UNLABELLED, UNORDERED, label_of, take_of
+from micmesh.orders.verdict import BY_DATE, FRAME_S, TOUCH_S, every_stream_of, touched_by
+from micmesh.proxy.access_log import AccessLog
+from micmesh.proxy.meetings import search
+from micmesh.proxy.meetings.archive_reader import ArchiveReader
+from micmesh.proxy.meetings.liaison import Liaison
+from micmesh.proxy.meetings.view import MeetingView
+
+_STEP_S = 1.0
+_LOOK_EVERY_S = 2.0, 10.0  # while a meeting is open or no gateway answers, and otherwise
+_AGAIN_S = 10.0  # for a server that a sweep did not reach, and for sound that may yet turn up
+_SWEPT_WITHIN_S = 5.0  # after that, the answer to an erasure says that it is still under way
+_POLL_S = 0.04
+_PATIENCE_S = 300.0  # an erasure or an expiry that is held up for longer raises an alarm
+_LOST_AFTER_S = 60.0  # sound whose order no holder has shown by then gets a meeting of its own
+_IN_A_TURN = 32  # meetings
+_STREAMS_NAMED = 8
+
+_log = logging.getLogger(__name__)
+
+
+class Custodian:
+    def __init__(self, liaison: Liaison, archive: Servers, reader: ArchiveReader, access_log: AccessLog) -> None:
+        self.room = room = liaison.room
+        self.is_tried = False  # it has asked the archive, since it started
+        self.doubts = defaultdict[str, dict[str, Doubt]](dict)  # by meeting and id
+        self._liaison, self._archive, self._reader, self._access_log = liaison, archive, reader, access_log
+        self._shared_at = self._swept_at = self._noticed_at = -1  # versions of the ledger
+        self._watched: dict[str, None] = {}  # in turn: meetings in which sound may be withheld
+        self._overdue: set[str] = set()
+        self._turns: list[str] = []
+        self._searching = defaultdict[str, asyncio.Lock](asyncio.Lock)  # by meeting
+        self._waiting: dict[str, tuple[float, str]] = {}  # by meeting: since when its erasure has waited, and why
+        self._servers_ahead_s: float | None = None  # their date, of the steady clock
+        archive.hold(room.name, room.ledger)
+
+    @property
+    def is_shared(self) -> bool:
+        return self._shared_at >= self.room.hiding_at
+
+    @property
+    def unswept_servers(self) -> int:
+        """Those that were silent. The room's gateway sweeps them when they are back."""
+        return self._archive.unswept_servers[self.room.name]
+
+    def is_erasing(self, meeting: MeetingView) -> bool:
+        erasing_at = self.room.erasing_at.get(meeting.id, -1)
+        return erasing_at > self._swept_at or (erasing_at >= 0 and any(self._unsearched(meeting.id)))
+
+    def is_overdue(self, meeting: MeetingView) -> bool:
+        """By every date it has expired, so it is withheld until enough time has been counted."""
+        return min(self._dates) > self._expires_by_date(meeting)
+
+    def doubt(self, meeting: MeetingView) -> str | None:
+        if doubts := [*map(describe, self.doubts.get(meeting.id, {}).values())]:
+            return doubts[0] + f", and {len(doubts) - 1} more such" * (len(doubts) > 1)
+        counted_s = min(map(self.room.ledger.age_s, meeting.facts.closes), default=0.0)
+        is_far = counted_s < meeting.facts.retention_s * (1 - 2 * DRIFT) - _PATIENCE_S
+        if is_far and max(self._dates) > self._expires_by_date(meeting):
+            return "by the date it has expired, but no proxy or gateway has seen so much time pass"
+        return None
+
+    def troubles(self) -> Iterator[str]:
+        """What is neither erased nor let be, so that a person must look at it."""
+        for meeting in filter(None, map(self.room.view, sorted({*self.doubts, *self._overdue, *self._waiting}))):
+            since_s, why = self._waiting.get(meeting.id, (math.inf, ""))
+            if doubt := self.doubt(meeting):
+                yield f"meeting {meeting.id} awaits `micmesh meeting settle`: {doubt}"
+            elif time.monotonic() > since_s + _PATIENCE_S:
+                yield f"an erasure of meeting {meeting.id} is held up: {why}"
+
+    async def run(self) -> None:
+        async with vital.alongside(self._keep_sharing(), self._keep_sweeping(), self._keep_watching()):
+            while True:
+                self._follow_the_ages()
+                await self.save()
+                await asyncio.sleep(_STEP_S)
+
+    async def save(self) -> None:
+        try:
+            await self.room.file.save()
+        except OSError as error:
+            _log.error("cannot save a room's orders", extra={"room": self.room.name, "problem": str(error)})
+
+    async def share(self) -> None:
+        """Gives the archive all the orders, and takes all of its. Raises InputError."""
+        version = self.room.ledger.version
+        try:
+            await self._archive.share(self.room.name)
+        finally:
+            self.is_tried = True
+            self.room.follow()
+        self._shared_at, self._liaison.has_read_the_archive = max(self._shared_at, version), True
+
+    async def carry_out(self, id: str) -> None:
+        """Searches for the meeting's erased talkers, and shares the result. Raises InputError."""
+        async with self._searching[id]:
+            if not self.is_shared:
+                await self.share()
+            for forget in self._unsearched(id):
+                await self._require_saved(id, forget)
+                await search.search(self.room, self.room.ledger.meeting(id), forget, self._reader)
+                self.room.follow()
+                await self._liaison.catch_up()
+                await self.share()
+
+    async def find_doubts(self, id: str) -> bool:
+        """Asks the archive where there is withheld sound. Returns whether there could be any. Raises InputError."""
+        room, found = self.room, dict[str, Doubt]()
+        for forget in room.ledger.meeting(id).all(Forget):
+            search.suspect(room, id, forget, [])
+        room.follow()
+        for candidate in (possible := candidates(room.verdicts, room.ledger.meeting(id))):
+            if doubt := await self._with_sound(candidate):
+                found[hashlib.blake2b(repr(doubt[:4]).encode(), digest_size=4).hexdigest()] = doubt
+        self.doubts.pop(id, None)
+        self.doubts.update({id: found} if found else {})
+        return bool(possible)
+
+    async def await_sweep(self, meeting: MeetingView) -> None:
+        """Gives the sweep of a short meeting the time to finish."""
+        give_up_at_s = time.monotonic() + _SWEPT_WITHIN_S
+        while self.is_erasing(meeting) and time.monotonic() < give_up_at_s:
+            await asyncio.sleep(_POLL_S)
+
+    def keep_despite_the_dates(self, meeting: MeetingView) -> None:
+        self.room.ledger.add(Release(meeting.id, BY_DATE, UNLABELLED, ()))
+
+    @property
+    def _dates(self) -> list[float]:
+        return [time.time(), *(() if self._servers_ahead_s is None else [time.monotonic() + self._servers_ahead_s])]
+
+    def _expires_by_date(self, meeting: MeetingView) -> float:
+        facts = meeting.facts
+        if facts.is_deleted or any(it.cause == BY_DATE for it in facts.all(Release)):
+            return math.inf
+        closes = (min((it.date for it in facts.closes_of(listen)), default=math.inf) for listen in facts.listens)
+        return max(closes) + facts.retention_s
+
+    def _follow_the_ages(self) -> None:
+        room = self.room
+        for order in room.giver.follow_the_ages():
+            did = "expire" if isinstance(order, Delete) else "close"
+            self._access_log.write("proxy", did, room=room.name, meeting=order.meeting)
+        self._turns = self._turns or list(room.ledger.changed)
+        some, self._turns = self._turns[:_IN_A_TURN], self._turns[_IN_A_TURN:]
+        for meeting in filter(None, map(room.view, [*some, *self._overdue])):
+            (self._overdue.add if self.doubt(meeting) else self._overdue.discard)(meeting.id)
+        room.follow()
+
+    async def _keep_sharing(self) -> None:
+        looked_at_s = dated_at_s = -math.inf
+        while True:
+            is_calm = self._liaison.report is not None and not self.room.current
+            if self._shared_at < self.room.ledger.version or time.monotonic() > looked_at_s + _LOOK_EVERY_S[is_calm]:
+                with suppress(InputError):
+                    await self.share()
+                    self._follow_the_archive()
+                    looked_at_s = time.monotonic()
+                    if looked_at_s > dated_at_s + _AGAIN_S:
+                        told, dated_at_s = await self._archive.agreed_unix_s(self.room.name), looked_at_s
+                        self._servers_ahead_s = told and told - time.monotonic()
+            await asyncio.sleep(_STEP_S / 4)
+
+    def _follow_the_archive(self) -> None:
+        """With all that it knows."""
+        room, ledger = self.room, self.room.ledger
+        if self._liaison.report is None and self._liaison.is_tried:
+            room.giver.reconcile()
+            self._liaison.close_if_overdue()
+        for extent in ledger.meeting(ROOM).all(Extent):
+            label = label_of(extent.take)
+            if label not in (UNLABELLED, UNORDERED, *ledger.listens) and ledger.age_s(extent) > _LOST_AFTER_S:
+                room.giver.adopt(label)
+        room.follow()
+
+    async def _keep_sweeping(self) -> None:
+        room, again_at_s = self.room, math.inf
+        while True:
+            due = [id for id, version in room.erasing_at.items() if version > self._swept_at]
+            if due or time.monotonic() > again_at_s:
+                version = room.ledger.version
+                try:
+                    await self.share()
+                    await self._archive.sweep(room.name)
+                except InputError as error:
+                    self._wait(due, error)
+                    await asyncio.sleep(_STEP_S)
+                else:
+                    self._swept_at, again_at_s = (
+                        version,
+                        time.monotonic() + _AGAIN_S if self.unswept_servers else math.inf,
+                    )
+                    self._waiting = {id: it for id, it in self._waiting.items() if any(self._unsearched(id))}
+            await asyncio.sleep(_STEP_S / 4)
+
+    async def _keep_watching(self) -> None:
+        """A meeting is looked at when its facts change, and again while a keeper may yet hand over withheld sound."""
+        ledger, again_at_s, due = self.room.ledger, -math.inf, dict[str, None]()
+        while True:
+            due |= dict.fromkeys(it for it in ledger.changed_since(self._noticed_at) if ledger.meeting(it).listens)
+            self._noticed_at = ledger.version
+            if time.monotonic() > again_at_s:
+                again_at_s, due = time.monotonic() + _AGAIN_S, due | dict.fromkeys([*self._watched][:_IN_A_TURN])
+            for id in [*due][: 8 * _IN_A_TURN] if self.is_tried else ():
+                try:
+                    if any(self._unsearched(id)):
+                        await self.carry_out(id)
+                        self._waiting.pop(id, None)
+                    self._watched.pop(id, None)
+                    self._watched |= {id: None} if await self.find_doubts(id) else {}
+                    del due[id]
+                except InputError as error:
+                    self._wait([id] * any(self._unsearched(id)), error)
+                await asyncio.sleep(0)
+            await asyncio.sleep(_STEP_S)
+
+    def _wait(self, ids: list[str], error: InputError) -> None:
+        for id in ids:
+            _log.warning("an erasure must wait", extra={"meeting": id, "problem": str(error)})
+            self._waiting[id] = self._waiting.get(id, (time.monotonic(),))[0], str(error)
+
+    def _unsearched(self, id: str) -> Iterator[Forget]:
+        for forget in self.room.ledger.meeting(id).all(Forget):
+            if search.unsearched(self.room, self.room.ledger.meeting(id), forget):
+                yield forget
+
+    async def _require_saved(self, id: str, forget: Forget) -> None:
+        """A meeting that has once been saved is owed nothing, though a gateway whose nodes are off cannot tell."""
+        meeting = self.room.view(id)
+        if meeting is None or (meeting.state != "open" and not meeting.is_saving):
+            return
+        if not await self._liaison.tell() or (report := self._liaison.report) is None or not report.leads:
+            raise InputError("the gateway does not answer, and may have sound that the archive lacks")
+        if report.is_behind(report.now - self.room.ledger.age_s(meeting.facts.moment_of(forget))):
+            raise InputError("saving has yet to catch up")
+
+    async def _with_sound(self, doubt: Doubt) -> Doubt | None:
+        """Cut to the frames that the archive has, so that a verdict decides nothing that a person has not heard."""
+        heard = await self._archive.heard(self.room.name, *touched_by(doubt.places))
+        its = (stream for stream in sorted(heard) if take_of(stream) == doubt.take)
+        streams = tuple(it for it in its if doubt.only in ("", it, every_stream_of(plan_id_of(it))))
+        spans = [heard[it] for it in streams]
+        if not spans:
+            return None
+        first, last = min(it for it, _ in spans) - TOUCH_S, max(it for _, it in spans) - FRAME_S + TOUCH_S
+        places = max(first, doubt.places[0]), min(last, doubt.places[1])
+        return doubt._replace(places=places, streams=streams) if places[0] < places[1] else None
+
+
+def describe(doubt: Doubt) -> str:
+    listed, span = ", ".join(doubt.streams[:_STREAMS_NAMED]), Span(doubt.places[0], doubt.places[1] + FRAME_S)
+    more = f" and {len(doubt.streams) - _STREAMS_NAMED} more" * (len(doubt.streams) > _STREAMS_NAMED)
+    if doubt.only:
+        return f"stream {listed}{more} from {span} {doubt.reason}"
+    return f"sound from {span} {doubt.reason} (in {listed}{more})"

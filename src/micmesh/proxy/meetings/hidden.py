@@ -1,0 +1,49 @@
+"""Which words must not be shown. A caption names only its talker and its time, so here all takes count as one."""
+
+import math
+from typing import NamedTuple
+
+from micmesh.events import plan_id_of
+from micmesh.orders.facts import Forget
+from micmesh.orders.verdict import SLIVER_S, Cover, Piece, Take, touched_by
+from micmesh.proxy.meetings.room import Room
+from micmesh.proxy.meetings.view import MeetingView
+
+
+class Hidden(NamedTuple):
+    plan: int  # -1 for everybody
+    start: float
+    stop: float
+
+
+def hidden_in(room: Room, meeting: MeetingView) -> list[Hidden]:
+    """An erased talker's own words go at once, and the others' when the search has found that they overlap."""
+    found, pieces = set[Hidden](), room.verdicts.pieces_of(meeting.facts)
+    newest_term = max((piece.term for _, piece in pieces), default=0)
+    for take, piece in pieces:
+        for cover in (*take.erased, *piece.covers, *(it for _, it in take.held)):
+            if cover.verdict.kind != "searched" and _counts(room, take, piece, cover, newest_term):
+                spans = map(
+                    touched_by, cover.places & [(piece.span[0], min(piece.span[1], _resumed(room, piece, cover)))]
+                )
+                found.update(Hidden(plan_id_of(cover.only), *it) for it in spans)
+    for forget in meeting.facts.all(Forget):
+        found.update(Hidden(plan, 0.0, meeting.erased_until(forget)) for plan in forget.plans)
+    return sorted(found)
+
+
+def _counts(room: Room, take: Take, piece: Piece, cover: Cover, newest_term: int) -> bool:
+    """A line is withdrawn for good. So a stop counts only if its gateway seems to have missed it."""
+    if cover.verdict.kind != "stopped":
+        return True
+    is_recent = any(it.id == cover.cause and room.ledger.age_s(it) < SLIVER_S for it in piece.meeting.orders)
+    is_placed = cover.places.spans[0][0] > -math.inf
+    return is_placed and not is_recent and (piece.term == newest_term or bool(take.left_of(cover)))
+
+
+def _resumed(room: Room, piece: Piece, cover: Cover) -> float:
+    """Another take has the words from the next unmute on."""
+    if cover.verdict.kind != "stopped":
+        return math.inf
+    floors = (room.ledger.floor(it, piece.term) for it in piece.meeting.listens)
+    return min((it for it in floors if it > cover.places.spans[0][0]), default=math.inf)

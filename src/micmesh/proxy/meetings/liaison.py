@@ -1,0 +1,246 @@
+"""Keeps a room's ledger in step with each of its gateways', and knows what the room is really doing."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from msgspec.structs import replace
+
+from micmesh import vital
+from micmesh.orders.exchange import Peer, Reply
+from micmesh.orders.facts import LAST, Placement
+from micmesh.orders.ledger import DRIFT
+from micmesh.orders.takes import term_of_take
+from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.meetings.room import Room
+from micmesh.proxy.meetings.view import CONFIRMED, SAVED, MeetingView
+from micmesh.web.status import ListeningReport, Telling
+
+CONFIRM_WITHIN_S = 0.7  # after that, the answer to a mute names the nodes that have not confirmed it
+_CONFIRM_EVERY_S = 0.04
+_TELL_EVERY_S = 1.0
+_TELL_AGAIN_S = 0.25
+_CUT_AFTER_S = 0.4  # a gateway that has not taken a stop by then may have missed it
+_ROUNDS = 8  # of one telling
+_CHECK_WITHIN_S = 30.0  # after that, an open meeting goes on without the archive's word
+_SAVED_WITHIN_S = 5.0
+_CREDIT, _CREDIT_PER_S = 500_000, 20.0  # new facts from a room's gateways: a stolen one must not fill the memory
+_HOURS_SLACK_S = 60.0
+
+
+@dataclass
+class _Gateway:
+    peer: Peer
+    report: ListeningReport | None = None  # its last
+    ahead_s: float = 0.0  # its clock is at least this far ahead of the steady one
+    is_in_touch: bool = False  # it answered the last request
+    is_tried: bool = False
+    told_at: int = -1  # it has had all of the ledger as of this version
+
+
+class Liaison:
+    def __init__(self, room: Room, gateways: Gateways) -> None:
+        self.room = room
+        self.has_read_the_archive = False
+        self.has_heard = False  # it has been in step with a gateway, since it started
+        self._gateways = gateways
+        places = len(gateways.terms(room.name)) if room.name in gateways else 0
+        self._each = [_Gateway(Peer(room.ledger)) for _ in range(places)]
+        self._started_at_s = self._credited_at_s = time.monotonic()
+        self._credit = float(_CREDIT)
+        self._first_code = room.current.code if room.current else None
+
+    @property
+    def is_tried(self) -> bool:
+        return all(it.is_tried for it in self._each)
+
+    @property
+    def report(self) -> ListeningReport | None:
+        """The leader's, or a standby's in place of a silent leader. None if neither answers."""
+        in_turn = sorted(self._each, key=lambda it: it is not self._leader)
+        return next((it.report for it in in_turn if it.is_in_touch), None)
+
+    @property
+    def ahead_s(self) -> float | None:
+        """The room's clock, of this machine's date. None until a gateway that leads has answered."""
+        leader = self._leader
+        is_known = leader and leader.report and leader.report.leads
+        return leader.ahead_s + time.monotonic() - time.time() if leader and is_known else None
+
+    def require_a_gateway(self) -> None:
+        """Raises RefusalError if only the folder has this room."""
+        self._gateways.url(self.room.name)
+
+    def report_on(self, meeting: MeetingView) -> ListeningReport | None:
+        """The last of a gateway that holds the meeting's last order."""
+        report = self.report or (self._leader.report if self._leader else None)
+        is_held = report and (report.label, report.is_stopped) == (meeting.label, meeting.state != "open")
+        return report if is_held else None
+
+    def is_in_effect(self, meeting: MeetingView) -> bool:
+        """Whether a gateway answers and holds the meeting's last order, and every node has confirmed a stop."""
+        return self.report is not None and (report := self.report_on(meeting)) is not None and report.is_confirmed
+
+    def is_confirmed(self, meeting: MeetingView) -> bool:
+        """As `is_in_effect`, but what the nodes have confirmed stands while no gateway answers."""
+        if meeting.state == "open" or (latest := self.room.ledger.latest) is None or latest.meeting != meeting.id:
+            return True
+        report = self.report_on(meeting)
+        return CONFIRMED + meeting.label in meeting.notes and not (report and report.unmuted_nodes)
+
+    def knows_the_code(self, meeting: MeetingView) -> bool:
+        """One from the folder may have been replaced, for all but the room's gateways know."""
+        return meeting.code != self._first_code or (self.has_heard and self.is_tried)
+
+    def awaits_the_nodes(self, meeting: MeetingView) -> bool:
+        """Whether a microphone may still be on, though the meeting was stopped more than a moment ago."""
+        ages_s = map(self.room.ledger.age_s, meeting.facts.enders(meeting.facts.listens[-1]))
+        return max(ages_s, default=0) > CONFIRM_WITHIN_S and not self.is_in_effect(meeting)
+
+    async def run(self) -> None:
+        async with vital.alongside(*map(self._keep_telling, range(len(self._each)))):
+            await asyncio.Future()
+
+    async def tell(self) -> bool:
+        """Whether the gateway that leads now has all the orders, and this proxy all of its."""
+        return self._leader is not None and await self._tell(self._gateways.leader(self.room.name))
+
+    async def tell_all(self) -> None:
+        await asyncio.gather(*map(self._tell, range(len(self._each))))
+
+    async def catch_up(self) -> None:
+        """Another proxy may just have given an order."""
+        if self._leader and self._leader.is_in_touch:
+            await self.tell()
+
+    async def tell_the_nodes(self) -> bool:
+        """As `tell`, but a standby may stand in, and after a stop the nodes get a moment to confirm."""
+        give_up_at_s = time.monotonic() + CONFIRM_WITHIN_S
+        while await self.tell() or await self._tell_a_standby():
+            if not (self.report and self.report.unmuted_nodes) or time.monotonic() > give_up_at_s:
+                return True
+            await asyncio.sleep(_CONFIRM_EVERY_S)
+        return False
+
+    async def brief(self, *, is_shared: bool) -> bool:
+        """Whether a client that has connected may be served. The gateway may just have started with an empty disk.
+
+        So it is told again, unless the archive `is_shared` all that it needs and nothing recent is to be withheld.
+        """
+        room, latest = self.room, self.room.latest
+        is_plain = latest is None or (len(latest.facts.orders) == 1 and not room.erasing_at)
+        return (is_plain and (is_shared or not room.hiding_at)) or await self.tell()
+
+    async def await_saving(self, meeting: MeetingView) -> None:
+        """Gives the last sound of a meeting that has just stopped a moment to reach the archive."""
+        give_up_at_s = time.monotonic() + _SAVED_WITHIN_S
+        while self.room.fresh(meeting).is_saving and time.monotonic() < give_up_at_s:
+            await asyncio.sleep(_CONFIRM_EVERY_S)
+
+    @property
+    def _leader(self) -> _Gateway | None:
+        return self._each[self._gateways.leader(self.room.name)] if self._each else None
+
+    async def _keep_telling(self, at: int) -> None:
+        while True:
+            is_settled = await self._tell(at) and self._each[at] is self._leader
+            await asyncio.sleep(_TELL_EVERY_S if is_settled and self.report and self.report.leads else _TELL_AGAIN_S)
+
+    async def _tell_a_standby(self) -> bool:
+        return any([await self._tell(at) for at in self._gateways.standbys(self.room.name)] if self._each else ())
+
+    async def _tell(self, at: int) -> bool:
+        """The leader's clients may still get frames while the proxy's requests do not get through. So they are cut."""
+        gateway, name, wanted_at = self._each[at], self.room.name, self.room.ledger.version
+        is_urgent = gateway is self._leader and gateway.told_at < self.room.hiding_at > 0
+        cut: Callable[[], None] = partial(self._gateways.cut_clients, name) if is_urgent else lambda: None
+        cutting = asyncio.get_running_loop().call_later(_CUT_AFTER_S, cut)
+        try:
+            for _ in range(_ROUNDS):
+                vouched = self._vouched(gateway)
+                if not await self._exchange(at, vouched):
+                    break
+                if gateway.told_at >= wanted_at and gateway.peer.is_in_step and vouched == self._vouched(gateway):
+                    return True
+        finally:
+            cutting.cancel()
+            gateway.is_tried = True
+        if gateway.told_at < wanted_at:
+            cut()
+        return gateway.is_in_touch and gateway.told_at >= wanted_at
+
+    async def _exchange(self, at: int, live: str) -> bool:
+        gateway, room = self._each[at], self.room
+        offer, receipt = gateway.peer.offer()
+        telling = Telling(offer, live, time.monotonic() + gateway.ahead_s if gateway.report else 0.0)
+        report = await self._gateways.ask("PUT", room.name, "orders", ListeningReport, telling, at)
+        gateway.is_in_touch = report is not None and report.orders is not None
+        if report is None or report.orders is None:
+            return False
+        is_same = gateway.report is not None and gateway.report.boot == report.boot
+        gateway.report, gateway.ahead_s = replace(report, orders=None), report.now - time.monotonic()
+        gateway.told_at = gateway.told_at if is_same else -1
+        self._take(gateway, report.orders, receipt)
+        if gateway.peer.is_in_step:
+            gateway.told_at, self.has_heard = room.ledger.version, True
+            self._follow(gateway.report)
+        room.follow()
+        return True
+
+    def _take(self, gateway: _Gateway, reply: Reply, receipt: dict[str, bytes]) -> None:
+        now_s, ledger = time.monotonic(), self.room.ledger
+        self._credit = min(self._credit + (now_s - self._credited_at_s) * _CREDIT_PER_S, _CREDIT)
+        self._credited_at_s, ids = now_s, {it.meeting for it in reply.documents}
+        before = sum(len(ledger.meeting(it).facts) for it in ids)
+        gateway.peer.take(reply if self._credit > 0 else replace(reply, index={}, documents=()), receipt)
+        self._credit -= sum(len(ledger.meeting(it).facts) for it in ids) - before
+
+    def _follow(self, report: ListeningReport) -> None:
+        """With all that the gateway knows."""
+        room = self.room
+        if self.has_read_the_archive or time.monotonic() > self._started_at_s + _TELL_EVERY_S:
+            room.giver.reconcile()
+        if (live := room.ledger.live) and not room.seals.is_genuine(live):
+            room.giver.presume(room.ledger.meeting(live.meeting), closes=False)
+        self.close_if_overdue(report.now)
+        if report is self.report and (latest := room.latest) and latest.state != "open" and self.is_in_effect(latest):
+            room.notes.keep(latest.id, CONFIRMED + latest.label)
+        if report.leads:
+            room.assign_channels(report.live_streams)
+            self._follow_saving(report)
+
+    def close_if_overdue(self, room_date: float | None = None) -> None:
+        """Its hours may have passed while every holder was off. Dates only stop the room, and must all agree."""
+        room, meeting = self.room, self.room.current
+        if meeting is None or (last := meeting.facts.listens[-1]).for_s is None or room.giver.has_given(last):
+            return
+        placed = [it.start for it in meeting.facts.all(Placement) if it.listen == last.label]
+        passed_s = [time.time() - last.date, *([room_date - min(placed)] if room_date and placed else ())]
+        if min(passed_s) > last.for_s * (1 + 2 * DRIFT) + _HOURS_SLACK_S:
+            room.giver.presume(meeting.facts, closes=True, date=last.date + last.for_s)
+
+    def _follow_saving(self, report: ListeningReport) -> None:
+        room = self.room
+        for meeting in filter(None, map(room.view, sorted(room.unsaved))):
+            if meeting.is_saving and report.has_saved(self._stop_by(report, meeting)):
+                room.notes.keep(meeting.id, SAVED + meeting.label)
+            if not meeting.is_saving:
+                room.unsaved.discard(meeting.id)
+
+    def _stop_by(self, report: ListeningReport, meeting: MeetingView) -> float:
+        """Where the meeting's sound ends on that gateway's clock, at the latest."""
+        own = (it for it in meeting.facts.all(Placement) if term_of_take(it.take) == report.term)
+        stops = meeting.facts.enders(meeting.facts.listens[-1])
+        by_age = report.now - max(map(self.room.ledger.age_s, stops), default=0.0)
+        return next((it.stop for it in own if it.listen == meeting.label and it.stop < LAST), by_age)
+
+    def _vouched(self, gateway: _Gateway) -> str:
+        """An order that it did not give itself may have been ended, for all but the archive knows."""
+        live = self.room.ledger.live
+        if live is None or gateway.report is None or not self.room.seals.is_genuine(live):
+            return ""
+        is_checked = self.has_read_the_archive or time.monotonic() > self._started_at_s + _CHECK_WITHIN_S
+        is_followed = gateway.told_at >= 0
+        return live.label if is_followed and (is_checked or self.room.giver.has_given(live)) else ""

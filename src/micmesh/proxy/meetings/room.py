@@ -1,0 +1,154 @@
+"""One room's orders at a proxy. Each is given in memory at once, so that a mute never waits for a disk."""
+
+import secrets
+import time
+from collections.abc import Callable, Collection, Iterator
+from pathlib import Path
+
+from micmesh.devices.ledger_file import LedgerFile
+from micmesh.events import plan_id_of
+from micmesh.orders import doubts
+from micmesh.orders.facts import ROOM, Delete, Erase, Forget, Link, Stop, Suspect, Why, Withhold
+from micmesh.orders.giver import Giver
+from micmesh.orders.ledger import Ledger
+from micmesh.orders.talkers import Talker, renumbered
+from micmesh.orders.verdict import Verdicts
+from micmesh.outputs.desk import CHANNELS
+from micmesh.proxy.meetings.notes import Notes, Seals
+from micmesh.proxy.meetings.view import CHANNEL, CODE, DAY_S, TITLE, MeetingView
+from micmesh.web.access import RefusalError
+
+_CODE_LETTERS = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"  # Crockford's: none is taken for another
+
+
+class Room:
+    def __init__(self, name: str, path: Path, seals: Seals) -> None:
+        """Raises InputError if the file is damaged."""
+        self.name, self.seals, self.notes = name, seals, Notes(seals)
+        self.ledger = self.notes.ledger = Ledger(lambda: time.monotonic(), self.notes.accepts)
+        self.file = LedgerFile(path, self.ledger)
+        self.verdicts = Verdicts(self.ledger)
+        self.giver = Giver(self.ledger, secrets.token_hex(4), lambda: time.time(), seals.sealed)
+        self.on_erasing: Callable[[], None] = lambda: None
+        self.stopped_at = 0  # the ledger's version when it last gained a stop
+        self.erasing_at: dict[str, int] = {}  # likewise by meeting, for the facts that take back its past
+        self.unsaved: set[str] = set()  # the meetings that `is_saving`
+        self._views: dict[str, MeetingView] = {}
+        self._counts: dict[str, tuple[int, int]] = {}  # by meeting, of those two kinds of fact
+        self._followed_at = 0
+        self.giver.recall()
+        self.follow()
+
+    def follow(self) -> None:
+        """Call it after each change of the ledger."""
+        ledger, is_erasing = self.ledger, False
+        self.giver.place()
+        self.notes.outbid_the_forged()
+        for meeting in map(ledger.meeting, ledger.changed_since(self._followed_at)):
+            ledger.add(*renumbered(meeting))
+            erasing = sum(isinstance(it, Forget | Delete | Erase | Withhold | Suspect) for it in meeting.facts)
+            before, self._counts[meeting.id] = self._counts.get(meeting.id, (0, 0)), (len(meeting.all(Stop)), erasing)
+            self.stopped_at = ledger.version if before[0] != len(meeting.all(Stop)) else self.stopped_at
+            if before[1] != erasing:
+                self.erasing_at[meeting.id], is_erasing = ledger.version, True
+            self.unsaved.update([meeting.id] if meeting.listens else ())
+        self._followed_at = ledger.version
+        if is_erasing:
+            self.on_erasing()
+
+    @property
+    def hiding_at(self) -> int:
+        """A gateway that has the ledger as of this version knows all that it must withhold."""
+        return max(self.stopped_at, max(self.erasing_at.values(), default=0))
+
+    @property
+    def latest(self) -> MeetingView | None:
+        return self.view(self.ledger.latest.meeting) if self.ledger.latest else None
+
+    @property
+    def current(self) -> MeetingView | None:
+        return meeting if (meeting := self.latest) and meeting.state != "closed" else None
+
+    def view(self, id: str) -> MeetingView | None:
+        if not (facts := self.ledger.meeting(id)).listens:
+            return None
+        if id not in self._views or self._views[id].facts is not facts:
+            self._views[id] = MeetingView(self.name, facts, self.notes.of(id))
+        return self._views[id]
+
+    def fresh(self, meeting: MeetingView) -> MeetingView:
+        return self.view(meeting.id) or meeting
+
+    def __iter__(self) -> Iterator[MeetingView]:
+        return filter(None, map(self.view, [it for it in self.ledger.changed if it != ROOM]))
+
+    def open(
+        self, title: str, retention_days: float | None, for_s: float | None, label: str = "", date: float | None = None
+    ) -> MeetingView:
+        if other := self.current:
+            raise RefusalError(409, f"the meeting {other.title!r} is open in room {self.name!r}; close it first")
+        id = self.giver.open(None if retention_days is None else retention_days * DAY_S, for_s, label, date).meeting
+        self.notes.write(id, TITLE, title)
+        self.replace_code(id)
+        self.follow()
+        return MeetingView(self.name, self.ledger.meeting(id), self.notes.of(id))
+
+    def replace_code(self, id: str) -> None:
+        """45 bits, so that guessing needs no limit, which would let one guesser lock out a hall."""
+        self.notes.write(id, CODE, "".join(secrets.choice(_CODE_LETTERS) for _ in range(9)))
+
+    def rename(self, meeting: MeetingView, talker: Talker, name: str) -> None:
+        for plan in talker.plans:
+            self.notes.write(meeting.id, meeting.facts.name_key(plan), name)
+
+    def merge(self, meeting: MeetingView, talker: Talker, into: Talker) -> None:
+        count = max((it.merge for it in meeting.facts.all(Link)), default=0) + 1
+        self.ledger.add(Link(meeting.id, talker.plans[0], into.plans[0], count))
+        if name := into.name or talker.name:
+            self.rename(meeting, talker, name)
+            self.rename(meeting, into, name)
+
+    def put_on_channel(self, meeting: MeetingView, talker: Talker, channel: int) -> None:
+        """Whoever had it gets this talker's old one."""
+        others = (meeting.talkers[number] for number, it in meeting.channels.items() if it == channel)
+        for one, new in (*((it, meeting.channels.get(talker.number)) for it in others), (talker, channel)):
+            for plan in one.plans:
+                self.notes.write(meeting.id, f"{CHANNEL}{plan}", str(new or ""))
+
+    def assign_channels(self, live_streams: Collection[str]) -> None:
+        """A talker keeps their channel. Only when none is free does a newcomer take that of one who has no stream."""
+        for _ in range(CHANNELS):
+            if (meeting := self.current) is None:
+                return
+            present = {number for number, it in meeting.talkers.items() if not {*it.streams}.isdisjoint(live_streams)}
+            free = (it for it in range(1, CHANNELS + 1) if it not in meeting.channels.values())
+            idle = (channel for number, channel in meeting.channels.items() if number not in present)
+            number, channel = min(present - meeting.channels.keys(), default=None), next(free, None) or next(idle, None)
+            if number is None or channel is None:
+                return
+            self.put_on_channel(meeting, meeting.talkers[number], channel)
+
+    def erase(self, meeting: MeetingView, talker: Talker, named: Collection[str] = ()) -> None:
+        """If the mesh has joined their streams, it takes only those that are named. The others are suspected."""
+        sure = {plan_id_of(it) for it in talker.streams if it in named or not talker.is_guessed}
+        forget = self.giver.forget(meeting.facts, sure)
+        self.ledger.add(*(Suspect(meeting.id, forget.id, plan) for plan in talker.plans if plan not in sure))
+        self.follow()
+
+    def delete(self, meeting: MeetingView, why: Why = "deleted") -> None:
+        self.giver.delete(meeting.facts, why)
+        self.follow()
+
+    def settle(self, doubt: doubts.Doubt, *, erases: bool) -> None:
+        """A suspected stream goes as its talker's did: with the moments in which they spoke."""
+        facts = self.ledger.meeting(doubt.meeting)
+        suspects = [it for it in facts.all(Suspect) if it.id in doubt.causes]
+        if not erases:
+            self.ledger.add(*doubts.keeping(self.verdicts, doubt))
+        elif suspects and not facts.is_deleted:
+            for suspect in suspects:
+                order = next(it for it in facts.all(Forget) if it.id == suspect.order)
+                self.giver.forget(self.ledger.meeting(facts.id), [suspect.plan], facts.moment_of(order).id)
+        else:
+            self.ledger.add(doubts.erasing(doubt))
+        self.follow()

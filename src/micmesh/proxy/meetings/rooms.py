@@ -1,0 +1,48 @@
+"""The proxy's folder: a ledger for each room. It needs no backup, since gateways and the archive hold the same."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+
+from micmesh import durable
+from micmesh.common import InputError
+from micmesh.proxy.meetings.notes import Seals, key_from
+from micmesh.proxy.meetings.room import Room
+
+_SUFFIX = ".sqlite"
+
+
+class Rooms(Mapping[str, Room]):
+    """With those that only the folder has, whose meetings still close and expire."""
+
+    def __init__(self, state: Path, names: Iterable[str], secret: str | None) -> None:
+        """Raises InputError."""
+        if (state / "meetings").exists() or (state / "tokens.json").exists():
+            raise InputError(f"{state} is of an earlier version; run `micmesh upgrade`")
+        (folder := state / "orders").mkdir(mode=0o700, parents=True, exist_ok=True)
+        key, key_file = key_from(secret), folder / "key"
+        former = key_file.read_bytes() if key_file.exists() else None
+        self.seals = Seals(key, former if former != key and len(former or b"") == len(key) else None)
+        held = (path.name.removesuffix(_SUFFIX) for path in sorted(folder.glob(f"*{_SUFFIX}")))
+        self._rooms = {it: Room(it, folder / f"{it}{_SUFFIX}", self.seals) for it in dict.fromkeys([*names, *held])}
+        if former != key:
+            self._take_the_new_key(key_file, key)
+
+    def __getitem__(self, name: str) -> Room:
+        return self._rooms[name]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._rooms)
+
+    def __len__(self) -> int:
+        return len(self._rooms)
+
+    def _take_the_new_key(self, file: Path, key: bytes) -> None:
+        """Titles and names outlast a change of the venue's secret, if one proxy has kept its folder."""
+        try:
+            for room in self._rooms.values():
+                room.notes.seal_anew()
+                if room.ledger.unsaved:
+                    room.file.save_now()
+            durable.replace_file(file, key)
+        except OSError as error:
+            raise InputError(f"cannot write to {file.parent} ({error})") from None

@@ -1,0 +1,127 @@
+"""Finds when an erased talker spoke. Those moments are destroyed in every stream, and the rest is served again."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from micmesh.archive.moments import AFTER_S, BEFORE_S, Speech, is_nameless
+from micmesh.archive.spans import Span
+from micmesh.events import plan_id_of
+from micmesh.orders.facts import Erase, Fact, Forget, Link, Release, Suspect, Voice, Withhold
+from micmesh.orders.meeting import Meeting
+from micmesh.orders.spans import Moments
+from micmesh.orders.takes import take_of
+from micmesh.orders.verdict import FRAME_S, Piece, Take, every_stream_of, touched_by
+from micmesh.proxy.meetings.archive_reader import ArchiveReader
+from micmesh.proxy.meetings.room import Room
+
+_SAME_PLACE_S = 0.1
+
+
+class Unsearched(NamedTuple):
+    take: Take
+    piece: Piece
+    places: Moments
+
+
+def unsearched(room: Room, meeting: Meeting, forget: Forget) -> list[Unsearched]:
+    """What a stop withholds is searched only if a person keeps it."""
+    found = []
+    for take, piece in room.verdicts.pieces_of(meeting):
+        stopped = [span for it in piece.covers if it.verdict.kind in ("stopped", "unseen") for span in it.places]
+        for cover in (it for it in piece.covers if it.cause == forget.id):
+            found += [Unsearched(take, piece, places)] if (places := take.left_of(cover) - stopped) else []
+    return found
+
+
+async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveReader) -> None:
+    """Whatever the archive lacks is taken for their speech, so saving must have caught up. Raises InputError."""
+    families = defaultdict[int, list[Unsearched]](list)
+    for part in unsearched(room, meeting, forget):
+        families[room.ledger.family(part.piece.term)].append(part)
+    streams = [it.stream for it in meeting.all(Voice) if plan_id_of(it.stream) in forget.plans]
+    speeches = dict[int, Speech]()
+    for family, parts in families.items():
+        places = Moments(span for it in parts for span in it.places).spans
+        span = Span(places[0][0], places[-1][1] + FRAME_S)
+        found = await reader.speech(room.name, meeting.id, span, streams, family) if streams else Speech([], [], 0, 0)
+        speeches[family] = found
+    meeting, spoken = room.ledger.meeting(meeting.id), _spoken_before(room, meeting, forget)
+    for family, speech in speeches.items():
+        spoken[family] |= speech.spoken
+    for family, parts in families.items():
+        elsewhere = Moments(span for other, its in spoken.items() if other != family for span in its)
+        elsewhere |= _deleted_by_hand(meeting, forget)
+        for part in parts:
+            room.ledger.add(*_facts(room, forget, part, spoken[family], Moments(speeches[family].moments), elsewhere))
+    suspect(room, meeting.id, forget, [it for speech in speeches.values() for it in speech.linked])
+
+
+def suspect(room: Room, id: str, forget: Forget, linked: list[str]) -> None:
+    """Unnamed streams from before the order that a link gives to the talker, or that nobody has judged."""
+    meeting, view = room.ledger.meeting(id), room.view(id)
+    plans = _linked_to(meeting, {*forget.plans}) | {plan_id_of(it) for it in linked}
+    moment, erased = meeting.moment_of(forget), {plan for it in meeting.all(Forget) for plan in it.plans}
+    known = {it.plan for it in meeting.all(Suspect) if it.order in (forget.id, moment.id)}
+    named = {plan for it in (view.talkers.values() if view else ()) if it.name for plan in it.plans}
+    began = dict.fromkeys(linked, -math.inf) | {it.stream: it.began_at for it in meeting.all(Voice)}
+    for stream, at in began.items() if forget.plans else ():
+        piece, plan = room.verdicts.take(take_of(stream)).piece_at(at), plan_id_of(stream)
+        is_earlier = not (piece.listen and piece.listen.has_seen(moment)) and at < room.ledger.ceiling(
+            moment, piece.term
+        )
+        if (
+            is_earlier
+            and (plan in plans or is_nameless(stream))
+            and plan >= 0
+            and plan not in {*erased, *known, *named}
+        ):
+            room.ledger.add(Suspect(id, forget.id, plan))
+
+
+def _facts(
+    room: Room, forget: Forget, part: Unsearched, spoken: Moments, moments: Moments, doubtful: Moments
+) -> Iterator[Fact]:
+    """Only what was surely said before the order is destroyed, and only where one clock shows that they spoke."""
+    id, take, region = forget.meeting, part.take.id, Moments(map(touched_by, part.places))
+    sure = region & [(-math.inf, _surely_before(room, forget, part.piece))]
+    if spans := tuple(spoken & sure):
+        yield Erase(id, take, spans, speech_of=forget.id)
+    if spans := tuple((moments - spoken) & sure):
+        yield Erase(id, take, spans)
+    for plan in forget.plans:
+        yield from [Erase(id, take, tuple(sure), every_stream_of(plan))] if sure else ()
+        yield from [Withhold(id, take, tuple(region - sure), "voice", every_stream_of(plan))] if region - sure else ()
+    if spans := tuple((spoken & (region - sure)) | (doubtful & region)):
+        yield Withhold(id, take, spans, "voice")
+    yield Release(id, forget.id, take, tuple(part.places))
+
+
+def _surely_before(room: Room, forget: Forget, piece: Piece) -> float:
+    moment = piece.meeting.moment_of(forget)
+    if piece.listen and any(map(moment.has_seen, piece.meeting.enders(piece.listen))):
+        return math.inf
+    floor, ceiling = room.ledger.floor(moment, piece.term), room.ledger.ceiling(moment, piece.term)
+    return ceiling if ceiling < floor + _SAME_PLACE_S else floor
+
+
+def _spoken_before(room: Room, meeting: Meeting, forget: Forget) -> defaultdict[int, Moments]:
+    """By family of clocks, what earlier searches found. Their own frames are gone, and can show it no more."""
+    spoken = defaultdict[int, Moments](Moments)
+    for erase in (it for it in meeting.all(Erase) if it.speech_of == forget.id):
+        spoken[room.ledger.family(room.verdicts.take(erase.take).pieces[0].term)] |= erase.spans
+    return spoken
+
+
+def _deleted_by_hand(meeting: Meeting, forget: Forget) -> Moments:
+    """Where an archivist has deleted the talker's own stream, which alone shows when they spoke."""
+    theirs = (it for it in meeting.all(Erase) if plan_id_of(it.only) in forget.plans and not it.only.endswith("*"))
+    return Moments((start - BEFORE_S, stop + AFTER_S) for it in theirs for start, stop in it.spans)
+
+
+def _linked_to(meeting: Meeting, plans: set[int]) -> set[int]:
+    links = [{it.plan, it.into} for it in meeting.all(Link)]
+    while more := {plan for it in links if it & plans for plan in it} - plans:
+        plans = plans | more
+    return plans

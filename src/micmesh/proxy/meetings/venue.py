@@ -1,0 +1,85 @@
+"""All of a proxy's rooms, each with its liaison and its custodian."""
+
+import asyncio
+import time
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from micmesh import vital
+from micmesh.archive.stores import Servers
+from micmesh.proxy.access_log import AccessLog
+from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.meetings.archive_reader import ArchiveReader
+from micmesh.proxy.meetings.custodian import Custodian
+from micmesh.proxy.meetings.liaison import Liaison
+from micmesh.proxy.meetings.room import Room
+from micmesh.proxy.meetings.rooms import Rooms
+from micmesh.proxy.meetings.view import MeetingView
+from micmesh.web.access import RefusalError
+
+_READ_WITHIN_S = 1.0  # of the start. No request waits for longer, since it may be a mute.
+_POLL_S = 0.025
+
+
+class Parts(NamedTuple):
+    room: Room
+    liaison: Liaison
+    custodian: Custodian
+
+
+class Meetings:
+    def __init__(
+        self, rooms: Rooms, gateways: Gateways, archive: Servers, reader: ArchiveReader, access_log: AccessLog
+    ) -> None:
+        liaisons = (Liaison(room, gateways) for room in rooms.values())
+        self.rooms = {it.room.name: Parts(it.room, it, Custodian(it, archive, reader, access_log)) for it in liaisons}
+        self._gateways = gateways
+        self._started_at_s = time.monotonic()
+
+    def __iter__(self) -> Iterator[Parts]:
+        return iter(self.rooms.values())
+
+    def of(self, room: str) -> Parts:
+        """Raises RefusalError."""
+        if room not in self.rooms:
+            self._gateways.url(room)
+        return self.rooms[room]
+
+    async def run(self) -> None:
+        async with vital.alongside(*(it.run() for parts in self for it in (parts.liaison, parts.custodian))):
+            await asyncio.Future()
+
+    @property
+    def is_checked(self) -> bool:
+        """Whether its folder, which may be any old copy, has been held against every other holder that answers."""
+        has_heard = any(it.liaison.has_heard or it.liaison.has_read_the_archive for it in self)
+        return has_heard and all(it.liaison.is_tried for it in self) and any(it.custodian.is_tried for it in self)
+
+    async def await_first_reading(self) -> None:
+        while time.monotonic() < self._started_at_s + _READ_WITHIN_S and not self.is_checked:
+            await asyncio.sleep(_POLL_S)
+
+    async def brief(self, room: str) -> bool:
+        """See `Liaison.brief`."""
+        return await (parts := self.of(room)).liaison.brief(is_shared=parts.custodian.is_shared)
+
+    def latest(self, room: str) -> MeetingView | None:
+        return self.rooms[room].room.latest if room in self.rooms else None
+
+    def current(self, room: str) -> MeetingView | None:
+        return self.rooms[room].room.current if room in self.rooms else None
+
+    def find(self, room: str, id: str, *, or_being_erased: bool = False) -> MeetingView:
+        parts = self.of(room)
+        meeting = (
+            parts.room.current if id == "current" else parts.room.latest if id == "latest" else parts.room.view(id)
+        )
+        if meeting is None or not (
+            self.is_listed(meeting) or (or_being_erased and parts.custodian.is_erasing(meeting))
+        ):
+            problem = "no meeting is open" if id == "current" else f"there is no meeting {id!r}, or it has expired,"
+            raise RefusalError(404, f"{problem} in room {room!r}")
+        return meeting
+
+    def is_listed(self, meeting: MeetingView) -> bool:
+        return not meeting.facts.is_deleted or meeting.id in self.rooms[meeting.room].custodian.doubts

@@ -1,0 +1,123 @@
+"""A meeting as people see it: its title, its times and its talkers. Times are by the room's clock, if that is known."""
+
+import math
+from collections.abc import Mapping
+from functools import cached_property
+
+from msgspec import Struct
+
+from micmesh.events import plan_id_of
+from micmesh.orders.facts import LAST, Erase, Extent, Forget, Order, Placement, Voice
+from micmesh.orders.meeting import Meeting
+from micmesh.orders.spans import Moment, Moments
+from micmesh.orders.takes import term_of_take
+from micmesh.orders.talkers import Talker, talkers_of
+
+DAY_S = 86_400
+# The keys of a meeting's notes. A plan id, a label or a token's id follows the slash.
+TITLE, CODE, CHANNEL, SAVED, CONFIRMED, FIRST_USE = "title", "code", "channel/", "saved/", "confirmed/", "used/"
+_UNTITLED = "A meeting whose title is lost"
+
+
+class ListedTalker(Struct, omit_defaults=True):
+    streams: list[str]  # more than one if a stream turned out to go on from an earlier one
+    name: str = ""
+    channel: int | None = None  # of the outputs
+    erased_at: float | None = None  # all that they said before this is erased
+    is_guessed: bool = False
+
+
+class MeetingView:
+    """Of one moment. Ask the room for another after anything has been awaited."""
+
+    def __init__(self, room: str, facts: Meeting, notes: Mapping[str, str]) -> None:
+        self.room, self.id, self.facts, self.notes = room, facts.id, facts, notes
+        self.state = facts.state
+        self.title = "" if facts.is_deleted else notes.get(TITLE, _UNTITLED)
+        self.code = notes.get(CODE)  # with which attendees read its captions
+        self.label = facts.listens[-1].label
+
+    @cached_property
+    def opened_at(self) -> float:
+        first = self.facts.listens[0]
+        placed = [(term_of_take(it.take), it.start) for it in self.facts.all(Placement) if it.listen == first.label]
+        return min([min(placed)[1] if placed else first.date, *(it.began_at for it in self.facts.all(Voice))])
+
+    @cached_property
+    def closed_at(self) -> float | None:
+        if self.state != "closed":
+            return None
+        return max(self._time_of(self.facts.closes[0]), self.opened_at) if self.facts.closes else self.opened_at
+
+    @property
+    def heard_until(self) -> float:
+        """Infinity while it listens."""
+        stops = self.facts.enders(self.facts.listens[-1])
+        placed = [it.stop for it in self.facts.all(Placement) if it.stop < LAST]
+        return max([*placed, *map(self._time_of, stops)]) if stops else self.closed_at or math.inf
+
+    @property
+    def span(self) -> Moment:
+        """It has all of the meeting's sound, even if a gateway's clock has gone back."""
+        placements, extents = self.facts.all(Placement), self.facts.all(Extent)
+        start = min([self.opened_at, *(it.start for it in placements if it.start < it.stop)])
+        unended = {it.take for it in extents} - {it.take for it in placements if it.stop < LAST}
+        return start, max([self.heard_until, *(it.last for it in extents if it.take in unended)])
+
+    @property
+    def retention_days(self) -> float | None:
+        return round(self.facts.retention_s / DAY_S, 12) if math.isfinite(self.facts.retention_s) else None
+
+    @property
+    def expires_at(self) -> float | None:
+        return (
+            None if self.closed_at is None or self.retention_days is None else self.closed_at + self.facts.retention_s
+        )
+
+    @property
+    def is_saving(self) -> bool:
+        """It has stopped, and no gateway has said since that the archive has all its sound."""
+        return self.state != "open" and SAVED + self.label not in self.notes and not self.facts.is_deleted
+
+    @cached_property
+    def talkers(self) -> dict[int, Talker]:
+        plans = {plan_id_of(it.stream) for it in self.facts.all(Voice)}
+        return talkers_of(self.facts, {it: self.notes.get(self.facts.name_key(it), "") for it in plans})
+
+    @cached_property
+    def channels(self) -> dict[int, int]:
+        """By talker. If two proxies have given one twice, the first talker has it."""
+        holders = dict[int, int]()
+        for number, talker in self.talkers.items():
+            noted = (int(it) for plan in talker.plans if (it := self.notes.get(f"{CHANNEL}{plan}")))
+            holders.setdefault(next(noted, 0), number)
+        return {number: channel for channel, number in holders.items() if channel}
+
+    @cached_property
+    def listed_talkers(self) -> dict[int, ListedTalker]:
+        return {
+            number: ListedTalker(it.streams, it.name, self.channels.get(number), self.erased_at(it), it.is_guessed)
+            for number, it in self.talkers.items()
+        }
+
+    @cached_property
+    def names(self) -> dict[str, str]:
+        """By stream."""
+        return {stream: it.name or f"Talker {number}" for number, it in self.talkers.items() for stream in it.streams}
+
+    @property
+    def erased(self) -> list[Moment]:
+        """From every stream."""
+        return Moments(span for it in self.facts.all(Erase) if not it.only for span in it.spans).spans
+
+    def erased_at(self, talker: Talker) -> float | None:
+        return None if talker.erased_by is None else self.erased_until(talker.erased_by)
+
+    def erased_until(self, forget: Forget) -> float:
+        forget = self.facts.moment_of(forget)
+        is_over = self.closed_at is not None and any(map(forget.has_seen, self.facts.closes))
+        return self.closed_at if self.closed_at is not None and is_over else self._time_of(forget)
+
+    def _time_of(self, order: Order) -> float:
+        floors = self.facts.floors(order)
+        return floors[max(floors)] if floors else order.date

@@ -1,0 +1,85 @@
+"""The venue's issued and revoked tokens. They are notes in every room's ledger, so that any proxy gets them."""
+
+import asyncio
+import time
+
+import msgspec
+
+from micmesh.orders.facts import TOKENS, Note
+from micmesh.orders.ledger import Document
+from micmesh.proxy.meetings.venue import Meetings
+from micmesh.proxy.tokens import Grant
+
+_ISSUED, _REVOKED = "issued/", "revoked/"
+_DOCUMENTS = [TOKENS + it for it in "0123456789abcdef"]
+_EVERY_S = 0.25
+_DATED_WITHIN_S = 1.0
+
+
+class TokenBook:
+    def __init__(self, meetings: Meetings) -> None:
+        self._meetings = meetings
+        self._revoked: set[str] = set()
+        self._issued: dict[
+            str, Grant
+        ] = {}  # through the API; `micmesh token` needs no proxy, so its tokens are not listed
+        self._notes: dict[str, set[Note]] = {it: set() for it in _DOCUMENTS}
+        self._read_at = dict.fromkeys(meetings.rooms, 0)  # the version of each ledger
+        self._started_at_s = time.monotonic()
+        self._spread()
+
+    def __contains__(self, id: object) -> bool:
+        """Whether that token is revoked."""
+        return id in self._revoked
+
+    @property
+    def current(self) -> list[Grant]:
+        good = (it for it in self._issued.values() if it.expires_at > time.time() and not it.is_among(self))
+        return sorted(good, key=lambda it: it.issued_at)
+
+    def may_be_revoked(self, grant: Grant) -> bool:
+        """In a time that the folder, which may be old, does not know of. A token made since the start is not."""
+        self._spread()
+        age_s, up_s = time.time() - grant.issued_at, time.monotonic() - self._started_at_s
+        return not (-_DATED_WITHIN_S < age_s <= up_s or self._meetings.is_checked)
+
+    async def issue(self, grant: Grant) -> None:
+        """Raises OSError if the folder lacks it."""
+        await self._write(_ISSUED, grant.id, msgspec.json.encode(grant).decode())
+
+    async def revoke(self, id: str) -> None:
+        """Returns when every gateway that answers holds it. Raises OSError if the folder lacks it."""
+        await self._write(_REVOKED, id)
+
+    async def run(self) -> None:
+        while True:
+            self._spread()
+            await asyncio.sleep(_EVERY_S)
+
+    async def _write(self, kind: str, id: str, text: str = "") -> None:
+        for parts in self._meetings:
+            parts.room.notes.keep(TOKENS + id[0], kind + id, text)
+        self._spread()
+        await asyncio.gather(*(it.liaison.tell_all() for it in self._meetings if kind == _REVOKED))
+        await asyncio.gather(*(it.room.file.save() for it in self._meetings))
+
+    def _spread(self) -> None:
+        """What one room has learnt, all get. A stolen gateway's notes cannot be read, and stay in its own room."""
+        changed = set[str]()
+        for name, (room, *_) in self._meetings.rooms.items():
+            for id in (it for it in room.ledger.changed_since(self._read_at[name]) if it in self._notes):
+                changed.add(id)
+                for note in {*room.ledger.meeting(id).all(Note)} - self._notes[id]:
+                    if (text := room.seals.read(note)) is not None:
+                        self._take(note, text)
+        for name, (room, *_) in self._meetings.rooms.items():
+            for id in changed:
+                room.ledger.merge(Document(id, tuple(self._notes[id])))
+            self._read_at[name] = room.ledger.version
+
+    def _take(self, note: Note, text: str) -> None:
+        self._notes[note.meeting].add(note)
+        if note.key.startswith(_REVOKED):
+            self._revoked.add(note.key.removeprefix(_REVOKED))
+        elif note.key.startswith(_ISSUED):
+            self._issued[note.key.removeprefix(_ISSUED)] = msgspec.json.decode(text, type=Grant)
