@@ -14,7 +14,7 @@ from micmesh.devices import multicast
 from micmesh.devices.multicast import DEFAULT_PORT, LOBBY, MulticastRadio
 from micmesh.protocol.station import Send, Tune
 from micmesh.proxy.programs import MICMESH
-from tests.field.hosts import ip, loopback, why_no_namespaces
+from tests.field.hosts import current, inside, ip, loopback, why_no_namespaces
 from tests.lab.tiny_runs import wait_until
 
 KEY = os.urandom(32)
@@ -89,23 +89,37 @@ def eth0() -> None:
     plug_in()
 
 
-def hears_again(sender: MulticastRadio, listener: MulticastRadio, topic: int) -> bool:
-    listener.receive()
-    for _ in range(300):
-        sender.receive()
-        sender.send(Send(topic, b"here"))
-        if rings(listener, 0.05) | bool(listener.receive()):
-            return True
-    return False
+def talks_with_another_machine(station: MulticastRadio, topic: int) -> bool:
+    """Both ways. That machine takes the far end of `eth0`, and gives it back."""
+    home, heard = current(), set()
+    with loopback():
+        far = current()
+        with inside(home):
+            ip(f"link set peer0 netns /proc/{os.getpid()}/fd/{far}")
+        ip("address add 192.0.2.2/24 dev peer0", "link set peer0 up")
+        (other := radio(interface="peer0")).tune(Tune(frozenset(), frozenset({topic})))
+        for _ in range(300):
+            other.send(Send(topic, b"far"))
+            with inside(home):
+                station.send(Send(topic, b"near"))
+                heard |= {("near", it.datagram) for it in station.receive()}
+            heard |= {("far", it.datagram) for it in other.receive()}
+            if talks := heard >= {("near", b"far"), ("far", b"near")}:
+                break
+            time.sleep(0.05)
+        other.close()
+        ip(f"link set peer0 netns /proc/{os.getpid()}/fd/{home}")
+    os.close(home), os.close(far)
+    return talks
 
 
 @pytest.mark.usefixtures("eth0")
 def test_a_station_outlives_a_network_that_is_down_for_a_moment() -> None:
-    sender, listener = radio(interface=None), radio(interface=None)
+    station = radio(interface=None)
     ip("link set eth0 down")
-    listener.tune(Tune(frozenset(), frozenset({3})))  # as each node does that is cut off, and elects itself
+    station.tune(Tune(frozenset(), frozenset({3})))  # as each node does that is cut off, and elects itself
     ip("link set eth0 up", "route add default via 192.0.2.254")
-    assert hears_again(sender, listener, 3)
+    assert talks_with_another_machine(station, 3)
 
 
 @pytest.mark.usefixtures("eth0")
@@ -114,28 +128,81 @@ def test_a_station_hears_again_however_often_its_interface_is_made_anew(
     interface: str | None, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(multicast, "_RENEW_EVERY_S", 0.02)
-    sender, listener = radio(interface=interface), radio(interface=interface)
-    listener.tune(Tune(frozenset(), frozenset({3})))
+    (station := radio(interface=interface)).tune(Tune(frozenset(), frozenset({3})))
     for _ in range(23):  # a socket has at most 20 memberships
-        assert hears_again(sender, listener, 3)
+        assert talks_with_another_machine(station, 3)
         ip("link delete eth0")
         plug_in()
 
 
 @pytest.mark.usefixtures("eth0")
-def test_the_host_outlives_a_gateway_that_restarts_while_the_network_is_down(tmp_path: Path) -> None:
+@pytest.mark.parametrize("interface", [None, "eth0"])
+@pytest.mark.parametrize(
+    "trouble",
+    [
+        "tc qdisc add dev eth0 root tbf rate 50kbit burst 5k limit 1500k",
+        "ip address flush dev eth0",
+        "ip link set eth0 down",
+        "ip link delete eth0",
+    ],
+)
+def test_stations_on_one_machine_hear_each_datagram_once_whatever_its_network_does(
+    interface: str | None, trouble: str
+) -> None:
+    sender, listener = radio(interface=interface), radio(interface=interface)
+    listener.tune(Tune(frozenset(), frozenset({3})))
+    heard = []
+    for count in range(600):
+        if count == 100:
+            subprocess.run(trouble.split(), check=True)
+        sender.send(Send(3, count.to_bytes(1000)))
+        assert rings(listener, 30)
+        heard += [int.from_bytes(it.datagram) for it in listener.receive()]
+    assert heard == list(range(600))
+
+
+def test_a_station_that_starts_with_no_network_takes_it_when_it_comes() -> None:
+    if reason := why_no_namespaces():
+        pytest.skip(reason)
+    early = radio(interface=None)
+    early.tune(Tune(frozenset(), frozenset({3})))
+    plug_in()
+    assert talks_with_another_machine(early, 3)
+
+
+@pytest.mark.usefixtures("eth0")
+def test_a_switch_that_snoops_with_no_querier_keeps_the_groups(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Linux's bridge is such a switch. This one comes up after the reports that a join sends, as after a restart."""
+
+    def known_groups() -> int:
+        listener.receive()
+        return subprocess.check_output(["bridge", "mdb"], text=True).count("port peer0 grp 239.")
+
+    monkeypatch.setattr(multicast, "_REPORT_EVERY_S", 0.5)
+    (listener := radio(interface="eth0")).tune(Tune(frozenset(range(150)), frozenset()))
+    time.sleep(3)
+    ip("link add switch type bridge mcast_snooping 1", "link set peer0 master switch", "link set switch up")
+    wait_until(lambda: known_groups() == 150)
+
+
+@pytest.mark.usefixtures("eth0")
+def test_the_host_outlives_a_gateway_that_cannot_restart_and_that_needs_no_network(tmp_path: Path) -> None:
     def has_logged(text: str, times: int) -> bool:
         assert host.poll() is None, "the host has ended, and with it the archive, the pages and every node"
         return log.exists() and log.read_text().count(text) >= times
 
-    log = tmp_path / "logs/gateway.log"
-    with subprocess.Popen([*MICMESH, "host", "--disk", str(tmp_path)], stdout=subprocess.DEVNULL) as host:
+    log, key = tmp_path / "logs/gateway.log", tmp_path / "main.key"
+    with subprocess.Popen(
+        [*MICMESH, "host", "--interface=eth0", "--disk", tmp_path], stdout=subprocess.DEVNULL
+    ) as host:
         try:
             wait_until(lambda: has_logged('"listening"', 1))
-            ip("link set eth0 down")
+            ip("link delete eth0")
+            secret = key.read_bytes()
+            key.write_text("damaged")
             next(it for it in psutil.Process(host.pid).children() if "gateway" in it.cmdline()).kill()
-            wait_until(lambda: has_logged("cannot listen for multicast", 1))
-            ip("link set eth0 up", "route add default via 192.0.2.254")
+            wait_until(lambda: has_logged("is not a key", 1))
+            key.write_bytes(secret)
             wait_until(lambda: has_logged('"listening"', 2))
         finally:
             host.terminate()

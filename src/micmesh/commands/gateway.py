@@ -14,7 +14,6 @@ import argparse
 import asyncio
 import logging
 import os
-import re
 import time
 from collections.abc import Sequence
 from functools import partial
@@ -69,9 +68,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    room, urls, token = arguments.room, archive_urls(arguments.archive), os.environ.get("MICMESH_ARCHIVE_TOKEN")
-    if not re.fullmatch(r"[A-Za-z0-9][\w-]{0,63}", room, re.ASCII):
-        raise InputError(f"a room's name is letters, digits, - and _, not {room!r}")
+    room, urls = stations.room_name(arguments), archive_urls(arguments.archive)
+    token = os.environ.get("MICMESH_ARCHIVE_TOKEN")
     access, clock = access_from(arguments), _UnixClock()
     access.tls()  # so that a bad certificate is refused before anything starts
     lobby_radio = stations.open_radio(arguments, LOBBY, clock.local_s)
@@ -80,6 +78,7 @@ def run(arguments: argparse.Namespace) -> int:
     keys, roster_file = _read_keys(key, room)
     radio = stations.open_radio(arguments, keys.roster.gateway, clock.local_s)
     log_as_json(stations.log_level(arguments))
+    stations.keep_wifi_awake(arguments)
     uvloop.run(_try_archive(urls, room, token))
     devices = Devices(clock, radio, FolderDisk(_journal_of(key)), stations.log_note)
     lobby = Lobby(lobby_radio, roster_file)

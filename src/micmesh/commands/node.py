@@ -71,7 +71,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     # know them: give it if they have been measured. See `NodeSettings.card_delay_ms` and journal/late-cards.md.
     add("--card-delay-ms", type=int, metavar="N", help="how late its card is; give it to all nodes or none")
     source = parser.add_mutually_exclusive_group()
-    source.add_argument("--device", help="a sound card's number, or part of its name (default: the system's)")
+    source.add_argument("--device", help="a sound card's place, number, or part of its name (default: the system's)")
     source.add_argument("--stdin", action="store_true", help="take the sound from standard input")
 
 
@@ -92,7 +92,10 @@ def run(arguments: argparse.Namespace) -> int:
     _lock(arguments.disk)
     identify = _Identifier(arguments.identify).start
     enrolment = Enrolment(identity, name, __version__, roster_file.signed, SystemRandom(), identify, trusted)
+    if not arguments.stdin:
+        _silence_libraries()
     log_as_json(stations.log_level(arguments))
+    stations.keep_wifi_awake(arguments)
     sound.settle()
     _log.info("announcing", extra={"node_name": name, "fingerprint": fingerprint(identity.public_key)})
     vital.start_thread("lobby", partial(_attend, lobby, enrolment, roster_file))
@@ -170,6 +173,12 @@ class _Identifier:
         if status := subprocess.run(self._command, shell=True, stdin=quiet, stdout=quiet, stderr=quiet).returncode:
             _log.warning("--identify failed", extra={"command": self._command, "status": status})
         self._running.release()
+
+
+def _silence_libraries() -> None:
+    """Only Python keeps standard error. PortAudio writes there without pause once its card has been unplugged."""
+    sys.stderr = os.fdopen(os.dup(2), "w", buffering=1, errors="backslashreplace")
+    os.dup2(os.open(os.devnull, os.O_WRONLY), 2)
 
 
 def _name(given: str | None) -> str:

@@ -4,9 +4,12 @@ import argparse
 import logging
 import re
 from collections.abc import Callable
+from functools import partial
 
+from micmesh import vital
 from micmesh.common import InputError
-from micmesh.devices.multicast import DEFAULT_PORT, MulticastRadio
+from micmesh.devices.multicast import DEFAULT_PORT, FIRST_GROUP, MulticastRadio
+from micmesh.devices.network import keep_awake
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.station import Note
 
@@ -23,6 +26,17 @@ def add_radio_arguments(parser: argparse.ArgumentParser) -> None:
 def open_radio(arguments: argparse.Namespace, name: bytes, local_s: Callable[[int], float]) -> MulticastRadio:
     """`name` is a gateway's public key for its room's groups, or `LOBBY`."""
     return MulticastRadio(name, local_s, arguments.interface, arguments.radio_port)
+
+
+def keep_wifi_awake(arguments: argparse.Namespace) -> None:
+    vital.start_thread("wifi", partial(keep_awake, arguments.interface, FIRST_GROUP))
+
+
+def room_name(arguments: argparse.Namespace) -> str:
+    room: str = arguments.room
+    if not re.fullmatch(r"[A-Za-z0-9][\w-]{0,63}", room, re.ASCII):
+        raise InputError(f"a room's name is up to 64 letters, digits, - and _, such as main-hall, not {room!r}")
+    return room
 
 
 def add_settings(parser: argparse.ArgumentParser) -> None:

@@ -1,0 +1,77 @@
+"""The programs that `micmesh host` runs as its children, with their logs."""
+
+import asyncio
+import itertools
+import os
+import sys
+from collections.abc import Coroutine, Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import BinaryIO, TypeAlias
+
+from micmesh.common import InputError
+from micmesh.devices.network import ALL_HERE
+from micmesh.proxy.programs import MICMESH, child
+
+RETRY_S = 2.0
+_BAD_INPUT = 2  # a command's exit status
+_MOST_LOG_BYTES = 2**24
+
+Work: TypeAlias = Coroutine[None, None, None]
+
+
+class Parts:
+    def __init__(self, logs: Path) -> None:
+        self.logs = logs
+        self._all_here, holder = os.pipe()
+        self._holder = os.fdopen(holder, "wb")
+
+    def use_the_network(self) -> None:
+        """Until now the stations have kept the room's datagrams on this machine."""
+        self._holder.close()
+
+    async def run(self, name: str, words: Sequence[object], secrets: Mapping[str, str]) -> tuple[bool, str]:
+        """Runs `micmesh WORDS` once. Returns whether it refused its input, and what to tell of its end."""
+        command, log = [*MICMESH, *map(str, words)], self.logs / f"{name}.log"
+        environment = {**secrets, ALL_HERE: str(self._all_here)}
+        stdin = sys.stdin if "--stdin" in words else asyncio.subprocess.DEVNULL
+        with _opened(log) as output:
+            files = {"stdin": stdin, "stdout": output, "stderr": output, "pass_fds": [self._all_here]}
+            async with child(command, environment, 0, **files) as process:
+                has_refused = await process.wait() == _BAD_INPUT
+        return has_refused, _last_line(log).removeprefix("micmesh: ") if has_refused else f"see {log}"
+
+    async def keep_running(self, name: str, words: Sequence[object], secrets: Mapping[str, str]) -> None:
+        """A server that refuses its input at its first start ends the host. Later it may be only a passing trouble."""
+        for life in itertools.count():
+            has_refused, why = await self.run(name, words, secrets)
+            if has_refused and not life:
+                raise InputError(f"the {name} cannot start: {why}")
+            say(f"{name} has stopped, and will be started again: {why}")
+            await asyncio.sleep(RETRY_S)
+
+
+async def succeeds(attempt: Coroutine[None, None, object]) -> bool:
+    with suppress(InputError):
+        await attempt
+        return True
+    return False
+
+
+def say(news: str) -> None:
+    with suppress(OSError):  # the room outlives its terminal
+        print(news, flush=True)
+
+
+def _opened(log: Path) -> BinaryIO:
+    """A part runs without its log rather than not at all."""
+    with suppress(OSError):
+        log.parent.mkdir(exist_ok=True)
+        return log.open("wb") if log.exists() and log.stat().st_size > _MOST_LOG_BYTES else log.open("ab")
+    return Path(os.devnull).open("wb")
+
+
+def _last_line(log: Path) -> str:
+    with suppress(OSError):
+        return log.read_bytes()[-500:].decode(errors="replace").strip().rpartition("\n")[2]
+    return f"{log} cannot be read"
