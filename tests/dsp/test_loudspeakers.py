@@ -6,11 +6,11 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from micmesh.dsp.codec.framing import Passthrough
 from micmesh.dsp.guard import Guard
 from micmesh.dsp.mwf.desk import DeskFeed
 from micmesh.dsp.mwf.estimate import Estimate
 from micmesh.dsp.mwf.separator import Separator
+from micmesh.dsp.primitives.highpass import highpass_middle
 from micmesh.dsp.primitives.units import BLOCK
 from micmesh.dsp.tracking.precursor import EVEN_SUPPORT, Leads, MouthSearch, Precursor
 from micmesh.dsp.tracking.sketch import BINS
@@ -81,5 +81,5 @@ def test_the_desk_is_its_holders_stream_until_somebody_else_speaks(
     assert estimates[2] is in_room
     sent = guard.decide(estimates[HOLDER]).samples
     assert (sent is not None) == is_sent
-    *_, desks = map(Passthrough().frame, np.hstack([blocks[:-1], blocks[1:]]))
+    *_, desks = map(highpass_middle, np.hstack([blocks[:-1], blocks[1:]]))
     assert desks is not None and (sent is None or np.array_equal(sent, desks))

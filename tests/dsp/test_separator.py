@@ -71,7 +71,6 @@ def test_a_passthrough_of_a_deep_voice_has_no_click_between_its_frames() -> None
     assert passthrough_error_db(300) < -75
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O240: the rumble is estimated from two blocks")
 def test_a_passthrough_of_a_deep_voice_is_exact_enough_for_any_microphone() -> None:
     """A datagram holds such a frame finely enough for a microphone with 65 dB of SNR."""
     assert passthrough_error_db(100) < -71

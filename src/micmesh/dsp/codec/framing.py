@@ -10,11 +10,10 @@ from numpy.typing import DTypeLike
 
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.highpass import highpass
-from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, RATE_HZ, SLOT_S, Samples
+from micmesh.dsp.primitives.units import FRAME_OFFSET, RATE_HZ, SLOT_S, Samples
 
 _PAIR = struct.Struct(">BH")  # a first byte that no coded block has, and the length of the earlier block
 _PAIR_MARK = 255
-_SETTLING = np.cos(np.pi / 2 * np.minimum(np.arange(BLOCK, dtype=np.float32) / 256, 1)) ** 2  # 16 ms
 
 
 def frame_start_s(slot: int) -> float:
@@ -31,27 +30,6 @@ def passthrough_frame(earlier: Samples, later: Samples) -> Samples:
     """One microphone's frame from two consecutive blocks, high-passed to match the filtered frames around it."""
     behind, ahead = earlier[:FRAME_OFFSET], later[FRAME_OFFSET:]
     return highpass(np.append(behind[::-1], behind), join_halves(earlier, later), np.append(ahead, ahead[::-1]))
-
-
-class Passthrough:
-    """One microphone's frames in turn, with no click between them.
-
-    Each frame's rumble is estimated from its own two blocks, so two estimates differ where they meet. That step is
-    about 55 dB under a deep voice, which is too much for a very clean microphone. So each starts where the last ended.
-    """
-
-    def __init__(self) -> None:
-        self._next_rumble: np.float32 | None = None
-
-    def frame(self, window: Samples | None) -> Samples | None:
-        """`window` is two consecutive blocks, or None if one of them was lost."""
-        expected, self._next_rumble = self._next_rumble, None
-        if window is None:
-            return None
-        frame = passthrough_frame(window[:BLOCK], window[BLOCK:])
-        rumble = window[FRAME_OFFSET : FRAME_OFFSET + BLOCK] - frame
-        self._next_rumble = 2 * rumble[-1] - rumble[-2]
-        return frame if expected is None or not window.any() else frame + (rumble[0] - expected) * _SETTLING
 
 
 def pair(earlier: bytes, later: bytes) -> bytes:

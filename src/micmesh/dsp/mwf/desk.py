@@ -7,10 +7,10 @@ whether the holder is still the one who is speaking.
 
 from collections.abc import Mapping
 
-from micmesh.dsp.codec.framing import Passthrough
 from micmesh.dsp.mwf.estimate import Channel, Estimate
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.mwf.windows import Windows
+from micmesh.dsp.primitives.highpass import highpass_middle
 from micmesh.dsp.primitives.units import Samples
 
 _MAYBE_SPEAKING, _LIKELY_SPEAKING = 0.05, 0.2
@@ -24,7 +24,6 @@ class DeskFeed:
     def __init__(self, separator: Separator) -> None:
         self._separator = separator
         self._windows = Windows()
-        self._passthrough = Passthrough()
         self._desk: Channel | None = None
         self._holder: int | None = None
         self._energy = self._spoken = 0.0  # fading sums
@@ -39,7 +38,6 @@ class DeskFeed:
         """Lets slots go by unheard."""
         self._separator.skip(slots)
         self._windows.clear()
-        self._passthrough = Passthrough()
 
     def push(self, blocks: Mapping[Channel, Samples], repaired: Mapping[Channel, Samples]) -> dict[int, Estimate]:
         """As `Separator.push`, but the holder's estimate is the desk's signal."""
@@ -47,9 +45,9 @@ class DeskFeed:
         if self._desk is None:
             return estimates
         self._windows.push([self._desk], blocks, repaired)
-        frame = self._passthrough.frame(self._windows.whole(0))
         if self._holder not in estimates:
             return estimates
+        frame = None if (window := self._windows.whole(0)) is None else highpass_middle(window)
         active = estimates[self._holder].active
         voice = 0 * estimates[self._holder].voice if frame is None else frame
         energy = float(voice @ voice)

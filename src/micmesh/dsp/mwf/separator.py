@@ -7,7 +7,6 @@ from typing import TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from micmesh.dsp.codec.framing import Passthrough
 from micmesh.dsp.danse import GROUP_APERTURE
 from micmesh.dsp.mwf.dropouts import Dropouts
 from micmesh.dsp.mwf.estimate import GROUP_MIC, UNJUDGED, Channel, Estimate, Outlook
@@ -17,6 +16,7 @@ from micmesh.dsp.mwf.network import Network
 from micmesh.dsp.mwf.normaliser import GainNormaliser
 from micmesh.dsp.mwf.risk_features import Images, RiskFeatures
 from micmesh.dsp.mwf.windows import Windows
+from micmesh.dsp.primitives.highpass import highpass_middle
 from micmesh.dsp.primitives.stft import FIRST_SHARES, OVERLAP
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Floats, Samples, Spectra
 
@@ -32,7 +32,6 @@ class _Output:
     """A wanted stream, for as long as it keeps its reference."""
 
     features: RiskFeatures = field(default_factory=RiskFeatures)
-    passthrough: Passthrough = field(default_factory=Passthrough)
     tail: Samples | None = None  # what the last window gives to the next frame; None if it was not filtered
     channels: frozenset[Channel] = frozenset()  # that shaped the tail
     tracked_slots: int = 0  # for which the tracker's last hearing is still news
@@ -134,7 +133,7 @@ class Separator:
         if slots > 0:
             self._windows.clear()
             for output in self._outputs.values():
-                output.tail, output.passthrough = None, Passthrough()
+                output.tail = None
 
     def forget(self, stream: int) -> None:
         """Drops a talker and all that was learned of it. The next `arrange` may bring it back."""
@@ -229,4 +228,4 @@ class Separator:
 
     def _plain(self, stream: int) -> Samples | None:
         window = self._windows.whole(self._channels.index(self._talkers[stream]))
-        return self._outputs[stream].passthrough.frame(window)
+        return None if window is None else highpass_middle(window)
