@@ -306,3 +306,43 @@ def test_a_loud_passthrough_has_fragile_ends_though_the_head_takes_its_talker_fo
 def test_a_loud_rest_that_opens_on_its_risk_alone_has_fragile_ends() -> None:
     risky = replace(between_turns(), outlook=outlook_of([1, 1, 1], [0.1, 0.1]))
     assert fragile_ends(in_a_hush().decide(risky)) == (True, True)
+
+
+def after_a_turn(others_are_amplified: bool, quiet_frames: int = 20) -> Guard:
+    guard = Guard(1)
+    guard.note_loudspeakers(others_are_amplified)
+    for estimate in [estimate_at(0.1, 0)] * 40 + [between_turns()] * quiet_frames:
+        guard.decide(estimate)
+    return guard
+
+
+def another_voice(level: float, risk: float) -> Estimate:
+    """The stream's own talker had a level of 0.1."""
+    voice = replace(estimate_at(level, 0), active=0.1, outlook=outlook_of([0.01, 0.01, 1], [risk, risk]))
+    return replace(voice, usual_energy=BLOCK * 0.1**2)
+
+
+@pytest.mark.parametrize("others_are_amplified", [False, True])
+@pytest.mark.parametrize(
+    ("quiet_frames", "level", "risk", "elsewhere"),
+    [(20, 0.05, 0.1, False), (20, 0.3, 0.3, False), (3, 0.1, 0.1, False), (20, 0.1, 0.03, True)],
+    ids=["at rest", "at rest, far louder than its talker", "in a pause", "in doubt"],
+)
+def test_a_stream_takes_more_risk_to_keep_out_a_voice_from_loudspeakers(
+    others_are_amplified: bool, quiet_frames: int, level: float, risk: float, elsewhere: bool
+) -> None:
+    decision = after_a_turn(others_are_amplified, quiet_frames).decide(another_voice(level, risk), elsewhere)
+    assert (decision.samples is None) == others_are_amplified
+
+
+@pytest.mark.parametrize(("level", "risk"), [(0.05, 0.2), (1, 0.7)])
+def test_under_loudspeakers_a_likely_onset_still_opens_a_rest(level: float, risk: float) -> None:
+    assert after_a_turn(others_are_amplified=True).decide(another_voice(level, risk)).samples is not None
+
+
+@pytest.mark.parametrize(("others_are_amplified", "muted_frames"), [(False, 0), (True, 8)])
+def test_under_loudspeakers_a_deaf_head_keeps_its_rest_for_half_a_second_however_loud_the_room_grows(
+    others_are_amplified: bool, muted_frames: int
+) -> None:
+    guard, loud = after_a_turn(others_are_amplified), replace(another_voice(0.5, 0.1), outlook=None, active=0.5)
+    assert [guard.decide(loud).samples is None for _ in range(12)] == [n < muted_frames for n in range(12)]

@@ -43,6 +43,10 @@ class Guard:
     def knows_the_floor(self) -> bool:
         return self._blocks >= _FLOOR_FOUND_BLOCKS
 
+    def note_loudspeakers(self, others_are_amplified: bool) -> None:
+        """Says whether anybody but this stream's talker speaks through loudspeakers."""
+        self._policy.others_are_amplified = others_are_amplified
+
     def may_mute(self, estimate: Estimate, elsewhere: bool = False) -> bool:
         """For a frame whose reference was lost. A fallback would let other voices into a stream that is at rest."""
         return self._policy.choose(None, estimate.active, 0, elsewhere) == SILENCE

@@ -24,6 +24,7 @@ _FULL_SUPPORT = 400.0
 _NEARNESS_DB = 12.0  # added to a node's score for a precursor of strength 1, where the net has scored only loudspeakers
 _UNPLACED_WEIGHT = 0.3  # of those scores
 _SAME_MOUTH_SAMPLES = 15.0
+_HOLDING, _HOLDERS_SHARE = 4, 0.25  # amplified hearings, which is 1 s; and of all that track's hearings
 _PRESENTING, _PRESENTERS_SHARE = 40, 0.9  # amplified hearings, which is 10 s; and of all that there have been
 
 
@@ -90,6 +91,16 @@ def _placed(holder: Track, loudest: Track, mouth: Precursor) -> Track:
     holder.directness = float(expit((mouth.support - EVEN_SUPPORT) / _SUPPORT_PER_LOG_ODDS))
     holder.weight = min(mouth.support / _FULL_SUPPORT, 1) ** 0.5
     return holder
+
+
+def is_a_holder(held_hearings: int, hearings: int) -> bool:
+    """Whether a track's talker uses the loudspeakers. A few hearings among many may be the net's mistakes."""
+    return held_hearings >= max(_HOLDING, _HOLDERS_SHARE * hearings)
+
+
+def amplified_until(tracks: Iterable[Track]) -> int:
+    """The last slot in which the loudspeakers carried the talker of any of those tracks, or 0."""
+    return max((it.held_slot for it in tracks if is_a_holder(it.held_hearings, it.hearings)), default=0)
 
 
 def presenter_among(tracks: Collection[Track]) -> Track | None:

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp.primitives.units import Floats
+from micmesh.dsp.tracking.loudspeakers import is_a_holder
 from micmesh.dsp.tracking.nets import VOICE_SIZE
 from micmesh.dsp.tracking.tdoa import TdoaVector
 from micmesh.dsp.tracking.track import Track
@@ -82,6 +83,13 @@ def paths_in(data: bytes) -> Mapping[int, tuple[float, float]]:
     snapshot = Snapshot.decode(data)
     paths = snapshot.paths[["node", "delay", "strength"]].tolist() if snapshot else []
     return {node: (delay / _STEPS_PER_SAMPLE, strength / 127) for node, delay, strength in paths if strength}
+
+
+@lru_cache(32)
+def is_of_a_holder(data: bytes) -> bool:
+    """Whether the bytes are the snapshot of somebody who speaks through the loudspeakers."""
+    snapshot = Snapshot.decode(data)
+    return snapshot is not None and is_a_holder(snapshot.held_hearings, snapshot.hearings)
 
 
 def _bytes(values: Floats) -> NDArray[np.int8]:

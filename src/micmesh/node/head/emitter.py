@@ -1,5 +1,6 @@
 """The end of a head's work: each estimate is judged by its stream's guard, and sent as a frame if that is safe."""
 
+from collections.abc import Set
 from dataclasses import replace
 
 from micmesh.dsp import codec
@@ -56,6 +57,11 @@ class Emitter:
         tracks = [group.track for group in assignment.groups]
         caution, silent_rests = self._settings.caution, self._settings.silent_rests
         self._guards = {track: self._guards.get(track) or Guard(caution, silent_rests) for track in tracks}
+
+    def note_loudspeakers(self, holders: Set[int]) -> None:
+        """`holders` are the tracks whose talkers speak through loudspeakers."""
+        for track, guard in self._guards.items():
+            guard.note_loudspeakers(bool(holders - {track}))
 
     def deliver(self, plan: Plan, slot: int, estimates: dict[int, Estimate], on_probation: bool) -> None:
         """A standby head's guard judges too, so that it knows the talker by the time that it matters."""

@@ -11,7 +11,7 @@ from micmesh.dsp.mwf.estimate import GROUP_MIC, Channel, Estimate
 from micmesh.dsp.mwf.network import Network, trained_weights
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import SLOT_S, Samples
-from micmesh.dsp.tracking.snapshot import paths_in
+from micmesh.dsp.tracking.snapshot import is_of_a_holder, paths_in
 from micmesh.node.head.assignment import Assignment, assignment_of
 from micmesh.node.head.clear import ClearEmitter
 from micmesh.node.head.emitter import Emitter
@@ -223,4 +223,6 @@ class Head:
 
     def _aim(self) -> None:
         tracks = [group.track for group in self._plan.groups] if self._plan else []
-        self._separator.aim({track: paths_in(self._snapshots.get(track, b"")) for track in tracks})
+        snapshots = {track: self._snapshots.get(track, b"") for track in tracks}
+        self._separator.aim({track: paths_in(snapshot) for track, snapshot in snapshots.items()})
+        self._emitter.note_loudspeakers({track for track, snapshot in snapshots.items() if is_of_a_holder(snapshot)})
