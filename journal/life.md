@@ -8,6 +8,7 @@ cables are cut; the gateway is replaced; the power is off for up to a year. Ever
 ```sh
 python -m tests.life 0 1000          # about two seconds of one core each
 python -m tests.life 0 30 --real     # with NATS servers
+python -m tests.life 0 30 --redundant   # with two proxies, a standby and splits
 python -m tests.life 17              # one story, step by step
 ```
 
@@ -17,8 +18,8 @@ Once the faults are over and the doubts settled, it must be on no disk, a keeper
 Thirteen tests each take a safeguard out, and a story must then fail.
 
 **What is real:** the proxy's meetings, reconciler, eraser and endpoints; the gateway's listening routes, memory, feed, calendar, expiry, alarm and orders to erase; one keeper's log; and all
-of the archive's code. **What is not:** sockets, the router, the gateway's core with its choice of what to store, and the nodes, for which a script stands in. So there is no standby,
-no split and no node's spool. A server's date is put into its answer. A full real server has a lower limit, and not a full disk.
+of the archive's code. **What is not:** sockets, the router, the gateway's core with its choice of what to store, and the nodes, for which a script stands in. So there is
+no node's spool. A server's date is put into its answer. A full real server has a lower limit, and not a full disk.
 
 ## What the oracle excuses
 
@@ -94,3 +95,17 @@ Since 0.3, seeds 98000 to 98249 had one failure, [O208](bugs/O208-a-backup-with-
 On the code of 0.3.1, seeds 99000 to 99999 saved 668,200 frames. One story broke a promise, and destroyed 3 frames without an order: [O302](bugs/O302-a-margin-across-a-hidden-power-cut.md).
 
 The stories with real processes (`tests/stories`) were each played once, at 5a18b1bb or ae27e2c7: 45 of 48 passed. One failure was [O281](bugs/O281-a-forgotten-mute-comes-as-lost-frames.md), and two took a station's reserve for sound. All three passed once those were mended.
+
+## Two proxies, a standby and splits
+
+A redundant story has two proxies, each with its own folder, cables and date, and the operator moves between them. A standby takes over in 1.3 s.
+The room can split, and each gateway then leads half of the nodes. The oracle is the same file. It is shown the folder of the proxy in use, and a proxy
+must withhold for an order if it was given it, or if all was well for 3 s after it.
+
+| Code of 0.3.1, seeds 0 to 39 | Broken | Frames saved |
+|---|--:|--:|
+| One proxy and one gateway | 0 | 30,528 |
+| Redundant | 5 | 8,300 |
+
+Two destroyed sound with no order (seeds 8 and 16), and three served it against one (1, 14 and 28). In seed 8 one proxy, cut off, mutes its meeting, while the other unmutes its own.
+When the cables are back, the first erases by date what the second's operator had asked to record. The count flatters the code: a proxy mutes the room when it finds the other's order, so far less was recorded.

@@ -2,6 +2,7 @@
 
 python -m tests.life 0 1000            seeds 0 to 999, with the archive's servers in memory
 python -m tests.life 0 30 --real       with real servers
+python -m tests.life 0 30 --redundant  with two proxies, a standby and splits
 python -m tests.life 17                one story, step by step
 """
 
@@ -21,11 +22,11 @@ from tests.life.story import Outcome, play
 _HANGS_AFTER_S = 180, 900
 
 
-def _outcome(seed: int, is_real: bool) -> Outcome:
+def _outcome(seed: int, is_real: bool, is_redundant: bool) -> Outcome:
     signal.signal(signal.SIGALRM, signal.default_int_handler)
     signal.alarm(_HANGS_AFTER_S[is_real])
     try:
-        return play(seed, is_real=is_real)
+        return play(seed, is_real=is_real, is_redundant=is_redundant)
     except (Exception, KeyboardInterrupt):
         return Outcome(seed, breach=f"crashed\n{traceback.format_exc()}")
     finally:
@@ -39,12 +40,13 @@ def main() -> int:
     # It tests the stories against NATS itself, where none has broken yet. It is off since it is slower, by a time that
     # was not recorded. Turn it on after a change to the archive. See journal/life.md.
     parser.add_argument("--real", action="store_true")
+    parser.add_argument("--redundant", action="store_true")
     arguments, totals = parser.parse_args(), Counter[str]()
     seeds = range(arguments.first, arguments.stop or arguments.first + 1)
     gc.freeze()
     gc.set_threshold(20_000)
     with ProcessPoolExecutor(min(len(os.sched_getaffinity(0)), len(seeds))) as pool:
-        for outcome in pool.map(partial(_outcome, is_real=arguments.real), seeds):
+        for outcome in pool.map(partial(_outcome, is_real=arguments.real, is_redundant=arguments.redundant), seeds):
             if len(seeds) == 1:
                 print(*outcome.told, sep="\n")
             if outcome.breach:

@@ -3,13 +3,14 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from functools import partial
+from itertools import product
 from random import Random
 
 from tests.life.machines import DAY_S, EVERY, HOUR_S, MACHINES, YEAR_S
-from tests.life.venue import Backup, Venue
+from tests.life.proxy import Backup, Proxy
+from tests.life.venue import Venue
 
 _SPANS_S = HOUR_S, DAY_S, YEAR_S
-_CABLES = ("proxy", "gateway"), ("proxy", "archive"), ("gateway", "archive")
 _REFILLED_S = 45.0  # with no other fault, after which the next server may lose its disk
 
 
@@ -21,6 +22,7 @@ class Faults:
         self._has_wiped = False
         kinds = [self._set_a_clock, self._restore, self._lose_the_folder, self._restart_the_proxy, self._switch_a_node]
         kinds += [self._silence, self._wipe, self._fill, self._replace_the_gateway, self._cut, self._cut_the_power]
+        kinds += [self._split, self._split, self._isolate] * self._machines.is_redundant
         self._kinds = [
             it for it in (*kinds, self._set_a_clock, self._restore, self._cut) if random.random() < 0.6
         ] or kinds
@@ -54,7 +56,8 @@ class Faults:
         self._remedies[fault] = heal
 
     def _set_a_date(self) -> str:
-        machine = EVERY if self._machines.is_one else self._random.choice([*MACHINES, "proxy", "gateway", EVERY, EVERY])
+        stations = *self._machines.proxies, *self._machines.gateways
+        machine = EVERY if self._machines.is_one else self._random.choice([*MACHINES, *stations, EVERY, EVERY])
         self._machines.wrong = machine, self._random.choice(_SPANS_S) * self._random.choice((-1, 1))
         self._note("a wrong date", partial(setattr, self._machines, "wrong", ("", 0.0)))
         self._tell(f"      of {machine}, by {self._machines.wrong[1]:+} s")
@@ -67,34 +70,37 @@ class Faults:
             return
         if machine == EVERY:
             await self._cut_the_power()
-        elif machine == "proxy":
-            await self._restart_the_proxy()
-        elif machine == "gateway":
+        elif machine in self._machines.proxies:
+            await self._restart_the_proxy(self._venue.proxies[self._machines.proxies.index(machine)])
+        elif machine in self._machines.gateways:
             await self._random.choice((self._replace_the_gateway, self._cut_the_power))()
 
+    def _a_proxy(self) -> Proxy:
+        return self._random.choice(self._venue.proxies) if self._machines.is_redundant else self._venue.proxy
+
     async def _restore(self) -> None:
-        if backups := self._venue.backups:
-            await self._start_with(backup := self._random.choice(backups))
-            self._tell(f"FAULT the proxy's folder is restored from {backup.at_s:.2f}")
+        if backups := (proxy := self._a_proxy()).backups:
+            await self._start_with(proxy, backup := self._random.choice(backups))
+            self._tell(f"FAULT the folder of the {proxy.name} is restored from {backup.at_s:.2f}")
 
     async def _lose_the_folder(self) -> None:
-        self._tell("FAULT the proxy's folder is lost")
-        await self._start_with(Backup(0, {}, frozenset()))
+        self._tell(f"FAULT the folder of the {(proxy := self._a_proxy()).name} is lost")
+        await self._start_with(proxy, Backup(0, {}, frozenset()))
 
-    async def _start_with(self, backup: Backup) -> None:
-        await self._venue.restore(backup)
-        await self._random.choice((self._venue.start_the_proxy, self._restart_the_proxy, self._cut_the_power))()
+    async def _start_with(self, proxy: Proxy, backup: Backup) -> None:
+        await self._venue.restore(proxy, backup)
+        await self._random.choice((proxy.start, partial(self._restart_the_proxy, proxy), self._cut_the_power))()
 
-    async def _restart_the_proxy(self) -> None:
-        await self._venue.stop_the_proxy()
-        self._note("the proxy is down", self._venue.start_the_proxy)
+    async def _restart_the_proxy(self, proxy: Proxy | None = None) -> None:
+        await (proxy := proxy or self._a_proxy()).stop()
+        self._note(fault := f"the {proxy.name} is down", proxy.start)
         if self._random.random() < 0.6:
-            await self._heal("the proxy is down")
+            await self._heal(fault)
 
     async def _replace_the_gateway(self) -> None:
         room = self._venue.room
-        await room.take_the_gateway_away()
-        self._note("the gateway is gone", room.start_a_gateway)
+        await room.take_a_gateway_away()
+        self._note("the gateway is gone", room.start_the_gateways)
         if self._random.random() < 0.7:
             await self._heal("the gateway is gone")
 
@@ -127,7 +133,25 @@ class Faults:
             self._note(f"{server.name} is full", partial(server.fill, False))
 
     async def _cut(self) -> None:
-        for cable in self._random.sample(_CABLES, self._random.choice((1, 2))):
+        self._unplug(self._random.sample(self._cables, self._random.choice((1, 2))))
+
+    async def _isolate(self) -> None:
+        """One machine loses all its cables. A gateway keeps its radio."""
+        machine = self._random.choice([*self._machines.proxies, *self._machines.gateways])
+        self._unplug([it for it in self._cables if machine in it])
+
+    async def _split(self) -> None:
+        if self._venue.room.standby:
+            self._note("the room is split", self._venue.room.rejoin)
+            await self._venue.room.split()
+
+    @property
+    def _cables(self) -> list[tuple[str, str]]:
+        proxies, gateways = self._machines.proxies, self._machines.gateways
+        return [*product(proxies, gateways), *product((*proxies, *gateways), ["archive"])]
+
+    def _unplug(self, cables: list[tuple[str, str]]) -> None:
+        for cable in cables:
             self._machines.cut.add(cable)
             self._note(f"the {cable[0]} cannot reach the {cable[1]}", partial(self._machines.cut.discard, cable))
 
@@ -135,7 +159,8 @@ class Faults:
         """Of everything, for a moment or for so long that meetings truly expire."""
         venue, off_s = self._venue, self._random.choice((5, 5, 20, *_SPANS_S))
         self._tell(f"FAULT the power is off for {off_s} s")
-        await venue.stop_the_proxy()
+        for proxy in venue.proxies:
+            await proxy.stop()
         await venue.room.switch_off()
         for server in venue.servers:
             server.switch_off()
@@ -147,7 +172,8 @@ class Faults:
         for server in self._venue.servers:
             server.switch_on()
             self._remedies.pop(f"{server.name} is off", None)
-        for fault in ("the gateway is gone", "the proxy is down"):
+        for fault in ("the gateway is gone", *(f"the {it} is down" for it in self._machines.proxies)):
             self._remedies.pop(fault, None)
-        await self._venue.room.start_a_gateway()
-        await self._venue.start_the_proxy()
+        await self._venue.room.start_the_gateways()
+        for proxy in self._venue.proxies:
+            await proxy.start()

@@ -23,6 +23,7 @@ T = TypeVar("T")
 HOUR_S, DAY_S, YEAR_S = 3600, 86_400, 365 * 86_400
 ROOM = "aspen"
 SERVERS = "server-0", "server-1", "server-2"
+PROXIES, GATEWAYS = ("proxy", "proxy-2"), ("gateway", "gateway-2")
 MACHINES = "proxy", "gateway", "operator", *SERVERS
 EVERY = "every machine"  # as when they share a time server, or all boot without one
 HERE = ContextVar("machine", default="operator")  # on which a task runs
@@ -30,8 +31,10 @@ _BEGINS_AT = 1_800_000_000.0
 
 
 class Machines:
-    def __init__(self, *, is_one: bool) -> None:
+    def __init__(self, *, is_one: bool, is_redundant: bool) -> None:
         self.is_one = is_one  # as under `micmesh host`
+        self.is_redundant = is_redundant
+        self.proxies, self.gateways = PROXIES[: 1 + is_redundant], GATEWAYS[: 1 + is_redundant]
         self.true_s = 0.0  # since the story began; only the oracle may take it for a date
         self.wrong: tuple[str, float] = "", 0.0  # whose date is out, and by how much
         self.cut: set[tuple[str, str]] = set()  # who cannot reach what

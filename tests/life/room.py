@@ -1,210 +1,181 @@
-"""A room's gateway and nodes, with no radio and no signal processing.
+"""A room's gateways and nodes. The calendar is the real one, and so is a keeper's log.
 
-The gateway's routes, memory, feed, listening state, calendar, archive writer, scrubber, expiry and orders to
-erase are the real ones, and so is a keeper's log.
-In place of its core stands a script that makes frames, and in place of the nodes one that holds the last order.
+In place of a gateway's core stands a script that makes frames, and in place of the nodes one that holds the last order.
 """
 
 import asyncio
 import math
 from collections.abc import Callable
-from contextlib import aclosing, suppress
-from dataclasses import dataclass
 from random import Random
 from unittest.mock import Mock
 
-import numpy as np
-
-from micmesh.archive.exchange import Known, Original, Request
-from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.summary import FRAME_S, Extent, Record, Summary
-from micmesh.dsp.primitives.units import BLOCK
-from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved, digest, plan_id_of
-from micmesh.gateway import archive_care
-from micmesh.gateway.api.cursor import Cursor
-from micmesh.gateway.api.feed import Feed
-from micmesh.gateway.api.listening import listening_routes
-from micmesh.gateway.api.recent import Recent
+from micmesh.events import End, Frame, Groups, SameTalker, plan_id_of
 from micmesh.gateway.failover.calendar import correction_s, erased_until, overdue_s
-from micmesh.gateway.listening import ListeningAnnouncer
-from micmesh.gateway.replication.erasure import ErasureBroadcast
-from micmesh.gateway.terms import next_term
-from micmesh.lab.emulation.keys import LabKeys
-from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Erase, ListeningState, Muted, Progress
-from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.protocol.timesync.timekeeper import Timekeeper
-from micmesh.web.alarms import Alarm, Alarms
-from tests.life.disks import Key
+from micmesh.web.alarms import Alarm
+from tests.life.gateway import TICK_S, Gateway, Stream
 from tests.life.keeper import Keeper
 from tests.life.ledger import Ledger
-from tests.life.machines import ROOM, Api, Machines, end, on
+from tests.life.machines import ROOM, Machines, end, on
 
-_KEYS = LabKeys(bytes(32), ROOM, 4).of(GATEWAY_ID)
-_TICK_S = 4 * FRAME_S
-_IDLE_EXCHANGE_S = 1.0
-_READS_FOR_S = 1.5
-
-
-@dataclass
-class _Stream:
-    name: str
-    seq: int = 0
-
-
-class Gateway:
-    """One start of it. Its clock is its machine's date at that moment, and does not step with that."""
-
-    def __init__(self, room: "Room", offset_s: float, urls: list[str], random: Random) -> None:
-        self.offset_s = offset_s  # its clock less the true time
-        self.unstored: list[Record] = []
-        self.known: Known | None = None
-        self.recent = Recent(ROOM)
-        self.alarms = Alarms()
-        link = Link(GATEWAY_ID, _KEYS, random)
-        self.listening = ListeningAnnouncer(link, Timekeeper(link, random))
-        self.api = Api(listening_routes(ROOM, self.listening, self.recent, self.now))
-        self.erasure = ErasureBroadcast(Mock(send=room.tell_the_keeper), Mock())
-        self.term = self._epoch = 0
-        self._room, self._urls = room, urls
-
-    def now(self) -> float:
-        return self._room.machines.true_s + self.offset_s
-
-    async def look(self) -> None:
-        """As a candidate does."""
-        self._archive = RoomArchive(self._urls, ROOM, None, self.now)
-        await self._exchange(Request(0))
-
-    def lead(self, last_term: int) -> None:
-        last_term = max(last_term, self.known.term if self.known else 0)
-        self.term = self._epoch = next_term(last_term, self.listening.boot, self.now())
-        self.recent.open(self.now())
-
-    def name(self, plan: int) -> str:
-        return f"{plan}-{np.base_repr(self.term, 36).lower()}"
-
-    def publish(self, event: Event) -> None:
-        """Plans and guessed links are published only when they are stored."""
-        self.unstored.append((self.now(), event))
-        if _is_prompt(event):
-            self.recent.extend([event], self.now())
-
-    def regroup(self, streams: list[str]) -> None:
-        self._epoch += 1
-        self.publish(Groups(ROOM, self._epoch, {it: (index,) for index, it in enumerate(streams)}))
-
-    def frame(self, stream: _Stream, at_s: float) -> Frame:
-        label = stream.name, stream.seq, self._epoch, (0,)
-        its_digest, at = digest(*label, 0, False, bytes(2 * BLOCK)), at_s + self.offset_s
-        return Frame(ROOM, *label, (), 0, False, False, BLOCK, its_digest, at, self.now())
-
-    async def run(self) -> None:
-        async with aclosing(self._archive), archive_care.caring(self._archive, self.alarms):
-            while True:
-                await self._store()
-                for _ in range(round(_IDLE_EXCHANGE_S / _TICK_S)):
-                    await asyncio.sleep(_TICK_S)
-                    if self.unstored:
-                        break
-
-    async def read_everything(self) -> set[Key]:
-        """What a client gets that asks for the whole history."""
-        heard, cursor = set[Key](), Cursor.resuming({"from": "", "since": "0"})
-        with suppress(TimeoutError):
-            feed = Feed(self.recent, self._archive, cursor, self.now)
-            async with asyncio.timeout(_READS_FOR_S), aclosing(feed.runs()) as runs:
-                async for run in runs:
-                    heard |= {(it.stream, it.seq) for it in run if isinstance(it, Frame)}
-        return heard
-
-    async def _store(self) -> None:
-        """While a node is off, each frame is also stored early, as one is that waits for its keepers."""
-        records = [*self.unstored]
-        frames = [it for _, it in records if isinstance(it, Frame)]
-        saves = [(self.now(), Saved(ROOM, it.stream, it.seq, it.digest, (1, 2))) for it in frames]
-        early = tuple(it for it in records if isinstance(it[1], Frame) and self._room.has_a_node_off)
-        originals = tuple(Original(it.stream, it.seq, b"coded") for it in frames if early)
-        request = Request(
-            self.term,
-            (*records, *saves),
-            early,
-            originals,
-            listens_under=self.listening.listened_under,
-            overheard=self.listening.overheard,
-        )
-        if await self._exchange(request) and records:
-            del self.unstored[: len(records)]
-            rescued = [it for it in frames if it.stream not in self.recent.own_streams]
-            late = [it for _, it in records if not _is_prompt(it)]
-            self.recent.extend([*late, *rescued, *(it for _, it in saves)], self.now())
-            for frame in frames:
-                self._room.ledger.save(frame)
-
-    async def _exchange(self, request: Request) -> bool:
-        answer = await self._archive.writer.exchange(request)
-        if answer.known and answer.known.stop:
-            self.listening.learn_of(answer.known.stop, self.now())
-        if answer.stored and answer.known:
-            self.known = answer.known
-            self.recent.learn(answer.known)
-            self.erasure.update(answer.known.erasures)
-        return answer.stored
+_TAKEOVER_S = 1.3
 
 
 class Room:
     def __init__(self, machines: Machines, ledger: Ledger, urls: list[str], random: Random) -> None:
         self.machines, self.ledger = machines, ledger
-        self.gateway: Gateway | None = None
         self.has_a_node_off = False  # it confirms no stop, and keeps back what a dead gateway left with it
         self.keeper = Keeper()
+        self.plans = 0
+        self.sides = [Side(self, machines.gateways[0])]
+        self.standby: Gateway | None = None
         self._urls, self._random = urls, random
+
+    @property
+    def meeting(self) -> str:
+        return self.sides[0].meeting
+
+    @property
+    def leaders(self) -> list[Gateway]:
+        return [it.gateway for it in self.sides if it.gateway]
+
+    @property
+    def has_an_alarm(self) -> bool:
+        """Of sound that the room's retention has passed by the date."""
+        return any(Alarm.ERASURE_HELD in it.alarms.current(it.now()) for it in self.leaders)
+
+    def gateway_on(self, machine: str) -> Gateway | None:
+        return next((it for it in (*self.leaders, self.standby) if it and it.machine == machine), None)
+
+    def boot(self, machine: str, offset_s: float | None = None) -> Gateway:
+        offset_s = offset_s or self.machines.date(machine) - self.machines.true_s
+        return Gateway(self, machine, offset_s, self._urls, self._random)
+
+    def talk(self, seconds: float, voices: list[Callable[[int], str | None]]) -> None:
+        for side in self.sides:
+            side.talk(seconds, voices)
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(TICK_S)
+            for side in self.sides:
+                await side.step()
+
+    def tell_the_keeper(self, _: int, order: Erase) -> None:
+        if not self.has_a_node_off:
+            self.keeper.hear(order)
+
+    def pass_on_the_orders(self) -> None:
+        """A standby and its leader overhear each other."""
+        if (standby := self.standby) and (leader := self.sides[0].gateway):
+            for one, other in (standby, leader), (leader, standby):
+                one.listening.overhear(other.listening.state, one.now())
+        for side in self.sides:
+            side.pass_on_the_order()
+
+    async def start_the_gateways(self) -> None:
+        """Those that are off."""
+        for side in [it for it in self.sides if not it.gateway]:
+            await side.start_a_gateway()
+        idle = [it for it in self.machines.gateways if it not in (side.machine for side in self.sides)]
+        self.standby = self.standby or (self.boot(idle[0]) if idle else None)
+
+    async def take_a_gateway_away(self) -> None:
+        """A leader, with its disk."""
+        side = self._random.choice(self.sides) if len(self.sides) > 1 else self.sides[0]
+        await side.take_the_gateway_away()
+        if standby := self.standby:
+            self.standby = None
+            await asyncio.sleep(_TAKEOVER_S)
+            await side.start_a_gateway(standby=standby)
+
+    async def split(self) -> None:
+        if standby := self.standby:
+            self.standby = None
+            await asyncio.sleep(_TAKEOVER_S)
+            self.sides = [*self.sides, await self.sides[0].part(standby)]
+
+    async def rejoin(self) -> None:
+        """The gateway with the higher term goes on, and the other starts again as its standby."""
+        if len(self.sides) > 1:
+            other, side = sorted(self.sides, key=lambda it: it.gateway.term if it.gateway else 0)
+            self.sides, had_a_gateway = [side], other.gateway is not None
+            await side.join(other)
+            self.standby = self.boot(other.machine) if had_a_gateway else None
+
+    async def switch_off(self) -> None:
+        self.standby = None
+        for side in self.sides:
+            await side.switch_off()
+
+
+class Side:
+    """The nodes that hear each other, and the gateway that leads them. A room that is not split has one."""
+
+    def __init__(self, room: "Room", machine: str) -> None:
+        self.machine = machine  # of its gateway
+        self.gateway: Gateway | None = None
+        self.machines, self.ledger, self._room = room.machines, room.ledger, room
         self._running: asyncio.Task[None] | None = None
         self._turn = asyncio.Lock()
         self._order = ListeningState()  # as the nodes hold it
         self._listens = False
         self._last = Progress()  # as the last gateway announced it to the nodes
+        self.nodes = range(4)
         self._journal = Summary()  # of the last frames on the gateway's own disk
         self._kept: list[Record] = []  # on the keepers' disks, and not yet in the archive
         self._kept_back: list[Record] = []
-        self._streams: list[_Stream] = []
+        self._streams: list[Stream] = []
         self._voices: list[Callable[[int], str | None]] = []
         self._talks_until_s = self._framed_s = -math.inf
-        self._plans = 0
 
     @property
     def meeting(self) -> str:
         """The one that the nodes were last told of."""
         return self._order.meeting
 
-    @property
-    def has_an_alarm(self) -> bool:
-        """Of sound that the room's retention has passed by the date."""
-        return self.gateway is not None and Alarm.ERASURE_HELD in self.gateway.alarms.current(self.gateway.now())
-
     def talk(self, seconds: float, voices: list[Callable[[int], str | None]]) -> None:
         """As its stream begins and ends, each voice is told the plan id, and may name a stream that it is taken for."""
         if not self._streams:
             self._voices, self._talks_until_s = voices, self.machines.true_s + seconds
 
-    async def run(self) -> None:
-        while True:
-            await asyncio.sleep(_TICK_S)
-            if (gateway := self.gateway) and not self._turn.locked():
-                self.pass_on_the_order()
-                self._make_frames(gateway)
-                gateway.erasure.step(gateway.now())
-                self.keeper.step(self.machines.true_s)
-                if not self.has_a_node_off:
-                    self._kept, self._kept_back = self._kept + self._kept_back, []
-                gateway.unstored, self._kept = gateway.unstored + self._kept, []
-                is_idle = not (self._streams or any(isinstance(it, Frame) for _, it in gateway.unstored))
-                if is_idle and (by_s := overdue_s(gateway.listening.not_before, gateway.known, gateway.now())):
-                    await self.start_a_gateway(gateway.offset_s + by_s)
+    async def step(self) -> None:
+        if (gateway := self.gateway) and not self._turn.locked():
+            self._room.pass_on_the_orders()
+            self._make_frames(gateway)
+            gateway.erasure.step(gateway.now())
+            self._room.keeper.step(self.machines.true_s)
+            if not self._room.has_a_node_off:
+                self._kept, self._kept_back = self._kept + self._kept_back, []
+            gateway.unstored, self._kept = gateway.unstored + self._kept, []
+            is_idle = not (self._streams or any(isinstance(it, Frame) for _, it in gateway.unstored))
+            if is_idle and (by_s := overdue_s(gateway.listening.not_before, gateway.known, gateway.now())):
+                await self.start_a_gateway(gateway.offset_s + by_s)
+            elif gateway.must_give_way:
+                await self.start_a_gateway(gateway.offset_s)
 
-    def tell_the_keeper(self, _: int, order: Erase) -> None:
-        if not self.has_a_node_off:
-            self.keeper.hear(order)
+    async def part(self, standby: Gateway) -> "Side":
+        """Half of the nodes lose the rest, and the standby takes them over."""
+        far = Side(self._room, standby.machine)
+        self.nodes, far.nodes, far._order, far._listens = range(2), range(2, 4), self._order, self._listens
+        far._last = (self.gateway and self._progress(self.gateway, ())) or self._last
+        await far.start_a_gateway(standby=standby)
+        return far
+
+    async def join(self, other: "Side") -> None:
+        """The other's gateway gives way, and its keepers hand over what it has left with them."""
+        async with other._turn:
+            if other.gateway:
+                other._talks_until_s = -math.inf
+                other._make_frames(other.gateway)
+            await other.stop_the_gateway()
+        self.nodes = range(4)
+        self._kept += other._kept
+        self._kept_back += other._kept_back
+        if other._order.revision > self._order.revision:
+            self._order, self._listens = other._order, other._listens
 
     def pass_on_the_order(self) -> None:
         """The nodes stop on any word, and begin to listen only on a fresh one."""
@@ -217,9 +188,8 @@ class Room:
                 self._listens = self._order.stop is None and (self._listens or announcer.hears_the_proxy(now))
             else:
                 announcer.overhear(self._order, now)
-            for node in announcer.unmuted_nodes().keys() - (
-                {announcer.members[0].node} if self.has_a_node_off else set()
-            ):
+            in_reach = {announcer.members[it].node for it in self.nodes if it or not self._room.has_a_node_off}
+            for node in announcer.unmuted_nodes().keys() & in_reach:
                 announcer.receive(Heard(node, Muted(announcer.state.revision), now))
 
     async def take_the_gateway_away(self) -> None:
@@ -232,28 +202,31 @@ class Room:
         if gateway:
             left = [it for it in gateway.unstored if not isinstance(it[1], Groups)]
             frontiers = (Mock(),) * bool(self._streams or any(isinstance(it, Frame) for _, it in left))
-            self._last = Progress(gateway.now(), 1, frontiers, epoch=gateway.term, room_s=self.machines.true_s)
-            (self._kept_back if self.has_a_node_off else self._kept).extend(left)
+            self._last = self._progress(gateway, frontiers)
+            (self._kept_back if self._room.has_a_node_off else self._kept).extend(left)
 
     async def switch_off(self) -> None:
         """The nodes forget all but what is on their disks."""
         async with self._turn:
             await self.stop_the_gateway()
             self._order, self._listens, self._last = ListeningState(), False, Progress()
-            self.keeper.boot()
+            self._room.keeper.boot()
 
-    async def start_a_gateway(self, offset_s: float | None = None) -> None:
+    async def start_a_gateway(self, offset_s: float | None = None, standby: Gateway | None = None) -> None:
         """In place of the one that runs, if one does."""
         async with self._turn:
             await self.stop_the_gateway()
-            offset_s = offset_s or self.machines.date("gateway") - self.machines.true_s
-            gateway = Gateway(self, offset_s, self._urls, self._random)
-            await on("gateway", gateway.look())
+            gateway = standby or self._room.boot(self.machine, offset_s)
+            self.machine = gateway.machine
+            await on(self.machine, gateway.look())
             gateway.offset_s += self._correction_s(gateway)
             gateway.lead(self._last.epoch)
-            self.gateway, self._running = gateway, on("gateway", gateway.run())
+            self.gateway, self._running = gateway, on(self.machine, gateway.run())
             self.pass_on_the_order()
             self._take_over(gateway)
+
+    def _progress(self, gateway: Gateway, frontiers: tuple[Mock, ...]) -> Progress:
+        return Progress(gateway.now(), 1, frontiers, epoch=gateway.term, room_s=self.machines.true_s)
 
     def _correction_s(self, gateway: Gateway) -> float:
         """Room time is the true time, and the nodes bear it out."""
@@ -267,7 +240,7 @@ class Room:
         for old in earlier:
             gateway.publish(End(ROOM, old.name, old.seq - 1))
             if self._listens and self.machines.true_s < self._framed_s + 1:
-                self._streams.append(new := _Stream(gateway.name(plan_id_of(old.name))))
+                self._streams.append(new := Stream(gateway.name(plan_id_of(old.name))))
                 gateway.publish(SameTalker(ROOM, new.name, old.name, takeover=True, from_seq=old.seq))
         if earlier:
             gateway.regroup([it.name for it in self._streams])
@@ -287,19 +260,15 @@ class Room:
             for stream in self._streams:
                 gateway.publish(frame := gateway.frame(stream, self._framed_s))
                 self.ledger.hear(frame, self._framed_s, self.meeting)
-                self.keeper.put(frame)
+                self._room.keeper.put(frame)
                 stream.seq += 1
                 self._journal = Summary({stream.name: Extent.up_to(frame.seq, frame.captured_at)})
             self._framed_s += FRAME_S
         if is_heard and not self._streams and true_s + 1 < self._talks_until_s:
             self._framed_s = true_s
             for voice in self._voices:
-                self._plans += 1
-                self._streams.append(stream := _Stream(gateway.name(self._plans)))
-                if earlier := voice(self._plans):
+                self._room.plans += 1
+                self._streams.append(stream := Stream(gateway.name(self._room.plans)))
+                if earlier := voice(self._room.plans):
                     gateway.publish(SameTalker(ROOM, stream.name, earlier))
             gateway.regroup([it.name for it in self._streams])
-
-
-def _is_prompt(event: Event) -> bool:
-    return isinstance(event, Frame | End) or (isinstance(event, SameTalker) and event.takeover)

@@ -39,10 +39,18 @@ class Operator:
         if self._uses_the_archive and self._random.random() < 0.6:
             await self._retain((DAY_S / 2, 30 * DAY_S))
 
+    def choose_a_proxy(self) -> None:
+        """Staff move on when theirs is down, and now and then for no reason."""
+        venue = self._venue
+        others = [it for it in venue.proxies if it is not venue.proxy and it.is_up]
+        if others and (not venue.proxy.is_up or self._random.random() < 0.15):
+            venue.move_to(others[0])
+            self._tell(f"the operator moves to {venue.proxy.name}")
+
     async def look(self) -> None:
-        if self._venue.has_a_proxy:
-            self.listed = {it["id"]: it for it in (await self._venue.ask("GET", "/v1/meetings"))[1]["meetings"]}
-            machines, since_s = self._venue.machines, self._venue.well_since_s
+        if self._venue.proxy.is_up:
+            self.listed = {it["id"]: it for it in (await self._venue.proxy.ask("GET", "/v1/meetings"))[1]["meetings"]}
+            machines, since_s = self._venue.machines, self._venue.proxy.well_since_s
             for id in self.listed.keys() & self._ledger.terms.keys():
                 term, closed_at = self._ledger.terms[id], self.listed[id]["closed_at"]
                 self._ledger.see(id, is_closed=closed_at is not None, is_misdated=machines.are_all_ahead)
@@ -54,15 +62,17 @@ class Operator:
         choices: list[tuple[float, Callable[[], Awaitable[None]]]] = [(1, self._talk)]
         if self._uses_the_archive and self._ledger.sounds:
             choices += [(0.5, self._delete_streams), (0.5, self._retain)]
-        if self._venue.has_a_proxy:
+        if self._venue.proxy.is_up:
             choices += [(8, self._open)] * all(it["state"] == "closed" for it in self.listed.values())
             choices += [choice for it in self.listed.values() for choice in self._choices_for(it)]
         await self._random.choices([it for _, it in choices], [weight for weight, _ in choices])[0]()
 
     async def settle_all(self) -> None:
-        await self.look()
-        for meeting in [it for it in self.listed.values() if it["doubt"]]:
-            await self._settle(meeting)
+        for proxy in self._venue.proxies:
+            self._venue.move_to(proxy)
+            await self.look()
+            for meeting in [it for it in self.listed.values() if it["doubt"]]:
+                await self._settle(meeting)
 
     async def see_to_the_archive(self) -> None:
         """At the alarm, sound that is truly too old is deleted. The retention is lifted if it would withhold more."""
@@ -105,7 +115,7 @@ class Operator:
 
     async def _order(self, what: str, method: str, path: str, body: object = None) -> int:
         self._tell(what)
-        status, answer = await self._venue.ask(method, f"{_MEETINGS}{path}", body)
+        status, answer = await self._venue.proxy.ask(method, f"{_MEETINGS}{path}", body)
         self._tell(f"      {status} {answer if status >= 300 else ''}")
         return status
 
@@ -194,7 +204,7 @@ class Operator:
     async def _settle(self, meeting: Any) -> None:
         for doubt, why in [*meeting["doubts"].items()] or [("", meeting["doubt"])]:
             id, path = meeting["id"], f"/{meeting['id']}/settle"
-            if not (doubted := self._venue.doubted(id, doubt)) and doubt:
+            if not (doubted := self._venue.proxy.doubted(id, doubt)) and doubt:
                 continue  # an earlier verdict has changed it
             erases, order = self._judge(id, *doubted) if doubted else (self._judge_the_expiry(id), None)
             what = f"settle {id} with {'--erase' if erases else '--keep'}: {why}"

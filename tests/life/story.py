@@ -64,8 +64,9 @@ class Story:
         finally:
             await end(room)
             await end(watch)
-            await venue.stop_the_proxy()
-            await venue.room.stop_the_gateway()
+            for proxy in venue.proxies:
+                await proxy.stop()
+            await venue.room.switch_off()
         self._outcome.saved, self._outcome.gone = len(self._saved), len(self._gone)
 
     def _tell(self, what: str) -> None:
@@ -79,6 +80,7 @@ class Story:
         """What is gone is judged before each order, so that no order covers a loss that came before it."""
         orders = len(self._ledger.orders)
         steps: list[Callable[[], Awaitable[None]]] = [self._operator.act, self._faults.strike, self._faults.heal_one]
+        self._operator.choose_a_proxy()
         await self._operator.look()
         await self._random.choices(steps, (10, self._faults.rate, 2))[0]()
         await self._operator.look()
@@ -111,12 +113,15 @@ class Story:
         )
         _refuse(
             "readable by a client",
-            demanded(await venue.read_live(), lambda order, _: order.is_the_proxys),
+            demanded(await venue.proxy.read_live(), lambda order, _: order.is_the_proxys and venue.is_known(order)),
         )
-        if meetings := list(self._operator.listed) if venue.has_a_proxy else []:
-            exported = await venue.read_export(self._random.choice(meetings))
+        if meetings := list(self._operator.listed) if venue.proxy.is_up else []:
+            exported = await venue.proxy.read_export(self._random.choice(meetings), venue.read_archive)
             _refuse(
-                "readable in an export", demanded(exported, lambda order, it: order.is_entombed or order.is_the_proxys)
+                "readable in an export",
+                demanded(
+                    exported, lambda order, it: order.is_entombed or (order.is_the_proxys and venue.is_known(order))
+                ),
             )
 
     async def _calm_down(self) -> None:
@@ -137,7 +142,8 @@ class Story:
         self._check_what_is_gone()
         _refuse("kept on a disk", kept)
         _refuse("kept by a keeper", by_a_keeper)
-        _refuse("readable by a client in the end", ledger.demanded(await venue.read_live()))
+        for proxy in venue.proxies:
+            _refuse("readable by a client in the end", ledger.demanded(await proxy.read_live()))
         if lost := ledger.uncovered(self._saved - await venue.read_archive(_ALL_TIME)):
             raise BreachError(f"unreadable in the end: {_words(lost)}")
 
@@ -152,9 +158,12 @@ def _words(sounds: Collection[Sound]) -> str:
     return f"{len(sounds)} frames of {', '.join(streams)}, said from {min(times):.2f} to {max(times):.2f}"
 
 
-def play(seed: int, *, is_real: bool = False) -> Outcome:
-    """Every fourth seed is on one machine. With `is_real`, the archive's servers are NATS's own."""
-    machines, outcome = Machines(is_one=seed % 4 == 3), Outcome(seed)
+def play(seed: int, *, is_real: bool = False, is_redundant: bool = False) -> Outcome:
+    """Every fourth seed is on one machine. With `is_real`, the archive's servers are NATS's own.
+
+    With `is_redundant` there are two proxies and two gateways, on machines of their own, and the room can split.
+    """
+    machines, outcome = Machines(is_one=seed % 4 == 3 and not is_redundant, is_redundant=is_redundant), Outcome(seed)
     with ExitStack() as stack:
         folder = Path(stack.enter_context(TemporaryDirectory()))
         stack.callback(partial(logging.disable, logging.NOTSET))
@@ -162,7 +171,7 @@ def play(seed: int, *, is_real: bool = False) -> Outcome:
         servers = [Server(name, machines) for name in SERVERS]
         if is_real:
             servers = stack.enter_context(real_servers(folder / "servers", machines))
-        venue = Venue(folder / "proxy", machines, servers, Ledger(lambda: machines.true_s), seed)
+        venue = Venue(folder, machines, servers, Ledger(lambda: machines.true_s), seed)
         with venue.wired():
             machines.play(Story(venue, outcome).play())
     return outcome

@@ -4,15 +4,16 @@ from unittest.mock import patch
 
 import pytest
 
+from tests.life.proxy import Backup, Proxy
 from tests.life.safeguards import REMOVALS
 from tests.life.story import play
-from tests.life.venue import Backup, Venue
+from tests.life.venue import Venue
 
 _MOST_SEEDS = 150  # that are played without a safeguard, if a change has made its own seed harmless
 
 
-def _require_no_breach(seed: int, *, is_real: bool = False) -> None:
-    outcome = play(seed, is_real=is_real)
+def _require_no_breach(seed: int, **kind: bool) -> None:
+    outcome = play(seed, **kind)
     assert not outcome.breach, "\n".join(outcome.told)
 
 
@@ -71,8 +72,8 @@ def test_a_talker_is_erased_from_the_other_streams_though_their_own_is_deleted_b
 def test_sound_from_after_a_missed_stop_is_withheld_though_the_folder_is_restored_twice_meanwhile() -> None:
     """The backup is the one that was made during the close, whichever the seed would now draw."""
 
-    async def restore(venue: Venue, _: Backup) -> None:
-        await really_restore(venue, min(venue.backups, key=lambda it: abs(it.at_s - 191.54)))
+    async def restore(venue: Venue, proxy: Proxy, _: Backup) -> None:
+        await really_restore(venue, proxy, min(proxy.backups, key=lambda it: abs(it.at_s - 191.54)))
 
     really_restore = Venue.restore
     with patch.object(Venue, "restore", restore):
@@ -82,3 +83,9 @@ def test_sound_from_after_a_missed_stop_is_withheld_though_the_folder_is_restore
 @pytest.mark.xfail(raises=AssertionError, reason="O302: by the room's clock there was no power cut")
 def test_an_erasures_margin_takes_nothing_from_after_a_power_cut_that_a_wrong_date_hides() -> None:
     _require_no_breach(99924)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="each proxy takes its own folder for the truth; see journal/life.md")
+@pytest.mark.parametrize("seed", [1, 8, 14])
+def test_a_story_with_two_proxies_a_standby_and_splits_keeps_every_promise(seed: int) -> None:
+    _require_no_breach(seed, is_redundant=True)

@@ -1,0 +1,154 @@
+"""A proxy's real meetings, reconciler, eraser and endpoints."""
+
+import asyncio
+import json
+import math
+import shutil
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, NamedTuple
+from unittest.mock import Mock
+
+import aiohttp
+from yarl import URL
+
+from micmesh import vital
+from micmesh.archive import spans
+from micmesh.archive.stores import Servers
+from micmesh.proxy import archive_reader
+from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.meeting_api import MeetingApi
+from micmesh.proxy.meetings import Meetings, read_meeting
+from micmesh.proxy.reconciler import Reconciler
+from micmesh.tombstones import Tombstone
+from micmesh.web.access import RefusalError
+from tests.life.disks import Key
+from tests.life.ledger import TOLD_WITHIN_S, Order
+from tests.life.machines import HERE, ROOM, Api, end, on
+from tests.life.room import Room
+
+_HOP_S = 0.002
+
+
+class Backup(NamedTuple):
+    at_s: float
+    files: dict[Path, bytes]
+    orders: frozenset[Order]
+
+
+class _Gateways(Gateways):
+    def __init__(self, room: Room) -> None:
+        super().__init__({ROOM: ",".join(f"http://{it}" for it in room.machines.gateways)}, None, Mock())
+        self._room = room
+
+    async def _exchange(
+        self, method: str, room: str, url: URL, data: bytes | None, within: aiohttp.ClientTimeout
+    ) -> tuple[int, bytes]:
+        await asyncio.sleep(_HOP_S)
+        if (HERE.get(), url.host) in self._room.machines.cut:
+            await asyncio.sleep(within.total or 0)
+            raise TimeoutError
+        if not (gateway := self._room.gateway_on(url.host)):
+            raise aiohttp.ClientConnectionError
+        answer = await gateway.api.ask(method, url, data)
+        self._room.pass_on_the_orders()
+        return answer
+
+
+class _Reader(archive_reader.ArchiveReader):
+    async def _run(self, kind: Any, room: str, span: spans.Span, streams: Sequence[str]) -> AsyncIterator[bytes]:
+        """The child's search for a talker's speech, in this process."""
+        job = archive_reader._Job(kind, self._urls, None, room, span, streams)
+        saved = spans.frames_to_search(archive_reader._servers(job), room, span)
+        await archive_reader._find_speech(job, (frame async for frame, _ in saved))
+        yield PRINTED.pop()
+
+
+PRINTED: list[bytes] = []
+
+
+class Proxy:
+    def __init__(self, name: str, folder: Path, room: Room, urls: list[str]) -> None:
+        self.name = name
+        self.backups: list[Backup] = []  # of its folder, at each change
+        self.orders = frozenset[Order]()  # that its folder has been given, up to when the operator last left it
+        self.noted_s = -math.inf  # it has had the chance to tell the archive of every order before this
+        self.well_since_s = math.inf  # it has reached a gateway, and could write to the archive
+        self._folder, self._room, self._urls = folder, room, urls
+        self._running: asyncio.Task[None] | None = None
+        self._watched, self._could_since_s = self._running, math.inf
+
+    @property
+    def is_up(self) -> bool:
+        return self._running is not None
+
+    def note_whether(self, *, could_write: bool) -> bool:
+        """Returns whether it could, and has been up since the last call."""
+        now_s, could = self._room.machines.true_s, could_write and self.is_up and self._watched is self._running
+        self._could_since_s, self._watched = min(self._could_since_s, now_s) if could else math.inf, self._running
+        self.well_since_s = min(self.well_since_s, now_s) if could and self._room.leaders else math.inf
+        if now_s > self._could_since_s + TOLD_WITHIN_S:
+            self.noted_s = now_s - TOLD_WITHIN_S
+        return could
+
+    async def start(self) -> None:
+        async def start() -> None:
+            self._meetings, self._gateways = Meetings(self._folder / "meetings"), _Gateways(self._room)
+            reader = _Reader(self._urls, None, None)
+            self._reconciler = Reconciler(self._meetings, self._gateways, Servers(self._urls, None), reader, Mock())
+            self._meeting_api = MeetingApi(self._meetings, self._reconciler, self._gateways, 0)
+            self._api = Api(self._meeting_api.routes())
+
+        async def run() -> None:
+            async with vital.alongside(
+                *[self._gateways.follow_the_leaders() for _ in self._room.machines.gateways[1:]]
+            ):
+                await self._reconciler.run()
+
+        await self.stop()
+        await on(self.name, start())
+        self._running = on(self.name, run())
+
+    async def stop(self) -> None:
+        running, self._running, self.well_since_s = self._running, None, math.inf
+        await end(running)
+
+    def back_up(self, orders: frozenset[Order]) -> None:
+        files = {it: it.read_bytes() for it in self._folder.rglob("*.json")}
+        self.backups.append(Backup(self._room.machines.true_s, files, orders))
+
+    async def restore(self, backup: Backup) -> None:
+        await self.stop()
+        shutil.rmtree(self._folder)
+        (self._folder / "meetings").mkdir(parents=True)
+        for path, content in backup.files.items():
+            path.write_bytes(content)
+
+    async def ask(self, method: str, path: str, body: object = None) -> tuple[int, Any]:
+        """The status, and the JSON or the reason for refusing."""
+        status, answer = await on(self.name, self._api.ask(method, URL(path), json.dumps(body).encode()))
+        return status, json.loads(answer) if status < 300 else answer.decode()
+
+    def doubted(self, meeting: str, doubt: str) -> tuple[Tombstone, bool] | None:
+        """What a person must hear in order to settle it, and whether that is for its voice. The API has it in words."""
+        doubts = (one for it in self._meetings.of(ROOM) if it.id == meeting for one in it.doubts)
+        erasure = next((it.erasure for it in doubts if it.id == doubt), None)
+        return (Tombstone(erasure.start, erasure.stop, erasure.stream), erasure.is_voice) if erasure else None
+
+    async def read_live(self) -> set[Key]:
+        """As the router serves a client: it connects, and then has the gateway told what to withhold."""
+        gateway = self._room.gateway_on(self._gateways.url(ROOM).host) if self.is_up else None
+        if not (gateway and gateway.term) or (self.name, gateway.machine) in self._room.machines.cut:
+            return set()
+        is_briefed = await on(self.name, self._reconciler.brief(ROOM)) and gateway in self._room.leaders
+        return await on(gateway.machine, gateway.read_everything()) if is_briefed else set()
+
+    async def read_export(self, meeting: str, read: Callable[[spans.Span], Coroutine[Any, Any, set[Key]]]) -> set[Key]:
+        """The frames from which it would have its export made."""
+        with suppress(RefusalError):
+            await on(self.name, self._meeting_api.settle_for_reading(found := self._meetings.find(ROOM, meeting)))
+            if (path := self._meetings.path_of(found)).exists():
+                kept = read_meeting(path)
+                return await on(self.name, read(spans.Span(kept.opened_at, kept.heard_until)))
+        return set()
