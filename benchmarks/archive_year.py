@@ -27,7 +27,7 @@ from micmesh.archive.exchange import Record, Request
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.segment import PAGE_S, PAGES_A_DAY, cut, page_of
 from micmesh.events import Frame, Saved
-from micmesh.tombstones import Tombstone
+from micmesh.orders.facts import ROOM as THE_ROOMS, Erase
 
 PORTS = (14_561, 14_562, 14_563)
 URLS = [f"nats://127.0.0.1:{port}" for port in PORTS]
@@ -97,7 +97,7 @@ async def take_over(days: int, *, traced: bool) -> None:
             "its survey of every day": survey,
             "reading the last 2 s": lambda: read(NOW - 2),
             "reading a page from the middle": lambda: read(middle + 0.5),
-            "deleting that page": lambda: scrub.delete(archive.union, [Tombstone(middle, middle + 5)]),
+            "deleting that page": lambda: _delete(archive.union, middle),
         }.items():
             await (work() if traced else timed(what, work()))
         if traced:

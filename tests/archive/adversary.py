@@ -25,12 +25,12 @@ from micmesh.archive.union import ArchiveUnreachableError, Union
 from micmesh.archive.writer import Writer
 from micmesh.events import Event, Frame, Gap, Saved
 from micmesh.lab.emulation.memory_archive import MemoryArchive, at_once
-from micmesh.tombstones import Tombstone
+from tests.archive.erasures import covers, delete, erasure
 
 ROOM = "fir"
 _FRAMES = 12  # of each gateway's stream, which lies across the end of a page
 _BEGINS_AT = 1_500_000_000.0 - 0.4
-_DELETED = Tombstone(_BEGINS_AT + 0.2, _BEGINS_AT + 0.45)
+_DELETED = erasure(_BEGINS_AT + 0.2, _BEGINS_AT + 0.45)
 
 Task = Coroutine[Any, Any, Any]
 
@@ -157,7 +157,7 @@ class Run:
             await _Call("deleter", 0, -1, _nothing)
         while not self.is_deleted:
             with suppress(ArchiveUnreachableError):
-                await scrub.delete(self._union("deleter"), [_DELETED])
+                await delete(self._union("deleter"), _DELETED)
                 self.is_deleted = True
 
     async def _reader(self, actor: str) -> None:
@@ -184,7 +184,7 @@ class Run:
                 _require(first == next_seq[event.stream], f"out of order: {event}")
                 next_seq[event.stream] = last + 1
             if isinstance(event, Frame) and was_deleted and len(self.unsound) == 1:
-                _require(not _DELETED.covers(event), f"deleted, and read: {event}")
+                _require(not covers(_DELETED, event), f"deleted, and read: {event}")
             if isinstance(event, Gap) and len(self.unsound) == 1:
                 _require(event.why == "deleted", f"called lost, with only one disk unsound: {event}")
         _require(all(seq < next_seq[stream] for stream, seq in owed), "a confirmed frame was not read")
@@ -195,12 +195,12 @@ class Run:
         events = [event for page in self.archive.read_back(ROOM) for event in page.events]
         self._judge(events, self.confirmed if len(self.unsound) == 1 else set(), self.is_deleted)
         at_once((union := self.archive.open(ROOM)).look())
-        kept = {frame for frame in on_disks if not any(it.covers(frame) for it in union.tombstones)}
+        kept = {frame for frame in on_disks if not union.verdict(frame.stream, frame.captured_at)}
         # If every server has forgotten a deletion, what was erased from any copy still stays unread.
         erased = {
             (it.stream, it.first) for each in self.archive.servers for it in each.events(ROOM) if isinstance(it, Gap)
         }
-        forgotten = {it for it in kept if len(self.unsound) > 1 and _DELETED.covers(it)}
+        forgotten = {it for it in kept if len(self.unsound) > 1 and covers(_DELETED, it)}
         owed = kept - {it for it in forgotten if (it.stream, it.seq) in erased}
         _require(owed == {event for event in events if isinstance(event, Frame)}, "a frame is on a disk, and not read")
         successor = self.archive.connect(ROOM)

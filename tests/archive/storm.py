@@ -20,7 +20,7 @@ from micmesh.archive.history import History
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.events import Frame, Gap, Saved
-from micmesh.tombstones import Tombstone
+from tests.archive.erasures import covers, delete, erasure
 from tests.archive.servers import TOKEN, Servers
 
 
@@ -28,7 +28,7 @@ class Storm:
     def __init__(self, folder: Path, seed: int) -> None:
         self.servers, self.random, self.began_at = Servers(folder), Random(seed), time.time()
         self.confirmed = self.faults = self.readings = 0
-        self.deleted: list[Tombstone] = []
+        self.deleted = []
 
     def open(self) -> aclosing[RoomArchive]:
         return aclosing(RoomArchive(self.servers.urls, "fir", TOKEN))
@@ -80,8 +80,8 @@ class Storm:
                 if self.random.random() < 0.2:
                     start = self.random.uniform(self.began_at, time.time())
                     async with self.open() as archive:
-                        await scrub.delete(archive.union, [tombstone := Tombstone(start, start + 0.3)])
-                    self.deleted.append(tombstone)
+                        await delete(archive.union, erase := erasure(start, start + 0.3))
+                    self.deleted.append(erase)
 
     async def strike(self, index: int, is_unsound: bool) -> None:
         servers, random = self.servers, self.random
@@ -124,7 +124,7 @@ class Storm:
         assert await self.read() >= self.confirmed
         disks = [path.read_bytes() for path in self.servers.folder.rglob("*.blk")]
         for frame in map(self.frame, range(self.confirmed)):
-            if any(tombstone.covers(frame) for tombstone in self.deleted):
+            if any(covers(it, frame) for it in self.deleted):
                 assert not any(frame.audio[900:932] in disk for disk in disks), f"frame {frame.seq} is still on a disk"
 
     def stop(self) -> None:

@@ -9,7 +9,6 @@ from micmesh.archive import stores
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.servers import gateway_token, login
 from micmesh.common import InputError
-from micmesh.tombstones import Tombstone
 from tests.archive.servers import TOKEN, Servers, write_all
 from tests.gateway.scripted_room import meeting
 
@@ -25,7 +24,7 @@ def test_a_gateway_can_neither_read_nor_delete_another_room(servers: Servers) ->
             await archive.aclose()
         for token in (stolen, stolen.replace("aspen", "birch")):
             with pytest.raises(InputError, match="Authorization"):
-                await stores.Servers(servers.urls, token).delete("birch", [Tombstone(0, 2e9)])
+                await stores.Servers(servers.urls, token).delete("birch", 0, 2e9)
         own = login(stolen, "aspen")
         for url in servers.urls:
             async with await nats.connect(url, user=own["user"], password=own["password"]) as thief:

@@ -12,6 +12,7 @@ from unittest.mock import AsyncMock, patch
 from zipfile import ZipFile
 
 import pytest
+from micmesh.proxy.eraser import Eraser
 from msgspec.structs import replace
 
 from micmesh.archive import spans
@@ -25,9 +26,8 @@ from micmesh.commands import host
 from micmesh.commands.cli import main
 from micmesh.common import InputError
 from micmesh.events import Frame
-from micmesh.proxy.eraser import Eraser
+from micmesh.orders.facts import ROOM, Erase
 from micmesh.proxy.meetings import Meeting, Meetings, Talker
-from micmesh.tombstones import Tombstone
 from tests.archive.fir import (
     MEETINGS,
     archive_command,
@@ -260,13 +260,14 @@ def test_a_deleted_meeting_that_a_silent_server_still_has_is_not_called_gone(
     assert "1 of the archive's servers does not answer" in capsys.readouterr().err
 
 
-def test_the_tombstone_of_a_stream_reaches_no_further_than_that_stream(servers: Servers) -> None:
+def test_the_erasure_of_a_stream_reaches_no_further_than_that_stream(servers: Servers) -> None:
     """Nodes erase its whole span, though they may have the only copy of what others have said since."""
     asyncio.run(store(servers, (room := meeting("fir")).requests))
     times = [it.captured_at for it in room.history if isinstance(it, Frame) and it.stream == "2"]
     assert archive_command("delete", servers, "--stream", "2", "--yes") == 0
-    (tombstone,) = asyncio.run(Archivist(servers.urls, TOKEN).tombstones("fir"))
-    assert times[0] - 0.1 < tombstone.start <= times[0] and times[-1] < tombstone.stop < times[-1] + 0.1
+    (erase,) = asyncio.run(Archivist(servers.urls, TOKEN).orders("fir")).ledger.meeting(ROOM).all(Erase)
+    ((start, stop),) = erase.spans
+    assert times[0] - 0.1 < start <= times[0] and times[-1] < stop < times[-1] + 0.1
     assert {it.stream for it in asyncio.run(stored(servers.urls)) if isinstance(it, Frame)} == {"1"}
 
 
@@ -296,7 +297,7 @@ def test_the_deletion_of_a_span_of_a_stream_that_lags_is_called_done_only_as_far
 
 def test_a_deletion_that_was_cut_short_is_finished_by_giving_it_again(servers: Servers) -> None:
     asyncio.run(fill_with(servers, meeting("fir").requests))
-    asyncio.run(Archivist(servers.urls, TOKEN).entomb("fir", [Tombstone(0, time.time(), "2")]))
+    asyncio.run(Archivist(servers.urls, TOKEN).delete("fir", 0, time.time(), "2"))
     archive_command("delete", servers, "--stream", "2", "--yes")
     assert not asyncio.run(Archivist(servers.urls, TOKEN).heard("fir", 0, time.time())).keys() - {"1"}
 

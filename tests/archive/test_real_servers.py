@@ -14,7 +14,7 @@ import pytest
 
 from micmesh.archive.exchange import Answer, Request
 from micmesh.archive.history import History
-from micmesh.archive.replica import Handle, Replica, Rules, State
+from micmesh.archive.replica import Filed, Handle, Replica, Rules, State
 from micmesh.archive.scrub import Scrubber
 from micmesh.archive.segment import PAGES_A_DAY, Segment, cut
 from micmesh.archive.servers import ServerAddress, server_command
@@ -25,8 +25,9 @@ from micmesh.common import InputError
 from micmesh.events import Event, Frame, Gap, Saved
 from micmesh.gateway.archive_care import caring
 from micmesh.lab.emulation.memory_archive import MemoryArchive
-from micmesh.tombstones import Tombstone
+from micmesh.orders.facts import ROOM, Erase
 from micmesh.web.alarms import Alarm, Alarms
+from tests.archive.erasures import covers, delete
 from tests.archive.fir import catch_up, fill_with, opened, store, stored
 from tests.archive.servers import TOKEN, Servers, write_all
 from tests.gateway.scripted_room import meeting
@@ -211,7 +212,8 @@ def test_deleted_audio_leaves_every_disk_even_one_that_was_off(servers: Servers)
     async def story() -> list[Event]:
         segments = await fill_with(servers, REQUESTS)
         servers.kill(0)
-        await Archivist(servers.urls, TOKEN).delete("fir", [Tombstone(0, math.inf, stream="2")])
+        await Archivist(servers.urls, TOKEN).delete("fir", 0, math.inf, "2")
+        await Archivist(servers.urls, TOKEN).sweep("fir")
         await servers.restart(0)
         await catch_up(servers)
         assert [not servers.files_with(it.body) for it in segments] == ["2" in it.label.audible for it in segments]
@@ -225,15 +227,16 @@ def test_deleted_audio_leaves_every_disk_even_one_that_was_off(servers: Servers)
     assert [it for it in events if not isinstance(it, Gap)] == kept
 
 
-def test_more_tombstones_than_a_message_holds_are_kept(servers: Servers) -> None:
-    moments = [Tombstone(MEETING.now - 1 - number, MEETING.now - 0.9 - number) for number in range(40_000)]
+def test_forty_thousand_erased_moments_are_kept(servers: Servers) -> None:
+    moments = Erase(ROOM, "", tuple((MEETING.now - 1 - it, MEETING.now - 0.9 - it) for it in range(40_000)))
 
     async def story() -> None:
         await store(servers, REQUESTS)
-        await Archivist(servers.urls, TOKEN).delete("fir", moments)
-        assert set(await Archivist(servers.urls, TOKEN).tombstones("fir")) == set(moments)
+        async with opened(servers.urls) as archive:
+            await delete(archive.union, moments)
+        assert (await Archivist(servers.urls, TOKEN).orders("fir")).ledger.meeting(ROOM).all(Erase) == [moments]
         frames = [it for it in await stored(servers.urls) if isinstance(it, Frame)]
-        assert frames == [it for it in EVENTS if isinstance(it, Frame) and not any(m.covers(it) for m in moments[:20])]
+        assert frames == [it for it in EVENTS if isinstance(it, Frame) and not covers(moments, it)]
 
     asyncio.run(story())
 
@@ -258,9 +261,15 @@ def test_a_server_in_memory_answers_as_a_real_one(servers: Servers) -> None:
         first = min(await replica.labels(page) or {})
         said += [await replica.remove(first), await replica.remove(first), await replica.get(first), await listed()]
         said += [
-            await replica.get_deletion("a"),
-            await replica.put_deletion("a", b"b"),
-            await replica.get_deletion("a"),
+            await replica.get_orders(view.boot, "a"),
+            await replica.put_orders(view.boot, "a", Filed(0, b"d"), b"b"),
+            await replica.put_orders(view.boot, "a", Filed(0, b"e"), b"from a stale index"),
+            await replica.put_orders(view.boot, "", Filed(0, b"f"), b"c"),
+            await replica.put_orders(view.boot, "a", Filed(1, b"g", 2.0, b"s"), b"d"),
+            await replica.put_orders("earlier", "b", Filed(), b""),
+            await replica.get_orders(view.boot, "a"),
+            [await replica.list_orders(view.boot, after) for after in (0, 2, 3)],
+            (await replica.look()).orders_at,
         ]
         of_another_boot = Handle("earlier", first.sequence + 1)
         return [*said, await replica.get(of_another_boot), await replica.remove(of_another_boot), await listed()]

@@ -9,12 +9,11 @@ from unittest.mock import AsyncMock, patch
 import pytest
 from msgspec.structs import replace
 
-from micmesh.archive import history, scrub
+from micmesh.archive import history
 from micmesh.archive.exchange import Answer, Known, Request
 from micmesh.archive.expiry import Expiry
 from micmesh.archive.history import read_summary
 from micmesh.archive.mending import diagnose
-from micmesh.archive.replica import Retention, Rules
 from micmesh.archive.scrub import Scrubber
 from micmesh.archive.segment import Segment, cut, page_of
 from micmesh.archive.union import ArchiveUnreachableError, Listing, Union, by_name
@@ -22,8 +21,8 @@ from micmesh.archive.writer import RECENT_PAGES, Writer
 from micmesh.events import End, Event, Frame, Gap, Saved, digest
 from micmesh.lab.emulation.faults import DiskFate
 from micmesh.lab.emulation.memory_archive import MemoryArchive, MemoryReplica, at_once
-from micmesh.tombstones import Tombstone
 from tests.archive.adversary import attack
+from tests.archive.erasures import delete, erasure, publish, retention
 from tests.gateway.scripted_room import ScriptedRoom, meeting
 
 MEETING = meeting("fir")
@@ -219,7 +218,7 @@ def test_one_server_that_answers_but_takes_no_writes_does_not_stop_saving(full: 
 
 def test_a_frame_that_is_recovered_after_its_deletion_never_reaches_a_disk() -> None:
     rig = Rig()
-    rig.archive.delete("fir", [Tombstone(0, rig.now, "2")])
+    rig.archive.order("fir", erasure(0, rig.now, "2"))
     rig.store(REQUESTS)
     assert {it.stream for server in rig.archive.servers for it in server.events("fir") if isinstance(it, Frame)} == {
         "1"
@@ -230,7 +229,7 @@ def test_two_servers_that_may_have_forgotten_a_deletion_do_not_answer_alone() ->
     rig = Rig()
     rig.store(REQUESTS)
     rig.archive.servers[0].answers_from_s = math.inf
-    rig.archive.delete("fir", [Tombstone(0, rig.now)])
+    rig.archive.order("fir", erasure(0, rig.now))
     rig.archive.servers[0].answers_from_s = -math.inf
     rig.reboot(1, "empty")
     rig.archive.stop(2)
@@ -248,7 +247,7 @@ def test_what_has_expired_is_a_gap_and_history_goes_on() -> None:
     rig = Rig(room.now)
     rig.archive = room.archive
     rig.replace_the_gateway()
-    at_once(rig.union.publish(Rules(retention=Retention(1.0, 10.0))))
+    at_once(publish(rig.union, retention(1, 10.0)))
     at_once(Expiry(rig.union).remove(is_ordered=True))
     rig.scrub_for(2)
     assert min(it.label.earliest for it in rig.archive.servers[0].segments("fir")) > room.now - 10 - 15
@@ -296,7 +295,7 @@ def test_copies_that_someone_else_erases_while_they_are_read_are_not_taken_for_r
     """Each time that the gateway has listed a page, another sweeper replaces one more of its segments."""
     rig = _scrubbed_room()
     listing, other = rig.union.listing, rig.archive.open("fir")
-    at_once(scrub.entomb(other, [Tombstone(0, rig.now, "2")]))
+    at_once(publish(other, erasure(0, rig.now, "2")))
     page = rig.archive.servers[0].segments("fir")[100].label.page
     lacking = at_once(diagnose(other, page, deep=False)).lacking[:9]
 
@@ -318,7 +317,7 @@ def test_copies_that_someone_else_erases_while_they_are_read_are_not_taken_for_r
 def test_what_the_other_gateway_of_a_split_left_in_an_old_page_is_not_taken_for_rot(left: str) -> None:
     rig = _scrubbed_room()
     late = cut(meeting("fir", rig.now - 3600).requests[9].records, None, 0)[0]
-    rig.archive.delete("fir", [Tombstone(0, rig.now - 3000)] if "erased" in left else [])
+    rig.archive.order("fir", *[erasure(0, rig.now - 3000)] * ("erased" in left))
     rig.scrub_for(10)
     for replica in rig.union.replicas[: 3 if "erased" in left else 1]:
         at_once(replica.put(late))
@@ -339,7 +338,7 @@ def test_a_copy_that_a_server_has_dropped_by_itself_is_taken_for_rot() -> None:
 def test_full_servers_that_take_no_erased_copy_never_both_give_up_the_stream_that_is_spared() -> None:
     rig = _scrubbed_room()
     spared = [it for it in rig.events() if isinstance(it, Frame) and it.stream == "1"]
-    at_once(scrub.entomb(rig.union, [Tombstone(0, rig.now, "2")]))
+    at_once(publish(rig.union, erasure(0, rig.now, "2")))
     with patch.object(MemoryReplica, "put", AsyncMock(return_value=False)):
         rig.scrub_for(40)
     copies = Counter(it for server in rig.archive.servers for it in server.events("fir") if isinstance(it, Frame))
@@ -360,7 +359,7 @@ def test_nearly_full_servers_finish_erasing_a_stream_wherever_they_run_out_of_ro
     limit_bytes = sum(len(it.body) for it in rig.archive.servers[0].segments("fir")) + free_bytes
     spared = {it for it in rig.events() if isinstance(it, Frame) and it.stream != "2"}
     with patch.object(MemoryReplica, "put", put_if_there_is_room):
-        at_once(scrub.delete(rig.union, [Tombstone(0, rig.now, "2")]))
+        at_once(delete(rig.union, erasure(0, rig.now, "2")))
     for server in rig.archive.servers:
         assert {it for it in server.events("fir") if isinstance(it, Frame)} == spared
 
@@ -368,8 +367,8 @@ def test_nearly_full_servers_finish_erasing_a_stream_wherever_they_run_out_of_ro
 def test_a_deletion_gives_up_soon_on_servers_whose_writes_hang() -> None:
     """Each write that gets no answer costs a timeout."""
     rig, unanswered = _scrubbed_room(), AsyncMock(return_value=None)
-    with patch.multiple(MemoryReplica, put=unanswered, put_deletion=unanswered), pytest.raises(ArchiveUnreachableError):
-        at_once(scrub.entomb(rig.union, [Tombstone(0, rig.now)]))
+    with patch.multiple(MemoryReplica, put=unanswered, put_orders=unanswered), pytest.raises(ArchiveUnreachableError):
+        at_once(publish(rig.union, erasure(0, rig.now)))
     assert unanswered.await_count <= 9
 
 
@@ -385,7 +384,7 @@ def test_on_full_servers_saving_gives_way_to_an_erasure_but_not_for_ever() -> No
     rig.store(REQUESTS[:20])
     with patch.object(MemoryReplica, "put", AsyncMock(return_value=False)):
         assert not rig.exchange(REQUESTS[20]).stored
-    at_once(scrub.entomb(rig.union, [Tombstone(0, rig.now, "2")]))
+    at_once(publish(rig.union, erasure(0, rig.now, "2")))
     assert not rig.exchange(REQUESTS[20]).stored
     rig.now += 121
     assert rig.exchange(REQUESTS[20]).stored

@@ -4,15 +4,13 @@ import asyncio
 import math
 import time
 import zlib
-from unittest.mock import AsyncMock, Mock, patch
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
-from micmesh.archive.exchange import Answer, Request
+from micmesh.archive.exchange import Answer
 from micmesh.archive.expiry import Expiry
-from micmesh.archive.replica import Horizon, Retention, Rules, State
-from micmesh.archive.scrub import scrub
 from micmesh.archive.segment import Label, Segment, cut
 from micmesh.archive.servers import are_apart
 from micmesh.archive.spans import Span
@@ -21,7 +19,6 @@ from micmesh.archive.union import Union
 from micmesh.common import InputError
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Event, Frame, Gap, Saved
-from micmesh.gateway.failover.calendar import erased_until
 from micmesh.gateway.failover.closed_streams import ClosedStreams
 from micmesh.gateway.publisher import Publisher
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
@@ -29,10 +26,10 @@ from micmesh.gateway.terms import Names
 from micmesh.gateway.versions import Unsaved
 from micmesh.lab.emulation.memory_archive import MemoryServers, at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
-from micmesh.protocol.erasing import is_named
+from micmesh.orders.facts import ROOM, Erase, Extent
 from micmesh.protocol.messages import Frontier
-from micmesh.proxy.archive_reader import ArchiveReader
-from micmesh.tombstones import Tombstone
+from micmesh.proxy.meetings.archive_reader import ArchiveReader
+from tests.archive.erasures import erasure, retention
 from tests.archive.fir import archive_command, frames_in, store, this_machines_clock
 from tests.archive.servers import TOKEN, Servers
 from tests.gateway.scripted_room import ScriptedRoom, meeting
@@ -44,9 +41,36 @@ def frames_on_disk(room: ScriptedRoom) -> int:
     return sum(isinstance(it, Frame) for it in room.archive.servers[0].events("fir"))
 
 
+def erase(archivist: Archivist, until: float) -> None:
+    asyncio.run(archivist.delete("fir", 0, until))
+    asyncio.run(archivist.sweep("fir"))
+
+
+def erased_until(archivist: Archivist) -> float:
+    erasures = asyncio.run(archivist.orders("fir")).ledger.meeting(ROOM).all(Erase)
+    return max(stop for it in erasures for _, stop in it.spans)
+
+
+def frames_of(room: ScriptedRoom) -> list[Frame]:
+    return [it for it in room.history if isinstance(it, Frame)]
+
+
+def are_gone(union: Union, frames: list[Frame]) -> bool:
+    return all((verdict := union.verdicts.of(it.stream, it.captured_at)) and verdict.is_gone for it in frames)
+
+
+def said_by_a_new_term(began_at: float) -> ScriptedRoom:
+    """As long as `meeting`, in a take of its own."""
+    room = ScriptedRoom("fir", began_at)
+    room.begin("3-abc-x")
+    room.advance(300)
+    room.close()
+    return room
+
+
 def kept_for_a_day() -> ScriptedRoom:
     room = meeting("fir")
-    at_once(room.archive.open("fir").publish(Rules(retention=Retention(room.now, DAY_S))))
+    room.archive.order("fir", retention(1, DAY_S))
     return room
 
 
@@ -69,7 +93,7 @@ def test_one_machines_date_expires_nothing_of_a_rooms_archive(wrong: str) -> Non
     for at, server in enumerate(room.archive.servers):
         server.now_s = (lambda: ahead) if wrong == "every server" or (wrong, at) == ("one server", 0) else lambda: true
     union = cared_for(room)
-    assert frames_on_disk(room) == 300 and not union.tombstones[0].overlaps(true - 60, true)
+    assert frames_on_disk(room) == 300 and not any(union.verdict("1", at) for at in (true - 60, true))
     assert at_once(Expiry(union).is_held_up()) == (wrong != "one server")
 
 
@@ -80,10 +104,9 @@ def dated_a_year_behind(is_kept_for_ever_by_now: bool = False, stored_first: int
     for server in room.archive.servers:
         server.now_s = lambda: room.now + YEAR_S
     true = room.now + YEAR_S
-    retention = Retention(true, math.inf, true - DAY_S) if is_kept_for_ever_by_now else Retention(true, DAY_S)
     client = room.archive.connect("fir")
     assert all(client.exchange(request)[1].stored for request in said.requests[:stored_first])
-    at_once(room.archive.open("fir").publish(Rules(retention=retention)))
+    room.archive.order("fir", retention(1, DAY_S), *[retention(2, None)] * is_kept_for_ever_by_now)
     assert all(client.exchange(request)[1].stored for request in said.requests[stored_first:])
     room.now = true
     for server in room.archive.servers:
@@ -105,7 +128,7 @@ def test_sound_that_a_gateway_has_dated_a_year_behind_is_kept_for_the_rooms_rete
 def test_a_short_retention_withholds_no_new_sound_that_is_dated_two_minutes_behind() -> None:
     said, room = meeting("fir"), ScriptedRoom("fir")
     room.now = said.now + 120
-    at_once(room.archive.open("fir").publish(Rules(retention=Retention(room.now, 60))))
+    room.archive.order("fir", retention(1, 60))
     client = room.archive.connect("fir")
     assert all(client.exchange(request)[1].stored for request in said.requests)
     for passed_s, frames in (50, 300), (20, 0):
@@ -126,7 +149,7 @@ def test_sound_that_came_late_raises_an_alarm_and_goes_only_by_a_deletion(monkey
     monkeypatch.setattr(time, "time", lambda: room.now)
     asyncio.run((archivist := MemoryServers(room.archive)).retain("fir", DAY_S, at_once=True))
     assert frames_on_disk(room) == 300 and at_once(Expiry(cared_for(room)).is_held_up())
-    asyncio.run(archivist.delete("fir", [Tombstone(0, room.now - DAY_S)]))
+    erase(archivist, room.now - DAY_S)
     assert frames_on_disk(room) == 0 and not at_once(Expiry(cared_for(room)).is_held_up())
 
 
@@ -141,7 +164,7 @@ def test_a_leader_that_is_a_year_behind_saves_frames_in_a_room_whose_retention_h
         archive, true = room._room.archive.memory, room.now + YEAR_S
         for server in archive.servers:
             server.now_s = lambda: true
-        at_once(archive.open("stubbed").publish(Rules(retention=Retention(true, 2 * DAY_S, true - DAY_S))))
+        archive.order("stubbed", retention(1, DAY_S), retention(2, 2 * DAY_S))
         room.run(6)
         due = {frame.digest for frame, at in room.frames if room.now - 4 < at < room.now - 2}
         assert due <= {it.digest for it, _ in room.notices if isinstance(it, Saved)}
@@ -154,7 +177,7 @@ def test_a_retention_that_has_been_lifted_takes_no_sound_that_is_dated_a_year_be
 
 def test_a_deletion_from_sound_that_is_dated_a_year_behind_takes_only_what_it_names() -> None:
     room = dated_a_year_behind()
-    room.archive.delete("fir", [Tombstone(0, room.now, "2")])
+    room.archive.order("fir", erasure(0, room.now, "2"))
     cared_for(room)
     assert frames_on_disk(room) == frames_read(room) == 200
 
@@ -165,7 +188,7 @@ def test_dates_that_have_all_jumped_only_withhold_the_archive(monkeypatch: pytes
     room.now += YEAR_S
     union = cared_for(room, 600)
     assert frames_on_disk(room) == 300 and frames_read(room) == 0 and at_once(Expiry(union).is_held_up())
-    assert not union.final_tombstones
+    assert not union.verdicts.gone("1")
     monkeypatch.setattr(time, "time", lambda: room.now)
     archivist, is_right = MemoryServers(room.archive), verdict == "the date is right"
     assert asyncio.run(archivist.has_sound_before("fir", room.now - DAY_S))
@@ -179,7 +202,7 @@ def test_sound_that_was_stored_while_every_date_was_behind_outlives_their_mendin
     cared_for(room, 2 * DAY_S)
     room.now -= YEAR_S
     client = room.archive.connect("fir")
-    assert all(client.exchange(request)[1].stored for request in meeting("fir", room.now - 20).requests)
+    assert all(client.exchange(request)[1].stored for request in said_by_a_new_term(room.now - 20).requests)
     room.now += YEAR_S
     cared_for(room, DAY_S - 60)
     assert frames_on_disk(room) == 300
@@ -193,7 +216,7 @@ def test_an_order_to_expire_at_once_takes_nothing_that_is_stored_after_it(monkey
     asyncio.run(MemoryServers(room.archive).retain("fir", DAY_S, at_once=True))
     room.now -= 2 * YEAR_S
     client = room.archive.connect("fir")
-    assert all(client.exchange(request)[1].stored for request in meeting("fir", room.now - 20).requests)
+    assert all(client.exchange(request)[1].stored for request in said_by_a_new_term(room.now - 20).requests)
     asyncio.run(MemoryServers(room.archive).scrub("fir", repair=True))
     assert frames_on_disk(room) == 300
 
@@ -242,7 +265,7 @@ def test_nothing_expires_while_only_a_silent_server_may_know_that_the_retention_
     room = kept_for_a_day()
     cared_for(room, 100)
     room.archive.stop(0)
-    at_once(room.archive.open("fir").publish(Rules(retention=Retention(room.now, math.inf))))
+    room.archive.order("fir", retention(2, None))
     room.archive.stop(2)
     room.archive.servers[1].lose_power("empty")
     room.now += 1
@@ -260,7 +283,7 @@ def test_expired_sound_raises_the_alarm_behind_older_sound_that_was_stored_under
     room, ahead_s = ScriptedRoom("fir"), 2.0 * DAY_S
     for server in room.archive.servers:
         server.now_s = lambda: room.now + ahead_s
-    at_once(room.archive.open("fir").publish(Rules(retention=Retention(room.now, DAY_S))))
+    room.archive.order("fir", retention(1, DAY_S))
     for _ in range(2):
         said, client = meeting("fir", room.now + 60), room.archive.connect("fir")
         room.now = said.now
@@ -282,26 +305,19 @@ def test_a_search_for_a_talkers_speech_reads_what_the_dates_withhold(servers: Se
     """It takes what it is not given for their speech, which is then erased from every stream."""
     asyncio.run(store(servers, meeting("fir", began_at := time.time() - 80).requests))
     reader, span = ArchiveReader(servers.urls, TOKEN, None), Span(began_at, began_at + 20)
-    found = asyncio.run(reader.speech("fir", span, ["2"]))
+    found = asyncio.run(reader.speech("fir", ROOM, span, ["2"]))
     asyncio.run(Archivist(servers.urls, TOKEN).retain("fir", 1))
-    assert asyncio.run(frames_in(servers)) == 0 and asyncio.run(reader.speech("fir", span, ["2"])) == found
+    assert asyncio.run(frames_in(servers)) == 0 and asyncio.run(reader.speech("fir", ROOM, span, ["2"])) == found
 
 
-def test_a_gateway_sets_its_clock_on_past_sound_that_has_expired() -> None:
-    """Keepers would take what it dates before that for expired."""
-    room = kept_for_a_day()
-    ended_at = room.now
-    cared_for(room, DAY_S + 120)
-    room.now -= YEAR_S
-    assert erased_until(room.archive.connect("fir").exchange(Request(0))[1].known) > ended_at - 1
-
-
-def test_a_gateway_whose_date_is_behind_withholds_none_of_its_new_frames() -> None:
+def test_what_a_gateway_dates_before_sound_that_has_expired_is_served_and_saved() -> None:
     room = kept_for_a_day()
     cared_for(room, DAY_S + 120)
     room.now -= YEAR_S
-    known = room.archive.connect("fir").exchange(Request(0))[1].known
-    assert known and not any(it.overlaps(room.now - 60, room.now) for it in known.tombstones)
+    client, said = room.archive.connect("fir"), said_by_a_new_term(room.now - 20)
+    assert all(client.exchange(request)[1].stored for request in said.requests)
+    assert not any(client.union.verdicts.of(it.stream, it.captured_at, room.now) for it in frames_of(said))
+    assert frames_on_disk(room) == frames_read(room) == 300
 
 
 def test_the_archive_expires_by_the_time_that_gateways_have_seen_pass() -> None:
@@ -310,36 +326,18 @@ def test_the_archive_expires_by_the_time_that_gateways_have_seen_pass() -> None:
         assert frames_on_disk(room) == 300, half
         union = cared_for(room, DAY_S / 2 + 60)
     assert not at_once(Expiry(union).is_held_up()) and frames_on_disk(room) == 0
-    assert all(union.final_tombstones[0].covers(it) for it in room.history if isinstance(it, Frame))
+    assert are_gone(union, frames_of(room))
 
 
-@pytest.mark.parametrize("seconds", [30 * DAY_S, math.inf])
-def test_keepers_are_told_what_has_expired_though_the_retention_has_grown_since(seconds: float) -> None:
+@pytest.mark.parametrize("then", ["the retention grows", "it is lifted", "a gateway's date is behind"])
+def test_keepers_are_told_what_has_expired_whatever_follows(then: str) -> None:
     room = kept_for_a_day()
-    at_once(cared_for(room, DAY_S + 120).publish(Rules(retention=Retention(room.now, seconds))))
-    union = cared_for(room)
-    ended_at = max(it.captured_at for it in room.history if isinstance(it, Frame))
-    assert all(told and told[0].stop > ended_at for told in (union.final_tombstones, union.erasures))
-    room.now -= YEAR_S
-    assert not any(it.overlaps(room.now - 60, room.now) for it in cared_for(room).final_tombstones)
-
-
-@pytest.mark.parametrize("then", ["a scrub takes the segments", "a gateway's date is behind"])
-def test_keepers_are_told_of_each_term_whose_sound_has_expired(then: str) -> None:
-    (room := ScriptedRoom("fir")).begin("1-abc")
-    room.advance(16)
-    room.close()
-    ended_at, union = room.now, room.archive.open("fir")
-    at_once(union.publish(Rules(retention=Retention(room.now, DAY_S), expired=(Horizon(room.now + 1, math.inf),))))
-    if then == "a scrub takes the segments":
-        room.now += 2 * DAY_S
-        at_once(scrub(union, repair=True))
-    else:
-        cared_for(room, DAY_S + 120)
+    cared_for(room, DAY_S + 120)
+    if then == "a gateway's date is behind":
         room.now -= YEAR_S
-    at_once((union := room.archive.open("fir")).look())
-    assert frames_on_disk(room) == 0
-    assert [it for it in union.erasures if is_named("1-abc", it.stream) and it.stop > ended_at - 1]
+    else:
+        room.archive.order("fir", retention(2, None if then == "it is lifted" else 30 * DAY_S))
+    assert frames_on_disk(room) == 0 and are_gone(cared_for(room), frames_of(room))
 
 
 def ended_a_year_before_its_frames() -> list[Event]:
@@ -391,20 +389,18 @@ def test_two_gateways_do_not_count_the_same_time_twice() -> None:
     for second in range(1000):
         room.now += 1
         at_once(unions[second % 2].look())
-    assert 900 < unions[0].rules.count_s <= 1000 + 30
+    ledger = unions[0].orders.ledger
+    assert 900 < ledger.age_s(ledger.meeting(ROOM).all(Extent)[0]) <= 1000 + 30
 
 
-@pytest.mark.parametrize("away", ["the gateway", "two servers' disks"])
-def test_the_count_does_not_leap_over_what_another_gateway_has_just_stored(away: str) -> None:
-    room = meeting("fir")
-    union = cared_for(room)
-    count_s = union.rules.count_s
-    refuse = AsyncMock(return_value=None)
-    with patch.object(union.replicas[0], "put_state", refuse), patch.object(union.replicas[1], "put_state", refuse):
-        for passed_s in [DAY_S] if away == "the gateway" else [20] * 100:
-            room.now += passed_s
-            at_once(union.look())
-    assert cared_for(room).rules.count_s <= count_s + 30
+def test_time_that_one_gateway_has_counted_does_not_age_what_another_has_just_stored() -> None:
+    room = kept_for_a_day()
+    away = cared_for(room)
+    room.now += 2 * DAY_S
+    client = room.archive.connect("fir")
+    assert all(client.exchange(request)[1].stored for request in said_by_a_new_term(room.now - 20).requests)
+    at_once(Expiry(away).remove())
+    assert {it.stream for it in room.archive.servers[0].events("fir") if isinstance(it, Frame)} == {"3-abc-x"}
 
 
 @pytest.mark.parametrize("behind_s", [0, YEAR_S], ids=["set on afterwards", "behind meanwhile"])
@@ -423,7 +419,7 @@ def test_the_count_does_not_leap_over_what_was_stored_while_the_only_server_that
     room.archive.start(1)
     room.now += 1
     client = room.archive.connect("fir")
-    said = meeting("fir", room.now - 20)
+    said = said_by_a_new_term(room.now - 20)
     assert all(client.exchange(request)[1].stored for request in said.requests)
     times = {it.captured_at for it in said.history if isinstance(it, Frame)}
     room.archive.start(2)
@@ -438,7 +434,7 @@ def test_a_server_that_was_away_brings_nothing_back_that_expired_under_a_shorter
     room = kept_for_a_day()
     room.archive.stop(0)
     cared_for(room, DAY_S + 120)
-    at_once(room.archive.open("fir").publish(Rules(retention=Retention(room.now, math.inf))))
+    room.archive.order("fir", retention(2, None))
     room.archive.start(0)
     room.now += 1
     assert frames_read(room) == 0
@@ -463,27 +459,6 @@ def test_no_server_drops_sound_by_its_own_date_and_those_of_one_machine_confirm_
     assert are_apart(["nats://127.0.0.1:1", "nats://birch:1", "nats://alder:1"])
 
 
-def test_a_server_does_not_start_with_the_max_age_that_an_earlier_version_gave_it(servers: Servers) -> None:
-    """NATS applies it as it starts, by whatever date the machine then has."""
-
-    async def story() -> None:
-        await store(servers, meeting("fir", time.time() - 80).requests)
-        async with await servers.connect(servers.urls[0], "fir") as client:
-            config = (await client.jetstream(timeout=30).stream_info("micmesh-fir-segments")).config
-        for length in range(32):  # the hash ends differently for each
-            async with await servers.connect(servers.urls[0], "fir") as client:
-                before = await client.jetstream(timeout=30).update_stream(
-                    config, max_age=30 * DAY_S, description="x" * (1 + length)
-                )
-            servers.kill(0)
-            await servers.restart(0)
-            async with await servers.connect(servers.urls[0], "fir") as client:
-                after = await client.jetstream(timeout=30).stream_info("micmesh-fir-segments")
-            assert not after.config.max_age and after.state.messages == before.state.messages > 0
-
-    asyncio.run(story())
-
-
 @pytest.mark.parametrize("words", [("scrub",), ("retain", "--days", "inf")])
 def test_an_archivists_date_expires_nothing(servers: Servers, words: tuple[str, ...]) -> None:
     asyncio.run(store(servers, meeting("fir", time.time() - 80).requests))
@@ -502,7 +477,7 @@ def test_a_deletion_takes_all_of_the_past_and_none_of_the_future_whatever_the_ar
     with this_machines_clock(ahead_s):
         assert archive_command("delete", servers, "--stream", "2", "--yes") == 0
     assert asyncio.run(frames_in(servers)) == 200
-    assert all(it.stop <= time.time() for it in asyncio.run(Archivist(servers.urls, TOKEN).tombstones("fir")))
+    assert erased_until(Archivist(servers.urls, TOKEN)) <= time.time()
 
 
 @pytest.mark.parametrize("ahead_s", [-YEAR_S, YEAR_S])
@@ -510,8 +485,8 @@ def test_on_one_machine_a_deletion_goes_by_the_newest_frame(ahead_s: float) -> N
     room = meeting("fir", 1_700_000_000 // 15 * 15 + 2.28)
     true, room.now = room.now, room.now + ahead_s
     archivist = MemoryServers(room.archive, have_own_clocks=False)
-    asyncio.run(archivist.delete("fir", [Tombstone(0, math.inf)]))
-    assert frames_on_disk(room) == 0 and asyncio.run(archivist.tombstones("fir"))[0].stop < true + 61
+    erase(archivist, math.inf)
+    assert frames_on_disk(room) == 0 and erased_until(archivist) < true + 61
 
 
 @pytest.mark.parametrize("have_own_clocks", [False, True])
@@ -519,20 +494,12 @@ def test_a_deletion_spares_what_a_room_whose_clock_is_behind_says_next(have_own_
     room = meeting("fir")
     for server in room.archive.servers:
         server.now_s = lambda: room.now + DAY_S
-    asyncio.run(MemoryServers(room.archive, have_own_clocks=have_own_clocks).delete("fir", [Tombstone(0, math.inf)]))
+    erase(MemoryServers(room.archive, have_own_clocks=have_own_clocks), math.inf)
     room.restart(after_s=1)
     room.begin("3")
     room.advance(20)
     room.close()
     assert frames_on_disk(room) == 20
-
-
-def test_the_rules_and_tombstones_of_the_last_version_are_read() -> None:
-    rules = {"term": 7, "deletions": ["0123456789ab"], "retention": [1.5, 86400.0, 0.0]}
-    state = {"format": 2, "rules": rules, "unswept": [], "boot": "b", "sure_from": 0, "scrubbed": 0}
-    read = msgspec.msgpack.decode(msgspec.msgpack.encode(state), type=State)
-    assert read.rules == Rules(7, frozenset(["0123456789ab"]), Retention(1.5, DAY_S))
-    assert msgspec.msgpack.encode(Tombstone(1.0, 2.0, "7")) == msgspec.msgpack.encode([1.0, 2.0, "7", "deleted"])
 
 
 def test_the_segments_of_the_last_version_are_intact() -> None:

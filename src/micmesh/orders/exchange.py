@@ -9,6 +9,7 @@ from msgspec import Struct
 from micmesh.orders.facts import Count, Name
 from micmesh.orders.ledger import Document, Ledger
 
+MOST_DOCUMENT_BYTES = 8 * 2**20  # some 200,000 erased moments of one meeting
 _BUDGET_BYTES = 2**17  # of documents in one message, beyond the first
 _MOST_WANTED = 256
 _AGED_IN_TURN = 16  # documents. A holder that was off learns here how much time has passed.

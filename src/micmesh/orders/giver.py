@@ -140,7 +140,7 @@ class Giver:
         older = {it for it in missed if ledger.has_passed(ledger.age_s(wish) * (1 + DRIFT), it)}
         if isinstance(wish, Stop):
             self._stop_the_others(wish, older)
-        elif any(it.listen == wish.label for it in own.all(Placement)) or own.state == "closed":
+        elif any((it.listen, it.stop) == (wish.label, LAST) for it in own.all(Placement)) or own.state == "closed":
             self._wish = None
         elif missed and older == {*missed} and ledger.live != wish:
             self.unmute(own)
