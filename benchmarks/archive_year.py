@@ -26,8 +26,10 @@ from micmesh.archive import scrub
 from micmesh.archive.exchange import Record, Request
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.segment import PAGE_S, PAGES_A_DAY, cut, page_of
+from micmesh.archive.union import Union
 from micmesh.events import Frame, Saved
-from micmesh.orders.facts import ROOM as THE_ROOMS, Erase
+from micmesh.orders.facts import ROOM as THE_ROOMS
+from micmesh.orders.facts import Erase, Extent
 
 PORTS = (14_561, 14_562, 14_563)
 URLS = [f"nats://127.0.0.1:{port}" for port in PORTS]
@@ -38,6 +40,11 @@ NOW = time.time()
 def records(stream: str, seq: int, at: float, audio: bytes = b"") -> tuple[Record, Record]:
     frame = Frame("oak", stream, seq, 1, (1,), (), 1, False, False, 1024, "", at, at + 0.2, audio)
     return (at + 0.2, frame), (at + 0.2, Saved("oak", stream, seq, "", (1, 2)))
+
+
+async def _delete(union: Union, at: float) -> None:
+    union.orders.ledger.add(Erase(THE_ROOMS, "", ((at, at + 5),)), Extent(THE_ROOMS, "", 0, NOW))
+    await scrub.sweep(union)
 
 
 def old_pages(days: int) -> Iterator[int]:

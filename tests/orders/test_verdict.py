@@ -20,7 +20,7 @@ def listening(gateway_error_s=0.0, retention_s=None, for_s=None):
 
 @pytest.mark.parametrize("error_s", [0, -YEAR_S, YEAR_S])
 def test_a_missed_mute_is_withheld_at_once_and_destroyed_by_its_gateway(error_s):
-    world, proxy, gateway = listening(error_s)
+    _, proxy, gateway = listening(error_s)
     before = gateway.record(3)
     proxy.giver.stop(proxy.meeting, closes=False)
     after = gateway.record(3)[1:]
@@ -183,7 +183,7 @@ def test_sound_whose_order_is_unknown_is_withheld_until_a_person_keeps_it():
 
 @pytest.mark.parametrize("seed", range(20))
 def test_no_holder_destroys_anything_of_a_room_in_which_nothing_was_stopped_or_deleted_since(seed):
-    world, holders, _ = busy_room(seed)
+    _, holders, _ = busy_room(seed)
     proxy, gateway = holders[0], holders[2]
     for other in holders[1:] * 2:
         proxy.meet(other)

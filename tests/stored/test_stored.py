@@ -1,5 +1,7 @@
 """A venue that version 0.3.1 stored opens whole. `make.py` says what is in it."""
 
+import asyncio
+import inspect
 import io
 import json
 import re
@@ -10,10 +12,16 @@ import time
 import zipfile
 import zlib
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
+from micmesh import durable
+from micmesh.archive.nats_replica import NatsReplica
+from micmesh.devices.ledger_file import LedgerFile
+from micmesh.upgrade.rooms import Upgrade
 from tests.stored.sound import BEN
 from tests.stored.venue import ASPEN, BIRCH, CEDAR, GATEWAYS, MEETINGS, NODES, REVOKED, Venue, facts_in, lasting, until
 
@@ -25,11 +33,59 @@ _EDGE_S = 0.3
 
 def upgrade(venue):
     """All that the changelog asks of a venue. The archive's servers run, and nothing else does."""
+    done = venue.command("upgrade", "--state", venue.folder / "proxy", "--archive", venue.archive)
+    assert not done.returncode, done.stderr
+
+
+class Killed(BaseException):
+    pass
+
+
+def upgrade_that_is_killed_after_each_write(venue):
+    """Each run ends just after the first write that no earlier run had made."""
+    made = set()
+
+    def note(*write):
+        if write not in made:
+            made.add(write)
+            raise Killed
+
+    def killing(owner, name, which):
+        write = getattr(owner, name)
+
+        def plain(*arguments, **more):
+            write(*arguments, **more)
+            note(name, *which(*arguments))
+
+        async def awaited(*arguments):
+            answer = await write(*arguments)
+            note(name, *which(*arguments))
+            return answer
+
+        return patch.object(owner, name, awaited if inspect.iscoroutinefunction(write) else plain)
+
+    secrets = (venue._environment[it] for it in ("MICMESH_ARCHIVE_TOKEN", "MICMESH_TOKEN"))
+    run = partial(Upgrade(venue.folder / "proxy", venue.archive.split(","), *secrets).run, (), lambda _: None)
+    with (
+        killing(NatsReplica, "put_orders", lambda it, boot, document, *_: (it.name, it._room, document)),
+        killing(NatsReplica, "put_note", lambda it, *_: (it.name, it._room)),
+        killing(LedgerFile, "save_now", lambda it: [it._path]),
+        killing(durable, "replace_file", lambda path, _: [path]),
+        killing(Path, "unlink", lambda path: [path]),
+    ):
+        for _ in range(1000):
+            with suppress(Killed):
+                asyncio.run(run())
+                break
+    assert len(made) > 40
+    upgrade(venue)
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("journals", ["kept", "lost"])
-def test_a_stored_venue_opens_whole(journals, tmp_path):
+@pytest.mark.parametrize(
+    ("journals", "upgrade"), [("kept", upgrade), ("lost", upgrade), ("kept", upgrade_that_is_killed_after_each_write)]
+)
+def test_a_stored_venue_opens_whole(journals, upgrade, tmp_path):
     """Without the gateways' journals, only the keepers have the unsaved frames."""
     with tarfile.open(STORED / "venue.tar.xz") as packed:
         packed.extractall(folder := tmp_path / "venue")

@@ -10,7 +10,7 @@ from micmesh.orders.ledger import Document
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.tokens import Grant
 
-_ISSUED, _REVOKED = "issued/", "revoked/"
+ISSUED, REVOKED = "issued/", "revoked/"
 _DOCUMENTS = [TOKENS + it for it in "0123456789abcdef"]
 _EVERY_S = 0.25
 _DATED_WITHIN_S = 1.0
@@ -45,11 +45,11 @@ class TokenBook:
 
     async def issue(self, grant: Grant) -> None:
         """Raises OSError if the folder lacks it."""
-        await self._write(_ISSUED, grant.id, msgspec.json.encode(grant).decode())
+        await self._write(ISSUED, grant.id, msgspec.json.encode(grant).decode())
 
     async def revoke(self, id: str) -> None:
         """Returns when every gateway that answers holds it. Raises OSError if the folder lacks it."""
-        await self._write(_REVOKED, id)
+        await self._write(REVOKED, id)
 
     async def run(self) -> None:
         while True:
@@ -60,7 +60,7 @@ class TokenBook:
         for parts in self._meetings:
             parts.room.notes.keep(TOKENS + id[0], kind + id, text)
         self._spread()
-        await asyncio.gather(*(it.liaison.tell_all() for it in self._meetings if kind == _REVOKED))
+        await asyncio.gather(*(it.liaison.tell_all() for it in self._meetings if kind == REVOKED))
         await asyncio.gather(*(it.room.file.save() for it in self._meetings))
 
     def _spread(self) -> None:
@@ -79,7 +79,7 @@ class TokenBook:
 
     def _take(self, note: Note, text: str) -> None:
         self._notes[note.meeting].add(note)
-        if note.key.startswith(_REVOKED):
-            self._revoked.add(note.key.removeprefix(_REVOKED))
-        elif note.key.startswith(_ISSUED):
-            self._issued[note.key.removeprefix(_ISSUED)] = msgspec.json.decode(text, type=Grant)
+        if note.key.startswith(REVOKED):
+            self._revoked.add(note.key.removeprefix(REVOKED))
+        elif note.key.startswith(ISSUED):
+            self._issued[note.key.removeprefix(ISSUED)] = msgspec.json.decode(text, type=Grant)

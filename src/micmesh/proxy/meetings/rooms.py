@@ -11,19 +11,31 @@ from micmesh.proxy.meetings.room import Room
 _SUFFIX = ".sqlite"
 
 
+def path_of(state: Path, room: str) -> Path:
+    return state / "orders" / f"{room}{_SUFFIX}"
+
+
+def key_file_of(state: Path) -> Path:
+    return state / "orders" / "key"
+
+
+def is_of_format_2(state: Path) -> bool:
+    return (state / "meetings").exists()
+
+
 class Rooms(Mapping[str, Room]):
     """With those that only the folder has, whose meetings still close and expire."""
 
     def __init__(self, state: Path, names: Iterable[str], secret: str | None) -> None:
         """Raises InputError."""
-        if (state / "meetings").exists() or (state / "tokens.json").exists():
+        if is_of_format_2(state):
             raise InputError(f"{state} is of an earlier version; run `micmesh upgrade`")
         (folder := state / "orders").mkdir(mode=0o700, parents=True, exist_ok=True)
-        key, key_file = key_from(secret), folder / "key"
+        key, key_file = key_from(secret), key_file_of(state)
         former = key_file.read_bytes() if key_file.exists() else None
         self.seals = Seals(key, former if former != key and len(former or b"") == len(key) else None)
         held = (path.name.removesuffix(_SUFFIX) for path in sorted(folder.glob(f"*{_SUFFIX}")))
-        self._rooms = {it: Room(it, folder / f"{it}{_SUFFIX}", self.seals) for it in dict.fromkeys([*names, *held])}
+        self._rooms = {it: Room(it, path_of(state, it), self.seals) for it in dict.fromkeys([*names, *held])}
         if former != key:
             self._take_the_new_key(key_file, key)
 

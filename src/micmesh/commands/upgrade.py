@@ -1,0 +1,34 @@
+"""Moves what 0.3 or 0.3.1 stored to today's format. It rewrites no sound, and can be stopped and run again.
+
+Stop the rooms' gateways and their proxy first, and leave all three archive servers running. The venue's secret goes in
+MICMESH_TOKEN, and the archive's in MICMESH_ARCHIVE_TOKEN. `micmesh host` does this by itself.
+
+example:
+  micmesh upgrade --state /var/lib/micmesh --archive nats://alder:4222,nats://birch:4222,nats://cedar:4222
+"""
+
+import argparse
+import asyncio
+import os
+from pathlib import Path
+
+from micmesh.archive.union import REPLICAS
+from micmesh.commands.connecting import archive_urls
+from micmesh.common import InputError
+from micmesh.upgrade.rooms import Upgrade
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("rooms", nargs="*", metavar="ROOM", help="only these (default: all)")
+    parser.add_argument("--state", type=Path, required=True, metavar="DIR", help="the proxy's folder; empty if none")
+    parser.add_argument("--archive", required=True, metavar="URL,...", help="its servers, nats:// or tls://HOST:PORT")
+
+
+def run(arguments: argparse.Namespace) -> int:
+    if not arguments.state.is_dir():
+        raise InputError(f"there is no folder {arguments.state}; give the proxy's, or an empty one if it has none")
+    if len(urls := set(archive_urls(arguments.archive))) < REPLICAS:
+        raise InputError(f"name all {REPLICAS} of the archive's servers, since each may know of a deletion")
+    token, secret = (os.environ.get(it) or None for it in ("MICMESH_ARCHIVE_TOKEN", "MICMESH_TOKEN"))
+    asyncio.run(Upgrade(arguments.state, sorted(urls), token, secret).run(arguments.rooms, print))
+    return 0
