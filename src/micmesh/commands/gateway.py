@@ -82,7 +82,9 @@ def run(arguments: argparse.Namespace) -> int:
     uvloop.run(_try_archive(urls, room, token))
     devices = Devices(clock, radio, FolderDisk(_journal_of(key)), stations.log_note)
     lobby = Lobby(lobby_radio, roster_file)
-    serving = partial(serve, lobby=lobby, archive_urls=urls, archive_token=token, standby=arguments.standby)
+    serving = partial(
+        serve, journal=_journal_of(key), lobby=lobby, archive_urls=urls, archive_token=token, standby=arguments.standby
+    )
     while correction_s := uvloop.run(serving(room, keys, devices, access)):
         clock.booted_at += correction_s
     return 0
@@ -107,7 +109,7 @@ def _read_keys(key: Path, room: str) -> tuple[Keyring, RosterFile]:
 async def _try_archive(urls: Sequence[str], room: str, token: str | None) -> None:
     """A refusal will not mend itself. Silence may: after a power cut, the servers start when the gateways do."""
     try:
-        await asyncio.wait_for(Servers(urls, token).tombstones(room), _REFUSAL_WITHIN_S)
+        await asyncio.wait_for(Servers(urls, token).summary(room), _REFUSAL_WITHIN_S)
     except OtherFormatError:
         raise
     except (InputError, TimeoutError) as error:

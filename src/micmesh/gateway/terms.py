@@ -5,11 +5,9 @@ forgotten the last one. A term's epochs count on in ticks, far slower than time 
 """
 
 from collections.abc import Iterable
-from functools import cached_property
 
-import numpy as np
-
-from micmesh.terms import TICK, TICKS_PER_S
+from micmesh.orders.takes import UNORDERED, take_for
+from micmesh.terms import TICK, TICKS_PER_S, term_of
 
 _EPOCHS_UNHEARD_OF = 1024  # far more than a gateway can use after its last announcement
 _REMEMBERED = 1024  # planned streams
@@ -28,6 +26,7 @@ class Names:
         self._epochs: dict[int, int] = {}  # by a plan's epoch
         self._streams: dict[int, str] = {}  # by plan id: the stream that its group goes by
         self._further = 0
+        self._label = UNORDERED  # of the present
 
     def epoch(self, plan_epoch: int) -> int:
         """0 for a plan that is long past."""
@@ -37,32 +36,37 @@ class Names:
         """Takes the plans that frames may still come under, in order. Each that is new gets the next epoch."""
         self._epochs = {plan_epoch: self.epoch(plan_epoch) or self._next_epoch() for plan_epoch in plan_epochs}
 
+    def relabel(self, label: str) -> None:
+        """A planned stream that has yet to open gets another id, so the plans get new epochs."""
+        if label != self._label:
+            self._label = label
+            self._renumber()
+
     def stream(self, plan_id: int) -> str:
         """The id that a planned stream has, or will have once it opens."""
-        return self._streams.get(plan_id) or f"{plan_id}-{self._suffix}"
+        return self._streams.get(plan_id) or f"{plan_id}-{take_for(self.term, self._label)}"
 
     def is_own(self, stream: str) -> bool:
-        return self._suffix in stream.split("-")
+        return term_of(stream) == self.term
 
-    def open(self, plan_id: int) -> str:
+    def open(self, plan_id: int, label: str) -> str:
         """The id of a new live stream for that group. If the group had another, the plans get new epochs."""
-        if self._streams.pop(plan_id, None) or len(self._streams) >= _REMEMBERED:
-            self._streams[plan_id] = self.aside(plan_id)
-            self._epochs = {plan_epoch: self._next_epoch() for plan_epoch in self._epochs}
+        if self._streams.pop(plan_id, None) or len(self._streams) >= _REMEMBERED or label != self._label:
+            self._streams[plan_id] = self.aside(plan_id, label)
+            self._renumber()
         else:
             self._streams[plan_id] = self.stream(plan_id)
         if len(self._streams) > _REMEMBERED:
             del self._streams[next(iter(self._streams))]
         return self._streams[plan_id]
 
-    def aside(self, plan_id: int) -> str:
+    def aside(self, plan_id: int, label: str) -> str:
         """The id of a stream that only makes up for the past, so that no group goes by it."""
         self._further += 1
-        return f"{plan_id}-{self._suffix}-{self._further}"
+        return f"{plan_id}-{take_for(self.term, label)}-{self._further}"
 
-    @cached_property
-    def _suffix(self) -> str:
-        return np.base_repr(self.term, 36).lower()
+    def _renumber(self) -> None:
+        self._epochs = {plan_epoch: self._next_epoch() for plan_epoch in self._epochs}
 
     def _next_epoch(self) -> int:
         self.last_epoch += TICK

@@ -28,7 +28,7 @@ from micmesh.orders.facts import (
 )
 from micmesh.orders.ledger import DRIFT, Ledger
 from micmesh.orders.spans import Moment, Moments
-from micmesh.orders.takes import label_of, take_for, take_of, term_of_take
+from micmesh.orders.takes import UNORDERED, label_of, take_for, take_of, term_of_take
 from micmesh.orders.talkers import number_for
 from micmesh.orders.verdict import FRAME_S, SLIVER_S, Verdicts
 
@@ -63,6 +63,10 @@ class Recorder:
         """A proxy that is in touch shows the room as listening by that order."""
         self._vouched_at[label] = now
 
+    def hurry(self) -> None:
+        """Has the next step look at the ages again."""
+        self._step_at = -math.inf
+
     def note_frame(self, stream: str, captured_at: float) -> None:
         """Each that it publishes or rescues."""
         if stream not in self._streams:
@@ -72,7 +76,7 @@ class Recorder:
         if term_of_take(take := take_of(stream)) == self._term:
             label, end = label_of(take), captured_at + FRAME_S
             self._reach[label] = max(self._reach.get(label, -math.inf), end)
-            if any(it.listen.label == label and it.stop < end for it in self.spans):
+            if any(it.stop < end and it.listen.label == label for it in self.spans):
                 self._step_at = -math.inf
 
     def note_link(self, stream: str, earlier: str) -> None:
@@ -125,6 +129,8 @@ class Recorder:
 
     def _start(self, listen: Listen, now: float) -> float:
         ceiling, floor = self._ceiling(listen, now), self._ledger.floor(listen, self._term)
+        if listen.label == UNORDERED and not self._follows_another(listen):
+            return -math.inf
         if earlier := self._inherited(listen, ceiling):
             return earlier.start if ceiling < self._true_from else min(earlier.start, ceiling)
         if ceiling < self._true_from and self._follows_another(listen):
@@ -188,6 +194,8 @@ class Recorder:
         for one, following in zip([span, *later], [*later, None], strict=True):
             if one is not span and one.start < reach:
                 self._write(take, one, reach)
+            if one.stop >= reach:
+                return
             resumes = min(following.start, self._ledger.floor(following.listen, self._term)) if following else math.inf
             erased = Moments(part for it in self._ledger.of_take(take, Erase) if not it.only for part in it.spans)
             if self._is_against_a_stop(one) and (missed := Moments([(one.stop, min(resumes, reach))]) - erased):
@@ -210,9 +218,11 @@ class Recorder:
         ledger, listed = self._ledger, dict[str, set[str]]()
         for stream, (first, last) in self._streams.items():
             for piece in self._verdicts.take(take_of(stream)).pieces:
-                if piece.listen and piece.span[0] <= last and first < piece.span[1]:
+                if piece.listen and piece.span[0] <= last and first < piece.span[1] and not piece.meeting.is_deleted:
                     meeting = ledger.meeting(piece.meeting.id)
-                    if stream not in listed.setdefault(meeting.id, {it.stream for it in meeting.all(Voice)}):
+                    if meeting.id not in listed:
+                        listed[meeting.id] = {it.stream for it in meeting.all(Voice)}
+                    if stream not in listed[meeting.id]:
                         ledger.add(Voice(meeting.id, stream, max(first, piece.span[0]), number_for(meeting, stream)))
                         listed[meeting.id].add(stream)
         for stream, earlier in sorted(self._links):

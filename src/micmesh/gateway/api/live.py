@@ -9,6 +9,8 @@ from contextlib import aclosing
 
 from aiohttp import WSCloseCode, WSMsgType, web
 
+from micmesh.gateway.api.door import Door, HistoryLimit
+from micmesh.web.unsent import Unsent
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK
 from micmesh.events import End, Event, Frame, plan_id_of, stream_of, to_audio, to_message
@@ -16,8 +18,6 @@ from micmesh.gateway.api.catch_up import CatchUp
 from micmesh.gateway.api.clear import clear_runs
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed, Past
-from micmesh.gateway.api.history_limit import HistoryLimit
-from micmesh.gateway.api.late_frames import LateFrames
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.clear import ClearFrames
@@ -31,6 +31,7 @@ Messages = AsyncGenerator[Iterable[Event | bytes], None]
 STUCK_S = 10.0
 _TAKEOVER_S = 30.0  # by then every stream that goes on has had a frame
 _TAP_IDLE_S = 3.0
+_SEARCH_POLL_S = 0.5  # a reader of history resumes at once, and a search takes seconds
 _LONGEST_FILL_SLOTS = 50
 _SILENCE = bytes(2 * BLOCK)
 
@@ -53,6 +54,8 @@ class LiveApi:
         self._clear = clear
         self._past = past
         self._unix_s = unix_s
+        self._doors: list[tuple[Door, Unsent]] = []
+        recent.reordered.append(self._take_back)
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -70,10 +73,9 @@ class LiveApi:
             raise RefusalError(400, "signal= must be clear, or be left out")
         # A client of the clear signal gets no `saved`, so it has missed none.
         query = {**request.query, **({"saved": ""} if signal else {})}
-        runs = self._events(
-            Cursor.resuming(query) if query.keys() & {"from", "since"} else None, _history_from(request)
-        )
-        return await self._send(request, clear_runs(runs, self._clear, self._unix_s) if signal else runs)
+        cursor, door = Cursor.resuming(query) if query.keys() & {"from", "since"} else None, self._door_for(request)
+        runs = Feed(self._recent, self._past, cursor, self._unix_s, door).runs()
+        return await self._send(request, clear_runs(runs, self._clear, self._unix_s) if signal else runs, door)
 
     async def _stream_pcm(self, request: web.Request) -> web.StreamResponse:
         require_room(request, self._room)
@@ -90,7 +92,8 @@ class LiveApi:
             if may_go_on and self._unix_s() < (self._recent.opened_at or math.inf) + _TAKEOVER_S:
                 raise RefusalError(503, f"{text}. The gateway has just taken over, so try again")
             raise RefusalError(404, text)
-        return await self._send(request, self._stream_audio(stream, _history_from(request)(stream)))
+        door = self._door_for(request)
+        return await self._send(request, self._stream_audio(stream, door), door)
 
     def _may_go_on(self, stream: str) -> bool:
         """Whether that may be an earlier gateway's stream, or a successor, and is not known to have ended."""
@@ -102,29 +105,33 @@ class LiveApi:
         node = int(request.match_info["node"])
         if node not in self._monitor.senders:
             raise RefusalError(404, f"node {node} sends no audio; only the nodes of a group do")
-        return await self._send(request, self._node_audio(node))
+        return await self._send(request, self._node_audio(node), self._door_for(request))
 
     async def _status(self, request: web.Request) -> web.StreamResponse:
         require_room(request, self._room)
         return json_response(self._monitor.status(self._unix_s()))
 
-    async def _events(
-        self, cursor: Cursor | None, history_from: Callable[[str], float]
-    ) -> AsyncGenerator[Iterable[Event], None]:
-        limit = HistoryLimit(history_from)
-        async with aclosing(Feed(self._recent, self._past, cursor, self._unix_s).runs()) as runs:
-            async for run in runs:
-                yield self._recent.as_they_leave(limit.applied_to(run), self._unix_s)
+    def _door_for(self, request: web.Request) -> Door:
+        try:
+            limit = HistoryLimit(float(request.headers.get(HISTORY_FROM, 0)), request.headers.get(HISTORY_OF))
+        except ValueError:
+            raise RefusalError(400, f"{HISTORY_FROM} must be a Unix time") from None
+        return Door(self._recent, self._unix_s, limit)
 
-    async def _stream_audio(self, stream: str, history_from: float) -> Messages:
+    def _take_back(self) -> None:
+        """Resets each client for which a frame waits that is served no more. It then resumes."""
+        self._doors = [(door, unsent) for door, unsent in self._doors if unsent.is_open]
+        for door, unsent in self._doors:
+            if not unsent:
+                door.forget()
+            elif door.must_take_back():
+                unsent.discard()
+
+    async def _stream_audio(self, stream: str, door: Door) -> Messages:
         """A stream that is being published late may be of an earlier meeting."""
-        asked_at, recent = self._unix_s(), self._recent
-        late = LateFrames(recent, lambda: self._past.steady_since < math.inf, self._unix_s)
-        async for run in recent.follow(recent.position_at(math.inf)):
-            entries = await late.screened([(at, it) for at, it in run if stream_of(it) == stream])
-            own: list[Event] = [event for _, event in entries if isinstance(event, Frame | End)]
-            own = await recent.once_searched(own, asked_at, self._unix_s)
-            yield [event.pcm for event in own if isinstance(event, Frame) and event.captured_at >= history_from]
+        async for run in self._recent.follow(self._recent.position_at(math.inf)):
+            own = [event for _, event in run if isinstance(event, Frame | End) and stream_of(event) == stream]
+            yield (door.write(it).pcm for it in door.leaving(own) if isinstance(it, Frame))
             if own and isinstance(own[-1], End):
                 return
 
@@ -141,13 +148,14 @@ class LiveApi:
                         audio = to_audio(codec.decode(signal.coded)) or _SILENCE
                         yield [*[_SILENCE] * min(missed, _LONGEST_FILL_SLOTS), audio]
 
-    async def _send(self, request: web.Request, messages: Messages) -> web.StreamResponse:
+    async def _send(self, request: web.Request, messages: Messages, door: Door) -> web.StreamResponse:
         socket = await accept_websocket(request, autoping=False)
         if (transport := request.transport) is None:
             return socket
         limit_buffers(transport)
+        self._doors = [*(it for it in self._doors if it[1].is_open), (door, Unsent(transport))]
         catch_up = CatchUp(socket)
-        pump = asyncio.create_task(self._pump(socket, messages, catch_up, transport))
+        pump = asyncio.create_task(self._pump(socket, messages, catch_up, door, transport))
         self._monitor.clients += 1
         try:
             async for message in socket:  # a client has nothing else to say
@@ -163,17 +171,18 @@ class LiveApi:
         return socket
 
     async def _pump(
-        self, socket: web.WebSocketResponse, messages: Messages, catch_up: CatchUp, transport: asyncio.Transport
+        self, socket: web.WebSocketResponse, messages: Messages, catch_up: CatchUp, door: Door, transport: asyncio.Transport
     ) -> None:
         code, reason = int(WSCloseCode.OK), "there is no more"
         try:
             async with aclosing(messages):
-                await self._write_all(socket, messages, catch_up)
+                await self._write_all(socket, messages, catch_up, door)
         except DropError as drop:
             code, reason = drop.code, str(drop)
             self._monitor.totals.dropped_clients += 1
             _log.warning("client dropped", extra={"room": self._room, "reason": reason})
             asyncio.get_running_loop().call_later(LINGER_S, transport.abort)
+            await asyncio.sleep(_SEARCH_POLL_S * (code == WSCloseCode.TRY_AGAIN_LATER))
         except ConnectionError:
             return
         except Exception:
@@ -181,31 +190,18 @@ class LiveApi:
             _log.exception("client failed", extra={"room": self._room})
         await socket.close(code=code, message=reason.encode()[:120], drain=False)
 
-    async def _write_all(self, socket: web.WebSocketResponse, messages: Messages, catch_up: CatchUp) -> None:
+    async def _write_all(self, socket: web.WebSocketResponse, messages: Messages, catch_up: CatchUp, door: Door) -> None:
         async for run in messages:
             try:
                 async with asyncio.timeout(STUCK_S):
                     for item in run:
-                        message = item if isinstance(item, bytes) else await self._as_it_leaves(item, catch_up)
+                        message = item if isinstance(item, bytes) else await self._as_it_leaves(item, catch_up, door)
                         await (socket.send_str(message) if isinstance(message, str) else socket.send_bytes(message))
             except TimeoutError:
                 text = f"too slow: you read nothing for {STUCK_S:.0f} s; resume with from="
                 raise DropError(TOO_SLOW, text) from None
 
-    async def _as_it_leaves(self, event: Event, catch_up: CatchUp) -> bytes | str:
+    async def _as_it_leaves(self, event: Event, catch_up: CatchUp, door: Door) -> bytes | str:
         if await catch_up.before(sent := as_sent(event, self._unix_s())):
             sent = as_sent(event, self._unix_s())
-        return to_message(sent)
-
-
-def _history_from(request: web.Request) -> Callable[[str], float]:
-    """By stream."""
-    try:
-        since, (earlier, *plan_ids) = (
-            float(request.headers.get(HISTORY_FROM, 0)),
-            request.headers.get(HISTORY_OF, "0").split(),
-        )
-        exceptions = dict.fromkeys(map(int, plan_ids), float(earlier))
-    except ValueError:
-        raise RefusalError(400, f"{HISTORY_FROM} and {HISTORY_OF} must begin with a Unix time") from None
-    return lambda stream: exceptions.get(plan_id_of(stream), since)
+        return to_message(door.write(sent) if isinstance(sent, Frame) else sent)

@@ -7,6 +7,7 @@ from random import Random
 
 from micmesh.lab.emulation.faults import OLD_DISK_S, DiskFate
 from micmesh.lab.simulator.timeline import Timeline
+from micmesh.orders.ledger import Document
 from micmesh.protocol.station import Append, Remove
 
 _Files = dict[str, bytearray]
@@ -15,6 +16,7 @@ _Files = dict[str, bytearray]
 class VirtualDisk:
     def __init__(self, timeline: Timeline, random: Random, on_finished: Callable[[Append, bool], None]) -> None:
         self.files: _Files = {}  # only what has been synced
+        self.orders: list[Document] = []  # a gateway's ledger. An old disk has none.
         self.capacity_bytes = math.inf
         self.mean_sync_s = 0.002
         self._timeline = timeline
@@ -39,6 +41,7 @@ class VirtualDisk:
         self._unsynced.clear()
         if fate == "kept":
             return
+        self.orders = []
         self._age()
         self._since_old.clear()
         if fate == "empty":

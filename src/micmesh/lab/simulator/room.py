@@ -12,7 +12,7 @@ from micmesh.lab.emulation.equipment import CLOSING_S, Boot
 from micmesh.lab.scenario import Room, Scenario
 from micmesh.lab.simulator.clear_client import VirtualClearClient
 from micmesh.lab.simulator.client import VirtualClient
-from micmesh.lab.simulator.hosting import HostedGateway, VirtualArchive
+from micmesh.lab.simulator.hosting import HostedGateway, VirtualArchive, ledger_on
 from micmesh.lab.simulator.world import STARTED_AT, World
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Station
@@ -59,7 +59,8 @@ class VirtualRoom:
     def _make_station(self, boot: Boot) -> Station:
         if boot.me < GATEWAY_ID:
             return self._make_node(boot)
-        core = Gateway(self._name, boot.key, boot.random, boot.files, self._has_standby)
+        ledger = ledger_on(self.world.disks[boot.me], self.world)
+        core = Gateway(self._name, boot.key, boot.random, boot.files, ledger, self._has_standby)
         if self._clear_client:
             self._clear_client.ask(core.clear)
         core.close(STARTED_AT + self._duration_s)

@@ -12,7 +12,8 @@ _TO_GATEWAY = inbox_topic(GATEWAY_ID)
 
 
 class Witness:
-    def __init__(self, link: Link, earliest_unix_s: Callable[[float], float | None]) -> None:
+    def __init__(self, link: Link, earliest_unix_s: Callable[[float], float | None], label: Callable[[], str]) -> None:
+        self._label = label
         self._earliest_unix_s = earliest_unix_s
         self.replica_set: ReplicaSet | None = None
         self.dating = Dating(link)
@@ -35,11 +36,12 @@ class Witness:
         if not self._follows(request):
             self.refuse()
         elif last is None:
-            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, False, earliest_s=self._earliest_unix_s(local_s)))
+            earliest_s = self._earliest_unix_s(local_s)
+            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, False, earliest_s=earliest_s, label=self._label()))
         elif last.rank <= request.inherited:
-            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, True, unix_s=unix_s))
+            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, True, unix_s=unix_s, label=self._label()))
         elif self._link.me in last.keepers or (self._link.me + request.number) % _TURNS == 0:
-            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, True, last, unix_s))
+            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, True, last, unix_s, label=self._label()))
 
     def accepts(self, replica_set: ReplicaSet, local_s: float) -> bool:
         """Whether it is the newest. A leader that has missed its predecessor's last announcement is told of it."""

@@ -1,0 +1,114 @@
+"""Judges each frame as it leaves for one client. A gap stands for whatever is not served, and for its `saved`."""
+
+import math
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+
+from aiohttp import WSCloseCode
+
+from micmesh.archive.exchange import Holds
+from micmesh.archive.summary import Record
+from micmesh.events import Event, Frame, Gap, Groups, Saved
+from micmesh.gateway.api.bookmark import YOUNG_S
+from micmesh.gateway.api.recent import Recent
+from micmesh.orders.verdict import Verdict
+from micmesh.web.access import DropError
+
+_JUST_NOW_S = YOUNG_S + 1  # a client that lacks no older frame has joined a young stream, or met a takeover
+_MOST_UNSENT = 4096  # frames: more than a socket's buffers hold
+
+
+@dataclass(frozen=True, slots=True)
+class HistoryLimit:
+    """What a client's token allows."""
+
+    since: float = -math.inf  # the time of the oldest frame
+    meeting: str | None = None  # of sound from before the client came, it gets only this one's
+
+
+class Door:
+    def __init__(self, recent: Recent, unix_s: Callable[[], float], limit: HistoryLimit | None = None) -> None:
+        self._recent, self._verdicts = recent, recent.verdicts
+        self._unix_s = unix_s
+        self._limit = limit or HistoryLimit()
+        self._came_at = unix_s()
+        self._passed_over = Holds()
+        self._written = deque[tuple[str, float]](maxlen=_MOST_UNSENT)
+
+    def screened(self, entry: Record) -> Record:
+        """An entry of memory, as the client's cursor is to see it. Only `leaving` knows what a search means for it."""
+        at, event = entry
+        if isinstance(event, Frame | Saved) and (captured_at := self._recent.captured_at(event)) is not None:
+            verdict = self._verdicts.of(event.stream, captured_at, self._unix_s(), at)
+            if verdict and verdict.kind != "searched":
+                return at, Gap(event.room, event.stream, event.seq, event.seq, verdict.why)
+        return entry
+
+    def leaving(self, run: Iterable[Event], wants_history: Callable[[str], bool] = lambda _: False) -> Iterator[Event]:
+        """A slow client takes seconds over one run, and an order may come meanwhile. Raises DropError."""
+        rest, version = deque(run), -1
+        while rest:
+            if version != self._verdicts.ledger.version:
+                version, rest = self._verdicts.ledger.version, deque(self._judged(rest, wants_history))
+            if rest:
+                yield rest.popleft()
+
+    def write(self, frame: Frame) -> Frame:
+        """Call it with no wait between this and the socket. Raises DropError if an order has overtaken the frame."""
+        if self._verdict(frame.stream, frame.captured_at):
+            raise _overtaken()
+        self._written.append((frame.stream, frame.captured_at))
+        return frame
+
+    def must_take_back(self) -> bool:
+        """Whether any frame that was written since the last `forget` is served no more."""
+        return any(self._verdict(*it) for it in self._written)
+
+    def forget(self) -> None:
+        self._written.clear()
+
+    def _verdict(self, stream: str, captured_at: float) -> Verdict | None:
+        """Memory and the archive have held it against the room's retention, since they know when they got it."""
+        return self._verdicts.of(stream, captured_at, self._unix_s(), math.inf)
+
+    def _judged(self, run: Iterable[Event], wants_history: Callable[[str], bool]) -> list[Event]:
+        """No gap grows past a plan, since that would move a position."""
+        events, places = list[Event](), dict[str, tuple[int, Gap]]()  # by stream, the gap that may yet grow
+        for event in run:
+            if isinstance(event, Frame) and (gap := self._gap_for(event)):
+                is_past = event.emitted_at < self._came_at - _JUST_NOW_S
+                if gap.unsure and (is_past or (event.emitted_at < self._came_at and wants_history(event.stream))):
+                    raise _overtaken()
+                self._passed_over.add(event.stream, range(event.seq, event.seq + 1))
+                place = len(events)
+                if (last := places.get(event.stream)) and len(joined := last[1].followed_by(gap)) == 1:
+                    place, gap = last[0], joined[0]
+                events[place : place + 1], places[event.stream] = [gap], (place, gap)
+            elif isinstance(event, Gap) and event.unsure and self._is_history(event, wants_history):
+                raise _overtaken()
+            elif not (isinstance(event, Saved) and self._passed_over.has(event.stream, event.seq)):
+                events.append(event)
+                if isinstance(event, Groups):
+                    places.clear()
+        return events
+
+    def _is_history(self, gap: Gap, wants_history: Callable[[str], bool]) -> bool:
+        """Of one from the archive."""
+        if self._passed_over.has(gap.stream, gap.first):
+            return False
+        extent = self._recent.extents.get(gap.stream)
+        return wants_history(gap.stream) or extent is None or extent.time_of(gap.first) < self._came_at - _JUST_NOW_S
+
+    def _gap_for(self, frame: Frame) -> Gap | None:
+        place, limit = (frame.room, frame.stream, frame.seq, frame.seq), self._limit
+        is_limited = limit.meeting is not None and frame.captured_at < self._came_at
+        is_anothers = is_limited and self._verdicts.meeting_of(frame.stream, frame.captured_at) != limit.meeting
+        if is_anothers or frame.captured_at < limit.since:
+            return Gap(*place, "expired", withheld=True)
+        verdict = self._verdict(frame.stream, frame.captured_at)
+        return verdict and Gap(*place, verdict.why, unsure=verdict.kind == "searched")
+
+
+def _overtaken() -> DropError:
+    return DropError(WSCloseCode.TRY_AGAIN_LATER, "an erasure has overtaken this history; resume with from=")

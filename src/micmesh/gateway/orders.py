@@ -1,0 +1,84 @@
+"""Joins a gateway's ledger to its radio and its frames. docs/orders.md gives the rules."""
+
+import math
+from collections.abc import Iterable
+
+from micmesh.events import Event, Frame, SameTalker
+from micmesh.gateway.listening import FRESH_S, ListeningAnnouncer
+from micmesh.orders.exchange import Reply, reply_to
+from micmesh.orders.giver import Giver
+from micmesh.orders.ledger import Ledger
+from micmesh.orders.recorder import Recorder, Span
+from micmesh.orders.verdict import Verdicts
+from micmesh.protocol.link import Link
+from micmesh.protocol.timesync.timekeeper import Timekeeper
+from micmesh.protocol.timing import SPOOL_S
+from micmesh.web.status import Telling
+
+_AGED_EVERY_S = 1.0
+
+
+class Orders:
+    """Anybody may merge into the ledger. Call `follow` after that, and before anything is served."""
+
+    def __init__(self, ledger: Ledger, link: Link, time: Timekeeper) -> None:
+        self.ledger, self.verdicts = ledger, Verdicts(ledger)
+        self.announcer = ListeningAnnouncer(link, time, ledger)
+        self.term = 0  # until it leads
+        self._time = time
+        self._giver = Giver(ledger, f"g{link.boot:x}", lambda: self._now_s)
+        self._recorder: Recorder | None = None
+        self._version = -1
+        self._now_s = self._aged_at_s = -math.inf
+        self._true_from = math.inf
+
+    @property
+    def spans(self) -> list[Span]:
+        return self._recorder.spans if self._recorder else []
+
+    def lead(self, term: int, in_step_with: int, now_s: float) -> None:
+        """See `Clock` for `in_step_with`."""
+        self.term, self._recorder, self._version = term, Recorder(self.ledger, term, in_step_with, SPOOL_S), -1
+        self.follow(now_s)
+
+    def follow(self, now_s: float) -> None:
+        """It is cheap while nothing has changed."""
+        self._now_s, spans = now_s, self.spans
+        self._true_from = min(self._true_from, now_s, self._time.began_at_s if self._time.locked else now_s)
+        if self._recorder:
+            if now_s >= self._aged_at_s + _AGED_EVERY_S:
+                self._aged_at_s = now_s
+                self._giver.follow_the_ages()
+            self._recorder.step(now_s, self._true_from)
+            if self._version != self.ledger.version:
+                self._giver.place()
+        if self._version != self.ledger.version or spans != self.spans:
+            self._version = self.ledger.version
+            self.announcer.follow(self.term, self.spans, now_s)
+
+    def answer(self, telling: Telling, now_s: float) -> Reply:
+        """A telling may have waited for long, in a cable or for a gateway that was frozen. Then it switches none on."""
+        for document in telling.offer.documents:
+            self.ledger.merge(document)
+        if abs(now_s - telling.sent_at) < FRESH_S:
+            is_vouch = self.ledger.live is not None and self.ledger.live.label == telling.live
+            self.announcer.hear_the_proxy(telling.live * is_vouch, now_s)
+            if is_vouch and self._recorder:
+                self._recorder.vouch(telling.live, now_s)
+        if self._recorder:
+            self._recorder.hurry()  # ages may have risen, which is no change of the facts
+        self.follow(now_s)
+        return reply_to(telling.offer, self.ledger, self.announcer.boot)
+
+    def note_frame(self, stream: str, captured_at: float) -> None:
+        if self._recorder:
+            self._recorder.note_frame(stream, captured_at)
+
+    def note(self, events: Iterable[Event], now_s: float) -> None:
+        """All that it is about to publish."""
+        for event in events:
+            if isinstance(event, Frame):
+                self.note_frame(event.stream, event.captured_at)
+            elif isinstance(event, SameTalker) and self._recorder:
+                self._recorder.note_link(event.stream, event.earlier)
+        self.follow(now_s)
