@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -19,27 +18,29 @@ from micmesh.archive.writer import Writer
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved, digest, to_audio
 from micmesh.gateway.api.fleet import FleetApi
-from micmesh.gateway.api.listening import listening_routes
+from micmesh.gateway.api.listening import MOST_TELLING_BYTES, listening_routes, take_telling
 from micmesh.gateway.api.live import LiveApi
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import Recent
-from micmesh.gateway.api.withdrawals import Withdrawals
 from micmesh.gateway.clear import ClearFrames
-from micmesh.gateway.listening import ListeningAnnouncer
+from micmesh.gateway.orders import Orders
 from micmesh.gateway.registrar import Registrar
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.lab.emulation.keys import LabKeys
 from micmesh.lab.emulation.memory_archive import MemoryArchive, at_once
+from micmesh.orders.facts import FIRST, Erase, Fact, Why
+from micmesh.orders.ledger import Ledger
+from micmesh.orders.takes import take_for, take_of
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import ListeningState, Muted
+from micmesh.protocol.messages import Muted
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from micmesh.proxy.server import Venue, serve_proxy
-from micmesh.tombstones import Tombstone
 from micmesh.web.access import Access
 from micmesh.web.alarms import Alarms
 from micmesh.web.server import http_protocol
+from micmesh.web.status import ListeningReport, Telling
 from tests.ports import listening, reserved_port
 
 
@@ -57,17 +58,17 @@ def tone(stream: str, seq: int) -> bytes:
     return b"" if seq % 64 >= 48 else to_audio(0.05 * np.sin(2 * np.pi * (200 + 50 * (talker(stream) % 20)) * at))
 
 
-class _PromptNodes(ListeningAnnouncer):
+class _PromptNodes(Orders):
     """All but the room's deaf nodes confirm a mute at once."""
 
     def __init__(self, room: "ScriptedRoom", link: Link) -> None:
-        super().__init__(link, Timekeeper(link, Random(0)))
+        super().__init__(room.ledger, link, Timekeeper(link, Random(0)))
         self._room = room
 
-    def set(self, state: ListeningState, now_s: float, *, is_hearsay: bool = False) -> None:
-        super().set(state, now_s, is_hearsay=is_hearsay)
-        for node in self.unmuted_nodes().keys() - self._room.deaf_nodes:
-            self.receive(Heard(node, Muted(state.revision), now_s))
+    def follow(self, now_s: float) -> None:
+        super().follow(now_s)
+        for node in self.announcer.unmuted_nodes().keys() - self._room.deaf_nodes:
+            self.announcer.receive(Heard(node, Muted(self.announcer.state.revision), now_s))
 
 
 class ScriptedRoom:
@@ -77,12 +78,12 @@ class ScriptedRoom:
         self.name = name
         self.keys = LabKeys(bytes(32), name, 6).of(GATEWAY_ID)
         self.now = now
-        self.clock: Callable[[], float] = time.time  # by which it answers the proxy
+        self.clock: Callable[[], float] = lambda: self.now  # by which it places orders, and counts their ages
+        self.ledger = Ledger(lambda: self.clock())  # it outlasts a restart, as on a gateway's disk
         self.archive = MemoryArchive(Random(0), lambda: self.now)
         self.requests: list[Request] = []  # all that the archive has taken
         self.deaf_nodes: set[int] = set()
         self.history: list[Event] = []
-        self.withdrawals = Withdrawals(name)  # they outlast a restart, as on a gateway's disk
         self.pages_read = 0
         self.recovers = True  # keepers offer what a gateway left unsaved
         self._next_seq: dict[str, int] = {}
@@ -102,14 +103,23 @@ class ScriptedRoom:
         for server in self.archive.servers:
             server.answers_from_s = -math.inf if is_up else math.inf
 
-    def restart(self, after_s: float = 0.001, repeated: int = 0) -> None:
-        """A new gateway takes every stream over, under the id TALKER-TERM, and says that it repeats so many frames."""
-        self.recent, self._union = Recent(self.name), self.archive.open(self.name)
+    def restart(self, after_s: float = 0.001, repeated: int = 0, *, forgets: bool = False) -> None:
+        """A new gateway takes every stream over, under the id TALKER-TERM, and says that it repeats so many frames.
+
+        The successor of a stream from `id_for` has a label too. A gateway that `forgets` has an empty disk.
+        """
+        self.ledger = Ledger(lambda: self.clock()) if forgets else self.ledger
+        self.orders = _PromptNodes(self, Link(GATEWAY_ID, self.keys, Random(f"{self.now} {self._term}")))
+        self.recent, self._union = (
+            Recent(self.name, self.orders.verdicts),
+            self.archive.open(self.name, orders=self.ledger),
+        )
         self._writer, self._term = Writer(self._union), self._term + 1
-        self.listening = _PromptNodes(self, Link(GATEWAY_ID, self.keys, Random(self.now)))
+        self.listening = self.orders.announcer
         link = Link(GATEWAY_ID, self.keys, Random(0))
         self.monitor = Monitor(self.name, link, self.recent, Alarms(), off=self.listening.off)
         self.now += after_s
+        self.orders.lead(self._term, 0 if forgets else self._term - 1, self.clock())
         self.recent.open(self.now, self._term - 1)
         self._exchange([])
         untold = [event for _, event in self._unstored if isinstance(event, Groups)]
@@ -117,10 +127,19 @@ class ScriptedRoom:
         self.history = [event for event in self.history if not (isinstance(event, Groups) and event in untold)]
         earlier, self._next_seq, self._unstored = self._next_seq, {}, []
         for stream, seq in earlier.items():
-            self._next_seq[successor := f"{talker(stream)}-{self._term}"] = 0
+            successor = self.id_for(talker(stream)) if take_of(stream) else f"{talker(stream)}-{self._term}"
+            self._next_seq[successor] = 0
             self._note(SameTalker(self.name, successor, stream, takeover=True, from_seq=seq - repeated))
         if earlier:
             self.regroup()
+
+    def id_for(self, plan: int | str) -> str:
+        """What a real gateway would call that talker's stream now. Any other id is of no meeting."""
+        self.orders.follow(self.clock())
+        return f"{plan}-{take_for(self._term, self.listening.label)}"
+
+    def take(self, telling: Telling) -> ListeningReport:
+        return take_telling(telling, self.orders, self.recent, self.clock())
 
     def stream_of(self, stream: str) -> str:
         """The live stream that goes on from one that `begin` opened."""
@@ -182,8 +201,23 @@ class ScriptedRoom:
         originals = tuple(Original(stream, seq, b"coded") for seq in range(slots))
         at_once(self._writer.exchange(Request(self._term, early=tuple(early), originals=originals)))
 
-    def delete(self, tombstones: list[Tombstone]) -> None:
-        self.archive.delete(self.name, tombstones)
+    def erasures(
+        self, start: float = FIRST, stop: float | None = None, only: str = "", why: Why = "deleted"
+    ) -> list[Erase]:
+        """Of every take that it has published, by default up to now."""
+        takes = sorted({take_of(it.stream) for it in self.history if isinstance(it, Frame)})
+        span = start, self.now if stop is None else stop
+        return [Erase(self.ledger.document_for(it), it, (span,), only, why) for it in takes]
+
+    def learn(self, *facts: Fact) -> None:
+        """As from a proxy. The archive has them after the gateway's next exchange with it."""
+        self.ledger.add(*facts)
+        self.orders.follow(self.clock())
+        self.recent.follow_the_orders()
+
+    def delete(self, start: float = FIRST, stop: float | None = None, only: str = "", why: Why = "deleted") -> None:
+        """As `micmesh archive delete` does."""
+        self.archive.order(self.name, *self.erasures(start, stop, only, why))
         at_once(self._union.look())
         self._exchange([])
 
@@ -206,10 +240,12 @@ class ScriptedRoom:
     @asynccontextmanager
     async def serving(self, access: Access) -> AsyncIterator[None]:
         api = LiveApi(self.name, self.recent, self.monitor, self, lambda: self.now, self.clear)
-        routes = [*api.routes(), *listening_routes(self.name, self.listening, self.recent, self.clock)]
-        routes += self.withdrawals.routes()
+        routes = [*api.routes(), *listening_routes(self.name, self.orders, self.recent, lambda: self.clock())]
         routes += FleetApi(Registrar(self.keys, Random(0)), None, self.monitor, lambda: self.now).routes()
-        async with http_protocol(routes, access) as protocol, listening(protocol, access):
+        async with (
+            http_protocol(routes, access, most_body_bytes=MOST_TELLING_BYTES) as protocol,
+            listening(protocol, access),
+        ):
             yield
 
     def _next_frame(self, stream: str, degraded: bool) -> Frame:
@@ -228,16 +264,17 @@ class ScriptedRoom:
             self._publish([event])
 
     def _exchange(self, records: list[Record]) -> bool:
-        request = Request(
-            self._term, tuple(records), listens_under=self.listening.listened_under, overheard=self.listening.overheard
-        )
+        request = Request(self._term, tuple(records))
         answer = at_once(self._writer.exchange(request))
         self.requests += [request] if records and answer.stored else []
+        self.orders.follow(self.clock())
         if answer.known:
             self.recent.learn(answer.known)
         return answer.stored
 
     def _publish(self, events: list[Event]) -> None:
+        self.orders.note(events, self.clock())
+        self.recent.follow_the_orders()
         self.recent.extend(events, self.now)
         self.monitor.count(events)
 

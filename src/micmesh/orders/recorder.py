@@ -115,6 +115,8 @@ class Recorder:
             if spans and any(self._ledger.age_s(it) > self._horizon_s for it in stops):
                 break
             start, stop = self._start(listen, now), self._cut(listen, now)
+            if spans and start > spans[-1].start and not self._was_obeyed(listen):
+                continue  # a proxy that was behind gave it under too low a rank
             if spans:
                 later = spans[-1]
                 resumes = max(later.start if stop < math.inf else self._learnt_at[later.listen.id], start)
@@ -126,6 +128,9 @@ class Recorder:
                     break
             spans.append(Span(listen, min(start, stop), stop))
         return spans[::-1]
+
+    def _was_obeyed(self, listen: Listen) -> bool:
+        return any(it.listen == listen.label for it in self._ledger.meeting(listen.meeting).all(Placement))
 
     def _start(self, listen: Listen, now: float) -> float:
         ceiling, floor = self._ceiling(listen, now), self._ledger.floor(listen, self._term)

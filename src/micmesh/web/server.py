@@ -72,6 +72,7 @@ async def http_protocol(
     access: Access,
     admit: Callable[[web.Request], None] | None = None,
     answered: Callable[[web.Request, int], None] = lambda *_: None,
+    most_body_bytes: int = MAX_BODY_BYTES,
 ) -> AsyncIterator[web.Server]:
     """A factory of protocols that serve these routes. `admit` replaces the check of `access`'s one token.
 
@@ -107,7 +108,7 @@ async def http_protocol(
         response.headers.setdefault("Cache-Control", "no-store")  # no erasure would reach a browser's cache
         answered(request, response.status)
 
-    app = web.Application(middlewares=[guard], client_max_size=MAX_BODY_BYTES)
+    app = web.Application(middlewares=[guard], client_max_size=most_body_bytes)
     app.add_routes(routes)
     app.on_response_prepare.append(begins)
     runner = web.AppRunner(

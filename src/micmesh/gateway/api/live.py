@@ -9,14 +9,13 @@ from contextlib import aclosing
 
 from aiohttp import WSCloseCode, WSMsgType, web
 
-from micmesh.gateway.api.door import Door, HistoryLimit
-from micmesh.web.unsent import Unsent
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK
 from micmesh.events import End, Event, Frame, plan_id_of, stream_of, to_audio, to_message
 from micmesh.gateway.api.catch_up import CatchUp
 from micmesh.gateway.api.clear import clear_runs
 from micmesh.gateway.api.cursor import Cursor
+from micmesh.gateway.api.door import Door, HistoryLimit
 from micmesh.gateway.api.feed import Feed, Past
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import Recent
@@ -25,6 +24,7 @@ from micmesh.gateway.versions import as_sent
 from micmesh.terms import term_of
 from micmesh.web.access import HISTORY_FROM, HISTORY_OF, LINGER_S, TOO_SLOW, DropError, RefusalError
 from micmesh.web.server import CLOSING_S, accept_websocket, json_response, limit_buffers, require_room
+from micmesh.web.unsent import Unsent
 
 Messages = AsyncGenerator[Iterable[Event | bytes], None]
 
@@ -171,7 +171,12 @@ class LiveApi:
         return socket
 
     async def _pump(
-        self, socket: web.WebSocketResponse, messages: Messages, catch_up: CatchUp, door: Door, transport: asyncio.Transport
+        self,
+        socket: web.WebSocketResponse,
+        messages: Messages,
+        catch_up: CatchUp,
+        door: Door,
+        transport: asyncio.Transport,
     ) -> None:
         code, reason = int(WSCloseCode.OK), "there is no more"
         try:
@@ -190,7 +195,9 @@ class LiveApi:
             _log.exception("client failed", extra={"room": self._room})
         await socket.close(code=code, message=reason.encode()[:120], drain=False)
 
-    async def _write_all(self, socket: web.WebSocketResponse, messages: Messages, catch_up: CatchUp, door: Door) -> None:
+    async def _write_all(
+        self, socket: web.WebSocketResponse, messages: Messages, catch_up: CatchUp, door: Door
+    ) -> None:
         async for run in messages:
             try:
                 async with asyncio.timeout(STUCK_S):
