@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import math
 import selectors
 import shutil
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
@@ -17,14 +16,18 @@ from aiohttp import web
 from yarl import URL
 
 from micmesh.archive import spans
-from micmesh.archive.moments import Speech, SpeechFinder
+from micmesh.archive.moments import Speech
+from micmesh.devices import ledger_file
+from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Frame
 from micmesh.gateway.api.listening import listening_routes
 from micmesh.lab.emulation.memory_archive import MemoryServers
 from micmesh.proxy.gateways import Gateways
-from micmesh.proxy.meeting_api import MeetingApi
-from micmesh.proxy.meetings import Meetings
-from micmesh.proxy.reconciler import Reconciler
+from micmesh.proxy.meetings.api import MeetingApi
+from micmesh.proxy.meetings.archive_reader import find_speech
+from micmesh.proxy.meetings.rooms import Rooms
+from micmesh.proxy.meetings.venue import Meetings
+from micmesh.proxy.meetings.view import MeetingView
 from micmesh.web.access import RefusalError
 from tests.gateway.scripted_room import ScriptedRoom
 
@@ -48,13 +51,13 @@ async def _read_json(request: Mock, kind: type[T]) -> T:
     return msgspec.json.decode(request.body, type=kind)
 
 
-async def _write_at_once(path: Path, content: bytes) -> None:
-    path.write_bytes(content)
+async def _at_once(work: Callable[[], T]) -> T:
+    return work()
 
 
 class _Gateways(Gateways):
     def __init__(self, venue: "VirtualVenue") -> None:
-        super().__init__({ROOM: "http://gateway"}, None, Mock())
+        super().__init__(dict.fromkeys(venue.rooms, "http://gateway"), None, Mock())
         self._venue = venue
 
     async def _ask(self, method: str, room: str, url: URL, kind: type[T], body: object = None) -> T | None:
@@ -62,7 +65,8 @@ class _Gateways(Gateways):
         gateway = self._venue.room
         if not self._venue.gateway_answers:
             return None
-        routes = listening_routes(ROOM, gateway.listening, gateway.recent, gateway.clock)
+        self._venue.follow_the_gateways_date()
+        routes = listening_routes(ROOM, gateway.orders, gateway.recent, gateway.clock)
         answer = await _call(routes, method, f"/{url.name}", body, **url.query)
         with suppress(msgspec.ValidationError):
             return msgspec.json.decode(answer, type=kind)
@@ -70,7 +74,11 @@ class _Gateways(Gateways):
 
 
 class VirtualVenue:
-    """Each machine's clock is the true time and its `ahead_s`. With `one_machine`, all are the proxy's."""
+    """Each machine's clock is the true time and its `ahead_s`. With `one_machine`, all are the proxy's.
+
+    A gateway's clock never steps within its term, so a new one takes over when its machine's date has changed.
+    Streams go by their plan ids here.
+    """
 
     def __init__(self, folder: Path, *, one_machine: bool = False) -> None:
         self.elapsed_s = 0.0
@@ -79,15 +87,23 @@ class VirtualVenue:
         self.request_s = 0.002  # until the gateway has a request, or the proxy gives it up
         self.folder = folder / "state"
         self.room = ScriptedRoom(ROOM, _BEGINS_AT - 10)
-        self.room.clock = partial(self.clock, "gateway")
-        self.archive = MemoryServers(self.room.archive, have_own_clocks=not one_machine)
+        self.rooms = [ROOM]  # on the proxy's command line
+        self._gateway_ahead_s = 0.0
+        self.room.clock = lambda: _BEGINS_AT + self.elapsed_s + self._gateway_ahead_s
+        self.room.steady_s = lambda: self.elapsed_s
+        self.room.restart(forgets=True)
         self._is_one_machine = one_machine
+        self.archive = self._servers()
         self._running: asyncio.Task[None] | None = None
         for server in self.room.archive.servers:
             server.now_s = partial(self.clock, "servers")
 
     def clock(self, machine: str) -> float:
         return _BEGINS_AT + self.elapsed_s + self.ahead_s["proxy" if self._is_one_machine else machine]
+
+    def follow_the_gateways_date(self) -> None:
+        if abs(self.clock("gateway") - self.room.clock()) > 1e-3:
+            self.replace_the_gateway(forgets=False)
 
     def play(self, story: Callable[[], Coroutine[Any, Any, T]]) -> T:
         def select(timeout: float | None) -> list[Any]:
@@ -109,9 +125,9 @@ class VirtualVenue:
         with (
             patch("time.time", partial(self.clock, "proxy")),
             patch("time.monotonic", lambda: self.elapsed_s),
-            patch("micmesh.proxy.meetings.write_through", _write_at_once),
-            patch("micmesh.proxy.ageing.write_through", _write_at_once),
-            patch("micmesh.proxy.meeting_api.read_json", _read_json),
+            patch("micmesh.devices.ledger_file.in_a_thread", _at_once),
+            patch("micmesh.devices.ledger_file._SCHEMA", ledger_file._SCHEMA.replace("EXTRA", "OFF")),
+            patch("micmesh.proxy.meetings.api.read_json", _read_json),
             patch("micmesh.gateway.api.listening.read_json", _read_json),
             asyncio.Runner(loop_factory=make_loop) as runner,
         ):
@@ -124,10 +140,11 @@ class VirtualVenue:
             if empties:
                 shutil.rmtree(self.folder)
             shutil.copytree(backup, self.folder, dirs_exist_ok=True)
-        self.meetings, gateways = Meetings(self.folder / "meetings"), _Gateways(self)
-        self.reconciler = Reconciler(self.meetings, gateways, self.archive, Mock(speech=self._speech), Mock())
-        self.api = MeetingApi(self.meetings, self.reconciler, gateways, 0)
-        self._running = asyncio.create_task(self.reconciler.run())
+        rooms, reader = Rooms(self.folder, self.rooms, None), Mock(speech=self._speech)
+        self.meetings = Meetings(rooms, _Gateways(self), self._servers(), reader, Mock())
+        self.orders, self.liaison, self.custodian = self.meetings.of(ROOM)
+        self.api = MeetingApi(self.meetings, 0)
+        self._running = asyncio.create_task(self.meetings.run())
         await asyncio.sleep(4)
 
     async def stop_the_proxy(self) -> None:
@@ -143,10 +160,12 @@ class VirtualVenue:
         await asyncio.sleep(seconds)
         self.replace_the_gateway()
 
-    def replace_the_gateway(self) -> None:
-        """Its nodes have rebooted too, so it knows of no order."""
-        self.room.now = self.clock("gateway")
-        self.room.restart()
+    def replace_the_gateway(self, *, forgets: bool = True) -> None:
+        """If it `forgets`, its disk is empty and its nodes have rebooted too, so it knows of no order."""
+        is_in_step = abs(self.clock("gateway") - self.room.clock()) < 1e-3
+        self._gateway_ahead_s = self.clock("gateway") - _BEGINS_AT - self.elapsed_s
+        self.room.now = self.room.clock()
+        self.room.restart(forgets=forgets, is_in_step=is_in_step)
 
     def back_up(self) -> Path:
         backup = self.folder.with_name(f"backup-{self.elapsed_s}")
@@ -163,7 +182,7 @@ class VirtualVenue:
 
     async def open(self, days: float = 3650, hours: float = 12) -> str:
         await self.order("POST", "/meetings", {"title": "Board", "retention_days": days, "hours": hours})
-        return self.meetings.all()[-1].id
+        return self.orders.latest.id
 
     async def switch(self, action: str) -> int:
         return await self.order("POST", f"/{action}", meeting="current")
@@ -172,7 +191,9 @@ class VirtualVenue:
         return await self.order("DELETE", "/{meeting}", meeting=meeting)
 
     async def erase(self, meeting: str, talker: str, streams: str = "") -> int:
-        return await self.order("DELETE", "/{talker}", meeting=meeting, talker=talker, streams=streams)
+        named = ",".join(self.ids.get(it, it) for it in streams.split(","))
+        talker = talker if talker.isdecimal() and int(talker) in self.view(meeting).talkers else self.ids.get(talker, talker)
+        return await self.order("DELETE", "/{talker}", meeting=meeting, talker=talker, streams=named)
 
     async def settle(self, meeting: str, *, erase: bool, doubts: Sequence[str] | None = None) -> int:
         """All of its doubts, unless some are named."""
@@ -180,19 +201,30 @@ class VirtualVenue:
         return await self.order("POST", "/settle", {"erase": erase, "doubts": named}, meeting=meeting)
 
     def doubts(self, meeting: str) -> list[str]:
-        return [it.id for it in self.meetings.find(ROOM, meeting).doubts]
+        return list(self.custodian.doubts.get(meeting, ()))
+
+    def view(self, meeting: str) -> MeetingView:
+        return self.orders.view(meeting)
+
+    @property
+    def ids(self) -> dict[str, str]:
+        """Of each plan id's first stream."""
+        return {_plan(it.stream): it.stream for it in reversed(self.room.history) if isinstance(it, Frame)}
 
     async def speak(self, *streams: str) -> None:
         """Each has 16 frames, and ends. It takes 3.5 s."""
         await asyncio.sleep(0.5)
-        self.room.now = self.clock("gateway")
+        self.follow_the_gateways_date()
+        self.room.now = self.room.clock()
         for stream in streams:
-            self.room.begin(stream)
-        self.room.advance(16)
+            self.room.begin(self.room.id_for(stream))
+        for _ in range(16):
+            await asyncio.sleep(SLOT_S)
+            self.room.advance()
         for stream in streams:
             self.room.end(stream)
         self.room.store()
-        await asyncio.sleep(3)
+        await asyncio.sleep(3 - 16 * SLOT_S)
 
     async def hold(self, stream: str, days: float = 3650) -> str:
         """A whole meeting with one talker. Returns its id."""
@@ -206,7 +238,7 @@ class VirtualVenue:
     def on_disk(self) -> set[str]:
         """The streams of which any server has sound."""
         return {
-            it.stream for server in self.room.archive.servers for it in server.events(ROOM) if isinstance(it, Frame)
+            _plan(it.stream) for server in self.room.archive.servers for it in server.events(ROOM) if isinstance(it, Frame)
         }
 
     @property
@@ -214,21 +246,25 @@ class VirtualVenue:
         """The streams whose every frame can be read from the archive."""
         kept = {(it.stream, it.seq) for page in self.room.pages for it in page.events if isinstance(it, Frame)}
         frames = [it for it in self.room.history if isinstance(it, Frame)]
-        return {it.stream for it in frames} - {it.stream for it in frames if (it.stream, it.seq) not in kept}
+        return {_plan(it.stream) for it in frames} - {_plan(it.stream) for it in frames if (it.stream, it.seq) not in kept}
 
     @property
     def withheld(self) -> set[str]:
-        """The streams that the gateway keeps from its clients, by the proxy's word."""
-        frames, spans = (it for it in self.room.history if isinstance(it, Frame)), self.room.recent.withheld
-        return {it.stream for it in frames if any(span.covers(it) for span in spans if span.stop < math.inf)}
+        """The streams of which the gateway keeps some frame from its clients, though that is not gone."""
+        frames, verdict_of = (it for it in self.room.history if isinstance(it, Frame)), self.room.orders.verdicts.of
+        verdicts = ((it, verdict_of(it.stream, it.captured_at, self.room.clock())) for it in frames)
+        return {_plan(frame.stream) for frame, it in verdicts if it and not it.is_gone}
 
     @property
     def troubles(self) -> str:
-        return "; ".join(self.reconciler.eraser.troubles(ROOM))
+        return "; ".join(self.custodian.troubles())
 
-    async def _speech(self, room: str, span: spans.Span, streams: Sequence[str]) -> Speech:
-        finder = SpeechFinder()
-        async for frame, _ in spans.frames_to_search(self.archive, room, span):
-            finder.receive(frame)
-        talkers, tombstones = await spans.talkers_of(self.archive, room, span), await self.archive.tombstones(room)
-        return finder.speech_of_talker(streams, span.start, span.stop, talkers, tombstones)
+    def _servers(self) -> MemoryServers:
+        return MemoryServers(self.room.archive, have_own_clocks=not self._is_one_machine)
+
+    async def _speech(self, *what: Any) -> Speech:
+        return await find_speech(self._servers(), *what)
+
+
+def _plan(stream: str) -> str:
+    return stream.partition("-")[0]
