@@ -78,8 +78,9 @@ class ScriptedRoom:
         self.name = name
         self.keys = LabKeys(bytes(32), name, 6).of(GATEWAY_ID)
         self.now = now
-        self.clock: Callable[[], float] = lambda: self.now  # by which it places orders, and counts their ages
-        self.ledger = Ledger(lambda: self.clock())  # it outlasts a restart, as on a gateway's disk
+        self.clock: Callable[[], float] = lambda: self.now  # by which it places orders
+        self.steady_s: Callable[[], float] = lambda: self.clock()  # by which it counts their ages
+        self.ledger = Ledger(lambda: self.steady_s())  # it outlasts a restart, as on a gateway's disk
         self.archive = MemoryArchive(Random(0), lambda: self.now)
         self.requests: list[Request] = []  # all that the archive has taken
         self.deaf_nodes: set[int] = set()
@@ -103,12 +104,16 @@ class ScriptedRoom:
         for server in self.archive.servers:
             server.answers_from_s = -math.inf if is_up else math.inf
 
-    def restart(self, after_s: float = 0.001, repeated: int = 0, *, forgets: bool = False) -> None:
+    def restart(
+        self, after_s: float = 0.001, repeated: int = 0, *, forgets: bool = False, is_in_step: bool | None = None
+    ) -> None:
         """A new gateway takes every stream over, under the id TALKER-TERM, and says that it repeats so many frames.
 
-        The successor of a stream from `id_for` has a label too. A gateway that `forgets` has an empty disk.
+        The successor of a stream from `id_for` has a label too. A gateway that `forgets` has an empty disk. By
+        default its clock `is_in_step` with its predecessor's unless it forgets.
         """
-        self.ledger = Ledger(lambda: self.clock()) if forgets else self.ledger
+        self.ledger = Ledger(lambda: self.steady_s()) if forgets else self.ledger
+        is_in_step = not forgets if is_in_step is None else is_in_step
         self.orders = _PromptNodes(self, Link(GATEWAY_ID, self.keys, Random(f"{self.now} {self._term}")))
         self.recent, self._union = (
             Recent(self.name, self.orders.verdicts),
@@ -119,7 +124,7 @@ class ScriptedRoom:
         link = Link(GATEWAY_ID, self.keys, Random(0))
         self.monitor = Monitor(self.name, link, self.recent, Alarms(), off=self.listening.off)
         self.now += after_s
-        self.orders.lead(self._term, 0 if forgets else self._term - 1, self.clock())
+        self.orders.lead(self._term, self._term - 1 if is_in_step else 0, self.clock())
         self.recent.open(self.now, self._term - 1)
         self._exchange([])
         untold = [event for _, event in self._unstored if isinstance(event, Groups)]
