@@ -7,8 +7,6 @@ from contextlib import AbstractAsyncContextManager, aclosing, contextmanager
 from pathlib import Path
 from unittest.mock import patch
 
-import msgspec
-
 from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.scrub import Scrubber
@@ -17,7 +15,6 @@ from micmesh.archive.spans import held, stamp
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.commands.cli import main
 from micmesh.events import Event, Frame
-from micmesh.proxy.meetings import Meeting
 from micmesh.web.access import Access
 from tests.archive.servers import TOKEN, Servers, write_all
 from tests.gateway.scripted_room import ScriptedRoom, venue
@@ -79,11 +76,6 @@ def door(room: ScriptedRoom, servers: Servers, state: Path) -> AbstractAsyncCont
     return venue(room, state=state, archive_urls=servers.urls, archive_token=TOKEN, lab_opens_at=None)
 
 
-def kept_on_disk(state: Path, *meetings: Meeting) -> None:
-    """As an earlier proxy would have left them."""
-    (state / "meetings").mkdir(parents=True, exist_ok=True)
-    for it in meetings:
-        (state / f"meetings/{it.id}.json").write_bytes(msgspec.json.encode(it))
 
 
 def true_clock(ahead_s: float = 0) -> Callable[[], float]:
@@ -98,7 +90,7 @@ def this_machines_clock(ahead_s: float) -> Iterator[None]:
     true = time.time
     with (
         patch.object(time, "time", lambda: true() + ahead_s),
-        patch.object(RoomArchive.__init__, "__defaults__", (None, lambda: true() + ahead_s)),
+        patch.object(RoomArchive.__init__, "__defaults__", (None, lambda: true() + ahead_s, None)),
     ):
         yield
 

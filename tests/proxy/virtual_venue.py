@@ -77,7 +77,7 @@ class VirtualVenue:
     """Each machine's clock is the true time and its `ahead_s`. With `one_machine`, all are the proxy's.
 
     A gateway's clock never steps within its term, so a new one takes over when its machine's date has changed.
-    Streams go by their plan ids here.
+    A stream goes by its plan id here, with any word after a dash if that has several.
     """
 
     def __init__(self, folder: Path, *, one_machine: bool = False) -> None:
@@ -89,6 +89,7 @@ class VirtualVenue:
         self.room = ScriptedRoom(ROOM, _BEGINS_AT - 10)
         self.rooms = [ROOM]  # on the proxy's command line
         self._gateway_ahead_s = 0.0
+        self._ids: dict[str, str] = {}
         self.room.clock = lambda: _BEGINS_AT + self.elapsed_s + self._gateway_ahead_s
         self.room.steady_s = lambda: self.elapsed_s
         self.room.restart(forgets=True)
@@ -191,8 +192,7 @@ class VirtualVenue:
         return await self.order("DELETE", "/{meeting}", meeting=meeting)
 
     async def erase(self, meeting: str, talker: str, streams: str = "") -> int:
-        named = ",".join(self.ids.get(it, it) for it in streams.split(","))
-        talker = talker if talker.isdecimal() and int(talker) in self.view(meeting).talkers else self.ids.get(talker, talker)
+        named, talker = ",".join(self._ids.get(it, it) for it in streams.split(",")), self._ids.get(talker, talker)
         return await self.order("DELETE", "/{talker}", meeting=meeting, talker=talker, streams=named)
 
     async def settle(self, meeting: str, *, erase: bool, doubts: Sequence[str] | None = None) -> int:
@@ -207,9 +207,30 @@ class VirtualVenue:
         return self.orders.view(meeting)
 
     @property
-    def ids(self) -> dict[str, str]:
-        """Of each plan id's first stream."""
-        return {_plan(it.stream): it.stream for it in reversed(self.room.history) if isinstance(it, Frame)}
+    def listed(self) -> list[str]:
+        return [it.id for it in self.orders if self.meetings.is_listed(it)]
+
+    def names(self, meeting: str) -> dict[str, str]:
+        return {self.short(stream): name for stream, name in self.view(meeting).names.items()}
+
+    async def change(self, meeting: str, talker: str, **change: object) -> int:
+        return await self.order("PATCH", "/{talker}", change, meeting=meeting, talker=self._ids.get(talker, talker))
+
+    def id_of(self, stream: str) -> str:
+        """In the take of the moment at which it is first asked for."""
+        plan, dash, _ = stream.partition("-")
+        return self._ids.setdefault(stream, self.room.id_for(plan) + f"-{len(self._ids) + 2}" * bool(dash))
+
+    def short(self, id: str) -> str:
+        return next((short for short, it in self._ids.items() if it == id), id.partition("-")[0])
+
+    def link(self, stream: str, earlier: str) -> None:
+        self.room.link(self.id_of(stream), self.id_of(earlier))
+
+    def frames_of(self, stream: str) -> int:
+        """That the archive serves."""
+        events = (it for page in self.room.pages for it in page.events)
+        return sum(isinstance(it, Frame) and self.short(it.stream) == stream for it in events)
 
     async def speak(self, *streams: str) -> None:
         """Each has 16 frames, and ends. It takes 3.5 s."""
@@ -217,7 +238,7 @@ class VirtualVenue:
         self.follow_the_gateways_date()
         self.room.now = self.room.clock()
         for stream in streams:
-            self.room.begin(self.room.id_for(stream))
+            self.room.begin(self.id_of(stream))
         for _ in range(16):
             await asyncio.sleep(SLOT_S)
             self.room.advance()
@@ -238,7 +259,7 @@ class VirtualVenue:
     def on_disk(self) -> set[str]:
         """The streams of which any server has sound."""
         return {
-            _plan(it.stream) for server in self.room.archive.servers for it in server.events(ROOM) if isinstance(it, Frame)
+            self.short(it.stream) for server in self.room.archive.servers for it in server.events(ROOM) if isinstance(it, Frame)
         }
 
     @property
@@ -246,14 +267,14 @@ class VirtualVenue:
         """The streams whose every frame can be read from the archive."""
         kept = {(it.stream, it.seq) for page in self.room.pages for it in page.events if isinstance(it, Frame)}
         frames = [it for it in self.room.history if isinstance(it, Frame)]
-        return {_plan(it.stream) for it in frames} - {_plan(it.stream) for it in frames if (it.stream, it.seq) not in kept}
+        return {self.short(it.stream) for it in frames} - {self.short(it.stream) for it in frames if (it.stream, it.seq) not in kept}
 
     @property
     def withheld(self) -> set[str]:
         """The streams of which the gateway keeps some frame from its clients, though that is not gone."""
         frames, verdict_of = (it for it in self.room.history if isinstance(it, Frame)), self.room.orders.verdicts.of
         verdicts = ((it, verdict_of(it.stream, it.captured_at, self.room.clock())) for it in frames)
-        return {_plan(frame.stream) for frame, it in verdicts if it and not it.is_gone}
+        return {self.short(frame.stream) for frame, it in verdicts if it and not it.is_gone}
 
     @property
     def troubles(self) -> str:
@@ -264,7 +285,3 @@ class VirtualVenue:
 
     async def _speech(self, *what: Any) -> Speech:
         return await find_speech(self._servers(), *what)
-
-
-def _plan(stream: str) -> str:
-    return stream.partition("-")[0]
