@@ -8,26 +8,27 @@ from functools import lru_cache, partial
 from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias, TypeVar
 
-from micmesh.archive.deletions import Deletions
+import msgspec
+
 from micmesh.archive.nats_replica import NatsReplica
 from micmesh.archive.replica import Replica
 from micmesh.archive.segment import Segment
 from micmesh.events import Frame
 from micmesh.lab.emulation.memory_archive import MemoryReplica, MemoryServer, at_once
-from micmesh.tombstones import Tombstone
+from micmesh.orders.ledger import Document
 from tests.archive.servers import TOKEN, Servers
 from tests.life.machines import HERE, ROOM, SERVERS, Machines
 
 T = TypeVar("T")
 Key: TypeAlias = tuple[str, int]  # a frame's stream and seq
 
-_WRITES = "put", "put_deletion", "put_note", "put_state"
+_WRITES = "put", "put_orders", "put_note", "put_state"
 _LATENCY_S = 0.002
 
 
 class Holdings(NamedTuple):
     frames: frozenset[Key] = frozenset()
-    tombstones: tuple[Tombstone, ...] = ()
+    orders: tuple[Document, ...] = ()
 
 
 @lru_cache(4096)
@@ -37,18 +38,22 @@ def _frames_in(segment: Segment) -> frozenset[Key]:
     return frozenset({(it.stream, it.seq) for it in frames} | {(it.stream, it.seq) for it in contents.originals})
 
 
+@lru_cache(4096)
+def _document_in(packed: bytes) -> Document:
+    return msgspec.msgpack.decode(packed, type=Document)
+
+
 async def _holdings(replica: Replica) -> Holdings:
     """Read copy by copy, so that it repairs nothing and believes no label."""
-    view, frames, deletions = await replica.look(), set[Key](), Deletions()
+    view, frames = await replica.look(), set[Key]()
     assert view, "a server that is on does not answer"
-    for name in sorted(view.state.rules.deletions):
-        deletions.add(name, await replica.get_deletion(name) or b"")
+    packed = [await replica.get_orders(view.boot, it) for it in await replica.list_orders(view.boot, 0) or ()]
     for day in await replica.days() or ():
         for page in await replica.pages(day) or ():
             for handle, label in (await replica.labels(page) or {}).items():
                 if label and (body := await replica.get(handle)):
                     frames |= _frames_in(Segment(label, body))
-    return Holdings(frozenset(frames), deletions.tombstones)
+    return Holdings(frozenset(frames), tuple(map(_document_in, filter(None, packed))))
 
 
 class Server:
@@ -98,7 +103,7 @@ class Server:
 
     def _answer(self, method: str, *arguments: Any) -> Any:
         if self.is_full and method in _WRITES and self._stored_bytes() >= self._most_bytes:
-            return None if method == "put_state" else False
+            return {"put_state": None, "put_orders": 0}.get(method, False)
         if method == "stream_names":
             return [f"micmesh-{ROOM}-notes"]
         return self._run(getattr(self._replica, method)(*arguments))

@@ -99,14 +99,14 @@ class Faults:
 
     async def _replace_the_gateway(self) -> None:
         room = self._venue.room
-        await room.take_a_gateway_away()
+        await room.take_a_gateway_away(wipes=self._random.random() < 0.6)
         self._note("the gateway is gone", room.start_the_gateways)
         if self._random.random() < 0.7:
             await self._heal("the gateway is gone")
 
     async def _switch_a_node(self) -> None:
-        self._venue.room.has_a_node_off = True
-        self._note("a node is off", partial(setattr, self._venue.room, "has_a_node_off", False))
+        self._venue.room.nodes.has_one_off = True
+        self._note("a node is off", partial(setattr, self._venue.room.nodes, "has_one_off", False))
 
     async def _silence(self) -> None:
         server = self._random.choice(self._venue.servers)
@@ -165,6 +165,7 @@ class Faults:
         for server in venue.servers:
             server.switch_off()
         self._machines.true_s += off_s
+        venue.room.nodes.boot()
         venue.ledger.cut_the_power()
         await self._switch_on()
 

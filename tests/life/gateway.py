@@ -1,21 +1,24 @@
-"""A gateway with no radio and no signal processing.
+"""A gateway with no signal processing.
 
-Its routes, memory, feed, listening state, archive writer, scrubber, expiry and orders to erase are the real ones.
+Its ledger and file, recorder, announcer, routes, memory, door, feed, archive writer, scrubber, expiry and orders to
+erase are the real ones.
 """
 
 import asyncio
+from collections.abc import Callable
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
-from random import Random
-from typing import TYPE_CHECKING
-from unittest.mock import Mock
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
 
-import numpy as np
 from aiohttp import web
 
+from micmesh import vital
 from micmesh.archive.exchange import Known, Original, Request
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.summary import FRAME_S, Record
+from micmesh.devices.ledger_file import LedgerFile
 from micmesh.dsp.primitives.units import BLOCK
 from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved, digest
 from micmesh.gateway import archive_care
@@ -23,24 +26,20 @@ from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
 from micmesh.gateway.api.listening import listening_routes
 from micmesh.gateway.api.recent import Recent
-from micmesh.gateway.listening import ListeningAnnouncer
+from micmesh.gateway.orders import Orders
 from micmesh.gateway.replication.erasure import ErasureBroadcast
 from micmesh.gateway.terms import next_term
-from micmesh.lab.emulation.keys import LabKeys
-from micmesh.protocol.link import Link
-from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.protocol.timesync.timekeeper import Timekeeper
+from micmesh.orders.ledger import Ledger
+from micmesh.orders.takes import take_for, take_of
+from micmesh.web.access import DropError
 from micmesh.web.alarms import Alarms
 from micmesh.web.server import json_response
 from tests.life.disks import Key
-from tests.life.machines import ROOM, Api
+from tests.life.machines import ROOM, Api, Machines
+from tests.life.nodes import Nodes, Radio
 
-if TYPE_CHECKING:
-    from tests.life.room import Room
-
-_KEYS = LabKeys(bytes(32), ROOM, 4).of(GATEWAY_ID)
 TICK_S = 4 * FRAME_S
-_IDLE_EXCHANGE_S = 1.0
+_IDLE_EXCHANGE_S = _SAVE_EVERY_S = 1.0
 _READS_FOR_S = 1.5
 
 
@@ -50,49 +49,95 @@ class Stream:
     seq: int = 0
 
 
+@dataclass
+class Site:
+    """What all of a room's gateways have around them."""
+
+    machines: Machines
+    nodes: Nodes
+    folder: Path
+    urls: list[str]
+    on_saved: Callable[[Frame], None]
+
+    def disk_of(self, machine: str) -> Path:
+        return self.folder / f"{machine}.sqlite"
+
+
+class RoomTime:
+    """Stands for a `Timekeeper`. Room time is the true time, and begins anew when the nodes are switched on."""
+
+    locked, time_base = True, 1
+
+    def __init__(self, offset_s: float, nodes: Nodes) -> None:
+        self._offset_s, self.began_at_s = offset_s, nodes.on_since_s + offset_s
+
+    def room_s(self, local_s: float) -> float:
+        return local_s - self._offset_s
+
+    def local_s(self, room_s: float) -> float:
+        return room_s + self._offset_s
+
+
 class Gateway:
     """One start of it. Its clock is its machine's date at that moment, and does not step with that."""
 
-    def __init__(self, room: "Room", machine: str, offset_s: float, urls: list[str], random: Random) -> None:
-        self.machine = machine
+    def __init__(self, site: Site, machine: str, offset_s: float, boot: int) -> None:
+        self.machine, self.offset_s = machine, offset_s  # its clock less the true time
         self.must_give_way = False
-        self.offset_s = offset_s  # its clock less the true time
         self.unstored: list[Record] = []
         self.known: Known | None = None
-        self.recent = Recent(ROOM)
         self.alarms = Alarms()
-        link = Link(GATEWAY_ID, _KEYS, random)
-        self.listening = ListeningAnnouncer(link, Timekeeper(link, random))
-        terms = (
-            web.get("/v1/rooms/{room}/term", self._tell_the_term),
-            web.put("/v1/rooms/{room}/term/{term}", self._yield),
-        )
-        self.api = Api([*terms, *listening_routes(ROOM, self.listening, self.recent, self.now)])
-        self.erasure = ErasureBroadcast(Mock(send=room.tell_the_keeper), Mock())
+        self.radio: Any = Radio(boot=boot)
+        self.time: Any = RoomTime(offset_s, site.nodes)
+        ledger = Ledger(lambda: site.machines.true_s)
+        self.file = LedgerFile(site.disk_of(machine), ledger)
+        self.orders = Orders(ledger, self.radio, self.time)
+        self.listening = self.orders.announcer
+        self.recent = Recent(ROOM, self.orders.verdicts)
+        self.erasure = ErasureBroadcast(self.radio, SimpleNamespace(erase=lambda _: None), self.orders)
+        term = "/v1/rooms/{room}/term"
+        routes = listening_routes(ROOM, self.orders, self.recent, self.now, self.file.save)
+        self.api = Api([web.get(term, self._tell_the_term), web.put(term + "/{term}", self._yield), *routes])
         self.term = self._epoch = 0
-        self._room, self._urls = room, urls
+        self._site = site
 
     def now(self) -> float:
-        return self._room.machines.true_s + self.offset_s
+        return self._site.machines.true_s + self.offset_s
 
     async def look(self) -> None:
         """As a candidate does."""
-        self._archive = RoomArchive(self._urls, ROOM, None, self.now)
+        self._archive = RoomArchive(self._site.urls, ROOM, None, self.now, self.orders.ledger)
         await self._exchange(Request(0))
 
-    def lead(self, last_term: int) -> None:
+    def lead(self, last_term: int, in_step_with: int) -> None:
         last_term = max(last_term, self.known.term if self.known else 0)
         self.term = self._epoch = next_term(last_term, self.listening.boot, self.now())
+        self.orders.lead(self.term, in_step_with, self.now())
         self.recent.open(self.now())
 
-    def name(self, plan: int) -> str:
-        return f"{plan}-{np.base_repr(self.term, 36).lower()}"
+    def step(self) -> None:
+        self.orders.follow(now := self.now())
+        self.recent.follow_the_orders()
+        self.listening.step(now)
+        if self.term:
+            self.erasure.step(now)
+
+    def name(self, plan: int, label: str) -> str:
+        return f"{plan}-{take_for(self.term, label)}"
 
     def publish(self, event: Event) -> None:
         """Plans and guessed links are published only when they are stored."""
         self.unstored.append((self.now(), event))
         if _is_prompt(event):
+            self.orders.note([event], self.now())
             self.recent.extend([event], self.now())
+
+    def rescue(self, records: list[Record]) -> None:
+        """From the keepers."""
+        self.unstored += records
+        for frame in (it for _, it in records if isinstance(it, Frame)):
+            self.orders.note_frame(frame.stream, frame.captured_at)
+            self.erasure.note(take_of(frame.stream))
 
     def regroup(self, streams: list[str]) -> None:
         self._epoch += 1
@@ -104,7 +149,11 @@ class Gateway:
         return Frame(ROOM, *label, (), 0, False, False, BLOCK, its_digest, at, self.now())
 
     async def run(self) -> None:
-        async with aclosing(self._archive), archive_care.caring(self._archive, self.alarms):
+        async with (
+            aclosing(self._archive),
+            archive_care.caring(self._archive, self.alarms),
+            vital.alongside(self._keep_saving()),
+        ):
             while True:
                 await self._store()
                 for _ in range(round(_IDLE_EXCHANGE_S / TICK_S)):
@@ -115,11 +164,11 @@ class Gateway:
     async def read_everything(self) -> set[Key]:
         """What a client gets that asks for the whole history."""
         heard, cursor = set[Key](), Cursor.resuming({"from": "", "since": "0"})
-        with suppress(TimeoutError):
+        with suppress(TimeoutError, DropError):
             feed = Feed(self.recent, self._archive, cursor, self.now)
             async with asyncio.timeout(_READS_FOR_S), aclosing(feed.runs()) as runs:
                 async for run in runs:
-                    heard |= {(it.stream, it.seq) for it in run if isinstance(it, Frame)}
+                    heard.update((it.stream, it.seq) for it in run if isinstance(it, Frame))
         return heard
 
     async def _tell_the_term(self, _: object) -> web.StreamResponse:
@@ -129,37 +178,33 @@ class Gateway:
         self.must_give_way |= 0 < self.term < int(request.match_info["term"])
         return json_response(self.term)
 
+    async def _keep_saving(self) -> None:
+        while True:
+            await asyncio.sleep(_SAVE_EVERY_S)
+            await self.file.save()
+
     async def _store(self) -> None:
         """While a node is off, each frame is also stored early, as one is that waits for its keepers."""
         records = [*self.unstored]
         frames = [it for _, it in records if isinstance(it, Frame)]
         saves = [(self.now(), Saved(ROOM, it.stream, it.seq, it.digest, (1, 2))) for it in frames]
-        early = tuple(it for it in records if isinstance(it[1], Frame) and self._room.has_a_node_off)
+        early = tuple(it for it in records if isinstance(it[1], Frame) and self._site.nodes.has_one_off)
         originals = tuple(Original(it.stream, it.seq, b"coded") for it in frames if early)
-        request = Request(
-            self.term,
-            (*records, *saves),
-            early,
-            originals,
-            listens_under=self.listening.listened_under,
-            overheard=self.listening.overheard,
-        )
-        if await self._exchange(request) and records:
+        if await self._exchange(Request(self.term, (*records, *saves), early, originals)) and records:
             del self.unstored[: len(records)]
             rescued = [it for it in frames if it.stream not in self.recent.own_streams]
             late = [it for _, it in records if not _is_prompt(it)]
+            self.orders.note([*late, *rescued], self.now())
             self.recent.extend([*late, *rescued, *(it for _, it in saves)], self.now())
             for frame in frames:
-                self._room.ledger.save(frame)
+                self._site.on_saved(frame)
 
     async def _exchange(self, request: Request) -> bool:
         answer = await self._archive.writer.exchange(request)
-        if answer.known and answer.known.stop:
-            self.listening.learn_of(answer.known.stop, self.now())
+        self.orders.follow(self.now())
         if answer.stored and answer.known:
             self.known = answer.known
             self.recent.learn(answer.known)
-            self.erasure.update(answer.known.erasures)
         return answer.stored
 
 

@@ -32,7 +32,7 @@ class Keeper:
         self._log.put(FrameRecord(frame.stream, frame.seq, 0, 0, 0, (0,), (), False, *times, b"digest", b""))
 
     def hear(self, order: Erase) -> None:
-        self._log.erase(order.tombstones)
+        self._log.erase(order.frames)
 
     def step(self, now_s: float) -> None:
         self._log.step(now_s)

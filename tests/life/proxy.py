@@ -1,10 +1,9 @@
-"""A proxy's real meetings, reconciler, eraser and endpoints."""
+"""A proxy's real ledger and its file, liaison, custodian, search and endpoints."""
 
 import asyncio
 import json
 import math
 import shutil
-from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -15,16 +14,19 @@ from yarl import URL
 
 from micmesh import vital
 from micmesh.archive import spans
+from micmesh.archive.moments import Speech
 from micmesh.archive.stores import Servers
-from micmesh.proxy import archive_reader
+from micmesh.common import InputError
+from micmesh.events import Frame
+from micmesh.orders.doubts import Doubt
 from micmesh.proxy.gateways import Gateways
-from micmesh.proxy.meeting_api import MeetingApi
-from micmesh.proxy.meetings import Meetings, read_meeting
-from micmesh.proxy.reconciler import Reconciler
-from micmesh.tombstones import Tombstone
+from micmesh.proxy.meetings import archive_reader
+from micmesh.proxy.meetings.api import MeetingApi
+from micmesh.proxy.meetings.rooms import Rooms
+from micmesh.proxy.meetings.venue import Meetings
 from micmesh.web.access import RefusalError
 from tests.life.disks import Key
-from tests.life.ledger import TOLD_WITHIN_S, Order
+from tests.life.ledger import TOLD_WITHIN_S, Ledger, Order
 from tests.life.machines import HERE, ROOM, Api, end, on
 from tests.life.room import Room
 
@@ -57,15 +59,13 @@ class _Gateways(Gateways):
 
 
 class _Reader(archive_reader.ArchiveReader):
-    async def _run(self, kind: Any, room: str, span: spans.Span, streams: Sequence[str]) -> AsyncIterator[bytes]:
-        """The child's search for a talker's speech, in this process."""
-        job = archive_reader._Job(kind, self._urls, None, room, span, streams)
-        saved = spans.frames_to_search(archive_reader._servers(job), room, span)
-        await archive_reader._find_speech(job, (frame async for frame, _ in saved))
-        yield PRINTED.pop()
+    """The child's search for a talker's speech, in this process."""
 
+    def __init__(self, urls: list[str]) -> None:
+        self._urls = urls
 
-PRINTED: list[bytes] = []
+    async def speech(self, *arguments: Any) -> Speech:
+        return await archive_reader.find_speech(Servers(self._urls, None), *arguments)
 
 
 class Proxy:
@@ -94,17 +94,15 @@ class Proxy:
 
     async def start(self) -> None:
         async def start() -> None:
-            self._meetings, self._gateways = Meetings(self._folder / "meetings"), _Gateways(self._room)
-            reader = _Reader(self._urls, None, None)
-            self._reconciler = Reconciler(self._meetings, self._gateways, Servers(self._urls, None), reader, Mock())
-            self._meeting_api = MeetingApi(self._meetings, self._reconciler, self._gateways, 0)
+            rooms, self._gateways = Rooms(self._folder, [ROOM], None), _Gateways(self._room)
+            self._meetings = Meetings(rooms, self._gateways, Servers(self._urls, None), _Reader(self._urls), Mock())
+            self._meeting_api = MeetingApi(self._meetings, 0)
             self._api = Api(self._meeting_api.routes())
 
         async def run() -> None:
-            async with vital.alongside(
-                *[self._gateways.follow_the_leaders() for _ in self._room.machines.gateways[1:]]
-            ):
-                await self._reconciler.run()
+            following = [self._gateways.follow_the_leaders()] if self._room.machines.is_redundant else []
+            async with vital.alongside(*following):
+                await self._meetings.run()
 
         await self.stop()
         await on(self.name, start())
@@ -115,40 +113,52 @@ class Proxy:
         await end(running)
 
     def back_up(self, orders: frozenset[Order]) -> None:
-        files = {it: it.read_bytes() for it in self._folder.rglob("*.json")}
+        files = {it: it.read_bytes() for it in self._folder.rglob("*") if it.is_file()}
         self.backups.append(Backup(self._room.machines.true_s, files, orders))
 
     async def restore(self, backup: Backup) -> None:
         await self.stop()
         shutil.rmtree(self._folder)
-        (self._folder / "meetings").mkdir(parents=True)
+        (self._folder / "orders").mkdir(parents=True)
         for path, content in backup.files.items():
             path.write_bytes(content)
 
     async def ask(self, method: str, path: str, body: object = None) -> tuple[int, Any]:
         """The status, and the JSON or the reason for refusing."""
+        await on(self.name, self._meetings.await_first_reading())
         status, answer = await on(self.name, self._api.ask(method, URL(path), json.dumps(body).encode()))
         return status, json.loads(answer) if status < 300 else answer.decode()
 
-    def doubted(self, meeting: str, doubt: str) -> tuple[Tombstone, bool] | None:
-        """What a person must hear in order to settle it, and whether that is for its voice. The API has it in words."""
-        doubts = (one for it in self._meetings.of(ROOM) if it.id == meeting for one in it.doubts)
-        erasure = next((it.erasure for it in doubts if it.id == doubt), None)
-        return (Tombstone(erasure.start, erasure.stop, erasure.stream), erasure.is_voice) if erasure else None
+    async def catch_up(self) -> None:
+        """Most orders begin with this, which can take a second. The oracle must know when each takes effect."""
+        await on(self.name, self._meetings.of(ROOM).liaison.catch_up())
+
+    def doubted(self, meeting: str, doubt: str) -> Doubt | None:
+        """What a person must hear in order to settle it. The API has that in words."""
+        return self._meetings.of(ROOM).custodian.doubts.get(meeting, {}).get(doubt)
 
     async def read_live(self) -> set[Key]:
         """As the router serves a client: it connects, and then has the gateway told what to withhold."""
         gateway = self._room.gateway_on(self._gateways.url(ROOM).host) if self.is_up else None
         if not (gateway and gateway.term) or (self.name, gateway.machine) in self._room.machines.cut:
             return set()
-        is_briefed = await on(self.name, self._reconciler.brief(ROOM)) and gateway in self._room.leaders
+        is_briefed = await on(self.name, self._meetings.brief(ROOM)) and gateway in self._room.leaders
         return await on(gateway.machine, gateway.read_everything()) if is_briefed else set()
 
-    async def read_export(self, meeting: str, read: Callable[[spans.Span], Coroutine[Any, Any, set[Key]]]) -> set[Key]:
+    async def read_export(self, meeting: str) -> set[Key]:
         """The frames from which it would have its export made."""
         with suppress(RefusalError):
-            await on(self.name, self._meeting_api.settle_for_reading(found := self._meetings.find(ROOM, meeting)))
-            if (path := self._meetings.path_of(found)).exists():
-                kept = read_meeting(path)
-                return await on(self.name, read(spans.Span(kept.opened_at, kept.heard_until)))
+            found = await on(self.name, self._meeting_api.settle_for_reading(self._meetings.find(ROOM, meeting)))
+            span = spans.Span(found.span[0], math.inf if found.state == "open" else found.span[1])
+            return await on(self.name, read_archive(self._urls, self._room.ledger, span, meeting))
         return set()
+
+
+async def read_archive(urls: list[str], ledger: Ledger, span: spans.Span, meeting: str | None = None) -> set[Key]:
+    """With the archive's own token."""
+    servers, read = Servers(urls, None, 0), list[Frame]()
+    servers.meeting = meeting
+    with suppress(InputError):
+        async for frame, _ in spans.frames_of(servers, ROOM, span, spans.Missing()):
+            read.append(frame)
+    return {(it.stream, it.seq) for it in read if it == ledger.sounds[it.stream, it.seq].frame}

@@ -9,7 +9,7 @@ from random import Random
 from typing import Any
 
 from micmesh.events import plan_id_of
-from micmesh.tombstones import Tombstone
+from micmesh.orders.doubts import Doubt
 from tests.life.disks import Key
 from tests.life.ledger import TOLD_WITHIN_S, Order
 from tests.life.machines import DAY_S, HOUR_S, ROOM
@@ -22,6 +22,7 @@ _LENGTHS_S = 40, HOUR_S / 2, 12 * HOUR_S, 12 * HOUR_S
 _MEETINGS = f"/v1/rooms/{ROOM}/meetings"
 _RUNS_FOR_S = 300  # a retention under this passes while the proxy runs on after the story
 _NOTED = 200, 201, 202, 503
+_POLL_S = 0.002
 
 
 class Operator:
@@ -72,7 +73,7 @@ class Operator:
             self._venue.move_to(proxy)
             await self.look()
             for meeting in [it for it in self.listed.values() if it["doubt"]]:
-                await self._settle(meeting)
+                await self.settle(meeting)
 
     async def see_to_the_archive(self) -> None:
         """At the alarm, sound that is truly too old is deleted. The retention is lifted if it would withhold more."""
@@ -103,15 +104,23 @@ class Operator:
         return self._ledger.now_s()
 
     def _choices_for(self, meeting: Any) -> list[tuple[float, Callable[[], Awaitable[None]]]]:
-        by_state: dict[str, list[tuple[float, Callable[[], Awaitable[None]]]]] = {
-            "open": [(5, self._talk), (2.5, partial(self._switch, meeting, "mute"))],
-            "muted": [(5, partial(self._switch, meeting, "unmute"))],
-            "closed": [(0.7, partial(self._delete, meeting))],
+        """One that only stands in for a lost order is not the oracle's, and is just settled."""
+        by_state: dict[str, list[tuple[float, Callable[[Any], Awaitable[None]]]]] = {
+            "open": [(5, lambda _: self._talk()), (2.5, self.mute), (2.5, self.close)],
+            "muted": [(5, self.unmute), (2.5, self.close)],
+            "closed": [(0.7, self.delete)],
         }
         choices = by_state[meeting["state"]]
-        choices += [(2.5, partial(self._switch, meeting, "close"))] * (meeting["state"] != "closed")
-        choices += [(0.4, partial(it, meeting)) for it in (self._name, self._merge, self._erase) if meeting["talkers"]]
-        return choices + [(1.0, partial(self._settle, meeting))] * bool(meeting["doubt"])
+        choices += [(0.4, it) for it in (self._name, self._merge, self.erase) if meeting["talkers"]]
+        choices = choices * (meeting["id"] in self._ledger.terms) + [(1.0, self.settle)] * bool(meeting["doubt"])
+        return [(weight, partial(order, meeting)) for weight, order in choices]
+
+    async def _is_unchanged(self, meeting: Any) -> bool:
+        """Or the order would be refused, or be about something else."""
+        await self._venue.proxy.catch_up()
+        await self.look()
+        now = self.listed.get(meeting["id"])
+        return now is not None and all(now[it] == meeting[it] for it in ("state", "talkers"))
 
     async def _order(self, what: str, method: str, path: str, body: object = None) -> int:
         self._tell(what)
@@ -149,26 +158,39 @@ class Operator:
         return earlier
 
     async def _open(self) -> None:
-        retention_s, for_s = self._random.choice(_RETENTIONS_S), self._random.choice(_LENGTHS_S)
-        at_s, title = self._now_s, f"Meeting {len(self._ledger.terms)}"
+        await self.open(self._random.choice(_RETENTIONS_S), self._random.choice(_LENGTHS_S))
+
+    async def open(self, retention_s: float, for_s: float) -> str | None:
+        """Returns the meeting's id, unless it is refused."""
+        await self._venue.proxy.catch_up()
+        at_s, title, meeting = self._now_s, f"Meeting {len(self._ledger.terms)}", None
         body = {"title": title, "retention_days": retention_s / DAY_S, "hours": for_s / HOUR_S}
         opening = asyncio.create_task(self._order(f"open for {for_s} s, to keep {retention_s} s", "POST", "", body))
-        for _ in range(3):  # the room may listen before the answer has come
-            await asyncio.sleep(0)
-        await self.look()
-        for meeting in self.listed.keys() - self._ledger.terms.keys():
+        while not meeting and not opening.done():  # the room may listen before the answer has come
+            await asyncio.sleep(_POLL_S)
+            await self.look()
+            meeting = next((id for id, it in self.listed.items() if it["title"] == title), None)
+        if meeting:
             self._ledger.open(meeting, at_s, retention_s, for_s)
             self._tell(f"      it is {meeting}")
         await opening
+        return meeting
 
-    async def _switch(self, meeting: Any, action: str) -> None:
-        what, path = f"{action} {meeting['id']} at {self._now_s:.2f}", f"/{meeting['id']}/{action}"
-        if action == "unmute":
+    async def mute(self, meeting: Any) -> None:
+        await self._stop(meeting, "mute")
+
+    async def close(self, meeting: Any) -> None:
+        if meeting["state"] == "open" or await self._is_unchanged(meeting):
+            await self._stop(meeting, "close")
+
+    async def unmute(self, meeting: Any) -> None:
+        if await self._is_unchanged(meeting):
             self._ledger.listen(meeting["id"], self._now_s)
-            await self._order(what, "POST", path)
-        else:
-            order = self._ledger.stop(what)
-            order.is_done = await self._order(what, "POST", path) < 300
+            await self._order(f"unmute {meeting['id']}", "POST", f"/{meeting['id']}/unmute")
+
+    async def _stop(self, meeting: Any, action: str) -> None:
+        order = self._ledger.stop(f"{action} {meeting['id']} at {self._now_s:.2f}")
+        order.is_done = await self._order(order.what, "POST", f"/{meeting['id']}/{action}") < 300
 
     async def _name(self, meeting: Any) -> None:
         number, talker = self._random.choice([*meeting["talkers"].items()])
@@ -177,14 +199,18 @@ class Operator:
         await self._order(what, "PATCH", path, {"name": name})
 
     async def _merge(self, meeting: Any) -> None:
+        if not await self._is_unchanged(meeting):
+            return
         (number, one), (other, two) = self._random.choices([*meeting["talkers"].items()], k=2)
         plans, path = _plans(one) | _plans(two), f"/{meeting['id']}/talkers/{number}"
         what = f"merge talkers {number} and {other} of {meeting['id']}: {plans}"
         if await self._order(what, "PATCH", path, {"same_as": int(other)}) == 200:
             self._merged.append(plans)
 
-    async def _erase(self, meeting: Any) -> None:
+    async def erase(self, meeting: Any) -> None:
         """Of the streams that are listed, it is for those that are truly one person's, or that staff have merged."""
+        if not await self._is_unchanged(meeting):
+            return
         number, talker = self._random.choice([*meeting["talkers"].items()])
         person = self._people[plan_id_of(talker["streams"][0])]
         plans = self._with_the_merged({it for it in _plans(talker) if self._people[it] == person}) & _plans(talker)
@@ -197,29 +223,37 @@ class Operator:
             plans = plans | merged if merged & plans else plans
         return plans
 
-    async def _delete(self, meeting: Any) -> None:
+    async def delete(self, meeting: Any) -> None:
+        if not await self._is_unchanged(meeting):
+            return
         order = self._ledger.delete(f"delete {meeting['id']}", meeting["id"])
         await self._destroy(order, "DELETE", f"/{meeting['id']}")
 
-    async def _settle(self, meeting: Any) -> None:
-        for doubt, why in [*meeting["doubts"].items()] or [("", meeting["doubt"])]:
+    async def settle(self, meeting: Any) -> None:
+        if not await self._is_unchanged(meeting):
+            return
+        meeting = self.listed[meeting["id"]]
+        for doubt, why in [*meeting["doubts"].items()] or [("", meeting["doubt"])] * bool(meeting["doubt"]):
             id, path = meeting["id"], f"/{meeting['id']}/settle"
             if not (doubted := self._venue.proxy.doubted(id, doubt)) and doubt:
                 continue  # an earlier verdict has changed it
-            erases, order = self._judge(id, *doubted) if doubted else (self._judge_the_expiry(id), None)
+            erases, order = self._judge(id, doubted) if doubted else (self._judge_the_expiry(id), None)
             what = f"settle {id} with {'--erase' if erases else '--keep'}: {why}"
             status = await self._order(what, "POST", path, {"erase": erases, "doubts": [doubt] * bool(doubt)})
             if order:
                 order.is_done = order.is_entombed = status < 300
 
-    def _judge(self, meeting: str, span: Tombstone, is_of_a_voice: bool) -> tuple[bool, Order | None]:
+    def _judge(self, meeting: str, doubt: Doubt) -> tuple[bool, Order | None]:
         """Sound goes if orders cover all of it. A verdict on a voice is an order of its own, and may go either way."""
-        ledger = self._ledger
-        heard = {key for key, it in ledger.sounds.items() if span.covers(it.frame)}
+        ledger, (first, last), is_of_a_voice = self._ledger, doubt.places, "may be an erased" in doubt.reason
+        its = (it for it in ledger.sounds.values() if it.frame.stream in doubt.streams)
+        heard = {it.key for it in its if first <= it.frame.captured_at < last}
         erases = self._random.random() < 0.3 if is_of_a_voice else not ledger.uncovered(heard)
         ledger.spared.update(() if erases or is_of_a_voice else heard)
-        plans = self._with_the_merged({plan_id_of(span.stream or "0")})
-        return erases, ledger.erase(f"a verdict on {span}", meeting, plans, heard) if erases and is_of_a_voice else None
+        plans = self._with_the_merged({*map(plan_id_of, doubt.streams)})
+        return erases, ledger.erase(
+            f"a verdict on {doubt}", meeting, plans, heard
+        ) if erases and is_of_a_voice else None
 
     def _judge_the_expiry(self, meeting: str) -> bool:
         term = self._ledger.terms[meeting]

@@ -11,18 +11,21 @@ from pathlib import Path
 from random import Random
 from tempfile import TemporaryDirectory
 
-from micmesh.archive.spans import Span
+from micmesh.events import Frame
+from micmesh.orders import ledger as orders
+from micmesh.orders.verdict import Verdicts
 from tests.life.disks import Key, Server, real_servers
 from tests.life.faults import Faults
 from tests.life.ledger import Ledger, Sound
-from tests.life.machines import SERVERS, Machines, end, on
+from tests.life.machines import ROOM, SERVERS, Machines, end, on
 from tests.life.staff import Operator
 from tests.life.venue import Venue
 
 _STEPS = 60
 _PAUSES_S = 0, 0, 0.05, 0.3, 0.3, 1.2, 1.2, 3, 3, 6, 0.05, 1.2, 3, 35
 _CALM_S, _MOST_CALM_S = 15, 450  # an expiry that is held up raises its alarm only after 300 s
-_ALL_TIME = Span(-math.inf, math.inf)
+_PLACED_WITHIN_S = 0.2  # a node erases whole slots, by another station's clock
+_UNFETCHED = Frame(ROOM, "0", 0, 0, (), (), 0, False, False, 0, "", 0.0, 0.0)
 
 
 class BreachError(AssertionError):
@@ -44,6 +47,7 @@ class Story:
         self._random = random = Random(outcome.seed)
         self._operator, self._faults = Operator(venue, random, self._tell), Faults(venue, random, self._tell)
         self._gone: set[Key] = set()
+        self._stored = Verdicts(orders.Ledger(lambda: 0.0))  # by every fact that a server has had
         self._erased: set[Key] = set()  # from the keeper
 
     async def play(self) -> None:
@@ -78,45 +82,47 @@ class Story:
 
     async def _step(self) -> None:
         """What is gone is judged before each order, so that no order covers a loss that came before it."""
-        orders = len(self._ledger.orders)
+        given = len(self._ledger.orders)
         steps: list[Callable[[], Awaitable[None]]] = [self._operator.act, self._faults.strike, self._faults.heal_one]
         self._operator.choose_a_proxy()
         await self._operator.look()
         await self._random.choices(steps, (10, self._faults.rate, 2))[0]()
         await self._operator.look()
-        if self._random.random() < (0.5 if len(self._ledger.orders) > orders else 0.1):
+        if self._random.random() < (0.5 if len(self._ledger.orders) > given else 0.1):
             self._check_what_is_gone()
             await self._check_the_readers()
 
     def _check_what_is_gone(self) -> None:
         holdings = [it.holdings() for it in self._venue.servers]
-        held, tombstones = (
-            set[Key]().union(*(it.frames for it in holdings)),
-            {t for it in holdings for t in it.tombstones},
-        )
-        left, sounds = self._saved - self._gone, self._ledger.sounds
-        gone = {key for key in left if key not in held or any(it.covers(sounds[key].frame) for it in tombstones)}
+        held, left = set[Key]().union(*(it.frames for it in holdings)), self._saved - self._gone
+        for document in (one for it in holdings for one in it.orders):
+            self._stored.ledger.merge(document)
+        sounds = self._ledger.sounds
+        verdicts = {key: self._stored.of(key[0], sounds[key].frame.captured_at) for key in left}
+        gone = {key for key, it in verdicts.items() if key not in held or (it and it.is_gone)}
         if lost := self._ledger.uncovered(gone):
-            near = sorted(str(it) for it in tombstones if any(it.covers(sound.frame) for sound in lost))
-            raise BreachError(f"destroyed with no order: {_words(lost)}, by {', '.join(near) or 'no tombstone'}")
+            raise BreachError(f"destroyed with no order: {_words(lost)}, as {verdicts[lost[0].key]}")
         self._gone |= gone
-        if lost := self._ledger.uncovered(erased := sounds.keys() - self._erased - self._venue.room.keeper.held):
+        if lost := self._ledger.uncovered(erased := sounds.keys() - self._erased - self._venue.room.nodes.keeper.held):
             raise BreachError(f"destroyed on a keeper with no order: {_words(lost)}")
         self._erased |= erased
+        while self._venue.room.unspooled:
+            at_s, meeting, _ = self._venue.room.unspooled.pop()
+            near = (Sound(_UNFETCHED, at_s + it, meeting) for it in (-_PLACED_WITHIN_S, 0, _PLACED_WITHIN_S))
+            if not any(order.covers(it) for it in near for order in self._ledger.orders):
+                raise BreachError(f"destroyed on a node with no order: what was said at {at_s:.2f}")
 
     async def _check_the_readers(self) -> None:
         venue, demanded = self._venue, self._ledger.demanded
         if not demanded(self._ledger.sounds):
             return
-        _refuse(
-            "readable in the archive", demanded(await venue.read_archive(_ALL_TIME), lambda order, _: order.is_entombed)
-        )
+        _refuse("readable in the archive", demanded(await venue.read_archive(), lambda order, _: order.is_entombed))
         _refuse(
             "readable by a client",
             demanded(await venue.proxy.read_live(), lambda order, _: order.is_the_proxys and venue.is_known(order)),
         )
         if meetings := list(self._operator.listed) if venue.proxy.is_up else []:
-            exported = await venue.proxy.read_export(self._random.choice(meetings), venue.read_archive)
+            exported = await venue.proxy.read_export(self._random.choice(meetings))
             _refuse(
                 "readable in an export",
                 demanded(
@@ -136,7 +142,7 @@ class Story:
             await self._operator.see_to_the_archive()
             await asyncio.sleep(_CALM_S)
             kept = ledger.demanded(set[Key]().union(*(it.traces() for it in venue.servers)))
-            by_a_keeper = ledger.demanded(venue.room.keeper.traces)
+            by_a_keeper = ledger.demanded(venue.room.nodes.keeper.traces)
             if not (kept or by_a_keeper or venue.room.has_an_alarm):
                 break
         self._check_what_is_gone()
@@ -144,7 +150,7 @@ class Story:
         _refuse("kept by a keeper", by_a_keeper)
         for proxy in venue.proxies:
             _refuse("readable by a client in the end", ledger.demanded(await proxy.read_live()))
-        if lost := ledger.uncovered(self._saved - await venue.read_archive(_ALL_TIME)):
+        if lost := ledger.uncovered(self._saved - await venue.read_archive()):
             raise BreachError(f"unreadable in the end: {_words(lost)}")
 
 

@@ -5,12 +5,11 @@ import asyncio
 import io
 import math
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager, redirect_stderr, redirect_stdout, suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, redirect_stderr, redirect_stdout
 from functools import partial
 from pathlib import Path
 from random import Random
-from types import SimpleNamespace
 from unittest.mock import patch
 
 from micmesh.archive import spans
@@ -18,11 +17,11 @@ from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.stores import Servers
 from micmesh.commands import archive as archive_command
 from micmesh.common import InputError
-from micmesh.events import Frame
+from micmesh.devices import ledger_file
 from tests.life.disks import Connection, Key, Server
 from tests.life.ledger import TOLD_WITHIN_S, Ledger, Order
 from tests.life.machines import HERE, ROOM, SERVERS, Machines
-from tests.life.proxy import PRINTED, Backup, Proxy
+from tests.life.proxy import Backup, Proxy, read_archive
 from tests.life.room import Room
 
 _WATCH_EVERY_S = 0.25
@@ -36,19 +35,17 @@ class Venue:
         self._urls = [f"nats://{'127.0.0.1' if machines.is_one else it}:{n}" for n, it in enumerate(SERVERS, 1)]
         self._parser = argparse.ArgumentParser()
         archive_command.add_arguments(self._parser)
-        self.room = Room(machines, ledger, self._urls, self._random)
+        self.room = Room(folder, machines, ledger, self._urls, self._random)
         self.proxies = [Proxy(it, folder / it, self.room, self._urls) for it in machines.proxies]
         self.proxy = self.proxies[0]  # the one that the operator uses
 
     @contextmanager
     def wired(self) -> Iterator[None]:
-        child = SimpleNamespace(stdout=SimpleNamespace(buffer=SimpleNamespace(write=PRINTED.append)))
         with (
             patch("micmesh.archive.jetstream.NatsReplica", partial(Connection, self.machines, self.servers)),
-            patch.object(RoomArchive.__init__, "__defaults__", (None, lambda: time.time())),
-            patch("micmesh.proxy.meetings.write_through", self._write),
-            patch("micmesh.proxy.ageing.write_through", self._write),
-            patch("micmesh.proxy.archive_reader.sys", child),
+            patch.object(RoomArchive.__init__, "__defaults__", (None, lambda: time.time(), None)),
+            patch("micmesh.devices.ledger_file.in_a_thread", self._write),
+            patch("micmesh.devices.ledger_file._SCHEMA", ledger_file._SCHEMA.replace("EXTRA", "OFF")),
             patch("secrets.token_hex", lambda size: self._random.randbytes(size).hex()),
         ):
             yield
@@ -92,15 +89,10 @@ class Venue:
         except InputError as error:
             return 2, str(error)
 
-    async def read_archive(self, span: spans.Span) -> set[Key]:
-        """With the archive's own token."""
-        read = list[Frame]()
-        with suppress(InputError):
-            async for frame, _ in spans.frames_of(Servers(self._urls, None, 0), ROOM, span, spans.Missing()):
-                read.append(frame)
-        return {(it.stream, it.seq) for it in read if it == self.ledger.sounds[it.stream, it.seq].frame}
+    async def read_archive(self) -> set[Key]:
+        return await read_archive(self._urls, self.ledger, spans.Span(-math.inf, math.inf))
 
-    async def _write(self, path: Path, content: bytes) -> None:
-        path.write_bytes(content)
-        proxy = next(it for it in self.proxies if it.name == HERE.get())
-        proxy.back_up(self.ledger.in_folder if proxy is self.proxy else proxy.orders)
+    async def _write(self, work: Callable[[], None]) -> None:
+        work()
+        for proxy in (it for it in self.proxies if it.name == HERE.get()):
+            proxy.back_up(self.ledger.in_folder if proxy is self.proxy else proxy.orders)
