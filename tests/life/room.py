@@ -53,9 +53,9 @@ class Room:
         while True:
             await asyncio.sleep(TICK_S)
             self.pass_on_the_orders()
-            self.nodes.keeper.step(self.machines.true_s)
             for side in self.sides:
                 await side.step()
+            self.nodes.keeper.step(self.machines.true_s)
 
     def pass_on_the_orders(self) -> None:
         for side in self.sides:

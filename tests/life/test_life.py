@@ -85,7 +85,6 @@ def test_an_erasures_margin_takes_nothing_from_after_a_power_cut_that_a_wrong_da
     _require_no_breach(99924)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="each proxy takes its own folder for the truth; see journal/life.md")
-@pytest.mark.parametrize("seed", [1, 8, 14])
+@pytest.mark.parametrize("seed", range(12))
 def test_a_story_with_two_proxies_a_standby_and_splits_keeps_every_promise(seed: int) -> None:
     _require_no_breach(seed, is_redundant=True)
