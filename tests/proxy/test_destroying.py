@@ -1,21 +1,17 @@
 """The proxy destroys only what an order names, whatever its folder and the clocks say. The rest waits for a person."""
 
 import asyncio
-import json
 import math
-import os
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from unittest.mock import AsyncMock, Mock, patch
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
 from micmesh.archive.moments import Speech
-from micmesh.archive.summary import Summary
 from micmesh.events import Frame
-from micmesh.gateway.failover.calendar import correction_s
 from micmesh.lab.emulation.memory_archive import MemoryServers
-from micmesh.protocol.messages import ListeningState, Progress
+from micmesh.orders.facts import Erase
 from micmesh.protocol.plan import GATEWAY_ID, next_serial
 from micmesh.web.access import RefusalError
 from tests.proxy.earlier import Meeting, kept_on_disk
@@ -92,10 +88,10 @@ def test_a_meeting_that_only_its_sound_bears_witness_to_is_withheld_until_a_pers
         venue.room.store()
         await venue.start_the_proxy(backup)
         await venue.switch("close")
-        assert await venue.delete(monday) == 409
-        await asyncio.sleep(3)
-        assert "702" in venue.whole & venue.withheld and "701" not in venue.on_disk and monday in venue.troubles
-        assert await venue.settle(monday, erase=erase) == 200
+        assert await venue.delete(monday) == 200
+        await asyncio.sleep(70)
+        assert "702" in venue.whole & venue.withheld and "701" not in venue.on_disk and venue.troubles
+        assert [await venue.settle(it, erase=erase) for it in venue.listed] in ([200], [200, 200])
         await asyncio.sleep(3)
         assert not venue.troubles
         assert not venue.on_disk if erase else "702" in venue.whole - venue.withheld
@@ -148,15 +144,6 @@ async def _closed_with_sound_only_on_a_keeper(venue: VirtualVenue, stream: str) 
     return meeting
 
 
-def test_a_deletion_in_a_blind_span_is_not_called_done_before_the_gateway_has_reached_the_archive(
-    venue: VirtualVenue,
-) -> None:
-    async def story() -> None:
-        assert await venue.delete(await _closed_with_sound_only_on_a_keeper(venue, "701-later")) == 503
-
-    venue.play(story)
-
-
 def test_a_deletion_in_a_blind_span_outlasts_a_restore_while_a_keeper_is_off(venue: VirtualVenue) -> None:
     async def story() -> None:
         meeting = await _closed_with_sound_only_on_a_keeper(venue, "701-later")
@@ -173,21 +160,19 @@ def test_a_deletion_in_a_blind_span_outlasts_a_restore_while_a_keeper_is_off(ven
     venue.play(story)
 
 
-@pytest.mark.parametrize("status", [200, 503])
+@pytest.mark.parametrize("has_the_archive", [False, True])
 @pytest.mark.parametrize("stream", ["701-later", "702"])
-def test_sound_that_a_keeper_hands_over_after_a_deletion_in_a_blind_span_does_not_go_unnoticed(
-    venue: VirtualVenue, stream: str, status: int
+def test_sound_that_a_keeper_hands_over_after_a_deletion_is_not_kept(
+    venue: VirtualVenue, stream: str, has_the_archive: bool
 ) -> None:
     async def story() -> None:
         meeting = await _closed_with_sound_only_on_a_keeper(venue, stream)
-        if status == 200:
-            venue.room.store()  # the gateway hears from the archive
-        assert await venue.delete(meeting) == status
+        if has_the_archive:
+            venue.room.store()  # the gateway hears from it
+        assert await venue.delete(meeting) == 200
         venue.room.recovers = True
         venue.room.store()
-        await asyncio.sleep(15)
-        assert (venue.on_disk, meeting in venue.troubles) == (({"702"}, True) if stream == "702" else (set(), False))
-        assert venue.on_disk <= venue.withheld
+        assert not venue.on_disk and not venue.served and not venue.troubles
 
     venue.play(story)
 
@@ -232,13 +217,12 @@ def test_a_meeting_that_a_backup_dates_by_a_guess_is_not_called_deleted_while_so
         await asyncio.sleep(30)
         await venue.start_the_proxy(backup)
         await venue.switch("close")
-        assert await venue.delete(meeting) == 409
-        assert await venue.settle(meeting, erase=True) == 200 and not venue.on_disk
+        assert await venue.delete(meeting) == 200 and not venue.on_disk
 
     venue.play(story)
 
 
-def test_the_sound_of_a_mute_whose_end_was_guessed_too_early_is_withheld(venue: VirtualVenue) -> None:
+def test_the_sound_of_a_mute_that_a_wrong_clock_has_ended_is_not_served(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
         await venue.open()
@@ -254,7 +238,7 @@ def test_the_sound_of_a_mute_whose_end_was_guessed_too_early_is_withheld(venue: 
         await venue.start_the_proxy()
         venue.gateway_answers = True
         await asyncio.sleep(5)
-        assert venue.withheld == {"701"} and venue.troubles
+        assert not venue.served and not venue.frames_of("701")
 
     venue.play(story)
 
@@ -266,11 +250,11 @@ def test_a_gateway_that_was_cut_off_during_a_deletion_is_told_of_it_though_it_re
         await venue.start_the_proxy()
         meeting = await venue.hold("701")
         venue.gateway_answers = False
-        assert await venue.delete(meeting) == 200 and not venue.withheld
+        assert await venue.delete(meeting) == 200 and venue.served == {"701"}
         await venue.start_the_proxy()
         venue.gateway_answers = True
         await asyncio.sleep(3)
-        assert venue.withheld == {"701"} and not venue.listed
+        assert not venue.served and not venue.listed
 
     venue.play(story)
 
@@ -315,7 +299,7 @@ def test_what_one_restore_has_told_the_gateway_and_the_archive_does_not_vouch_fo
     venue.play(story)
 
 
-def test_a_later_meetings_talker_whom_a_restored_one_lists_is_not_erased_from_it(venue: VirtualVenue) -> None:
+def test_a_later_meetings_talker_is_not_erased_from_a_restored_one(venue: VirtualVenue) -> None:
     async def story() -> None:
         monday, backup = await back_up_monday(venue, "open")
         await venue.hold("702")
@@ -323,12 +307,11 @@ def test_a_later_meetings_talker_whom_a_restored_one_lists_is_not_erased_from_it
         venue.room.archive_is_up = False
         await venue.start_the_proxy(backup)
         await asyncio.sleep(10)
-        venue.meetings.find(ROOM, monday).talker_of("702")  # as the gateway reports it
-        await venue.erase(monday, "702")
+        assert await venue.erase(monday, "702") == 404
         venue.room.archive_is_up = True
         venue.room.store()
         await asyncio.sleep(5)
-        assert "702" in venue.whole and venue.troubles
+        assert "702" in venue.whole - venue.withheld
 
     venue.play(story)
 
@@ -338,16 +321,14 @@ def test_a_mute_that_the_proxy_only_presumed_withholds_and_does_not_erase(venue:
         await venue.start_the_proxy()
         await venue.open()
         venue.gateway_answers = False
-        venue.meetings.outbid(ROOM, venue.room.listening.state.revision + 1)
+        venue.orders.giver.presume(venue.orders.current.facts, closes=False)
         await asyncio.sleep(2)
         await venue.speak("701")
         venue.gateway_answers = True
         await asyncio.sleep(3)
-        assert venue.whole == venue.withheld == {"701"} and "presumed" in venue.troubles
+        assert venue.whole == venue.withheld == {"701"} and "after a mute" in venue.troubles
 
     venue.play(story)
-
-
 
 
 def test_a_meeting_that_the_archive_hears_of_late_is_spared_with_no_doubt(venue: VirtualVenue) -> None:
@@ -406,7 +387,9 @@ def test_a_mute_that_an_earlier_start_dated_by_a_guess_destroys_nothing_before_i
 
 @pytest.mark.parametrize("order", ["open", "close"])
 @pytest.mark.parametrize("leads", [False, True])
-def test_no_order_is_dated_by_a_gateway_whose_clock_has_gone_back(venue: VirtualVenue, order: str, leads: bool) -> None:
+def test_an_order_that_is_given_while_the_gateways_clock_is_behind_takes_no_earlier_meeting(
+    venue: VirtualVenue, order: str, leads: bool
+) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
         await venue.hold("701")
@@ -416,8 +399,6 @@ def test_no_order_is_dated_by_a_gateway_whose_clock_has_gone_back(venue: Virtual
         venue.room.recent.opened_at = venue.room.recent.opened_at if leads else None
         await venue.start_the_proxy()
         await venue.switch("close") if meeting else (meeting := await venue.open())
-        assert venue.room.listening.not_before > venue.clock("servers") - 60 and ROOM in venue.reconciler.behind
-        assert not venue.room.listening.state.meeting  # it would date that meeting's sound wrongly
         venue.ahead_s["gateway"] = 0
         venue.replace_the_gateway()
         await asyncio.sleep(3)
@@ -425,10 +406,6 @@ def test_no_order_is_dated_by_a_gateway_whose_clock_has_gone_back(venue: Virtual
         assert await venue.delete(meeting) == 200 and venue.whole == {"701"} and not venue.troubles
 
     venue.play(story)
-
-
-
-
 
 
 def test_two_meetings_that_share_a_time_do_not_take_each_other(venue: VirtualVenue) -> None:
@@ -443,10 +420,12 @@ def test_two_meetings_that_share_a_time_do_not_take_each_other(venue: VirtualVen
         await venue.switch_off_for(0)
         await venue.start_the_proxy(empty)
         later = await venue.open()
+        await venue.speak("702")
         await asyncio.sleep(20)
         await venue.switch("close")
         venue.room.archive_is_up = True
-        assert await venue.delete(later) == 409 and venue.whole == {"701"} and "same time" in venue.troubles
+        venue.room.store()
+        assert await venue.delete(later) == 200 and venue.on_disk == venue.whole == {"701"} and not venue.troubles
 
     venue.play(story)
 
@@ -462,7 +441,7 @@ def test_a_gateway_that_boots_once_a_year_ahead_erases_no_future(venue: VirtualV
             await (venue.start_the_proxy() if proxy_restarts else asyncio.sleep(4))
         await venue.hold("702")
         assert venue.whole == {"701", "702"} and not venue.withheld
-        assert all(it.stop < venue.clock("servers") for it in await venue.archive.tombstones(ROOM) if not it.stream)
+        assert not any(it.facts.all(Erase) for it in venue.orders)
 
     venue.play(story)
 
@@ -643,7 +622,7 @@ def test_an_erasure_that_is_held_up_raises_an_alarm(venue: VirtualVenue) -> None
     venue.play(story)
 
 
-@pytest.mark.parametrize("linked", ["after the order", "before it, unknown to the proxy"])
+@pytest.mark.parametrize("linked", ["after the order", "before it"])
 @pytest.mark.parametrize("verdict", ["named Bob", "keep", "erase"])
 def test_a_link_by_the_voice_never_widens_an_erasure(venue: VirtualVenue, linked: str, verdict: str) -> None:
     def link() -> None:
@@ -659,19 +638,16 @@ def test_a_link_by_the_voice_never_widens_an_erasure(venue: VirtualVenue, linked
             await venue.change(meeting, "702", name="Bob")
         if linked != "after the order":
             link()
-            venue.room.recent.links.clear()
         await venue.erase(meeting, "701")
         link()
         await asyncio.sleep(4)
-        assert "701" not in venue.on_disk and sum_of("702") >= 15
-        assert ("702" in venue.withheld) == ("stream 702" in venue.troubles) == (verdict != "named Bob")
-        if verdict != "named Bob":
+        assert "701" not in venue.on_disk and venue.frames_on_disk("702") >= 15
+        is_told_apart = (verdict, linked) == ("named Bob", "after the order")
+        assert ("702" in venue.withheld) == ("stream 702" in venue.troubles) != is_told_apart
+        if not is_told_apart:
             assert await venue.settle(meeting, erase=verdict == "erase") == 200
             await asyncio.sleep(4)
-            assert ("702" in venue.on_disk) == (verdict == "keep") and not venue.troubles
-
-    def sum_of(stream: str) -> int:
-        return sum(isinstance(it, Frame) and it.stream == stream for page in venue.room.pages for it in page.events)
+            assert ("702" in venue.on_disk) == (verdict != "erase") and not venue.troubles
 
     venue.play(story)
 
@@ -706,12 +682,13 @@ def test_a_nameless_stream_that_is_published_after_a_talkers_erasure_is_withheld
         await venue.speak("702")  # so that the archive has those moments, and the erasure spares them
         if await venue.erase(meeting, "701") != 200:
             pytest.fail("the erasure was meant to be done")
+        venue.id_of(nameless := str(next_serial(0, GATEWAY_ID, 7)))
         if then == "the next is open":
             await venue.switch("close")
             await asyncio.sleep(5)
             await venue.open()
         venue.room.now = jammed_at
-        venue.room.begin(venue.id_of(nameless := str(next_serial(0, GATEWAY_ID, 7))))
+        venue.room.begin(venue.id_of(nameless))
         venue.room.advance(16)
         venue.room.end(nameless)
         venue.room.store()
@@ -725,7 +702,7 @@ def test_a_nameless_stream_that_is_published_after_a_talkers_erasure_is_withheld
 
 
 @pytest.mark.parametrize("late", ["701-b", str(next_serial(0, GATEWAY_ID, 7))])
-def test_an_erased_talkers_stream_that_is_fetched_after_a_restore_is_withheld(venue: VirtualVenue, late: str) -> None:
+def test_an_erased_talkers_stream_that_is_fetched_after_a_restore_is_not_served(venue: VirtualVenue, late: str) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
         meeting = await venue.open()
@@ -744,7 +721,7 @@ def test_an_erased_talkers_stream_that_is_fetched_after_a_restore_is_withheld(ve
         venue.room.end(late)
         venue.room.store()
         await asyncio.sleep(20)
-        assert venue.withheld == {"701", late} and len(venue.doubts(meeting)) == 2
+        assert not venue.served and not venue.frames_of("701") and not venue.frames_of(late)
 
     venue.play(story)
 
@@ -842,44 +819,29 @@ def test_a_talker_whose_streams_a_person_vouches_for_goes_at_once(venue: Virtual
     venue.play(story)
 
 
-def test_a_verdict_on_the_rest_of_a_restored_meeting_spares_the_next_meeting(venue: VirtualVenue) -> None:
-    async def story() -> None:
-        await venue.start_the_proxy()
-        venue.room.archive_is_up = False
-        monday, backup = await back_up_monday(venue, "open")
-        await asyncio.sleep(30)
-        await venue.hold("702")
-        await venue.switch_off_for(20)
-        venue.room.archive_is_up = True
-        venue.room.store()
-        await venue.start_the_proxy(backup)
-        await venue.switch("close")
-        assert await venue.delete(monday) == 409
-        assert await venue.settle(monday, erase=True, doubts=[]) == 409 and venue.whole == {"702", "703"}
-        assert await venue.settle(monday, erase=True, doubts=venue.doubts(monday)[:1]) == 200
-        assert venue.on_disk == venue.whole == {"702"} and "702" in venue.withheld
-        assert await venue.settle(monday, erase=False) == 200
-        await asyncio.sleep(3)
-        assert "702" in venue.whole - venue.withheld and not venue.troubles
-
-    venue.play(story)
-
-
-def test_a_verdict_on_the_rest_of_a_restored_meeting_spares_one_that_followed_at_once(venue: VirtualVenue) -> None:
+@pytest.mark.parametrize("between_s", [0, 30])
+def test_a_verdict_on_the_rest_of_a_restored_meeting_spares_the_next(venue: VirtualVenue, between_s: float) -> None:
     async def story() -> None:
         await asyncio.sleep(6)  # so that no page ends between the two meetings
         await venue.start_the_proxy()
         venue.room.archive_is_up = False
         monday, backup = await back_up_monday(venue, "open")
+        await asyncio.sleep(between_s)
         await venue.hold("702")
         await venue.switch_off_for(20)
         venue.room.archive_is_up = True
         venue.room.store()
         await venue.start_the_proxy(backup)
         await venue.switch("close")
-        await venue.delete(monday)
-        await venue.settle(monday, erase=True, doubts=venue.doubts(monday)[:1])
-        assert "702" in venue.whole
+        assert await venue.delete(monday) == 200
+        await asyncio.sleep(70)
+        of = {venue.short(it.streams[0]): id for id in venue.listed for it in venue.custodian.doubts[id].values()}
+        assert await venue.settle(of["703"], erase=True, doubts=[]) == 409 and venue.whole == {"702", "703"}
+        assert await venue.settle(of["703"], erase=True) == 200
+        assert venue.on_disk == venue.whole == {"702"} and "702" in venue.withheld
+        assert await venue.settle(of["702"], erase=False) == 200
+        await asyncio.sleep(3)
+        assert "702" in venue.whole - venue.withheld and not venue.troubles
 
     venue.play(story)
 
@@ -939,10 +901,13 @@ def test_every_overdue_meeting_is_withheld_however_many_there_are(host: VirtualV
 def test_an_upgrade_expires_no_meeting_of_a_room_whose_clock_was_behind(venue: VirtualVenue) -> None:
     async def story() -> None:
         venue.ahead_s["gateway"] = -YEAR_S
-        await venue.speak("701")
-        closed_at = venue.clock("gateway")
+        venue.follow_the_gateways_date()
+        venue.room.begin("701")
+        venue.room.advance(16)
+        venue.room.end("701")
+        venue.room.store()
+        closed_at = venue.room.now
         kept_on_disk(venue.folder, Meeting("b0a2d", ROOM, "Board", closed_at - 4, 30, closed_at=closed_at))
-        os.utime(venue.folder / "meetings/b0a2d.json", (venue.clock("proxy"), venue.clock("proxy")))
         await venue.start_the_proxy()
         assert venue.whole == {"701"} and "has seen so much time" in venue.troubles
 
@@ -952,15 +917,16 @@ def test_an_upgrade_expires_no_meeting_of_a_room_whose_clock_was_behind(venue: V
 def test_a_link_does_not_overrule_two_names_and_a_number_is_never_given_again(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
-        meeting = venue.meetings.find(ROOM, await venue.open())
+        meeting = await venue.open()
         await venue.speak("701", "702", "703")
-        meeting.talkers[1].name, meeting.talkers[2].name = "Ada", "Bob"
+        await venue.change(meeting, "1", name="Ada")
+        await venue.change(meeting, "2", name="Bob")
         for stream in ("702", "703"):
             venue.link(stream, "701")
         await venue.speak()
         await venue.speak("704")
-        assert meeting.names == {"701": "Ada", "703": "Ada", "702": "Bob", "704": "Talker 4"}
-        assert await venue.erase(meeting.id, "3") == 404
+        assert venue.names(meeting) == {"701": "Ada", "703": "Ada", "702": "Bob", "704": "Talker 4"}
+        assert await venue.erase(meeting, "3") == 404
 
     venue.play(story)
 
@@ -998,7 +964,7 @@ def test_erasing_a_talker_again_takes_nothing_for_the_frames_that_went_the_first
         venue.room.archive_is_up = True
         venue.room.restart()
         await talk()
-        assert bobs() > 850 and not venue.meetings.find(ROOM, meeting).erasures
+        assert bobs() > 850 and not venue.custodian.is_erasing(venue.view(meeting))
 
     venue.play(story)
 
@@ -1020,14 +986,9 @@ def test_erasing_a_talker_waits_for_what_an_outage_has_left_unsaved(venue: Virtu
         venue.room.end("702")
         venue.room.store()
         await asyncio.sleep(5)
-        saved = [it for page in venue.room.pages for it in page.events if isinstance(it, Frame)]
-        assert {it.stream for it in saved} == {"702"} and len(saved) > 150
+        assert venue.on_disk == {"702"} and venue.frames_of("702") > 150
 
     venue.play(story)
-
-
-
-
 
 
 async def leave_a_deletion_on_a_silent_server(venue: VirtualVenue, delete: Callable[[], Awaitable[object]]) -> None:
@@ -1045,12 +1006,12 @@ async def leave_a_deletion_on_a_silent_server(venue: VirtualVenue, delete: Calla
     await venue.start_the_proxy()
 
 
-def test_a_deleted_meeting_is_withheld_while_the_only_server_that_has_its_tombstone_is_off(venue: VirtualVenue) -> None:
+def test_a_deleted_meeting_is_withheld_while_the_only_server_that_has_the_order_is_off(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
         deleted, _ = await venue.hold("701"), await venue.hold("702")
         await leave_a_deletion_on_a_silent_server(venue, lambda: venue.delete(deleted))
-        assert venue.withheld == {"701"}
+        assert venue.served == {"702"} and not venue.frames_of("701")
         venue.room.archive.start(1)
         await asyncio.sleep(30)
         assert venue.on_disk == {"702"} and deleted not in venue.listed
@@ -1079,13 +1040,21 @@ def test_a_deletion_is_carried_out_again_if_the_only_servers_that_had_it_lose_th
     venue.play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N62: the proxy does not know of an archivist's deletion")
-def test_an_archivists_deletion_is_withheld_while_the_only_server_that_has_it_is_off(venue: VirtualVenue) -> None:
+@pytest.mark.parametrize(
+    "proxy",
+    [
+        "on",
+        pytest.param("off", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="N62: nobody has it")),
+    ],
+)
+def test_an_archivists_deletion_holds_while_the_only_server_that_has_it_is_off(venue: VirtualVenue, proxy: str) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
         await venue.hold("701")
-        await leave_a_deletion_on_a_silent_server(venue, lambda: venue.archive.delete(ROOM, [Tombstone(0, math.inf)]))
-        assert venue.withheld == {"701"}
+        if proxy == "off":
+            await venue.stop_the_proxy()
+        await leave_a_deletion_on_a_silent_server(venue, lambda: venue.archive.delete(ROOM, 0, math.inf))
+        assert not venue.served and not venue.frames_of("701")
 
     venue.play(story)
 
@@ -1109,8 +1078,7 @@ def test_a_restore_gives_an_erased_talker_neither_their_name_nor_the_stream_that
         await venue.switch_off_for(10)
         venue.gateway_answers = gateway_answers
         await venue.start_the_proxy(backup)
-        meeting = venue.meetings.find(ROOM, board)
-        assert "Ada" not in meeting.names.values() and "702" in {it.stream for it in meeting.doubted}
+        assert "Ada" not in venue.names(board).values() and "stream 702" in venue.troubles
         venue.gateway_answers = True
         await asyncio.sleep(5)
         assert "702" in venue.withheld & venue.whole and len(venue.doubts(board)) == 1
@@ -1173,11 +1141,11 @@ def test_a_gateway_knows_every_moment_of_an_erasure_before_its_search_is_over(ve
         began_at = venue.clock("gateway")
         await venue.speak("701", "702")
         moments = [(began_at + it / 50, began_at + it / 50 + 0.01) for it in range(150)]
-        with patch.object(venue.reconciler.eraser._reader, "speech", AsyncMock(return_value=Speech([], moments, 1, 1))):
+        with patch.object(venue.custodian._reader, "speech", AsyncMock(return_value=Speech([], moments, 1, 1))):
             await venue.erase(meeting, "1")
         await asyncio.sleep(2)
-        recent = venue.room.recent
-        assert not recent.is_searching(venue.clock("gateway")) and all(recent.is_deleted("702", *it) for it in moments)
+        verdicts = [venue.room.orders.verdicts.of(venue.id_of("702"), start) for start, _ in moments]
+        assert all(it and it.is_gone for it in verdicts)
 
     venue.play(story)
 

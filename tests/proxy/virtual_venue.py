@@ -4,7 +4,7 @@ import asyncio
 import json
 import selectors
 import shutil
-from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -15,13 +15,13 @@ import msgspec
 from aiohttp import web
 from yarl import URL
 
-from micmesh.archive import spans
 from micmesh.archive.moments import Speech
 from micmesh.devices import ledger_file
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import Frame
+from micmesh.events import Event, Frame
 from micmesh.gateway.api.listening import listening_routes
 from micmesh.lab.emulation.memory_archive import MemoryServers
+from micmesh.orders.verdict import Verdict
 from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings.api import MeetingApi
 from micmesh.proxy.meetings.archive_reader import find_speech
@@ -53,6 +53,10 @@ async def _read_json(request: Mock, kind: type[T]) -> T:
 
 async def _at_once(work: Callable[[], T]) -> T:
     return work()
+
+
+def _places(events: Iterable[Event]) -> set[tuple[str, int]]:
+    return {(it.stream, it.seq) for it in events if isinstance(it, Frame)}
 
 
 class _Gateways(Gateways):
@@ -178,6 +182,7 @@ class VirtualVenue:
         try:
             self.answer = json.loads(await _call(self.api.routes(), method, path, body, **names))
         except RefusalError as refusal:
+            self.answer = {"error": str(refusal)}
             return refusal.status
         return 200
 
@@ -227,6 +232,10 @@ class VirtualVenue:
     def link(self, stream: str, earlier: str) -> None:
         self.room.link(self.id_of(stream), self.id_of(earlier))
 
+    def frames_on_disk(self, stream: str) -> int:
+        places = {it for server in self.room.archive.servers for it in _places(server.events(ROOM))}
+        return sum(self.short(it) == stream for it, _ in places)
+
     def frames_of(self, stream: str) -> int:
         """That the archive serves."""
         events = (it for page in self.room.pages for it in page.events)
@@ -259,26 +268,38 @@ class VirtualVenue:
     def on_disk(self) -> set[str]:
         """The streams of which any server has sound."""
         return {
-            self.short(it.stream) for server in self.room.archive.servers for it in server.events(ROOM) if isinstance(it, Frame)
+            self.short(it.stream)
+            for server in self.room.archive.servers
+            for it in server.events(ROOM)
+            if isinstance(it, Frame)
         }
 
     @property
     def whole(self) -> set[str]:
-        """The streams whose every frame can be read from the archive."""
+        """The streams whose every frame can be read from the archive, or is on its disks and withheld."""
         kept = {(it.stream, it.seq) for page in self.room.pages for it in page.events if isinstance(it, Frame)}
-        frames = [it for it in self.room.history if isinstance(it, Frame)]
-        return {self.short(it.stream) for it in frames} - {self.short(it.stream) for it in frames if (it.stream, it.seq) not in kept}
+        stored = {it for server in self.room.archive.servers for it in _places(server.events(ROOM))}
+        kept |= stored & {(frame.stream, frame.seq) for frame, it in self._verdicts() if it and not it.is_gone}
+        spoken = _places(self.room.history)
+        return {self.short(it) for it, _ in spoken} - {self.short(it) for it, _ in spoken - kept}
 
     @property
     def withheld(self) -> set[str]:
         """The streams of which the gateway keeps some frame from its clients, though that is not gone."""
-        frames, verdict_of = (it for it in self.room.history if isinstance(it, Frame)), self.room.orders.verdicts.of
-        verdicts = ((it, verdict_of(it.stream, it.captured_at, self.room.clock())) for it in frames)
-        return {self.short(frame.stream) for frame, it in verdicts if it and not it.is_gone}
+        return {self.short(frame.stream) for frame, it in self._verdicts() if it and not it.is_gone}
+
+    @property
+    def served(self) -> set[str]:
+        """The streams of which the gateway would give its clients some frame."""
+        return {self.short(frame.stream) for frame, it in self._verdicts() if it is None}
 
     @property
     def troubles(self) -> str:
         return "; ".join(self.custodian.troubles())
+
+    def _verdicts(self) -> list[tuple[Frame, Verdict | None]]:
+        frames, verdicts = (it for it in self.room.history if isinstance(it, Frame)), self.room.orders.verdicts
+        return [(it, verdicts.of(it.stream, it.captured_at, self.room.recent.date(self.room.clock()))) for it in frames]
 
     def _servers(self) -> MemoryServers:
         return MemoryServers(self.room.archive, have_own_clocks=not self._is_one_machine)

@@ -1,5 +1,6 @@
 """Sound that stays withheld until a person decides, and the facts that carry out their decision."""
 
+import hashlib
 import math
 from collections import defaultdict
 from collections.abc import Iterator
@@ -29,6 +30,14 @@ class Doubt(NamedTuple):
     reason: str
     causes: tuple[str, ...]
     streams: tuple[str, ...] = ()  # that have sound in it, once the archive has been asked
+
+    @property
+    def id(self) -> str:
+        return hashlib.blake2b(repr(self[:4]).encode(), digest_size=4).hexdigest()
+
+    def holds(self, other: "Doubt") -> bool:
+        is_within = self.places[0] <= other.places[0] and other.places[1] <= self.places[1]
+        return self[:3] == other[:3] and is_within and {*self.streams} >= {*other.streams}
 
 
 def candidates(verdicts: Verdicts, meeting: Meeting) -> list[Doubt]:

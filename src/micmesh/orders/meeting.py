@@ -7,11 +7,12 @@ from collections.abc import Iterable, Sequence
 from functools import cached_property
 from typing import Literal, TypeVar, cast
 
-from micmesh.orders.facts import Ceiling, Delete, Fact, Floor, Forget, Listen, Order, Stop, Suspect
+from micmesh.orders.facts import Ceiling, Delete, Fact, Floor, Forget, Listen, Order, Release, Stop, Suspect
 
 F = TypeVar("F", bound=Fact)
 
 NAME = "name/"
+BY_DATE = "date"  # as the cause of a `Release`: the meeting's dates were wrong
 
 
 class Meeting:
@@ -75,6 +76,13 @@ class Meeting:
     def closes_of(self, listen: Listen) -> list[Stop]:
         """Those that surely came after it, so that its retention counts from them."""
         return [it for it in self.closes if it.has_seen(listen)]
+
+    def overdue_after(self, listen: Listen) -> float:
+        """The date. That of its close is the latest by the giver's clock and the room's, since one may be behind."""
+        if self.is_deleted or any(it.cause == BY_DATE for it in self.all(Release)):
+            return math.inf
+        dates = (max([it.date, *self.floors(it).values()]) for it in self.closes_of(listen))
+        return min(dates, default=math.inf) + self.retention_s
 
     def moment_of(self, forget: Forget) -> Forget:
         return next((it for it in self.all(Forget) if it.id == forget.moment_of), forget)

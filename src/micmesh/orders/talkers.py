@@ -1,7 +1,7 @@
 """Who a meeting's talkers are. The leading gateway numbers each plan id, and links and merges join them."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -56,11 +56,21 @@ def talkers_of(meeting: Meeting, names: Mapping[int, str]) -> dict[int, Talker]:
             kept, one = sorted((one, kept), key=lambda it: it.number)
         kept.plans += one.plans
         kept.name = kept.name or one.name
-        kept.is_guessed |= one.is_guessed or not (link.merge or kept.erased_by)
         of |= dict.fromkeys(one.plans, kept)
     for voice in sorted(meeting.all(Voice), key=lambda it: (it.began_at, it.stream)):
         of[plan_id_of(voice.stream)].streams.append(voice.stream)
-    return {it.number: it for it in sorted(of.values(), key=lambda it: it.number)}
+    talkers, merges = {it.number: it for it in of.values()}, [it for it in meeting.all(Link) if it.merge]
+    for talker in talkers.values():
+        talker.is_guessed = not (talker.erased_by or linked({talker.plans[0]}, merges) >= {*talker.plans})
+    return dict(sorted(talkers.items()))
+
+
+def linked(plans: set[int], links: Iterable[Link]) -> set[int]:
+    """Those plan ids, and all that a chain of the links joins to them."""
+    pairs = [{it.plan, it.into} for it in links]
+    while more := {plan for it in pairs if it & plans for plan in it} - plans:
+        plans = plans | more
+    return plans
 
 
 def _numbers(meeting: Meeting) -> dict[int, int]:

@@ -39,7 +39,6 @@ from micmesh.orders.takes import UNLABELLED, UNORDERED, label_of, take_of, term_
 
 FRAME_S = 1024 / RATE_HZ
 SLIVER_S = 1.0  # an order's floor and ceiling are so close unless something has failed
-BY_DATE = "date"  # as the cause of a `Release`: the meeting's dates were wrong
 TOUCH_S = 1e-4  # a frame that reaches less far into a span has no sample in it
 
 Kind: TypeAlias = Literal[
@@ -115,11 +114,7 @@ class Piece:
 
     @cached_property
     def overdue_after(self) -> float:
-        """The date."""
-        is_kept = any(it.cause == BY_DATE for it in self.meeting.all(Release))
-        if self.listen is None or is_kept or self.meeting.is_deleted:
-            return math.inf
-        return min((it.date for it in self.meeting.closes_of(self.listen)), default=math.inf) + self.meeting.retention_s
+        return self.meeting.overdue_after(self.listen) if self.listen else math.inf
 
     def _deleted(self, listen: Listen) -> Iterator[Cover]:
         for delete in self.meeting.all(Delete):

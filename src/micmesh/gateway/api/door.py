@@ -30,7 +30,7 @@ class HistoryLimit:
 class Door:
     def __init__(self, recent: Recent, unix_s: Callable[[], float], limit: HistoryLimit | None = None) -> None:
         self._recent, self._verdicts = recent, recent.verdicts
-        self._unix_s = unix_s
+        self._date = lambda: recent.date(unix_s())
         self._limit = limit or HistoryLimit()
         self._came_at = unix_s()
         self._passed_over = Holds()
@@ -40,7 +40,7 @@ class Door:
         """An entry of memory, as the client's cursor is to see it. Only `leaving` knows what a search means for it."""
         at, event = entry
         if isinstance(event, Frame | Saved) and (captured_at := self._recent.captured_at(event)) is not None:
-            verdict = self._verdicts.of(event.stream, captured_at, self._unix_s(), at)
+            verdict = self._verdicts.of(event.stream, captured_at, self._date(), at)
             if verdict and verdict.kind != "searched":
                 return at, Gap(event.room, event.stream, event.seq, event.seq, verdict.why)
         return entry
@@ -70,7 +70,7 @@ class Door:
 
     def _verdict(self, stream: str, captured_at: float) -> Verdict | None:
         """Memory and the archive have held it against the room's retention, since they know when they got it."""
-        return self._verdicts.of(stream, captured_at, self._unix_s(), math.inf)
+        return self._verdicts.of(stream, captured_at, self._date(), math.inf)
 
     def _judged(self, run: Iterable[Event], wants_history: Callable[[str], bool]) -> list[Event]:
         """No gap grows past a plan, since that would move a position."""

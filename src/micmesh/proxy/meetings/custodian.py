@@ -1,7 +1,6 @@
 """A proxy's care of one room's archive: it stores the orders there, searches, sweeps, and finds what is in doubt."""
 
 import asyncio
-import hashlib
 import logging
 import math
 import time
@@ -17,8 +16,9 @@ from micmesh.events import plan_id_of
 from micmesh.orders.doubts import Doubt, candidates
 from micmesh.orders.facts import ROOM, Delete, Extent, Forget, Release
 from micmesh.orders.ledger import DRIFT
+from micmesh.orders.meeting import BY_DATE
 from micmesh.orders.takes import UNLABELLED, UNORDERED, label_of, take_of
-from micmesh.orders.verdict import BY_DATE, FRAME_S, TOUCH_S, every_stream_of, touched_by
+from micmesh.orders.verdict import FRAME_S, TOUCH_S, every_stream_of, touched_by
 from micmesh.proxy.access_log import AccessLog
 from micmesh.proxy.meetings import search
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
@@ -50,7 +50,6 @@ class Custodian:
         self._turns: list[str] = []
         self._searching = defaultdict[str, asyncio.Lock](asyncio.Lock)  # by meeting
         self._waiting: dict[str, tuple[float, str]] = {}  # by meeting: since when its erasure has waited, and why
-        self._servers_ahead_s: float | None = None  # their date, of the steady clock
         archive.hold(room.name, room.ledger)
 
     @property
@@ -68,14 +67,14 @@ class Custodian:
 
     def is_overdue(self, meeting: MeetingView) -> bool:
         """By every date it has expired, so it is withheld until enough time has been counted."""
-        return min(self._dates) > self._expires_by_date(meeting)
+        return min(self.room.dates) > meeting.overdue_after
 
     def doubt(self, meeting: MeetingView) -> str | None:
         if doubts := [*map(describe, self.doubts.get(meeting.id, {}).values())]:
             return doubts[0] + f", and {len(doubts) - 1} more such" * (len(doubts) > 1)
         counted_s = min(map(self.room.ledger.age_s, meeting.facts.closes), default=0.0)
         is_far = counted_s < meeting.facts.retention_s * (1 - 2 * DRIFT) - _PATIENCE_S
-        if is_far and max(self._dates) > self._expires_by_date(meeting):
+        if is_far and max(self.room.dates) > meeting.overdue_after:
             return "by the date it has expired, but no proxy or gateway has seen so much time pass"
         return None
 
@@ -124,14 +123,18 @@ class Custodian:
                 await self.share()
 
     async def find_doubts(self, id: str) -> bool:
-        """Asks the archive where there is withheld sound. Returns whether there could be any. Raises InputError."""
+        """Asks the archive where there is withheld sound. Returns whether there could be any. Raises InputError.
+
+        A doubt that has only shrunk keeps its id, so that one verdict does not void the next.
+        """
         room, found = self.room, dict[str, Doubt]()
         for forget in room.ledger.meeting(id).all(Forget):
             search.suspect(room, id, forget, [])
         room.follow()
         for candidate in (possible := candidates(room.verdicts, room.ledger.meeting(id))):
             if doubt := await self._with_sound(candidate):
-                found[hashlib.blake2b(repr(doubt[:4]).encode(), digest_size=4).hexdigest()] = doubt
+                earlier = (key for key, it in self.doubts.get(id, {}).items() if key not in found and it.holds(doubt))
+                found[next(earlier, doubt.id)] = doubt
         self.doubts.pop(id, None)
         self.doubts.update({id: found} if found else {})
         return bool(possible)
@@ -144,17 +147,6 @@ class Custodian:
 
     def keep_despite_the_dates(self, meeting: MeetingView) -> None:
         self.room.ledger.add(Release(meeting.id, BY_DATE, UNLABELLED, ()))
-
-    @property
-    def _dates(self) -> list[float]:
-        return [time.time(), *(() if self._servers_ahead_s is None else [time.monotonic() + self._servers_ahead_s])]
-
-    def _expires_by_date(self, meeting: MeetingView) -> float:
-        facts = meeting.facts
-        if facts.is_deleted or any(it.cause == BY_DATE for it in facts.all(Release)):
-            return math.inf
-        closes = (min((it.date for it in facts.closes_of(listen)), default=math.inf) for listen in facts.listens)
-        return max(closes) + facts.retention_s
 
     def _follow_the_ages(self) -> None:
         room = self.room
@@ -178,7 +170,7 @@ class Custodian:
                     looked_at_s = time.monotonic()
                     if looked_at_s > dated_at_s + _AGAIN_S:
                         told, dated_at_s = await self._archive.agreed_unix_s(self.room.name), looked_at_s
-                        self._servers_ahead_s = told and told - time.monotonic()
+                        self.room.servers_ahead_s = told and told - time.monotonic()
             await asyncio.sleep(_STEP_S / 4)
 
     def _follow_the_archive(self) -> None:

@@ -174,7 +174,8 @@ class Liaison:
     async def _exchange(self, at: int, live: str) -> bool:
         gateway, room = self._each[at], self.room
         offer, receipt = gateway.peer.offer()
-        telling = Telling(offer, live, time.monotonic() + gateway.ahead_s if gateway.report else 0.0)
+        sent_at = time.monotonic() + gateway.ahead_s if gateway.report else 0.0
+        telling = Telling(offer, live, sent_at, max(min(room.dates), 0))
         report = await self._gateways.ask("PUT", room.name, "orders", ListeningReport, telling, at)
         gateway.is_in_touch = report is not None and report.orders is not None
         if report is None or report.orders is None:

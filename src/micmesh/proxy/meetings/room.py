@@ -8,7 +8,7 @@ from pathlib import Path
 from micmesh.devices.ledger_file import LedgerFile
 from micmesh.events import plan_id_of
 from micmesh.orders import doubts
-from micmesh.orders.facts import ROOM, Delete, Erase, Forget, Link, Stop, Suspect, Why, Withhold
+from micmesh.orders.facts import ROOM, Delete, Erase, Forget, Link, Release, Stop, Suspect, Why, Withhold
 from micmesh.orders.giver import Giver
 from micmesh.orders.ledger import Ledger
 from micmesh.orders.talkers import Talker, renumbered
@@ -33,6 +33,7 @@ class Room:
         self.stopped_at = 0  # the ledger's version when it last gained a stop
         self.erasing_at: dict[str, int] = {}  # likewise by meeting, for the facts that take back its past
         self.unsaved: set[str] = set()  # the meetings that `is_saving`
+        self.servers_ahead_s: float | None = None  # the archive's date, of the steady clock
         self._views: dict[str, MeetingView] = {}
         self._counts: dict[str, tuple[int, int]] = {}  # by meeting, of those two kinds of fact
         self._followed_at = 0
@@ -55,6 +56,11 @@ class Room:
         self._followed_at = ledger.version
         if is_erasing:
             self.on_erasing()
+
+    @property
+    def dates(self) -> list[float]:
+        """Today's, by this machine and by the archive's servers."""
+        return [time.time(), *(() if self.servers_ahead_s is None else [time.monotonic() + self.servers_ahead_s])]
 
     @property
     def hiding_at(self) -> int:
@@ -129,8 +135,11 @@ class Room:
             self.put_on_channel(meeting, meeting.talkers[number], channel)
 
     def erase(self, meeting: MeetingView, talker: Talker, named: Collection[str] = ()) -> None:
-        """If the mesh has joined their streams, it takes only those that are named. The others are suspected."""
-        sure = {plan_id_of(it) for it in talker.streams if it in named or not talker.is_guessed}
+        """Of streams that the mesh has joined, or that are in doubt, it takes only those that are named."""
+        kept = {it.cause for it in meeting.facts.all(Release)}
+        doubted = {it.plan for it in meeting.facts.all(Suspect) if it.id not in kept and not talker.erased_by}
+        unsure = {*talker.plans} if talker.is_guessed else doubted
+        sure = {plan_id_of(it) for it in talker.streams if it in named or plan_id_of(it) not in unsure}
         forget = self.giver.forget(meeting.facts, sure)
         self.ledger.add(*(Suspect(meeting.id, forget.id, plan) for plan in talker.plans if plan not in sure))
         self.follow()

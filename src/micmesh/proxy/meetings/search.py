@@ -8,6 +8,7 @@ from typing import NamedTuple
 from micmesh.archive.moments import AFTER_S, BEFORE_S, Speech, is_nameless
 from micmesh.archive.spans import Span
 from micmesh.events import plan_id_of
+from micmesh.orders import talkers
 from micmesh.orders.facts import Erase, Fact, Forget, Link, Release, Suspect, Voice, Withhold
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import Moments
@@ -61,7 +62,7 @@ async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveRe
 def suspect(room: Room, id: str, forget: Forget, linked: list[str]) -> None:
     """Unnamed streams from before the order that a link gives to the talker, or that nobody has judged."""
     meeting, view = room.ledger.meeting(id), room.view(id)
-    plans = _linked_to(meeting, {*forget.plans}) | {plan_id_of(it) for it in linked}
+    plans = talkers.linked({*forget.plans}, meeting.all(Link)) | {plan_id_of(it) for it in linked}
     moment, erased = meeting.moment_of(forget), {plan for it in meeting.all(Forget) for plan in it.plans}
     known = {it.plan for it in meeting.all(Suspect) if it.order in (forget.id, moment.id)}
     named = {plan for it in (view.talkers.values() if view else ()) if it.name for plan in it.plans}
@@ -118,10 +119,3 @@ def _deleted_by_hand(meeting: Meeting, forget: Forget) -> Moments:
     """Where an archivist has deleted the talker's own stream, which alone shows when they spoke."""
     theirs = (it for it in meeting.all(Erase) if plan_id_of(it.only) in forget.plans and not it.only.endswith("*"))
     return Moments((start - BEFORE_S, stop + AFTER_S) for it in theirs for start, stop in it.spans)
-
-
-def _linked_to(meeting: Meeting, plans: set[int]) -> set[int]:
-    links = [{it.plan, it.into} for it in meeting.all(Link)]
-    while more := {plan for it in links if it & plans for plan in it} - plans:
-        plans = plans | more
-    return plans

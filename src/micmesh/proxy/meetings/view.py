@@ -74,6 +74,10 @@ class MeetingView:
             None if self.closed_at is None or self.retention_days is None else self.closed_at + self.facts.retention_s
         )
 
+    @cached_property
+    def overdue_after(self) -> float:
+        return max(map(self.facts.overdue_after, self.facts.listens))
+
     @property
     def is_saving(self) -> bool:
         """It has stopped, and no gateway has said since that the archive has all its sound."""
