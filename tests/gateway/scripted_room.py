@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -78,7 +79,7 @@ class ScriptedRoom:
         self.name = name
         self.keys = LabKeys(bytes(32), name, 6).of(GATEWAY_ID)
         self.now = now
-        self.clock: Callable[[], float] = lambda: self.now  # by which it places orders
+        self.clock: Callable[[], float] = self._scripts_time  # by which it places orders
         self.steady_s: Callable[[], float] = lambda: self.clock()  # by which it counts their ages
         self.ledger = Ledger(lambda: self.steady_s())  # it outlasts a restart, as on a gateway's disk
         self.archive = MemoryArchive(Random(0), lambda: self.now)
@@ -137,6 +138,16 @@ class ScriptedRoom:
             self._note(SameTalker(self.name, successor, stream, takeover=True, from_seq=seq - repeated))
         if earlier:
             self.regroup()
+
+    def _scripts_time(self) -> float:
+        return self.now
+
+    def on_the_wall_clock(self) -> "ScriptedRoom":
+        """As a real proxy needs it, unless a test has given it another."""
+        if self.clock == self._scripts_time:
+            ahead_s = self.steady_s() - time.monotonic()
+            self.clock, self.steady_s = lambda: time.time(), lambda: time.monotonic() + ahead_s
+        return self
 
     def id_for(self, plan: int | str) -> str:
         """What a real gateway would call that talker's stream now. Any other id is of no meeting."""
@@ -297,6 +308,10 @@ def meeting(name: str = "aspen", now: float = 1_700_000_000.0) -> ScriptedRoom:
     return room
 
 
+def live_room(name: str = "aspen") -> ScriptedRoom:
+    return ScriptedRoom(name, time.time()).on_the_wall_clock()
+
+
 def free_access(token: str | None = None) -> Access:
     return Access(port=reserved_port(), token=token)
 
@@ -328,7 +343,7 @@ async def proxy(gateways: dict[str, str], access: Access, **settings: Any) -> As
 async def venue(room: ScriptedRoom, token: str | None = None, **settings: Any) -> AsyncIterator[Access]:
     """The room behind a proxy, whose address this gives."""
     inner, outer = free_access(token), free_access(token)
-    async with room.serving(inner), proxy({room.name: inner.url}, outer, **settings):
+    async with room.on_the_wall_clock().serving(inner), proxy({room.name: inner.url}, outer, **settings):
         yield outer
 
 

@@ -16,11 +16,11 @@ from micmesh.commands.cli import main
 from micmesh.common import InputError, room_secret
 from micmesh.events import End, Event, Frame, Gap, from_message, stream_of
 from micmesh.proxy import tokens
-from micmesh.proxy.meetings import Meeting, Meetings
 from micmesh.proxy.tokens import Role
 from micmesh.web.connections import Seats
 from tests.cable import cable
 from tests.gateway.scripted_room import ScriptedRoom, free_access, meeting, proxy, until_connected, venue
+from tests.proxy.earlier import Meeting, kept_on_disk
 from tests.proxy.recognisers import script_captions
 
 SECRET = "twenty characters or more"
@@ -169,7 +169,7 @@ def test_an_audio_token_gets_no_past_meeting_that_the_proxys_folder_lacks(folder
 
     if folder == "old":
         earlier = Meeting("m", "aspen", "Monday", issued_at + 60, None, closed_at=issued_at + 120)
-        asyncio.run(Meetings(tmp_path / "meetings").save(earlier))
+        kept_on_disk(tmp_path, earlier, secret=SECRET)
 
     async def story() -> int:
         async with venue(meeting(now=issued_at + 86_400), SECRET, lab_opens_at=None, state=tmp_path) as access:

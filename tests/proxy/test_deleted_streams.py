@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from micmesh.tombstones import Tombstone
+from micmesh.orders.facts import Suspect
 from micmesh.web.access import RefusalError
 from tests.proxy.virtual_venue import ROOM, VirtualVenue
 
@@ -30,13 +30,13 @@ def test_the_others_sound_beside_an_erased_talkers_deleted_stream_is_in_doubt(
         if deleted == "while the order waits":
             venue.gateway_answers = False
             assert await venue.erase(meeting, "701") == 503
-        await venue.archive.delete(ROOM, [Tombstone(0, venue.clock("gateway"), "701")])
+        await venue.archive.delete(ROOM, 0, math.inf, venue.id_of("701"))
         venue.gateway_answers = True
         if deleted == "before the order":
             assert await venue.erase(meeting, "701") == 409
         await asyncio.sleep(3)
         assert venue.whole == {"700", "702", "703"} and venue.withheld - {"701"} == {"702"}
-        with pytest.raises(RefusalError, match="whose own stream was deleted"):
+        with pytest.raises(RefusalError, match="may have an erased talker's voice"):
             await venue.api.settle_for_reading(venue.meetings.find(ROOM, meeting))
         assert await venue.settle(meeting, erase=erases) == 200
         assert venue.on_disk == venue.whole == {"700", "703", *["702"] * (not erases)} and not venue.troubles
@@ -50,7 +50,7 @@ def test_a_deleted_stream_that_nobody_spoke_beside_leaves_no_doubt(venue: Virtua
         meeting = await venue.open()
         for stream in ("700", "701", "702"):
             await venue.speak(stream)
-        await venue.archive.delete(ROOM, [Tombstone(0, venue.clock("gateway"), "701")])
+        await venue.archive.delete(ROOM, 0, math.inf, venue.id_of("701"))
         assert await venue.erase(meeting, "701") == 200 and venue.whole == {"700", "702"}
 
     venue.play(story)
@@ -68,8 +68,8 @@ def test_a_suspected_stream_stays_withheld_while_only_a_silent_server_has_its_so
         behind.answers_from_s, silent.answers_from_s = -math.inf, math.inf
         behind.lose_power("kept")
         wiped.lose_power("empty")
-        held = venue.meetings.find(ROOM, meeting)
-        held.suspect(held.talker_of("702"), venue.clock("gateway"))
+        forget = venue.orders.giver.forget(venue.view(meeting).facts, [])
+        venue.orders.ledger.add(Suspect(meeting, forget.id, 702))
         await asyncio.sleep(5)
         silent.answers_from_s = -math.inf
         await asyncio.sleep(5)

@@ -8,33 +8,25 @@ from pathlib import Path
 from unittest.mock import patch
 
 import aiohttp
-import msgspec
 import pytest
 
-from micmesh.archive.stores import Servers
 from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.events import End, Frame
-from micmesh.protocol.messages import ListeningState
-from micmesh.proxy import reconciler
-from micmesh.proxy.erasures import Doubt, Erasure
+from micmesh.gateway.orders import Orders
+from micmesh.orders.exchange import Peer
+from micmesh.orders.facts import Withhold
+from micmesh.orders.takes import take_of
+from micmesh.orders.verdict import Verdicts
 from micmesh.proxy.gateways import Gateways
-from micmesh.proxy.meetings import Meetings
+from micmesh.proxy.meetings import liaison
+from micmesh.web.status import Telling
 from tests.cable import Cable, cable
-from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
-from tests.proxy.test_meetings import CURRENT, MEETINGS, Archive, archive, opening, until
+from tests.gateway.scripted_room import ScriptedRoom, free_access, live_room, proxy, venue
+from tests.gateway.staff import ScriptedStaff
+from tests.proxy.test_meetings import CURRENT, Archive, archive, opening, say, until
 
 __all__ = ["archive"]
-
-
-async def say(room: ScriptedRoom, stream: str) -> None:
-    """The gateway publishes and saves half a second from now on, whatever it has been told."""
-    room.now = max(room.now, time.time()) + 0.2
-    room.begin(stream)
-    room.advance(8)
-    room.end(stream)
-    room.store()
-    await until(lambda: time.time() > room.now)
 
 
 async def replayed(client: Client, last: str) -> set[str]:
@@ -43,8 +35,8 @@ async def replayed(client: Client, last: str) -> set[str]:
     async with asyncio.timeout(30):
         async for event in client.events("aspen", from_start=True):
             if isinstance(event, Frame):
-                streams.add(event.stream)
-            elif isinstance(event, End) and event.stream == last:
+                streams.add(event.stream[:3])
+            elif isinstance(event, End) and event.stream.startswith(last):
                 break
     return streams
 
@@ -66,7 +58,7 @@ async def unheard_order(client: Client, order: str) -> None:
 @pytest.mark.parametrize("orders", ["mute", "close", "mute unmute"])
 def test_a_missed_mute_is_not_replayed_when_the_gateway_is_back(archive: Archive, orders: str) -> None:
     async def story() -> set[str]:
-        async with meeting_behind_a_cable(room := ScriptedRoom(now=time.time())) as (client, link):
+        async with meeting_behind_a_cable(room := live_room()) as (client, link):
             link.cut()
             await unheard_order(client, orders.split()[0])
             await say(room, "702")
@@ -80,11 +72,11 @@ def test_a_missed_mute_is_not_replayed_when_the_gateway_is_back(archive: Archive
     assert asyncio.run(story()) == {"701"}
 
 
-def test_a_missed_mute_that_has_been_erased_is_not_replayed_by_a_gateway_that_reaches_no_archive(
+def test_a_missed_mute_that_is_over_is_not_replayed_by_a_gateway_that_reaches_no_archive(
     archive: Archive,
 ) -> None:
     async def story() -> set[str]:
-        async with meeting_behind_a_cable(room := ScriptedRoom(now=time.time())) as (client, link):
+        async with meeting_behind_a_cable(room := live_room()) as (client, link):
             link.cut()
             await unheard_order(client, "mute")
             await say(room, "702")
@@ -94,17 +86,19 @@ def test_a_missed_mute_that_has_been_erased_is_not_replayed_by_a_gateway_that_re
             link.mend()
             return await replayed(client, "702")
 
-    assert asyncio.run(story()) == {"701"} and archive.entombed
+    assert asyncio.run(story()) == {"701"}
 
 
-def test_a_missed_mute_that_has_been_erased_is_not_replayed_by_the_other_gateway_when_that_is_followed(
+def test_a_missed_mute_that_is_over_is_not_replayed_by_the_other_gateway_when_that_is_followed(
     archive: Archive, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def story() -> set[str]:
-        near, far = ScriptedRoom(now=time.time()), ScriptedRoom(now=time.time())
+        near, far = live_room(), live_room()
         near.deaf_nodes, (inner, other, outer) = {4}, [free_access() for _ in range(3)]
         async with near.serving(inner), proxy({"aspen": f"{inner.url},{other.url}"}, outer, lab_opens_at=None):
             await opening(client := Client(outer.url))
+            far.restart()
+            far.learn(near.ledger.live)
             await say(far, "701")
             await client.request("POST", *CURRENT, "mute")
             await say(far, "702")
@@ -124,8 +118,7 @@ def test_a_missed_mute_that_has_been_erased_is_not_replayed_by_the_other_gateway
 
     has_healed = asyncio.Event()
     monkeypatch.setattr(Gateways, "follow_the_leaders", follow_on_cue)
-    monkeypatch.setattr("micmesh.proxy.meetings._PROMPT_S", 0)
-    assert asyncio.run(story()) == {"701"} and archive.entombed
+    assert asyncio.run(story()) == {"701"}
 
 
 @pytest.mark.parametrize("orders", ["mute", "mute unmute"])
@@ -134,7 +127,7 @@ def test_a_missed_mute_is_not_replayed_by_a_gateway_that_restarts_unnoticed(
     archive: Archive, monkeypatch: pytest.MonkeyPatch, orders: str, leads: bool
 ) -> None:
     async def story() -> set[str]:
-        room, inner, outer = ScriptedRoom(now=time.time()), free_access(), free_access()
+        room, inner, outer = live_room(), free_access(), free_access()
         room.deaf_nodes = {4}
         async with proxy({"aspen": inner.url}, outer, lab_opens_at=None):
             async with room.serving(inner):
@@ -142,7 +135,7 @@ def test_a_missed_mute_is_not_replayed_by_a_gateway_that_restarts_unnoticed(
                 await say(room, "701")
                 await client.request("POST", *CURRENT, "mute")
                 for name in ("_TELL_EVERY_S", "_TELL_AGAIN_S"):
-                    monkeypatch.setattr(reconciler, name, 3600)
+                    monkeypatch.setattr(liaison, name, 3600)
                 await say(room, "702")
                 for order in orders.split()[1:]:
                     await asyncio.sleep(1)
@@ -160,22 +153,18 @@ def test_a_missed_mute_is_not_replayed_by_a_gateway_that_restarts_unnoticed(
     assert asyncio.run(story()) == {"701"}
 
 
-def test_what_a_gateway_saves_after_a_confirmed_close_is_erased_though_none_answers_again(
-    archive: Archive, monkeypatch: pytest.MonkeyPatch
+def test_what_another_gateway_saves_after_a_confirmed_close_is_not_served_though_none_answers_again(
+    archive: Archive,
 ) -> None:
     async def story() -> None:
-        room = ScriptedRoom(now=time.time())
-        monkeypatch.setattr(Servers, "summary", lambda *_: asyncio.sleep(0, room.pages[-1].summary))
-        async with meeting_behind_a_cable(room) as (client, link):
-            closed = await client.request("POST", *CURRENT, "close")
-            assert closed["confirmed"]
+        async with meeting_behind_a_cable(room := live_room()) as (client, link):
+            (far := live_room()).restart()
+            far.learn(room.ledger.live)
+            assert (await client.request("POST", *CURRENT, "close"))["confirmed"]
             link.cut()
-            await say(room, "702")
-            frames = [it for it in room.history if isinstance(it, Frame)]
-            await until(lambda: any(it.covers(frames[-1]) for it in archive.entombed))
-            erased = [frame for frame in frames if any(it.covers(frame) for it in archive.entombed)]
-            assert erased == frames[8:]
-            assert not (await client.request("GET", *MEETINGS, closed["id"]))["confirmed"]
+            after = await say(far, "702")
+            await until(lambda: not archive.stored.live)
+            assert all(Verdicts(archive.stored).of(it.stream, it.captured_at) for it in after)
 
     asyncio.run(story())
 
@@ -183,31 +172,29 @@ def test_what_a_gateway_saves_after_a_confirmed_close_is_erased_though_none_answ
 def test_what_is_saved_while_a_mute_is_on_its_way_is_erased_however_short_that_is(
     archive: Archive, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("micmesh.proxy.meetings._PROMPT_S", 3600)
     monkeypatch.setattr("micmesh.proxy.gateways._ANSWER_WITHIN", aiohttp.ClientTimeout(total=30))
 
     async def story() -> None:
-        async with meeting_behind_a_cable(room := ScriptedRoom(now=time.time())) as (client, link):
+        async with meeting_behind_a_cable(room := live_room()) as (client, link):
             link.freeze()
             muting = asyncio.create_task(client.request("POST", *CURRENT, "mute"))
             while (await client.request("GET", *CURRENT))["state"] != "muted":
                 await asyncio.sleep(0.01)
-            await say(room, "702")
+            after = await say(room, "702")
             link.mend()
             await muting
             await client.request("POST", *CURRENT, "unmute")
-            last = [it for it in room.history if isinstance(it, Frame)][-1]
-            await until(lambda: any(it.covers(last) for it in archive.entombed))
+            await until(lambda: archive.erases(after[-1]))
 
     asyncio.run(story())
 
 
 def test_a_mute_is_confirmed_through_the_standby_when_the_leader_does_not_answer() -> None:
     async def story() -> None:
-        standby, inner, spare, outer = ScriptedRoom(), free_access(), free_access(), free_access()
+        standby, inner, spare, outer = live_room(), free_access(), free_access(), free_access()
         standby.recent.opened_at = None
         async with standby.serving(spare), proxy({"aspen": f"{inner.url},{spare.url}"}, outer, lab_opens_at=None):
-            async with ScriptedRoom().serving(inner):
+            async with live_room().serving(inner):
                 await opening(client := Client(outer.url))
             answer = await client.request("POST", *CURRENT, "mute")
             assert answer["confirmed"] and answer["nodes"] == 6 and standby.listening.state.stop
@@ -215,26 +202,24 @@ def test_a_mute_is_confirmed_through_the_standby_when_the_leader_does_not_answer
     asyncio.run(story())
 
 
-def test_a_mute_that_reaches_no_gateway_is_left_in_the_archive_until_the_unmute(archive: Archive) -> None:
+def test_a_mute_that_reaches_no_gateway_is_left_in_the_archive_and_so_is_the_unmute(archive: Archive) -> None:
     async def story() -> None:
-        async with meeting_behind_a_cable(room := ScriptedRoom(now=time.time())) as (client, link):
+        async with meeting_behind_a_cable(room := live_room()) as (client, link):
             link.cut()
-            await unheard_order(client, "mute")
-            union = archive.memory.open("aspen")
-            while not union.rules.stop.state:
-                await asyncio.gather(union.look(), asyncio.sleep(0.01))
-            room.listening.learn_of(union.rules.stop.state, time.time())
-            assert room.listening.state.stop
-            await unheard_order(client, "unmute")
-            while union.rules.stop.state:
-                await asyncio.gather(union.look(), asyncio.sleep(0.01))
+            union = archive.memory.open("aspen", orders=room.ledger)
+            for order in ("mute", "unmute"):
+                await unheard_order(client, order)
+                while (room.listening.state.stop is None) == (order == "mute"):
+                    await asyncio.gather(union.look(), asyncio.sleep(0.01))
+                    room.learn()
+            assert not room.listening._may_order(time.time() + 3), "only a proxy switches a node on"
 
     asyncio.run(asyncio.wait_for(story(), 60))
 
 
 def test_a_gateway_that_has_lost_its_roster_confirms_no_mute() -> None:
     async def story() -> None:
-        async with venue(room := ScriptedRoom(), lab_opens_at=None) as access:
+        async with venue(room := live_room(), lab_opens_at=None) as access:
             await opening(client := Client(access.url))
             with patch.object(type(room.listening), "members", ()):
                 assert not (await client.request("POST", *CURRENT, "mute"))["confirmed"]
@@ -244,32 +229,29 @@ def test_a_gateway_that_has_lost_its_roster_confirms_no_mute() -> None:
 
 @pytest.mark.parametrize(("age_s", "is_fresh"), [(0, True), (20, False)])
 def test_an_order_to_listen_that_was_held_up_on_its_way_switches_no_node_on(age_s: float, is_fresh: bool) -> None:
-    async def story() -> None:
-        async with room.serving(access := free_access()), aiohttp.ClientSession(access.url) as session:
-            order = {"revision": 1, "meeting": "m", "start": now - 30}
-            await session.put(f"/v1/rooms/aspen/listening?sent_at={now - age_s}", json=order, raise_for_status=True)
-
-    room, now = ScriptedRoom(), time.time()
-    room.clock = lambda: now
-    asyncio.run(story())
-    assert room.listening._may_order(now) == is_fresh
+    (staff := ScriptedStaff(room := ScriptedRoom())).is_connected = False
+    listen = staff.open()
+    room.take(Telling(Peer(staff.ledger).offer()[0]))
+    room.learn(listen)
+    room.take(Telling(Peer(staff.ledger).offer()[0], listen.label, room.now - age_s))
+    assert room.listening._may_order(room.now) == is_fresh
 
 
-@pytest.mark.parametrize("how", ["overheard", "held up on its way"])
-def test_a_stop_that_comes_after_its_end_hides_nothing_that_was_said_since(how: str) -> None:
-    async def story() -> int:
-        room, path = ScriptedRoom(now=time.time()), "/v1/rooms/aspen/listening"
-        stop = ListeningState(2, "m", room.now - 30, room.now - 20)
-        async with room.serving(access := free_access()), aiohttp.ClientSession(access.url) as session:
-            await say(room, "702")
-            if how == "overheard":
-                room.listening.set(stop, time.time(), is_hearsay=True)
-            else:
-                await session.put(f"{path}?sent_at={stop.stop}", data=msgspec.json.encode(stop), raise_for_status=True)
-            await session.put(path, json={"revision": 3, "meeting": "m", "start": room.now - 10}, raise_for_status=True)
-        return sum(isinstance(event, Frame) for _, event in room.recent.since(0))
-
-    assert asyncio.run(story()) == 8
+def test_a_stop_that_comes_after_its_end_hides_nothing_that_was_said_since() -> None:
+    staff = ScriptedStaff(room := ScriptedRoom())
+    staff.open()
+    staff.is_connected = False
+    stop = staff.mute()
+    room.now += 10
+    staff.unmute()
+    room.now += 1
+    room.begin(stream := room.id_for(702))
+    room.advance(8)
+    room.learn(stop)
+    staff.is_connected = True
+    staff.tell()
+    frames = [it for _, it in room.recent.since(0) if isinstance(it, Frame)]
+    assert len(frames) == 8 and not any(room.orders.verdicts.of(stream, it.captured_at) for it in frames)
 
 
 @pytest.mark.parametrize("since", ["closed", "left open"])
@@ -277,36 +259,35 @@ def test_an_open_meeting_in_a_folder_switches_no_node_on_until_the_archive_has_v
     archive: Archive, monkeypatch: pytest.MonkeyPatch, tmp_path: Path, since: str
 ) -> None:
     async def story() -> None:
-        async with venue(room := ScriptedRoom(), state=tmp_path, lab_opens_at=None) as access:
-            path = tmp_path / "meetings" / f"{(await opening(Client(access.url)))['id']}.json"
-            backup = path.read_bytes()
+        async with venue(room := live_room(), state=tmp_path, lab_opens_at=None) as access:
+            id = (await opening(Client(access.url)))["id"]
+            backup = (path := tmp_path / "orders/aspen.sqlite").read_bytes()
             if since == "closed":
                 await Client(access.url).request("POST", *CURRENT, "close")
-                while not any(it.closed_at for it in await archive.register("aspen")):
-                    await asyncio.sleep(0.01)
+                await until(lambda: archive.stored.meeting(id).closes)
         path.write_bytes(backup)
-        room.restart()
+        room.restart(forgets=True)
         archive.is_up = False
         async with venue(room, state=tmp_path, lab_opens_at=None):
-            await until(lambda: room.listening.state.revision)
+            await until(lambda: room.listening.state.label)
             await asyncio.sleep(0.3)
             assert not room.listening._may_order(time.time())
             archive.is_up = True
             await until(lambda: room.listening._may_order(time.time()))
             assert (room.listening.state.stop is None) == (since == "left open")
 
-    monkeypatch.setattr(reconciler, "_CHECK_WITHIN_S", 3600)
+    monkeypatch.setattr(liaison, "_CHECK_WITHIN_S", 3600)
     asyncio.run(story())
 
 
 @pytest.mark.parametrize("gateway", ["does not lead yet", "takes no orders"])
 def test_no_client_is_held_in_a_room_that_has_had_no_meeting(monkeypatch: pytest.MonkeyPatch, gateway: str) -> None:
     async def story() -> None:
-        room = ScriptedRoom()
+        room = live_room()
         if gateway == "does not lead yet":
             room.recent.opened_at = None
         else:
-            monkeypatch.setattr(room.listening, "set", lambda *_, **__: None)
+            monkeypatch.setattr(room.ledger, "merge", lambda _: None)
         async with venue(room, lab_opens_at=None) as access, aiohttp.ClientSession(access.url) as session:
             assert await Client(access.url).request("GET", "rooms", "aspen", "status")
             await (await session.ws_connect("/v1/rooms/aspen/live")).close()
@@ -318,46 +299,50 @@ def test_the_close_that_an_old_folder_remembers_hides_and_erases_no_later_meetin
     archive: Archive, tmp_path: Path
 ) -> None:
     async def story() -> set[str]:
-        room, saved = ScriptedRoom(now=time.time()), dict[Path, bytes]()
+        room, saved = live_room(), dict[Path, bytes]()
         async with venue(room, state=tmp_path, lab_opens_at=None) as access:
             for stream in ("701", "702"):
                 await opening(client := Client(access.url))
                 await say(room, stream)
                 await client.request("POST", *CURRENT, "close")
-                saved = saved or {path: path.read_bytes() for path in tmp_path.glob("meetings/*.json")}
-        for path in tmp_path.glob("meetings/*.json"):
-            path.write_bytes(saved[path]) if path in saved else path.unlink()
-        revision = room.listening.state.revision
+                saved = saved or {path: path.read_bytes() for path in tmp_path.glob("orders/*")}
+        for path, backup in saved.items():
+            path.write_bytes(backup)
         async with venue(room, state=tmp_path, lab_opens_at=None) as access:
-            await until(lambda: room.listening.state.revision > revision)
-            await asyncio.sleep(0.5)
-            later = [it for it in room.history if isinstance(it, Frame) and it.stream == "702"]
-            assert not any(it.covers(frame) for it in archive.entombed for frame in later)
+            await asyncio.sleep(1.5)
+            assert not archive.erasures
             return await replayed(Client(access.url), "702")
 
     assert asyncio.run(story()) == {"701", "702"}
 
 
-def test_sound_that_was_in_doubt_and_is_kept_is_not_withheld_by_the_standby(archive: Archive, tmp_path: Path) -> None:
-    async def story() -> None:
-        leader, standby, (inner, spare, outer) = ScriptedRoom(), ScriptedRoom(), [free_access() for _ in range(3)]
-        standby.recent.opened_at = None
-        urls = {"aspen": f"{inner.url},{spare.url}"}
-        async with leader.serving(inner), standby.serving(spare), proxy(urls, outer, state=tmp_path):
-            await until(lambda: leader.recent.is_deleted("701", 10, 20) and standby.recent.is_deleted("701", 30, 40))
-            await Client(outer.url).request("POST", *CURRENT, "settle", body={"erase": False})
-            await until(lambda: not leader.recent.is_deleted("701", 10, 20))
-            assert not standby.recent.is_deleted("701", 10, 20)
+def test_sound_that_was_in_doubt_and_is_kept_is_not_withheld_by_the_standby(archive: Archive) -> None:
+    def is_withheld(room: ScriptedRoom) -> bool:
+        return any(room.orders.verdicts.of(it.stream, it.captured_at) for it in said)
 
-    meeting = (meetings := Meetings(tmp_path / "meetings")).open("aspen", "Board", None, None, at=1.0)
-    meeting.doubts, meeting.untold = [Doubt(Erasure(10, 20), "may be another meeting's")], [Erasure(30, 40)]
-    asyncio.run(meetings.save(meeting))
+    async def story() -> None:
+        leader, standby, (inner, spare, outer) = live_room(), live_room(), [free_access() for _ in range(3)]
+        standby.orders = Orders(standby.ledger, standby.listening._link, standby.orders._time)
+        standby.recent.opened_at, leader.archive = None, archive.memory
+        leader.restart()
+        async with leader.serving(inner), standby.serving(spare), proxy({"aspen": f"{inner.url},{spare.url}"}, outer):
+            await until(lambda: leader.ledger.live)
+            said.extend(await say(leader, "701"))
+            span = said[0].captured_at, leader.now
+            leader.learn(Withhold(leader.ledger.live.meeting, take_of(said[0].stream), (span,), "clock"))
+            await until(lambda: is_withheld(standby))
+            while not (await Client(outer.url).request("GET", *CURRENT))["doubts"]:
+                await asyncio.sleep(0.02)
+            await Client(outer.url).request("POST", *CURRENT, "settle", body={"erase": False})
+            assert not is_withheld(leader) and not is_withheld(standby)
+
+    said: list[Frame] = []
     asyncio.run(story())
 
 
 def test_a_client_is_told_why_it_must_wait_for_a_gateway_that_hears_no_node_and_is_served_once_that_leads() -> None:
     async def story() -> None:
-        room = ScriptedRoom()
+        room = live_room()
         room.recent.opened_at = None
         async with venue(room, lab_opens_at=None) as access, aiohttp.ClientSession(access.url) as session:
             await opening(client := Client(access.url))
@@ -372,7 +357,7 @@ def test_a_client_is_told_why_it_must_wait_for_a_gateway_that_hears_no_node_and_
 
 def test_a_rooms_status_is_not_well_while_a_node_has_not_confirmed_a_mute() -> None:
     async def story() -> None:
-        (room := ScriptedRoom()).deaf_nodes = {4}
+        (room := live_room()).deaf_nodes = {4}
         async with venue(room) as access:
             await (client := Client(access.url)).request("POST", "rooms", "aspen", "meetings", "current", "mute")
             while "mute_unconfirmed" not in (await client.status("aspen"))["alarms"]:
@@ -387,7 +372,7 @@ def test_a_rooms_status_is_not_well_while_a_node_has_not_confirmed_a_mute() -> N
 def test_a_rooms_status_has_what_only_the_proxy_knows() -> None:
     async def story() -> None:
         inner, outer = free_access(), free_access()
-        async with ScriptedRoom().serving(inner), proxy({"aspen": f"{inner.url},http://127.0.0.1:1"}, outer):
+        async with live_room().serving(inner), proxy({"aspen": f"{inner.url},http://127.0.0.1:1"}, outer):
             while "standby_down" not in (await Client(outer.url).status("aspen"))["alarms"]:
                 await asyncio.sleep(0.1)
 

@@ -2,29 +2,22 @@
 
 import asyncio
 from pathlib import Path
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
-import msgspec
 import pytest
 
-from micmesh.archive.register import Entry
-from micmesh.archive.replica import Stop
-from micmesh.events import Frame
-from micmesh.protocol.messages import ListeningState
+from micmesh.orders.facts import Erase, Listen
+from micmesh.orders.takes import take_of
+from micmesh.protocol.messages.listening import MOST_SPANS
 from micmesh.proxy.caption_board import Caption, CaptionBoard
-from micmesh.proxy.erasures import Erasure
 from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.meetings.hidden import hidden_in
 from tests.proxy.virtual_venue import ROOM, VirtualVenue
 
 
 @pytest.fixture
 def venue(tmp_path: Path) -> VirtualVenue:
     return VirtualVenue(tmp_path)
-
-
-def in_memory(venue: VirtualVenue) -> set[str]:
-    """The streams whose sound the gateway would replay."""
-    return {it.stream for _, it in venue.room.recent.since(0) if isinstance(it, Frame)}
 
 
 async def begin(venue: VirtualVenue) -> None:
@@ -37,7 +30,7 @@ async def say_a_word(venue: VirtualVenue, stream: str) -> None:
     """It takes half a second, whatever the gateway has been told."""
     room = venue.room
     room.now = venue.clock("gateway") + 0.2
-    room.begin(stream)
+    room.begin(venue.id_of(stream))
     room.advance(4)
     room.end(stream)
     room.store()
@@ -94,7 +87,7 @@ def test_what_is_stored_early_after_a_stop_is_erased_though_it_is_never_saved(
         await venue.switch(stop)
         await asyncio.sleep(2)
         venue.room.now = venue.clock("gateway")
-        venue.room.store_early("702", 8)
+        venue.room.store_early(venue.id_of("702"), 8)
         assert venue.on_disk == {"701", "702"}
         await asyncio.sleep(10)
         assert venue.on_disk == {"701"} and "701" in venue.whole
@@ -102,26 +95,19 @@ def test_what_is_stored_early_after_a_stop_is_erased_though_it_is_never_saved(
     venue.play(story)
 
 
-@pytest.mark.parametrize("revision", [2**50, 2**52 - 1, 2**52, 2**53 - 1])
-@pytest.mark.parametrize("where", ["report", "register", "stop in the archive"])
-def test_no_revision_that_a_stolen_gateway_names_keeps_its_successor_from_being_muted(
-    venue: VirtualVenue, where: str, revision: int
+@pytest.mark.parametrize("rank", [2, 2**20, 2**20 + 4, 2**62 - 1])
+@pytest.mark.parametrize("where", ["report", "archive", "report, and then a restore"])
+def test_no_rank_that_a_stolen_gateway_names_keeps_its_successor_from_being_muted(
+    venue: VirtualVenue, where: str, rank: int
 ) -> None:
     async def story() -> None:
         await begin(venue)
-        lie = ListeningState(revision, "", 0, 0)
-        if where == "report":
-            venue.room.listening.set(lie, venue.clock("gateway"))
-        elif where == "register":
-            entry = Entry(min(revision, 2**52 - 1), "thief", venue.clock("gateway"))
-            await venue.archive.register(ROOM, [entry], Stop())
-            await venue.start_the_proxy()
-        await asyncio.sleep(3)
+        backup, lie = venue.back_up(), Listen("7e1f", "thief", 1, (), venue.clock("gateway"), "l0", rank, None, None)
+        venue.room.archive.order(ROOM, lie) if where == "archive" else venue.room.learn(lie)
+        await asyncio.sleep(5)
+        assert venue.room.listening.state.label != lie.label or venue.room.listening.state.stop
         venue.replace_the_gateway()
-        await asyncio.sleep(3)
-        if where == "stop in the archive":
-            venue.room.listening.learn_of(msgspec.json.encode(lie).decode(), venue.clock("gateway"))
-            await asyncio.sleep(3)
+        await (venue.start_the_proxy(backup) if "restore" in where else asyncio.sleep(3))
         if venue.meetings.current(ROOM):
             await venue.switch("close")
         await venue.open()
@@ -131,16 +117,21 @@ def test_no_revision_that_a_stolen_gateway_names_keeps_its_successor_from_being_
     venue.play(story)
 
 
-def test_a_room_can_be_muted_from_a_backup_that_is_older_than_a_stolen_gateways_revision(venue: VirtualVenue) -> None:
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_no_span_drops_out_of_the_announcement_before_it_is_saved_though_there_are_two_hundred_mutes(
+    venue: VirtualVenue, is_saved: bool
+) -> None:
     async def story() -> None:
-        await begin(venue)
-        backup = venue.back_up()
-        venue.room.listening.set(ListeningState(2**50, "", 0, 0), venue.clock("gateway"))
-        await asyncio.sleep(3)
-        venue.replace_the_gateway()
-        await venue.switch("unmute")
-        await venue.start_the_proxy(backup)
-        assert await venue.switch("mute") == 200 and venue.room.listening.state.stop
+        await venue.start_the_proxy()
+        venue.room.recent.saving = None if is_saved else Mock(owed_from=venue.clock("gateway"))
+        opened_at = venue.view(await venue.open()).opened_at
+        for order in ("mute", "unmute") * 200:
+            await asyncio.sleep(0.5)
+            if await venue.switch(order) != 200:
+                break
+        spans = venue.room.listening.state.past_spans
+        assert venue.orders.current.state == ("open" if is_saved else "muted") and len(spans) == MOST_SPANS
+        assert is_saved or spans[0][0] == pytest.approx(opened_at, abs=0.13)
 
     venue.play(story)
 
@@ -176,11 +167,11 @@ def test_a_missed_mute_is_withheld_beside_hundreds_of_other_erasures(venue: Virt
         await venue.switch("unmute")
         await asyncio.sleep(3)
         venue.room.archive_is_up = False
-        meeting = venue.meetings.find(ROOM, "current")
-        meeting.erasures += [Erasure(meeting.opened_at, meeting.opened_at + n / 1000) for n in range(1, 300)]
+        meeting, take = venue.orders.current, take_of(venue.id_of("701"))
+        venue.orders.ledger.add(*(Erase(meeting.id, take, ((0.0, meeting.opened_at + n / 1000),)) for n in range(300)))
         venue.gateway_answers = True
         await asyncio.sleep(3)
-        assert in_memory(venue) == {"701"}
+        assert venue.served == {"701"}
 
     venue.play(story)
 
@@ -196,6 +187,7 @@ def test_no_caption_of_a_missed_mute_is_shown_while_the_archive_is_away(venue: V
         for order in orders.split():
             await venue.switch(order)
         board.add(Caption(now + 0.1, now + 0.7, "701", "between ourselves", True))
+        board.hidden = hidden_in(venue.orders, meeting := venue.orders.current)
         return (board.tick(meeting) or b"") + board.snapshot()
 
     shown = venue.play(story)
@@ -212,7 +204,7 @@ def test_a_mute_that_comes_just_after_its_end_hides_nothing_that_was_said_since(
         unmuting = asyncio.create_task(venue.switch("unmute"))
         await say_a_word(venue, "702")
         await asyncio.gather(muting, unmuting)
-        return in_memory(venue)
+        return venue.served
 
     assert venue.play(story) == venue.whole == {"702"}
 
@@ -222,7 +214,7 @@ def test_a_mute_that_was_slow_on_its_way_is_withheld_by_the_time_that_it_is_answ
         await begin(venue)
         venue.request_s, venue.room.archive_is_up = 0.6, False
         await asyncio.gather(venue.switch("mute"), say_a_word(venue, "702"))
-        assert venue.answer["confirmed"] and in_memory(venue) == {"701"}
+        assert venue.answer["confirmed"] and venue.served == {"701"}
 
     venue.play(story)
 
@@ -236,12 +228,12 @@ def test_a_deleted_meeting_is_withheld_by_each_gateway_that_starts_while_the_arc
         await begin(venue)
         venue.gateway_answers = False
         await venue.switch("close")
-        await venue.delete(venue.meetings.all()[-1].id)
+        await venue.delete(venue.listed[-1])
         await asyncio.sleep(3)
         venue.room.archive_is_up, venue.gateway_answers = False, True
         for _ in range(2):
             venue.replace_the_gateway()
             await asyncio.sleep(3)
-            assert venue.withheld == {"701"}
+            assert not venue.served
 
     venue.play(story)

@@ -9,9 +9,8 @@ import pytest
 
 from micmesh.client import Client
 from micmesh.proxy.gateways import Gateways
-from micmesh.proxy.meetings import Meeting
-from tests.archive.fir import kept_on_disk
 from tests.gateway import scripted_room
+from tests.proxy.earlier import Meeting, kept_on_disk
 from tests.proxy.virtual_venue import VirtualVenue
 
 
@@ -48,7 +47,6 @@ def test_a_talkers_erasure_does_not_end_the_proxy_when_its_room_is_retired(is_sa
     venue.play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N441: only its gateway can date a meeting's close")
 def test_a_meeting_that_is_open_when_its_room_is_retired_expires(tmp_path: Path) -> None:
     venue = VirtualVenue(tmp_path)
 

@@ -22,11 +22,11 @@ from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.events import Frame
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
-from micmesh.protocol.messages import ListeningState
-from micmesh.proxy.meetings import Meetings
+from micmesh.proxy.meetings.rooms import Rooms
 from micmesh.web.status import ListeningReport
 from tests.archive.servers import write_all
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
+from tests.gateway.staff import SimulatedStaff
 from tests.proxy.virtual_venue import VirtualVenue
 
 LATEST = "rooms", "aspen", "meetings", "latest"
@@ -45,11 +45,11 @@ def url(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:
 async def save_a_phrase(room: ScriptedRoom, stream: str, url: str) -> None:
     room.requests.clear()
     room.now += 2
-    room.begin(stream)
+    room.begin(room.id_for(stream))
     room.advance(48)
     room.end(stream)
     room.store()
-    async with aclosing(RoomArchive([url], "aspen")) as archive:
+    async with aclosing(RoomArchive([url], "aspen", orders=room.ledger)) as archive:
         await write_all(archive, room.requests)
         await asyncio.sleep(SUMMARISE_EVERY_S + 0.1)
         await write_all(archive, [Request(room.requests[-1].term)])
@@ -76,7 +76,7 @@ def test_a_meeting_that_closes_in_an_outage_is_whole_only_with_the_sound_that_co
     url: str, tmp_path: Path
 ) -> None:
     async def story() -> None:
-        room, inner, outer = ScriptedRoom(now=time.time() - 60), free_access(), free_access()
+        room, inner, outer = ScriptedRoom(now=time.time() - 60).on_the_wall_clock(), free_access(), free_access()
         settings = {
             "archive_urls": [url],
             "recogniser": "tests.proxy.recognisers:Stopwatch",
@@ -86,7 +86,7 @@ def test_a_meeting_that_closes_in_an_outage_is_whole_only_with_the_sound_that_co
         async with proxy({"aspen": inner.url}, outer, lab_opens_at=time.time() - 120, **settings):
             client = Client(outer.url)
             async with room.serving(inner):
-                while not room.listening.state.revision:
+                while not room.listening.state.label:
                     await asyncio.sleep(0.01)
             with pytest.raises(InputError, match="does not answer"):
                 await client.request("POST", *LATEST, "close")
@@ -100,19 +100,22 @@ def test_a_meeting_that_closes_in_an_outage_is_whole_only_with_the_sound_that_co
             assert len((await transcript(client, 3, whole=True))["lines"]) == 3
 
     asyncio.run(story())
-    assert not Meetings(tmp_path / "state/meetings").all()[0].is_saving
+    assert not Rooms(tmp_path / "state", [], None)["aspen"].latest.is_saving
 
 
 @pytest.mark.parametrize("dead_nodes", [0, 2])
 def test_a_gateway_says_that_it_owes_a_closed_meetings_sound_until_that_is_saved(dead_nodes: int) -> None:
     with StubbedRoom(talkers=1) as room:
-        room.gateway.listening.set(ListeningState(1, "m", began := room.now, None), began)
+        staff, began = SimulatedStaff(room.world), room.now
+        staff.open()
         room.run(5)
         room.strike(do="kill", target="gateway", for_s=20)
         for node in range(dead_nodes):
             room.strike(do="kill", target=5 - node)
-        room.run(20.1)
-        room.gateway.listening.set(ListeningState(2, "", began, closed := room.now - 2), room.now)
+        room.run(18.1)
+        closed = room.now
+        staff.close()
+        room.run(2)
         while room.gateway.owed_from < closed and room.now < closed + 60:
             room.run(0.1)
         saved = [it.captured_at for it in room.archived() if isinstance(it, Frame)]
@@ -134,7 +137,7 @@ def test_talkers_of_an_outage_belong_to_their_meeting_though_the_room_has_stoppe
         venue.gateway_answers = True
         await asyncio.sleep(3)
         await venue.speak("703")
-        streams = {it.id: set(it.names) for it in venue.meetings.all()}
+        streams = {it: set(venue.names(it)) for it in venue.listed}
         assert streams.pop(first) == {"701", "702"} | ({"703"} if "mute" in orders else set())
         assert all(it == {"703"} for it in streams.values())
 
@@ -145,7 +148,7 @@ def test_a_gateway_that_hears_no_node_says_that_it_is_behind_until_it_has_saved_
     with StubbedRoom(talkers=1) as room:
 
         def is_behind() -> bool:
-            report = ListeningReport(room.now, 1, 1, 6, {}, {}, [], owed_from=room.gateway.owed_from)
+            report = ListeningReport(room.now, 1, "", False, 6, {}, owed_from=room.gateway.owed_from)
             return report.is_behind(room.now)
 
         room.run(5)
@@ -169,7 +172,7 @@ def test_a_talkers_erasure_waits_for_the_sound_that_the_gateway_has_yet_to_fetch
         await asyncio.sleep(15)
         assert await venue.erase(meeting, "701") == 503
         venue.room.now = cut_at + 1
-        venue.room.begin("702")
+        venue.room.begin(venue.id_of("702"))
         venue.room.advance(48)
         venue.room.end("702")
         venue.room.store()

@@ -4,23 +4,16 @@ import asyncio
 import cProfile
 from pathlib import Path
 
-import msgspec
 import pytest
 
-from micmesh.protocol.messages import ListeningState
-from micmesh.proxy.ageing import Closing
-from micmesh.proxy.meetings import Meeting
+from tests.proxy.earlier import Meeting, kept_on_disk
 from tests.proxy.virtual_venue import DAY_S, ROOM, VirtualVenue
 
 
 def fill(venue: VirtualVenue, count: int, days: float | None = None) -> None:
     """With one short meeting a day, up to yesterday."""
-    (folder := venue.folder / "meetings").mkdir(parents=True, exist_ok=True)
-    for ago in range(1, count + 1):
-        at = venue.clock("proxy") - ago * DAY_S
-        meeting = Meeting(f"{ago:08x}", ROOM, "Board", at, days, closed_at=at + 60, closing=Closing(at + 60, at + 60))
-        meeting.listening, meeting.known_at = ListeningState(round(1000 * at), "", at, at + 60), at + 60
-        (folder / f"{meeting.id}.json").write_bytes(msgspec.json.encode(meeting))
+    days_at = (venue.clock("proxy") - ago * DAY_S for ago in range(count, 0, -1))
+    kept_on_disk(venue.folder, *(Meeting(f"{at:.0f}", ROOM, "Board", at, days, closed_at=at + 60) for at in days_at))
 
 
 def test_each_seconds_work_does_not_grow_with_the_meetings_that_are_over(tmp_path: Path) -> None:
@@ -59,7 +52,7 @@ def test_a_meeting_that_has_long_been_left_alone_is_still_destroyed(ends_by: str
 def test_all_that_is_overdue_is_withheld_from_the_start(tmp_path: Path) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
-        assert sum(it.is_overdue for it in venue.meetings.all()) == 290
+        assert sum(map(venue.custodian.is_overdue, venue.orders)) == 290
 
     fill(venue := VirtualVenue(tmp_path), 300, days=10.5)
     venue.play(story)

@@ -100,6 +100,7 @@ class MeetingApi:
             raise RefusalError(409, f"the meeting {meeting.title!r} has ended; open a new one")
         if action == "unmute":
             if meeting.state == "muted" or not room.seals.is_genuine(meeting.facts.listens[-1]):
+                liaison.require_room_to_listen()
                 room.giver.unmute(meeting.facts)
         elif meeting.state == "open" or (meeting.state == "muted" and (action == "close" or not liaison.report)):
             room.giver.stop(meeting.facts, closes=action == "close")
@@ -141,8 +142,8 @@ class MeetingApi:
             raise RefusalError(400, "the title has nothing that can be shown")
         if not asked.retention_days:
             raise RefusalError(400, NO_RETENTION)
-        liaison.require_a_gateway()
         await liaison.catch_up()
+        liaison.require_room_to_listen()
         meeting = room.open(printable(asked.title), asked.retention_days, asked.hours * _HOUR_S)
         request[ATTEMPT].meeting = meeting.id
         return json_response(self.describe(await self._apply(meeting)), 201)

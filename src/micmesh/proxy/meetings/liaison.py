@@ -1,6 +1,7 @@
 """Keeps a room's ledger in step with each of its gateways', and knows what the room is really doing."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -13,9 +14,12 @@ from micmesh.orders.exchange import Peer, Reply
 from micmesh.orders.facts import LAST, Placement
 from micmesh.orders.ledger import DRIFT
 from micmesh.orders.takes import term_of_take
+from micmesh.protocol.messages.listening import MOST_SPANS
+from micmesh.protocol.timing import SPOOL_S
 from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.view import CONFIRMED, SAVED, MeetingView
+from micmesh.web.access import RefusalError
 from micmesh.web.status import ListeningReport, Telling
 
 CONFIRM_WITHIN_S = 0.7  # after that, the answer to a mute names the nodes that have not confirmed it
@@ -50,6 +54,7 @@ class Liaison:
         self._each = [_Gateway(Peer(room.ledger)) for _ in range(places)]
         self._started_at_s = self._credited_at_s = time.monotonic()
         self._credit = float(_CREDIT)
+        self._saved_until_s = -math.inf  # on the steady clock
         self._first_code = room.current.code if room.current else None
 
     @property
@@ -69,9 +74,14 @@ class Liaison:
         is_known = leader and leader.report and leader.report.leads
         return leader.ahead_s + time.monotonic() - time.time() if leader and is_known else None
 
-    def require_a_gateway(self) -> None:
-        """Raises RefusalError if only the folder has this room."""
-        self._gateways.url(self.room.name)
+    def require_room_to_listen(self) -> None:
+        """Nodes take a span that no announcement names for muted, and erase it. So none may drop out unsaved."""
+        self._gateways.url(name := self.room.name)
+        ledger, unsaved_s = self.room.ledger, min(time.monotonic() - self._saved_until_s, SPOOL_S)
+        for oldest in ledger.ranked[-MOST_SPANS - 1 : -MOST_SPANS]:
+            if all(ledger.age_s(it) < unsaved_s for it in ledger.meeting(oldest.meeting).enders(oldest)):
+                problem = f"room {name!r} has been muted {MOST_SPANS} times since the last sound that its gateway saved"
+                raise RefusalError(409, f"{problem}; it can listen again once the gateway has caught up")
 
     def report_on(self, meeting: MeetingView) -> ListeningReport | None:
         """The last of a gateway that holds the meeting's last order."""
@@ -223,7 +233,8 @@ class Liaison:
             room.giver.presume(meeting.facts, closes=True, date=last.date + last.for_s)
 
     def _follow_saving(self, report: ListeningReport) -> None:
-        room = self.room
+        room, until = self.room, min(it for it in (report.now, report.behind_from, report.owed_from) if it is not None)
+        self._saved_until_s = max(self._saved_until_s, time.monotonic() - (report.now - until))
         for meeting in filter(None, map(room.view, sorted(room.unsaved))):
             if meeting.is_saving and report.has_saved(self._stop_by(report, meeting)):
                 room.notes.keep(meeting.id, SAVED + meeting.label)
