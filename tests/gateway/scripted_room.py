@@ -214,6 +214,7 @@ class ScriptedRoom:
             self.now += SLOT_S
             early.append((self.now, self._next_frame(stream, degraded=False)))
         del self._next_seq[stream]
+        self.orders.note([event for _, event in early], self.clock())
         originals = tuple(Original(stream, seq, b"coded") for seq in range(slots))
         at_once(self._writer.exchange(Request(self._term, early=tuple(early), originals=originals)))
 

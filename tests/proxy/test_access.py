@@ -118,24 +118,24 @@ def test_a_gateway_holds_a_secret_that_opens_no_other_room(
 
 @pytest.mark.parametrize("role", ["audio", "operate"])
 def test_a_listener_who_resumes_in_the_next_meeting_gets_a_gap_for_the_rest_of_the_last(role: Role) -> None:
-    async def story() -> list[Event]:
+    async def story() -> tuple[str, list[Event]]:
         room = ScriptedRoom(now=time.time() + 10)
         room.begin("1")
         room.advance(20)
         room.end("1")
         room.now += 10
         opened_at = room.now - 1
-        room.begin("2")
+        room.begin(later := room.id_for(2))
         room.advance(4)
         room.close()
         async with venue(room, SECRET, lab_opens_at=opened_at) as access, aiohttp.ClientSession(access.url) as session:
             socket = await session.ws_connect(f"/v1/rooms/aspen/live?from=1:8&saved=1:8&token={token(role)}")
-            return [from_message(it.data) async for it in socket]
+            return later, [from_message(it.data) async for it in socket]
 
-    got = asyncio.run(story())
+    later, got = asyncio.run(story())
     gap = Gap("aspen", "1", 8, 19, "expired", withheld=True)
     assert [it for it in got if stream_of(it) == "1"] == [gap, End("aspen", "1", 19)]
-    assert [(it.stream, it.seq) for it in got if isinstance(it, Frame)] == [("2", seq) for seq in range(4)]
+    assert [(it.stream, it.seq) for it in got if isinstance(it, Frame)] == [(later, seq) for seq in range(4)]
 
 
 def test_only_an_archivist_hears_what_was_said_before_their_token_and_each_listener_is_logged(tmp_path: Path) -> None:
@@ -146,7 +146,7 @@ def test_only_an_archivist_hears_what_was_said_before_their_token_and_each_liste
 
     async def story() -> None:
         room = ScriptedRoom(now=time.time() - 30)
-        room.begin("1")
+        room.begin(room.id_for(1))
         room.advance(4)
         room.now += 60
         room.advance(2)

@@ -26,9 +26,9 @@ def test_the_others_sound_beside_an_erased_talkers_deleted_stream_is_in_doubt(
         meeting = await venue.open()
         for streams in (["700"], ["701", "702"], ["703"]):
             await venue.speak(*streams)
+        venue.gateway_answers = deleted == "before the order"
         await venue.switch("close")
         if deleted == "while the order waits":
-            venue.gateway_answers = False
             assert await venue.erase(meeting, "701") == 503
         await venue.archive.delete(ROOM, 0, math.inf, venue.id_of("701"))
         venue.gateway_answers = True

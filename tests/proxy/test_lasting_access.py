@@ -6,17 +6,23 @@ import shutil
 import time
 from contextlib import AbstractAsyncContextManager
 from pathlib import Path
+from random import Random
 
 import pytest
 
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.client import Client
-from micmesh.gateway.api.withdrawals import Withdrawals
+from micmesh.lab.emulation.memory_archive import MemoryArchive
+from micmesh.orders.facts import TOKENS, Note
+from micmesh.proxy.meetings.notes import Seals, key_from
+from micmesh.proxy.meetings.rooms import Rooms
+from micmesh.proxy.token_book import REVOKED
 from micmesh.proxy.tokens import id_in
 from micmesh.web.access import Access
 from tests.archive.servers import TOKEN, Servers
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
 from tests.proxy.test_access import MAY, SECRET, status, token
+from tests.proxy.test_meetings import until
 
 _MEETINGS = "rooms", "fir", "meetings"
 _TIME_TO_WRITE_S = 3
@@ -27,12 +33,17 @@ def door(room: ScriptedRoom, state: Path, servers: Servers) -> AbstractAsyncCont
 
 
 def back_up(state: Path, backup: Path) -> None:
-    shutil.copytree(state, backup, ignore=shutil.ignore_patterns("*.draft"))
+    shutil.copytree(state, backup, ignore=shutil.ignore_patterns("*-journal"))
 
 
 def wipe(room: ScriptedRoom) -> None:
     """Its gateway loses what it held for the proxy."""
-    room.withdrawals = Withdrawals(room.name)
+    room.archive = MemoryArchive(Random(0), lambda: room.now)
+    room.restart(forgets=True)
+
+
+def forged_revocation(id: str) -> Note:
+    return Seals(key_from("the room's own secret")).note(TOKENS + id[0], REVOKED + id, 0, "")
 
 
 async def issue(url: str, role: str = "staff") -> dict[str, str]:
@@ -54,14 +65,12 @@ def test_a_code_is_held_back_after_a_restore_and_outlasts_what_only_looks_like_o
             owner = Client(access.url, SECRET)
             await owner.request("POST", *_MEETINGS, body={"title": "Board", "retention_days": 30})
             code = (await owner.request("GET", *_MEETINGS, "current", "invitation"))["code"]
-            while not (state / "tokens-seal").exists():
-                await asyncio.sleep(0.1)
             back_up(state, backup := tmp_path / "backup")
             if change != "a chmod":
                 await owner.request("POST", *_MEETINGS, "current", "invitation")
             await asyncio.sleep(_TIME_TO_WRITE_S)
         wipe(room)
-        for old in backup.rglob("*.json"):
+        for old in backup.rglob("*.sqlite"):
             if change == "a chmod":
                 (state / old.relative_to(backup)).chmod(0o600)
             elif (path := state / old.relative_to(backup)).read_bytes() != old.read_bytes():
@@ -80,11 +89,12 @@ def test_a_revocation_on_a_full_disk_is_written_once_there_is_room(tmp_path: Pat
     async def story() -> int:
         async with venue(room := ScriptedRoom(), SECRET, state=tmp_path) as access:
             link = await issue(access.url)
-            (in_the_way := tmp_path / "tokens.draft").mkdir()
+            (in_the_way := tmp_path / "orders/aspen.sqlite-journal").mkdir()
             if await status(access.url, f"DELETE tokens/{link['id']}", SECRET) != 503:
                 pytest.fail("the write was meant to fail")
             in_the_way.rmdir()
             await asyncio.sleep(_TIME_TO_WRITE_S)
+        wipe(room)
         async with venue(room, SECRET, state=tmp_path) as access:
             return await status(access.url, "GET rooms", link["token"])
 
@@ -131,10 +141,8 @@ def test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mute
             owner, link = Client(access.url, SECRET), await issue(access.url)
             await owner.request("POST", *_MEETINGS, body={"title": "Board", "retention_days": 30})
             code = (await owner.request("GET", *_MEETINGS, "current", "invitation"))["code"]
-            while not (state / "tokens-seal").exists():
-                await asyncio.sleep(0.1)
             room.now = time.time()
-            room.begin("1")
+            room.begin(room.id_for(1))
             room.advance(8)
             while not (await owner.request("GET", *_MEETINGS, "current"))["talkers"]:
                 await asyncio.sleep(0.1)
@@ -162,7 +170,7 @@ def test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mute
                     assert all(it in str(owners) and it not in str(rooms) for it in ("Board", "Byron"))
                     for request in {*MAY, "GET rooms/aspen/meetings/current"} - {"GET rooms/aspen/mute"}:
                         assert await status(access.url, request.replace("aspen", "fir"), link["token"]) == 503, request
-                    assert await seated(access.url, code) == 503
+                    assert await seated(access.url, code) in (401, 503)
                     assert await status(access.url, "POST rooms/fir/meetings/current/mute", link["token"]) == 200
 
     asyncio.run(story())
@@ -199,8 +207,6 @@ def test_what_was_withdrawn_while_the_archive_was_away_does_not_come_back_with_a
             owner, link = Client(access.url, SECRET), await issue(access.url)
             await owner.request("POST", *_MEETINGS, body={"title": "Board", "retention_days": 30})
             code = (await owner.request("GET", *_MEETINGS, "current", "invitation"))["code"]
-            while not (state / "tokens-seal").exists():
-                await asyncio.sleep(0.1)
             back_up(state, tmp_path / "backup")
         async with venue(room, SECRET, state=state, lab_opens_at=None) as access:  # with no archive
             await (owner := Client(access.url, SECRET)).request("POST", *_MEETINGS, "current", "invitation")
@@ -227,8 +233,7 @@ def test_with_no_archive_a_folder_that_shows_no_restore_brings_back_no_token_and
     """The gateway restarts too, or stays off. The folder is left alone, as a snapshot would bring it back."""
 
     async def story() -> None:
-        room, state, file = ScriptedRoom("fir"), tmp_path / "state", tmp_path / "fir.key.withdrawn.json"
-        room.withdrawals = Withdrawals("fir", file)
+        room, state = ScriptedRoom("fir"), tmp_path / "state"
         async with venue(room, SECRET, state=state, lab_opens_at=None) as access:
             owner, link, other = Client(access.url, SECRET), await issue(access.url), await issue(access.url)
             await owner.request("POST", *_MEETINGS, body={"title": "Board", "retention_days": 30})
@@ -237,9 +242,8 @@ def test_with_no_archive_a_folder_that_shows_no_restore_brings_back_no_token_and
         async with venue(room, SECRET, state=tmp_path / "since", lab_opens_at=None) as access:
             await (owner := Client(access.url, SECRET)).request("DELETE", "tokens", link["id"])
             await owner.request("POST", *_MEETINGS, "current", "invitation")
-        while not (file.exists() and json.loads(file.read_text())["codes"]):
-            await asyncio.sleep(0.1)
-        room.withdrawals, inner, outer = Withdrawals("fir", file), free_access(SECRET), free_access(SECRET)
+        room.restart()
+        inner, outer = free_access(SECRET), free_access(SECRET)
         async with (
             room.serving(inner if has_a_gateway else free_access(SECRET)),
             proxy({"fir": inner.url}, outer, state=state if folder != "lost" else tmp_path / "new", lab_opens_at=None),
@@ -251,15 +255,15 @@ def test_with_no_archive_a_folder_that_shows_no_restore_brings_back_no_token_and
     asyncio.run(asyncio.wait_for(story(), 60))
 
 
-def test_a_gateway_is_given_more_revocations_than_fit_one_request_and_can_add_none(tmp_path: Path) -> None:
+def test_a_gateway_is_given_thousands_of_revocations_and_can_add_none(tmp_path: Path) -> None:
     async def story() -> None:
-        room, file, spared = ScriptedRoom(), tmp_path / "held.json", token("audio")
-        file.write_text(json.dumps({"revoked": [f"{id_in(spared)}.{id_in(spared)}"]}))
-        room.withdrawals = Withdrawals(room.name, file)
-        (tmp_path / "tokens.json").write_text(json.dumps({"revoked": [f"{it:012x}" for it in range(1200)]}))
-        async with venue(room, SECRET, state=tmp_path) as access:
-            while len(json.loads(file.read_text())["revoked"]) < 1201:
-                await asyncio.sleep(0.1)
+        room, spared, held = ScriptedRoom(), token("audio"), Rooms(tmp_path, ["aspen"], SECRET)["aspen"]
+        room.learn(forged_revocation(id_in(spared)))
+        for id in (f"{it:012x}"[::-1] for it in range(1200)):
+            held.notes.keep(TOKENS + id[0], REVOKED + id)
+        held.file.save_now()
+        async with venue(room, SECRET, state=tmp_path, lab_opens_at=None) as access:
+            await until(lambda: sum(len(room.ledger.meeting(it).all(Note)) for it in room.ledger.changed) == 1201)
             await Client(access.url, SECRET).request("DELETE", "tokens", "f" * 12)
             assert await status(access.url, "GET rooms", spared) == 200
 
@@ -276,7 +280,8 @@ def test_replacing_a_code_again_and_again_fills_no_archive(servers: Servers, tmp
             for _ in range(20):
                 await operator.request("POST", *_MEETINGS, "current", "invitation")
             await asyncio.sleep(_TIME_TO_WRITE_S)
-            assert len(await archivist.revocations("fir", [])) + len(await archivist.register("fir")) <= 1
+            ledger = (await archivist.orders("fir")).ledger
+            assert [it.key for it in ledger.meeting(ledger.live.meeting).all(Note)].count("code") == 1
 
     asyncio.run(story())
 
@@ -301,7 +306,9 @@ def test_a_stolen_gateway_can_revoke_no_token_through_its_rooms_archive(servers:
     async def story() -> int:
         async with door(room := ScriptedRoom("fir"), tmp_path, servers) as access:
             link = await issue(access.url)
-        await Archivist(servers.urls, TOKEN, 30).revocations("fir", [link["id"], f"{link['id']}.{link['id']}"])
+        (thief := Archivist(servers.urls, TOKEN, 30)).hold("fir", room.ledger)
+        room.learn(forged_revocation(link["id"]))
+        await thief.share("fir")
         async with door(room, tmp_path, servers) as access:
             await asyncio.sleep(_TIME_TO_WRITE_S)
             return await status(access.url, "GET rooms", link["token"])

@@ -340,21 +340,6 @@ def test_sound_that_was_in_doubt_and_is_kept_is_not_withheld_by_the_standby(arch
     asyncio.run(story())
 
 
-def test_a_client_is_told_why_it_must_wait_for_a_gateway_that_hears_no_node_and_is_served_once_that_leads() -> None:
-    async def story() -> None:
-        room = live_room()
-        room.recent.opened_at = None
-        async with venue(room, lab_opens_at=None) as access, aiohttp.ClientSession(access.url) as session:
-            await opening(client := Client(access.url))
-            await client.request("POST", *CURRENT, "close")
-            refusal = await session.get("/v1/rooms/aspen/live")
-            assert refusal.status == 503 and "hear its nodes" in await refusal.text()
-            room.recent.open(time.time())
-            await (await session.ws_connect("/v1/rooms/aspen/live")).close()
-
-    asyncio.run(story())
-
-
 def test_a_rooms_status_is_not_well_while_a_node_has_not_confirmed_a_mute() -> None:
     async def story() -> None:
         (room := live_room()).deaf_nodes = {4}

@@ -88,8 +88,8 @@ def test_what_is_stored_early_after_a_stop_is_erased_though_it_is_never_saved(
         await asyncio.sleep(2)
         venue.room.now = venue.clock("gateway")
         venue.room.store_early(venue.id_of("702"), 8)
-        assert venue.on_disk == {"701", "702"}
         await asyncio.sleep(10)
+        venue.room.store()
         assert venue.on_disk == {"701"} and "701" in venue.whole
 
     venue.play(story)
@@ -194,19 +194,35 @@ def test_no_caption_of_a_missed_mute_is_shown_while_the_archive_is_away(venue: V
     assert b"for the minutes" in shown and b"between ourselves" not in shown
 
 
-def test_a_mute_that_comes_just_after_its_end_hides_nothing_that_was_said_since(venue: VirtualVenue) -> None:
+def test_a_mute_that_comes_just_after_its_end_destroys_nothing_that_was_said_since(venue: VirtualVenue) -> None:
     async def story() -> set[str]:
         await venue.start_the_proxy()
-        await venue.open()
-        venue.request_s = 2
+        meeting, venue.request_s = await venue.open(), 2
         muting = asyncio.create_task(venue.switch("mute"))
         await asyncio.sleep(0.5)
         unmuting = asyncio.create_task(venue.switch("unmute"))
         await say_a_word(venue, "702")
         await asyncio.gather(muting, unmuting)
+        venue.request_s = 0.002
+        await asyncio.sleep(5)
+        venue.room.store()
+        if venue.doubts(meeting):
+            await venue.settle(meeting, erase=False)
         return venue.served
 
     assert venue.play(story) == venue.whole == {"702"}
+
+
+def test_an_unmute_that_has_had_to_wait_does_not_undo_a_later_mute(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await begin(venue)
+        venue.request_s = 0.6
+        unmuting = asyncio.create_task(venue.switch("unmute"))
+        await asyncio.sleep(0.1)
+        await asyncio.gather(venue.switch("mute"), unmuting)
+        assert venue.orders.current.state == "muted" and venue.room.listening.state.stop
+
+    venue.play(story)
 
 
 def test_a_mute_that_was_slow_on_its_way_is_withheld_by_the_time_that_it_is_answered(venue: VirtualVenue) -> None:

@@ -87,7 +87,7 @@ def test_a_meeting_that_was_open_in_the_backup_is_deleted_alone(servers: Servers
     asyncio.run(asyncio.wait_for(story(), 90))
 
 
-@pytest.mark.parametrize("known_to", ["the archive", "nobody"])
+@pytest.mark.parametrize("known_to", ["the archive", "the gateway"])
 @pytest.mark.parametrize("closed_s_ago", [3600 * 24, 50], ids=["yesterday", "just now"])
 def test_a_meeting_that_was_open_in_the_backup_opens_no_later_one_to_an_audio_token(
     servers: Servers, tmp_path: Path, closed_s_ago: float, known_to: str
@@ -103,10 +103,9 @@ def test_a_meeting_that_was_open_in_the_backup_opens_no_later_one_to_an_audio_to
         if known_to == "the archive":
             (archivist := Archivist(servers.urls, TOKEN, 30)).hold("fir", staff.ledger)
             await archivist.share("fir")
-        room.restart(forgets=True)
         room.close()
         return await replayed_to_a_desk(
-            room, tmp_path, servers.urls if known_to != "nobody" else ["nats://127.0.0.1:1"]
+            room, tmp_path, servers.urls if known_to != "the gateway" else ["nats://127.0.0.1:1"]
         )
 
     assert not asyncio.run(asyncio.wait_for(story(), 90))

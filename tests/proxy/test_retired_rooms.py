@@ -34,7 +34,7 @@ def test_a_talkers_erasure_does_not_end_the_proxy_when_its_room_is_retired(is_sa
         await venue.switch("close")
         await asyncio.sleep(2)
         venue.gateway_answers = False
-        assert await venue.erase(meeting, "1") == 503
+        assert await venue.erase(meeting, "1") == (200 if is_saved else 503)
         await retire_the_room(venue)
         await asyncio.sleep(310)
         assert venue.on_disk == ({"2-a"} if is_saved else {"1-a", "2-a"})

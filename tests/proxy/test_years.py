@@ -21,6 +21,7 @@ def test_each_seconds_work_does_not_grow_with_the_meetings_that_are_over(tmp_pat
         async def story() -> int:
             await venue.start_the_proxy()
             await venue.open()
+            await asyncio.sleep(20)  # it looks at each once after its start
             with cProfile.Profile() as profile:
                 await asyncio.sleep(10)
             return sum(it.callcount for it in profile.getstats())

@@ -28,13 +28,14 @@ from micmesh.orders.facts import (
 )
 from micmesh.orders.ledger import DRIFT, Ledger
 from micmesh.orders.spans import Moment, Moments
-from micmesh.orders.takes import UNORDERED, label_of, take_for, take_of, term_of_take
+from micmesh.orders.takes import UNLABELLED, UNORDERED, label_of, take_for, take_of, term_of_take
 from micmesh.orders.talkers import number_for
 from micmesh.orders.verdict import FRAME_S, SLIVER_S, Verdicts
 
 SHOWN_FOR_S = 4.0  # a page may say "Listening" for so long after its proxy last vouched for the order
 _READ_EVERY_S = 15.0  # its clock, for the floors of orders that it may never hear of
 _CLOSE_S = 0.1  # two places that are nearer are one
+_MOST_SPANS = 256  # more than an announcement can name
 
 
 class Span(NamedTuple):
@@ -111,8 +112,7 @@ class Recorder:
         """Backwards from the latest, since each must end before the next begins."""
         spans = list[Span]()
         for listen in reversed(self._ledger.ranked):
-            stops = self._ledger.meeting(listen.meeting).enders(listen)
-            if spans and any(self._ledger.age_s(it) > self._horizon_s for it in stops):
+            if spans and (len(spans) == _MOST_SPANS or self._is_long_over(listen)):
                 break
             start, stop = self._start(listen, now), self._cut(listen, now)
             if spans and start > spans[-1].start and not self._was_obeyed(listen):
@@ -128,6 +128,12 @@ class Recorder:
                     break
             spans.append(Span(listen, min(start, stop), stop))
         return spans[::-1]
+
+    def _is_long_over(self, listen: Listen) -> bool:
+        """Or is from before the upgrade, when ages may not have been counted."""
+        meeting = self._ledger.meeting(listen.meeting)
+        is_old = bool(meeting.closes) and any(it.take == UNLABELLED for it in meeting.all(Placement))
+        return is_old or any(self._ledger.age_s(it) > self._horizon_s for it in meeting.enders(listen))
 
     def _was_obeyed(self, listen: Listen) -> bool:
         return any(it.listen == listen.label for it in self._ledger.meeting(listen.meeting).all(Placement))

@@ -20,9 +20,7 @@ class TokenBook:
     def __init__(self, meetings: Meetings) -> None:
         self._meetings = meetings
         self._revoked: set[str] = set()
-        self._issued: dict[
-            str, Grant
-        ] = {}  # through the API; `micmesh token` needs no proxy, so its tokens are not listed
+        self._issued: dict[str, Grant] = {}  # through the API, since `micmesh token` needs no proxy
         self._notes: dict[str, set[Note]] = {it: set() for it in _DOCUMENTS}
         self._read_at = dict.fromkeys(meetings.rooms, 0)  # the version of each ledger
         self._started_at_s = time.monotonic()
@@ -30,16 +28,16 @@ class TokenBook:
 
     def __contains__(self, id: object) -> bool:
         """Whether that token is revoked."""
+        self._spread()
         return id in self._revoked
 
     @property
     def current(self) -> list[Grant]:
-        good = (it for it in self._issued.values() if it.expires_at > time.time() and not it.is_among(self))
+        good = (it for it in [*self._issued.values()] if it.expires_at > time.time() and not it.is_among(self))
         return sorted(good, key=lambda it: it.issued_at)
 
     def may_be_revoked(self, grant: Grant) -> bool:
         """In a time that the folder, which may be old, does not know of. A token made since the start is not."""
-        self._spread()
         age_s, up_s = time.time() - grant.issued_at, time.monotonic() - self._started_at_s
         return not (-_DATED_WITHIN_S < age_s <= up_s or self._meetings.is_checked)
 

@@ -92,14 +92,20 @@ class MeetingApi:
         return self.find(request)
 
     async def switch(self, request: web.Request, action: str) -> MeetingView:
-        """A stop waits for nothing. It is given again unless the nodes bear out that they are stopped."""
+        """An order that changes the state waits for nothing, so that orders keep their sequence.
+
+        A stop is given again unless the nodes bear out that they are stopped.
+        """
         room, liaison, _ = self._meetings.of(request.match_info["room"])
-        is_urgent = action != "unmute" and (current := room.current) is not None and current.state == "open"
-        meeting = self.find(request) if is_urgent else await self.find_afresh(request)
+        is_a_change = (current := room.current) is not None and (current.state == "muted") == (action == "unmute")
+        meeting = self.find(request) if is_a_change else await self.find_afresh(request)
+        is_overtaken = not is_a_change and any(
+            map(room.giver.has_given, meeting.facts.enders(meeting.facts.listens[-1]))
+        )
         if meeting.state == "closed" and action != "close":
             raise RefusalError(409, f"the meeting {meeting.title!r} has ended; open a new one")
         if action == "unmute":
-            if meeting.state == "muted" or not room.seals.is_genuine(meeting.facts.listens[-1]):
+            if (meeting.state == "muted" and not is_overtaken) or not room.seals.is_genuine(meeting.facts.listens[-1]):
                 liaison.require_room_to_listen()
                 room.giver.unmute(meeting.facts)
         elif meeting.state == "open" or (meeting.state == "muted" and (action == "close" or not liaison.report)):

@@ -109,6 +109,7 @@ class Custodian:
             self.is_tried = True
             self.room.follow()
         self._shared_at, self._liaison.has_read_the_archive = max(self._shared_at, version), True
+        self.room.file.may_be_old = False
 
     async def carry_out(self, id: str) -> None:
         """Searches for the meeting's erased talkers, and shares the result. Raises InputError."""
@@ -117,7 +118,7 @@ class Custodian:
                 await self.share()
             for forget in self._unsearched(id):
                 await self._require_saved(id, forget)
-                await search.search(self.room, self.room.ledger.meeting(id), forget, self._reader)
+                await search.search(self.room, self.room.ledger.meeting(id), forget, self._reader, self._archive)
                 self.room.follow()
                 await self._liaison.catch_up()
                 await self.share()

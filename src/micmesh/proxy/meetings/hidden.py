@@ -5,7 +5,8 @@ from typing import NamedTuple
 
 from micmesh.events import plan_id_of
 from micmesh.orders.facts import Forget
-from micmesh.orders.verdict import SLIVER_S, Cover, Piece, Take, touched_by
+from micmesh.orders.verdict import Cover, Piece, Take, touched_by
+from micmesh.proxy.meetings.liaison import CUT_AFTER_S
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.view import MeetingView
 
@@ -36,7 +37,7 @@ def _counts(room: Room, take: Take, piece: Piece, cover: Cover, newest_term: int
     """A line is withdrawn for good. So a stop counts only if its gateway seems to have missed it."""
     if cover.verdict.kind != "stopped":
         return True
-    is_recent = any(it.id == cover.cause and room.ledger.age_s(it) < SLIVER_S for it in piece.meeting.orders)
+    is_recent = any(it.id == cover.cause and room.ledger.age_s(it) < CUT_AFTER_S for it in piece.meeting.orders)
     is_placed = cover.places.spans[0][0] > -math.inf
     return is_placed and not is_recent and (piece.term == newest_term or bool(take.left_of(cover)))
 

@@ -26,7 +26,7 @@ CONFIRM_WITHIN_S = 0.7  # after that, the answer to a mute names the nodes that 
 _CONFIRM_EVERY_S = 0.04
 _TELL_EVERY_S = 1.0
 _TELL_AGAIN_S = 0.25
-_CUT_AFTER_S = 0.4  # a gateway that has not taken a stop by then may have missed it
+CUT_AFTER_S = 0.4  # a gateway that has not taken a stop by then may have missed it
 _ROUNDS = 8  # of one telling
 _CHECK_WITHIN_S = 30.0  # after that, an open meeting goes on without the archive's word
 _SAVED_WITHIN_S = 5.0
@@ -102,7 +102,8 @@ class Liaison:
 
     def knows_the_code(self, meeting: MeetingView) -> bool:
         """One from the folder may have been replaced, for all but the room's gateways know."""
-        return meeting.code != self._first_code or (self.has_heard and self.is_tried)
+        is_checked = self.has_heard and self.is_tried and not self.room.file.may_be_old
+        return meeting.code != self._first_code or is_checked
 
     def awaits_the_nodes(self, meeting: MeetingView) -> bool:
         """Whether a microphone may still be on, though the meeting was stopped more than a moment ago."""
@@ -166,7 +167,7 @@ class Liaison:
         gateway, name, wanted_at = self._each[at], self.room.name, self.room.ledger.version
         is_urgent = gateway is self._leader and gateway.told_at < self.room.hiding_at > 0
         cut: Callable[[], None] = partial(self._gateways.cut_clients, name) if is_urgent else lambda: None
-        cutting = asyncio.get_running_loop().call_later(_CUT_AFTER_S, cut)
+        cutting = asyncio.get_running_loop().call_later(CUT_AFTER_S, cut)
         try:
             for _ in range(_ROUNDS):
                 vouched = self._vouched(gateway)

@@ -5,7 +5,6 @@ import time
 from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
-from micmesh.devices.ledger_file import LedgerFile
 from micmesh.events import plan_id_of
 from micmesh.orders import doubts
 from micmesh.orders.facts import ROOM, Delete, Erase, Forget, Link, Release, Stop, Suspect, Why, Withhold
@@ -15,6 +14,7 @@ from micmesh.orders.talkers import Talker, renumbered
 from micmesh.orders.verdict import Verdicts
 from micmesh.outputs.desk import CHANNELS
 from micmesh.proxy.meetings.notes import Notes, Seals
+from micmesh.proxy.meetings.room_file import RoomFile
 from micmesh.proxy.meetings.view import CHANNEL, CODE, DAY_S, TITLE, MeetingView
 from micmesh.web.access import RefusalError
 
@@ -26,7 +26,7 @@ class Room:
         """Raises InputError if the file is damaged."""
         self.name, self.seals, self.notes = name, seals, Notes(seals)
         self.ledger = self.notes.ledger = Ledger(lambda: time.monotonic(), self.notes.accepts)
-        self.file = LedgerFile(path, self.ledger)
+        self.file = RoomFile(path, self.ledger)
         self.verdicts = Verdicts(self.ledger)
         self.giver = Giver(self.ledger, secrets.token_hex(4), lambda: time.time(), seals.sealed)
         self.on_erasing: Callable[[], None] = lambda: None
@@ -38,6 +38,8 @@ class Room:
         self._counts: dict[str, tuple[int, int]] = {}  # by meeting, of those two kinds of fact
         self._followed_at = 0
         self.giver.recall()
+        if self.file.is_a_copy and self.current:  # every holder that knew its code to be withdrawn may be gone
+            self.replace_code(self.current.id)
         self.follow()
 
     def follow(self) -> None:

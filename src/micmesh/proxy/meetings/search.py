@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from micmesh.archive.moments import AFTER_S, BEFORE_S, Speech, is_nameless
 from micmesh.archive.spans import Span
+from micmesh.archive.stores import Servers
 from micmesh.events import plan_id_of
 from micmesh.orders import talkers
 from micmesh.orders.facts import Erase, Fact, Forget, Link, Release, Suspect, Voice, Withhold
@@ -36,7 +37,7 @@ def unsearched(room: Room, meeting: Meeting, forget: Forget) -> list[Unsearched]
     return found
 
 
-async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveReader) -> None:
+async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveReader, archive: Servers) -> None:
     """Whatever the archive lacks is taken for their speech, so saving must have caught up. Raises InputError."""
     families = defaultdict[int, list[Unsearched]](list)
     for part in unsearched(room, meeting, forget):
@@ -48,12 +49,13 @@ async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveRe
         span = Span(places[0][0], places[-1][1] + FRAME_S)
         found = await reader.speech(room.name, meeting.id, span, streams, family) if streams else Speech([], [], 0, 0)
         speeches[family] = found
+    deleted = await _deleted_by_hand(room, meeting, forget, archive)
     meeting, spoken = room.ledger.meeting(meeting.id), _spoken_before(room, meeting, forget)
     for family, speech in speeches.items():
         spoken[family] |= speech.spoken
     for family, parts in families.items():
         elsewhere = Moments(span for other, its in spoken.items() if other != family for span in its)
-        elsewhere |= _deleted_by_hand(meeting, forget)
+        elsewhere |= deleted
         for part in parts:
             room.ledger.add(*_facts(room, forget, part, spoken[family], Moments(speeches[family].moments), elsewhere))
     suspect(room, meeting.id, forget, [it for speech in speeches.values() for it in speech.linked])
@@ -115,7 +117,12 @@ def _spoken_before(room: Room, meeting: Meeting, forget: Forget) -> defaultdict[
     return spoken
 
 
-def _deleted_by_hand(meeting: Meeting, forget: Forget) -> Moments:
+async def _deleted_by_hand(room: Room, meeting: Meeting, forget: Forget, archive: Servers) -> Moments:
     """Where an archivist has deleted the talker's own stream, which alone shows when they spoke."""
-    theirs = (it for it in meeting.all(Erase) if plan_id_of(it.only) in forget.plans and not it.only.endswith("*"))
-    return Moments((start - BEFORE_S, stop + AFTER_S) for it in theirs for start, stop in it.spans)
+    found = Moments()
+    for erase in (it for it in meeting.all(Erase) if plan_id_of(it.only) in forget.plans and "*" not in it.only):
+        for start, stop in erase.spans:
+            if extent := (await archive.summary(room.name, stop)).streams.get(erase.only):
+                start, stop = max(start, extent.began_at), min(stop, extent.whole.reached_at + FRAME_S)
+            found |= [(start - BEFORE_S, stop + AFTER_S)]
+    return found

@@ -51,12 +51,18 @@ class Meetings:
 
     @property
     def is_checked(self) -> bool:
-        """Whether its folder, which may be any old copy, has been held against every other holder that answers."""
-        has_heard = any(it.liaison.has_heard or it.liaison.has_read_the_archive for it in self)
-        return has_heard and all(it.liaison.is_tried for it in self) and any(it.custodian.is_tried for it in self)
+        """Whether its folder has been held against the other holders. A backup needs the archive's word."""
+        has_read = any(it.liaison.has_read_the_archive for it in self)
+        has_heard = any(it.liaison.has_heard for it in self) and not any(it.room.file.may_be_old for it in self)
+        has_waited = has_read or any(it.custodian.is_tried for it in self) or not self._is_starting
+        return (has_read or has_heard) and has_waited and all(it.liaison.is_tried for it in self)
+
+    @property
+    def _is_starting(self) -> bool:
+        return time.monotonic() < self._started_at_s + _READ_WITHIN_S
 
     async def await_first_reading(self) -> None:
-        while time.monotonic() < self._started_at_s + _READ_WITHIN_S and not self.is_checked:
+        while self._is_starting and not self.is_checked:
             await asyncio.sleep(_POLL_S)
 
     async def brief(self, room: str) -> bool:
