@@ -54,7 +54,8 @@ class _Gateways(Gateways):
         if not (gateway := self._room.gateway_on(url.host)):
             raise aiohttp.ClientConnectionError
         answer = await gateway.api.ask(method, url, data)
-        self._room.pass_on_the_orders()
+        if url.name == "orders":
+            self._room.pass_on_the_orders()
         return answer
 
 
