@@ -7,7 +7,7 @@ from itertools import product
 from random import Random
 
 from tests.life.machines import DAY_S, EVERY, HOUR_S, MACHINES, YEAR_S
-from tests.life.proxy import Backup, Proxy
+from tests.life.proxy import LOST, Backup, Proxy
 from tests.life.venue import Venue
 
 _SPANS_S = HOUR_S, DAY_S, YEAR_S
@@ -20,9 +20,15 @@ class Faults:
         self._venue, self._machines, self._random, self._tell = venue, venue.machines, random, tell
         self._remedies: dict[str, Callable[[], Awaitable[None]]] = {}  # by fault in force
         self._has_wiped = False
-        kinds = [self._set_a_clock, self._restore, self._lose_the_folder, self._restart_the_proxy, self._switch_a_node]
-        kinds += [self._silence, self._wipe, self._fill, self._replace_the_gateway, self._cut, self._cut_the_power]
-        kinds += [self._split, self._split, self._isolate] * self._machines.is_redundant
+        kinds = [
+            self._set_a_clock,
+            self._restore,
+            self._lose_the_folder,
+            self._restart_the_proxy,
+            self.switch_a_node_off,
+        ]
+        kinds += [self._silence, self._wipe, self._fill, self._replace_the_gateway, self._cut, self.cut_the_power]
+        kinds += [self.split, self.split, self._isolate] * self._machines.is_redundant
         self._kinds = [
             it for it in (*kinds, self._set_a_clock, self._restore, self._cut) if random.random() < 0.6
         ] or kinds
@@ -30,20 +36,20 @@ class Faults:
     async def begin(self) -> None:
         if self._random.random() < 0.2:
             self._set_a_date()
-        await self._switch_on()
+        await self.switch_on()
 
     async def strike(self) -> None:
         await self._random.choice(self._kinds)()
 
     async def heal_one(self) -> None:
         if self._remedies:
-            await self._heal(self._random.choice(list(self._remedies)))
+            await self.heal(self._random.choice(list(self._remedies)))
 
     async def heal_all(self) -> None:
         while self._remedies:
-            await self._heal(next(iter(self._remedies)))
+            await self.heal(next(iter(self._remedies)))
 
-    async def _heal(self, fault: str) -> None:
+    async def heal(self, fault: str) -> None:
         self._tell(f"over: {fault}")
         await self._remedies.pop(fault)()
 
@@ -58,10 +64,13 @@ class Faults:
     def _set_a_date(self) -> str:
         stations = *self._machines.proxies, *self._machines.gateways
         machine = EVERY if self._machines.is_one else self._random.choice([*MACHINES, *stations, EVERY, EVERY])
-        self._machines.wrong = machine, self._random.choice(_SPANS_S) * self._random.choice((-1, 1))
-        self._note("a wrong date", partial(setattr, self._machines, "wrong", ("", 0.0)))
-        self._tell(f"      of {machine}, by {self._machines.wrong[1]:+} s")
+        self.misdate(machine, self._random.choice(_SPANS_S) * self._random.choice((-1, 1)))
         return machine
+
+    def misdate(self, machine: str, by_s: float) -> None:
+        self._machines.wrong = machine, by_s
+        self._note("a wrong date", partial(setattr, self._machines, "wrong", ("", 0.0)))
+        self._tell(f"      of {machine}, by {by_s:+} s")
 
     async def _set_a_clock(self) -> None:
         """It steps, or the machine boots with it."""
@@ -69,11 +78,11 @@ class Faults:
         if self._random.random() < 0.3:
             return
         if machine == EVERY:
-            await self._cut_the_power()
+            await self.cut_the_power()
         elif machine in self._machines.proxies:
             await self._restart_the_proxy(self._venue.proxies[self._machines.proxies.index(machine)])
         elif machine in self._machines.gateways:
-            await self._random.choice((self._replace_the_gateway, self._cut_the_power))()
+            await self._random.choice((self._replace_the_gateway, self.cut_the_power))()
 
     def _a_proxy(self) -> Proxy:
         return self._random.choice(self._venue.proxies) if self._machines.is_redundant else self._venue.proxy
@@ -85,26 +94,26 @@ class Faults:
 
     async def _lose_the_folder(self) -> None:
         self._tell(f"FAULT the folder of the {(proxy := self._a_proxy()).name} is lost")
-        await self._start_with(proxy, Backup(0, {}, frozenset()))
+        await self._start_with(proxy, LOST)
 
     async def _start_with(self, proxy: Proxy, backup: Backup) -> None:
         await self._venue.restore(proxy, backup)
-        await self._random.choice((proxy.start, partial(self._restart_the_proxy, proxy), self._cut_the_power))()
+        await self._random.choice((proxy.start, partial(self._restart_the_proxy, proxy), self.cut_the_power))()
 
     async def _restart_the_proxy(self, proxy: Proxy | None = None) -> None:
         await (proxy := proxy or self._a_proxy()).stop()
         self._note(fault := f"the {proxy.name} is down", proxy.start)
         if self._random.random() < 0.6:
-            await self._heal(fault)
+            await self.heal(fault)
 
     async def _replace_the_gateway(self) -> None:
         room = self._venue.room
         await room.take_a_gateway_away(wipes=self._random.random() < 0.6)
         self._note("the gateway is gone", room.start_the_gateways)
         if self._random.random() < 0.7:
-            await self._heal("the gateway is gone")
+            await self.heal("the gateway is gone")
 
-    async def _switch_a_node(self) -> None:
+    async def switch_a_node_off(self) -> None:
         self._venue.room.nodes.has_one_off = True
         self._note("a node is off", partial(setattr, self._venue.room.nodes, "has_one_off", False))
 
@@ -133,14 +142,14 @@ class Faults:
             self._note(f"{server.name} is full", partial(server.fill, False))
 
     async def _cut(self) -> None:
-        self._unplug(self._random.sample(self._cables, self._random.choice((1, 2))))
+        self.unplug(self._random.sample(self._cables, self._random.choice((1, 2))))
 
     async def _isolate(self) -> None:
         """One machine loses all its cables. A gateway keeps its radio."""
         machine = self._random.choice([*self._machines.proxies, *self._machines.gateways])
-        self._unplug([it for it in self._cables if machine in it])
+        self.unplug([it for it in self._cables if machine in it])
 
-    async def _split(self) -> None:
+    async def split(self) -> None:
         if self._venue.room.standby:
             self._note("the room is split", self._venue.room.rejoin)
             await self._venue.room.split()
@@ -150,14 +159,14 @@ class Faults:
         proxies, gateways = self._machines.proxies, self._machines.gateways
         return [*product(proxies, gateways), *product((*proxies, *gateways), ["archive"])]
 
-    def _unplug(self, cables: list[tuple[str, str]]) -> None:
+    def unplug(self, cables: list[tuple[str, str]]) -> None:
         for cable in cables:
             self._machines.cut.add(cable)
             self._note(f"the {cable[0]} cannot reach the {cable[1]}", partial(self._machines.cut.discard, cable))
 
-    async def _cut_the_power(self) -> None:
+    async def cut_the_power(self, off_s: float = 0) -> None:
         """Of everything, for a moment or for so long that meetings truly expire."""
-        venue, off_s = self._venue, self._random.choice((5, 5, 20, *_SPANS_S))
+        venue, off_s = self._venue, off_s or self._random.choice((5, 5, 20, *_SPANS_S))
         self._tell(f"FAULT the power is off for {off_s} s")
         for proxy in venue.proxies:
             await proxy.stop()
@@ -167,9 +176,9 @@ class Faults:
         self._machines.true_s += off_s
         venue.room.nodes.boot()
         venue.ledger.cut_the_power()
-        await self._switch_on()
+        await self.switch_on()
 
-    async def _switch_on(self) -> None:
+    async def switch_on(self) -> None:
         for server in self._venue.servers:
             server.switch_on()
             self._remedies.pop(f"{server.name} is off", None)

@@ -163,10 +163,16 @@ class Gateway:
 
     async def read_everything(self) -> set[Key]:
         """What a client gets that asks for the whole history."""
-        heard, cursor = set[Key](), Cursor.resuming({"from": "", "since": "0"})
+        return await self._read(Cursor.resuming({"from": "", "since": "0"}), _READS_FOR_S)
+
+    async def read_the_present(self, seconds: float) -> set[Key]:
+        return await self._read(None, seconds)
+
+    async def _read(self, cursor: Cursor | None, seconds: float) -> set[Key]:
+        heard = set[Key]()
         with suppress(TimeoutError, DropError):
             feed = Feed(self.recent, self._archive, cursor, self.now)
-            async with asyncio.timeout(_READS_FOR_S), aclosing(feed.runs()) as runs:
+            async with asyncio.timeout(seconds), aclosing(feed.runs()) as runs:
                 async for run in runs:
                     heard.update((it.stream, it.seq) for it in run if isinstance(it, Frame))
         return heard

@@ -39,6 +39,9 @@ class Backup(NamedTuple):
     orders: frozenset[Order]
 
 
+LOST = Backup(0, {}, frozenset())
+
+
 class _Gateways(Gateways):
     def __init__(self, room: Room) -> None:
         super().__init__({ROOM: ",".join(f"http://{it}" for it in room.machines.gateways)}, None, Mock())
@@ -119,7 +122,7 @@ class Proxy:
 
     async def restore(self, backup: Backup) -> None:
         await self.stop()
-        shutil.rmtree(self._folder)
+        shutil.rmtree(self._folder, ignore_errors=True)
         (self._folder / "orders").mkdir(parents=True)
         for path, content in backup.files.items():
             path.write_bytes(content)
@@ -133,6 +136,13 @@ class Proxy:
     async def catch_up(self) -> None:
         """Most orders begin with this, which can take a second. The oracle must know when each takes effect."""
         await on(self.name, self._meetings.of(ROOM).liaison.catch_up())
+
+    @property
+    def troubles(self) -> str:
+        return "; ".join(self._meetings.of(ROOM).custodian.troubles())
+
+    def is_saving(self, meeting: str) -> bool:
+        return self._meetings.find(ROOM, meeting).is_saving
 
     def doubted(self, meeting: str, doubt: str) -> Doubt | None:
         """What a person must hear in order to settle it. The API has that in words."""

@@ -76,6 +76,11 @@ class Room:
             standby, self.standby = self.standby, None
             await side.start_a_gateway(standby=standby)
 
+    async def switch_off_the_gateways(self) -> None:
+        self.standby = None
+        for side in self.sides:
+            await side.take_the_gateway_away(wipes=False)
+
     async def split(self) -> None:
         if standby := self.standby:
             self.standby = None

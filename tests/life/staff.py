@@ -28,6 +28,7 @@ _POLL_S = 0.002
 class Operator:
     def __init__(self, venue: Venue, random: Random, tell: Callable[[str], None]) -> None:
         self.listed: dict[str, Any] = {}  # by id, as `GET /v1/meetings` last had them
+        self.status = 0  # of the last answer
         self._venue, self._ledger, self._random, self._tell = venue, venue.ledger, random, tell
         self._people: dict[int, str] = {}  # by plan id, who truly speaks
         self._merged: list[set[int]] = []  # plan ids
@@ -111,7 +112,7 @@ class Operator:
             "closed": [(0.7, self.delete)],
         }
         choices = by_state[meeting["state"]]
-        choices += [(0.4, it) for it in (self._name, self._merge, self.erase) if meeting["talkers"]]
+        choices += [(0.4, it) for it in (self.name, self._merge, self.erase) if meeting["talkers"]]
         choices = choices * (meeting["id"] in self._ledger.terms) + [(1.0, self.settle)] * bool(meeting["doubt"])
         return [(weight, partial(order, meeting)) for weight, order in choices]
 
@@ -125,6 +126,7 @@ class Operator:
     async def _order(self, what: str, method: str, path: str, body: object = None) -> int:
         self._tell(what)
         status, answer = await self._venue.proxy.ask(method, f"{_MEETINGS}{path}", body)
+        self.status = status
         self._tell(f"      {status} {answer if status >= 300 else ''}")
         return status
 
@@ -146,11 +148,12 @@ class Operator:
     def _begin_to_talk(self) -> float:
         people, seconds = self._random.sample(_PEOPLE, self._random.choice((1, 1, 2))), self._random.choice((2, 2, 5))
         self._tell(f"{' and '.join(people)} talk for {seconds} s")
-        self._venue.room.talk(seconds, [partial(self._voice, it) for it in people])
+        self._venue.room.talk(seconds, [partial(self.voice, it) for it in people])
         return seconds
 
-    def _voice(self, person: str, plan: int) -> str | None:
-        self._people[plan], taken_for = person, self._random.choice((None, None, person, person, *_PEOPLE[:2]))
+    def voice(self, person: str, plan: int, *, may_be_linked: bool = True) -> str | None:
+        self._people[plan] = person
+        taken_for = self._random.choice((None, None, person, person, *_PEOPLE[:2])) if may_be_linked else None
         lately = takewhile(lambda it: it.heard_for == self._venue.room.meeting, reversed(self._ledger.sounds.values()))
         alike = (it for it in lately if self._people[it.plan] == taken_for and it.plan != plan)
         earlier = next((it.frame.stream for it in alike), None)
@@ -192,7 +195,7 @@ class Operator:
         order = self._ledger.stop(f"{action} {meeting['id']} at {self._now_s:.2f}")
         order.is_done = await self._order(order.what, "POST", f"/{meeting['id']}/{action}") < 300
 
-    async def _name(self, meeting: Any) -> None:
+    async def name(self, meeting: Any) -> None:
         number, talker = self._random.choice([*meeting["talkers"].items()])
         name = self._people[plan_id_of(talker["streams"][0])]
         what, path = f"name talker {number} of {meeting['id']} {name}", f"/{meeting['id']}/talkers/{number}"
@@ -207,11 +210,12 @@ class Operator:
         if await self._order(what, "PATCH", path, {"same_as": int(other)}) == 200:
             self._merged.append(plans)
 
-    async def erase(self, meeting: Any) -> None:
+    async def erase(self, meeting: Any, number: str = "") -> None:
         """Of the streams that are listed, it is for those that are truly one person's, or that staff have merged."""
         if not await self._is_unchanged(meeting):
             return
-        number, talker = self._random.choice([*meeting["talkers"].items()])
+        number = number or self._random.choice([*meeting["talkers"]])
+        talker = meeting["talkers"][number]
         person = self._people[plan_id_of(talker["streams"][0])]
         plans = self._with_the_merged({it for it in _plans(talker) if self._people[it] == person}) & _plans(talker)
         order = self._ledger.erase(f"erase talker {number} of {meeting['id']}: {plans}", meeting["id"], plans)
