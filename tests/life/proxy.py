@@ -28,6 +28,7 @@ from micmesh.web.access import RefusalError
 from tests.life.disks import Key
 from tests.life.ledger import TOLD_WITHIN_S, Ledger, Order
 from tests.life.machines import HERE, ROOM, Api, end, on
+from tests.life.rivals import LedgerOfRivals
 from tests.life.room import Room
 
 _HOP_S = 0.002
@@ -94,7 +95,16 @@ class Proxy:
         self.well_since_s = min(self.well_since_s, now_s) if could and self._room.leaders else math.inf
         if now_s > self._could_since_s + TOLD_WITHIN_S:
             self.noted_s = now_s - TOLD_WITHIN_S
+        self._note_what_it_holds()
         return could
+
+    def _note_what_it_holds(self) -> None:
+        if (
+            isinstance(ledger := self._room.ledger, LedgerOfRivals)
+            and self.is_up
+            and (it := self._meetings.current(ROOM))
+        ):
+            ledger.held_until_s[it.id] = ledger.now_s()
 
     async def start(self) -> None:
         async def start() -> None:
@@ -130,6 +140,7 @@ class Proxy:
     async def ask(self, method: str, path: str, body: object = None) -> tuple[int, Any]:
         """The status, and the JSON or the reason for refusing."""
         await on(self.name, self._meetings.await_first_reading())
+        self._note_what_it_holds()
         status, answer = await on(self.name, self._api.ask(method, URL(path), json.dumps(body).encode()))
         return status, json.loads(answer) if status < 300 else answer.decode()
 

@@ -114,7 +114,8 @@ class Script(Story):
         """Meanwhile the proxy in use may get another folder, and the gateways empty disks."""
         if folder:
             await self.venue.restore(self.venue.proxy, folder)
-        await self.venue.room.switch_off()
+        for side in self.venue.room.sides:
+            await side.take_the_gateway_away(wipes=wipes)
         for machine in self.venue.machines.gateways if wipes else ():
             self.venue.room.site.disk_of(machine).unlink(missing_ok=True)
         await self.faults.cut_the_power(off_s)

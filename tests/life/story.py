@@ -15,6 +15,7 @@ from tests.life.faults import Faults
 from tests.life.judge import BreachError, Judge
 from tests.life.ledger import Ledger
 from tests.life.machines import SERVERS, Machines, end, on
+from tests.life.rivals import LedgerOfRivals
 from tests.life.staff import Operator
 from tests.life.venue import Venue
 
@@ -99,7 +100,9 @@ def play(
         servers = [Server(name, machines) for name in SERVERS]
         if is_real:
             servers = stack.enter_context(real_servers(folder / "servers", machines))
-        venue = Venue(folder, machines, servers, Ledger(lambda: machines.true_s), seed)
+        venue = Venue(
+            folder, machines, servers, (LedgerOfRivals if is_redundant else Ledger)(lambda: machines.true_s), seed
+        )
         with venue.wired():
             machines.play(story(venue, outcome).play())
     return outcome

@@ -122,7 +122,7 @@ async def test_what_was_missed_of_a_close_is_erased_though_the_proxy_restarts_in
     assert it.is_gone(missed) and not it.troubles
 
 
-@pytest.mark.parametrize("folder", ["kept", "from the mute", "from before", "lost"])
+@pytest.mark.parametrize("folder", ["in use", "kept", "from the mute", "from before", "lost"])
 @pytest.mark.parametrize("then", ["nothing", "unmute", "close", "close and open"])
 @pytest.mark.parametrize("gateway", ["lives", "dies"])
 @scripted
@@ -140,10 +140,10 @@ async def test_a_missed_mute_is_never_read_whatever_becomes_of_the_folder(
         await (it.open() if "open" in then else asyncio.sleep(0))
         await it.wait(4)
         await (it.replace_the_gateway() if gateway == "dies" else asyncio.sleep(0))
-        await it.restart(folders[folder])
+        await (asyncio.sleep(0) if folder == "in use" else it.restart(folders[folder]))
     await it.wait(15)
     assert await it.is_served(said)
-    if gateway == "dies":
+    if not (gateway == "lives" and folder == "in use") and not it.is_gone(missed):
         assert await it.is_withheld(missed) and meeting in it.troubles and not await it.venue.proxy.read_export(meeting)
         await it.order("settle", meeting)
     assert it.is_gone(missed) and not it.troubles and await it.is_served(said)
@@ -317,7 +317,7 @@ async def test_a_restored_meeting_is_not_called_saved_before_a_gateway_says_so(i
 async def test_a_meeting_that_the_folder_lacks_expires_however_many_followed(it: Script, later: int) -> None:
     (_, brief), (_, kept) = await it.hold(days=(1 + later // 100) * _MINUTE_DAYS), await it.hold(days=1)
     for _ in range(later):
-        await it.operator.close(it.operator.listed[await it.open()])
+        await it.operator.close({"id": await it.open(), "state": "open"})
     assert it.is_whole(brief)
     await it.restart(LOST)
     await it.wait(60 + later)

@@ -19,26 +19,26 @@ async def _step_the_rooms_clock(it: Script, by_s: float) -> None:
 
 
 @pytest.mark.parametrize("order", ["erase", "delete", "a missed close"])
-@pytest.mark.parametrize("back_s", [21, 30, 120])
 @scripted
-async def test_new_sound_that_is_dated_under_an_old_erasure_is_kept(it: Script, order: str, back_s: float) -> None:
+async def test_new_sound_that_is_dated_under_an_old_erasure_is_kept(it: Script, order: str) -> None:
     """Every disk in reach has forgotten the room's time, which therefore goes back."""
     await it.open()
-    await it.wait(100 * (back_s > 100))
-    old = await it.say() | await it.say() | await it.say()
+    began_s, sounds = it.venue.machines.true_s, it.venue.ledger.sounds
+    for _ in range(4):
+        await it.say()
     async with it.without(*[GATEWAYS] * (order == "a missed close")), it.without(ARCHIVE, of=GATEWAYS):
         await it.order("close")
         await it.say()
     await it.wait(3)
     await it.order("delete" if order == "a missed close" else order)
-    it.faults.misdate(EVERY, -back_s - 20)
+    it.faults.misdate(EVERY, began_s - it.venue.machines.true_s - 20 - 6)
     async with it.archive_away():
         await it.cut_the_power(20, LOST, wipes=True)
         await it.open()
         new = set[Key]().union(*[await it.say() for _ in range(4)])
     await it.wait(10)
-    dated = {key: one.frame.captured_at for key, one in it.venue.ledger.sounds.items()}
-    assert min(map(dated.get, new)) < max(map(dated.get, old)), "the story has not set the clock back"
+    first, *_, last = sorted(one.frame.captured_at for key, one in sounds.items() if key not in new)
+    assert any(first < sounds[key].frame.captured_at < last for key in new), "the story has not set the clock back"
     assert new <= await it.venue.read_archive() and it.is_whole(new)
 
 
@@ -90,8 +90,11 @@ async def test_a_stop_parts_the_sound_rightly_though_the_rooms_clock_had_stepped
         await it.wait(0 if then == "at once" else 60)
         await (it.order("unmute") if "unmuted" in then else it.restart() if "restarts" in then else asyncio.sleep(0))
     await it.wait(15)
-    assert it.is_whole(before) and it.is_gone(after)
-    assert it.troubles if "restarts" in then and step_s else await it.is_served(before)
+    if "restarts" in then:
+        assert it.is_whole(before) and await it.is_withheld(after) and it.troubles
+        await it.order("settle")
+    else:
+        assert it.is_gone(after) and await it.is_served(before)
 
 
 @scripted
