@@ -143,8 +143,8 @@ async def test_a_missed_mute_is_never_read_whatever_becomes_of_the_folder(
         await (asyncio.sleep(0) if folder == "in use" else it.restart(folders[folder]))
     await it.wait(15)
     assert await it.is_served(said)
-    if not (gateway == "lives" and folder == "in use") and not it.is_gone(missed):
-        assert await it.is_withheld(missed) and meeting in it.troubles and not await it.venue.proxy.read_export(meeting)
+    if not (gateway == "lives" and folder == "in use") and (left := missed & it.judge.on_disk):
+        assert await it.is_withheld(left) and meeting in it.troubles and not await it.venue.proxy.read_export(meeting)
         await it.order("settle", meeting)
     assert it.is_gone(missed) and not it.troubles and await it.is_served(said)
 
