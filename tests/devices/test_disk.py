@@ -6,6 +6,7 @@ from pathlib import Path
 from unittest.mock import Mock
 
 from micmesh.devices.disk import FolderDisk
+from micmesh.orders.takes import take_of
 from micmesh.protocol import wal_records
 from micmesh.protocol.messages import ErasedSpan
 from micmesh.protocol.station import Append, Remove, Synced
@@ -76,7 +77,7 @@ def test_erased_frames_leave_a_disk_that_stays_full(tmp_path: Path) -> None:
             wal.put(one)
             step(one.seq)
         take_room(folder / "ballast", 0)
-        wal.erase(ErasedSpan(it.captured_at, it.captured_at + 0.1) for it in records[::7])
+        wal.erase(ErasedSpan(it.captured_at, it.captured_at + 0.1, take_of(it.stream)) for it in records[::7])
         for now_s in range(100, 160):
             step(now_s)
         kept = {it.seq for data in disk.load().values() for it in wal_records.parse(data)}

@@ -4,16 +4,21 @@ from collections.abc import Callable, Iterable
 from itertools import count
 from unittest.mock import patch
 
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.events import Frame
 from micmesh.gateway.core import Gateway
 from micmesh.lab.emulation.memory_archive import MemoryArchive, at_once
 from micmesh.lab.fuzz.gateways import Gateways
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.simulator.hosting import HostedGateway
 from micmesh.lab.simulator.world import STARTED_AT, World
 from micmesh.orders.exchange import Peer, Reply
-from micmesh.orders.facts import FIRST, Erase, Forget, Listen, Stop, Why
+from micmesh.orders.facts import Erase, Forget, Listen, Stop
 from micmesh.orders.giver import Giver
 from micmesh.orders.ledger import Ledger
 from micmesh.orders.meeting import Meeting
+from micmesh.orders.takes import UNORDERED
+from micmesh.orders.verdict import Verdicts
 from micmesh.web.status import Telling
 
 _EXCHANGES = 3  # one for the order, one for the clock that its floor needs, and one for that floor
@@ -113,10 +118,24 @@ class SimulatedStaff(Staff):
         return reply
 
 
-def erase(
-    archive: MemoryArchive, room: str, start: float = FIRST, stop: float = 0.0, only: str = "", why: Why = "deleted"
-) -> None:
-    """That span of every take that the archive knows, as `micmesh archive delete` does."""
+def erase(archive: MemoryArchive, room: str, start: float, stop: float, only: str = "") -> Callable[[Frame], bool]:
+    """That span of every take that the archive knows, whether or not it has been saved. Says which frames it covers."""
     at_once((union := archive.open(room)).look())
     ledger = union.orders.ledger
-    archive.order(room, *(Erase(ledger.document_for(it), it, ((start, stop),), only, why) for it in ledger.takes))
+    assert ledger.takes
+    archive.order(room, *(Erase(ledger.document_for(it), it, ((start, stop),), only) for it in ledger.takes))
+    return lambda frame: start - SLOT_S < frame.captured_at < stop
+
+
+def erase_in(room: StubbedRoom, start: float, stop: float) -> Callable[[Frame], bool]:
+    return erase(room._room.archive.memory, "stubbed", start, stop)
+
+
+def listening_from_boot(room: StubbedRoom) -> SimulatedStaff:
+    """As the lab's proxy does, it takes what the room already records for the first meeting's."""
+    (staff := SimulatedStaff(room.world)).open(UNORDERED)
+    return staff
+
+
+def no_orders() -> Verdicts:
+    return Verdicts(Ledger(float))

@@ -8,13 +8,13 @@ import pytest
 from micmesh.events import Frame, Saved
 from micmesh.lab.emulation.equipment import STANDBY_SEAT
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
-from micmesh.protocol.messages import ListeningState, Message, Progress, ReplicaSet
+from micmesh.protocol.messages import Message, Progress, ReplicaSet
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Send
 from micmesh.protocol.timesync.clock import CountClock
 from micmesh.protocol.timesync.master import Claim, TimeMaster
 from micmesh.terms import began_at
-from micmesh.tombstones import Tombstone
+from tests.gateway.staff import SimulatedStaff, erase_in
 
 
 def set_the_machines_clocks(room: StubbedRoom, ahead_s: float) -> None:
@@ -170,42 +170,16 @@ def test_a_restart_on_a_machine_whose_clock_is_ahead_does_not_make_epochs_fall_l
         assert room.gateway.term > term
 
 
-@pytest.mark.parametrize("known_from", ["the proxy", "a tombstone", "a tombstone of the whole room"])
-def test_an_idle_leader_sets_its_clock_on_past_a_time_that_the_room_has_already_had(known_from: str) -> None:
-    """No disk of its own keeps an idle room's time, so after a blackout it may lead before it learns of it."""
-    with StubbedRoom(talkers=0) as room:
+def test_no_erasure_moves_a_gateways_clock() -> None:
+    with StubbedRoom(talkers=1) as room:
         room.run(5)
-        assert room.gateway.leads
-        if known_from == "the proxy":
-            room.gateway.listening.not_before = room.now + 3600
-        else:
-            start = room.now + 60 if known_from == "a tombstone" else 0.0
-            room._room.archive.memory.delete("stubbed", [Tombstone(start, room.now + 3600)])
-        room.run(8)
-        assert room.gateway.leads and 3590 < room.world.clocks_ahead_s[GATEWAY_ID] < 3610
-
-
-def test_an_idle_leader_sets_its_clock_on_though_it_reaches_no_archive() -> None:
-    with StubbedRoom(talkers=0) as room:
-        room.strike(do="kill", target="archive", count=3, for_s=60)
+        erase_in(room, room.now + 60, 2**36)
         room.strike(do="kill", target="gateway", for_s=1)
-        room.run(10)
-        assert room.gateway.leads
-        room.gateway.listening.not_before = room.now + 3600
         room.run(8)
-        assert room.gateway.leads and 3590 < room.world.clocks_ahead_s.get(GATEWAY_ID, 0) < 3610
-
-
-def test_no_tombstone_sets_a_gateways_clock_beyond_what_a_proxy_believes() -> None:
-    with StubbedRoom(talkers=0) as room:
-        room.run(5)
-        room._room.archive.memory.delete("stubbed", [Tombstone(2**36, 2**36 + 1)])
-        room.run(8)
-        assert not any(room.world.clocks_ahead_s.values())
+        assert room.gateway.leads and not any(room.world.clocks_ahead_s.values())
 
 
 def test_an_idle_rooms_time_goes_on_while_its_gateway_is_replaced_by_one_that_is_behind() -> None:
-    """The proxy dates its orders by that time meanwhile, and may erase up to it."""
     with StubbedRoom(talkers=0) as room:
         room.run(5)
         set_the_machines_clocks(room, -86_400)
@@ -214,24 +188,25 @@ def test_an_idle_rooms_time_goes_on_while_its_gateway_is_replaced_by_one_that_is
         assert room.gateway.leads and abs(room.world.clocks_ahead_s[GATEWAY_ID]) < 1
 
 
-def test_after_a_blackout_no_new_frame_is_dated_under_a_tombstone() -> None:
+def test_after_a_blackout_no_new_frame_is_taken_by_an_erasure_of_its_date() -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(5)
         set_the_machines_clocks(room, -86_400)
         room.strike(do="kill", target="gateway", for_s=30)
         room.strike(do="kill", target="any", count=6, for_s=30)
-        before, erased = len(room.frames), Tombstone(room.now, room.now + 25)
+        before, at = len(room.frames), room.now
         room.run(26)
-        room._room.archive.memory.delete("stubbed", [erased])
+        is_of_that_date = erase_in(room, at, at + 25)
         room.run(20)
-        times = [it.captured_at for it, _ in room.frames[before:] if not it.lost]
-        assert times and max(times) > erased.stop and not any(erased.start + 1 < at < erased.stop for at in times)
+        new = [it for it, received_at in room.frames[before:] if not it.degraded and received_at < room.now - 1]
+        saved = {(it.stream, it.seq) for it in room.archived() if isinstance(it, Saved)}
+        assert any(map(is_of_that_date, new)) and all((it.stream, it.seq) in saved for it in new)
 
 
 def test_a_room_that_listens_keeps_its_time_though_its_new_gateway_is_only_a_little_behind() -> None:
     with StubbedRoom(talkers=0) as room:
         room.run(5)
-        room.gateway.listening.set(ListeningState(1, "board", room.now), room.now)
+        SimulatedStaff(room.world).open()
         room.run(3)
         set_the_machines_clocks(room, -7)
         room.strike(do="kill", target="gateway", for_s=20, disk="empty")

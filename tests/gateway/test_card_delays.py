@@ -13,12 +13,12 @@ from tests.protocol.bare_link import BareLink
 
 @pytest.mark.parametrize(("meeting", "is_told"), [("budget", True), ("awards", False), ("", False)])
 def test_a_node_that_asks_the_time_again_is_told_its_delay_for_a_while(meeting: str, is_told: bool) -> None:
-    link, listening = BareLink(GATEWAY_ID), MagicMock(state=ListeningState(1, "budget"))
+    link, listening = BareLink(GATEWAY_ID), MagicMock(state=ListeningState(1, "l1", "budget"))
     memory = CardDelayMemory(link, listening)
     memory.step(0)
     for node, delay_ms in (3, 40), (4, 0):
         memory.receive(Heard(node, Sketches(0, (), None, 0, 0, True, delay_ms), 0))
-    listening.state = ListeningState(2, meeting)
+    listening.state = ListeningState(2, "l1", meeting)
     memory.step(1)
     for node in 3, 4:
         memory.receive(Heard(node, TimeRequest(1), 2))
@@ -31,7 +31,7 @@ def test_a_node_that_asks_the_time_again_is_told_its_delay_for_a_while(meeting: 
 def test_a_room_that_asks_the_time_through_a_full_queue_is_not_flooded_with_answers() -> None:
     """Sixty nodes ask once a second, which is all that they allow themselves on a narrow channel."""
     link = BareLink(GATEWAY_ID)
-    memory = CardDelayMemory(link, MagicMock(state=ListeningState(1, "budget")))
+    memory = CardDelayMemory(link, MagicMock(state=ListeningState(1, "l1", "budget")))
     memory.step(0)
     for node in range(60):
         memory.receive(Heard(node, Sketches(0, (), None, 0, 0, True, 40), 0))

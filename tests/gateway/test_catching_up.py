@@ -9,13 +9,14 @@ from micmesh.archive.exchange import Answer
 from micmesh.events import Frame, Saved
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.gateway.versions import Unsaved
+from tests.gateway.staff import no_orders
 from tests.node.test_keeper import record
 
 _NOW_S = 1000.0
 
 
 def with_backlog(streams: int, frames: int, keepers: set[int]) -> ArchiveWriter:
-    writer = ArchiveWriter("aspen", 1, None, dict.fromkeys(keepers, math.inf))
+    writer = ArchiveWriter("aspen", 1, None, dict.fromkeys(keepers, math.inf), no_orders())
     for stream in range(streams):
         for seq in range(frames):
             silent = replace(record(seq), stream=f"{stream}-a", coded=b"")

@@ -16,6 +16,7 @@ from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.simulator.world import STARTED_AT
+from micmesh.orders.ledger import Ledger
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Ready, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID, Group
@@ -32,7 +33,7 @@ def asks_ms(node: int, quiet_ms: range, budget: RepairBudget | None = None, unti
     """The ages at which a node is asked for a frame that never comes, on a channel that is busy but for a while."""
     link = Link(GATEWAY_ID, keys_of(GATEWAY_ID), Random(0))
     time, plans = Timekeeper(link, Random(0)), PlanFollower(link)
-    listening = ListeningAnnouncer(link, time)
+    listening = ListeningAnnouncer(link, time, Ledger(float))
     context = GatewayContext(
         link, time, plans, ReceiveBuffer(), budget or RepairBudget(), listening, ClockWitnesses(link)
     )

@@ -18,7 +18,6 @@ from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.events import Event, Frame, labels
 from micmesh.gateway.api import live
-from micmesh.tombstones import Tombstone
 from micmesh.web.access import HISTORY_FROM, TOO_SLOW, Access
 from micmesh.web.server import accept_websocket, http_protocol
 from tests.gateway.certificate import self_signed
@@ -326,7 +325,6 @@ def test_a_frame_that_waits_behind_unread_history_is_marked_late() -> None:
     uvloop.run(story())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O263: nothing takes back what has been written")
 def test_a_slow_reader_gets_no_erased_sound_from_the_buffers_on_its_way() -> None:
     async def story() -> int:
         room, access, frames = ScriptedRoom(), free_access(), 0
@@ -336,7 +334,7 @@ def test_a_slow_reader_gets_no_erased_sound_from_the_buffers_on_its_way() -> Non
             socket = await session.ws_connect(f"{access.url}/v1/rooms/aspen/live?from=")
             while not isinstance((await socket.receive(60)).data, bytes):
                 pass
-            room.recent.withhold([Tombstone(0, room.now)])
+            room.learn(*room.erasures())
             room.close()
             async for message in socket:
                 frames += isinstance(message.data, bytes)

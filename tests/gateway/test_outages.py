@@ -19,10 +19,10 @@ from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.coordinator.blindness import Blindness
 from micmesh.node.sender import capture_buffer, spool
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Erase, ErasedSpan, Heartbeat, Lifetime
+from micmesh.protocol.messages import Erase, Heartbeat, Lifetime
 from micmesh.protocol.plan import GATEWAY_ID, Plan
 from micmesh.protocol.station import Arrival, Effect, Note
-from micmesh.tombstones import Tombstone
+from tests.gateway.staff import erase_in
 from tests.gateway.test_failover import assert_all_is_saved, leader_of, links, streams
 
 
@@ -72,7 +72,7 @@ def test_sound_that_is_erased_while_its_only_node_is_cut_off_is_not_fetched(whol
         room.run(9)
         (hole,) = leader_of(room)._streams.owed
         stop_at = STARTED_AT + 4 if wholly else hole.captured_at + 0.5
-        room._room.archive.memory.delete("stubbed", [Tombstone(STARTED_AT + 1, stop_at)])
+        erase_in(room, STARTED_AT + 1, stop_at)
         room.run(2.5)
         assert len(owed := leader_of(room)._streams.owed) == (0 if wholly else 1)
         assert all(0.5 <= it.captured_at - hole.captured_at < 0.6 and it.stop_slot == hole.stop_slot for it in owed)
@@ -119,7 +119,7 @@ def test_a_spool_outlives_a_reboot_and_obeys_an_erasure() -> None:
         first = min(frames)
         time, at_s = room.node(0)._time, room.world.processes[0].clock.local_s(room.world.now_s)
         start, stop = (room.now + time.local_s(slot * SLOT_S) - at_s for slot in (first + 6.5, first + 9.5))
-        room.node(0)._receive(Heard(GATEWAY_ID, Erase((ErasedSpan(start, stop),), room.now), at_s))
+        room.node(0)._receive(Heard(GATEWAY_ID, Erase((), ((start, stop),), room.now), at_s))
         assert room.node(0)._capture.replay(first + 7) is None
         room.run(0.5)
         room.strike(do="kill", target=0, for_s=0.1)

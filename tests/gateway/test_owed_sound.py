@@ -31,16 +31,12 @@ from micmesh.protocol.messages import Frontier, Listening, ListeningState
 from micmesh.protocol.parts import PART_BYTES
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.timesync import timekeeper
+from micmesh.protocol.timing import SPOOL_S
 from micmesh.stitching import Stitcher
-from micmesh.tombstones import Tombstone
+from tests.gateway.staff import SimulatedStaff, erase_in, listening_from_boot, no_orders
 from tests.gateway.stories import fault_at, frames_of
 from tests.gateway.test_failover import assert_all_is_saved, leader_of, links, streams
 from tests.gateway.test_outages import spooled
-
-
-def order(room: StubbedRoom, state: ListeningState) -> None:
-    room.gateway.listening.set(state, room.now)
-    room.world.wake(GATEWAY_ID)
 
 
 def await_a_leader(room: StubbedRoom) -> None:
@@ -85,12 +81,12 @@ def test_a_restart_while_catching_up_forgets_no_sound() -> None:
 
 def test_each_of_sixteen_talkers_is_heard_after_a_mute_while_the_archive_is_away() -> None:
     with StubbedRoom(nodes=16, talkers=16) as room:
-        order(room, ListeningState(1, "m", began := room.now - 5))
+        staff = listening_from_boot(room)
         room.run(5)
         room.strike(do="kill", target="archive", count=3, for_s=60)
-        order(room, ListeningState(2, "m", began, room.now))
+        staff.mute()
         room.run(2)
-        order(room, ListeningState(3, "m", unmuted_at := room.now))
+        unmuted_at = staff.unmute().date
         room.run(5)
         assert len({frame.stream for frame, _ in room.frames if frame.captured_at > unmuted_at}) == 16
 
@@ -291,12 +287,12 @@ def test_speech_on_the_nodes_disks_outlives_a_power_cut_of_weeks(days: int) -> N
 def test_a_meeting_from_before_a_power_cut_of_months_has_its_new_talkers_and_not_its_mute(restarts: bool) -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         room.cast.append(ScriptedTalker(5, 14, math.inf))
-        order(room, listening := ListeningState(1, "m", STARTED_AT - 5, opened_at=STARTED_AT - 5))
+        staff = listening_from_boot(room)
+        staff.at(18, staff.mute)
         reboot_every_node_in_an_outage(room, do="kill")
         room.world.clocks_ahead_s[GATEWAY_ID] += 90 * 86_400
         room.run(5.01)
         for _ in range(250):
-            room.gateway.listening.set(replace(listening, revision=2, stop=STARTED_AT + 18), room.now + 90 * 86_400)
             room.run(0.1)
             if restarts and max(heard_s(room)) > 6:
                 room.strike(do="kill", target="gateway", for_s=0.05)
@@ -332,7 +328,7 @@ def test_a_plan_that_was_made_before_its_author_had_room_time_cuts_no_stream_sho
 def test_an_erasure_takes_its_span_and_no_more_from_the_audio_of_an_earlier_time_base() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         reboot_every_node_in_an_outage(room, do="kill")
-        room._room.archive.memory.delete("stubbed", [Tombstone(STARTED_AT + 12, STARTED_AT + 15)])
+        erase_in(room, STARTED_AT + 12, STARTED_AT + 15)
         room.run(4.9)
         await_a_leader(room)
         room.run(1)
@@ -348,11 +344,11 @@ def erase_in_an_outage(room: StubbedRoom) -> None:
     room.run(4)
     room.strike(do="kill", target="gateway", for_s=20)
     room.run(19)
-    room._room.archive.memory.delete("stubbed", [Tombstone(STARTED_AT + 6, STARTED_AT + 15)])
+    erase_in(room, STARTED_AT + 6, STARTED_AT + 15)
 
 
 def test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_nodes_still_have_it() -> None:
-    """A node may miss the first tombstones, and takes none that is over an hour old."""
+    """A node may miss the first orders to erase, and takes none that is over an hour old."""
     with patch.object(Eraser, "receive"), StubbedRoom(nodes=4, talkers=1) as room:
         erase_in_an_outage(room)
         room.run(12)
@@ -386,7 +382,7 @@ def test_sound_that_was_erased_just_before_a_gateway_starts_reaches_no_client_wh
         room.run(4)
         room.strike(do="kill", target="gateway", for_s=4)
         room.run(3.5)
-        room._room.archive.memory.delete("stubbed", [Tombstone(STARTED_AT + 5, STARTED_AT + 7)])
+        erase_in(room, STARTED_AT + 5, STARTED_AT + 7)
         room.strike(do="kill", target="archive", count=3)
         room.run(12)
         assert not [it for it in heard_s(room) if 5 < it < 7]
@@ -417,19 +413,21 @@ def test_a_talker_who_began_in_an_outage_is_not_forgotten_by_a_gateway_that_dies
         assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
 
 
-def listen_and_lose_the_gateway(room: StubbedRoom, for_s: float) -> None:
-    """It goes at 4 s, and is just back when this returns."""
-    order(room, ListeningState(1, "m", STARTED_AT - 5))
+def listen_and_lose_the_gateway(room: StubbedRoom, for_s: float, orders: dict[float, str]) -> SimulatedStaff:
+    """It goes at 4 s, and is just back when this returns. The `orders` are by their times."""
+    staff = listening_from_boot(room)
+    for at_s, order in orders.items():
+        staff.at(at_s, getattr(staff, order))
     room.run(4)
     room.strike(do="kill", target="gateway", for_s=for_s)
     room.run(for_s + 0.01)
+    staff.tell()
+    return staff
 
 
 def test_mutes_while_the_gateway_is_away_cost_none_of_the_speech_around_them() -> None:
     with StubbedRoom(talkers=1) as room:
-        listen_and_lose_the_gateway(room, for_s=20)
-        spans = (STARTED_AT - 5, STARTED_AT + 10), (STARTED_AT + 13, STARTED_AT + 17)
-        order(room, ListeningState(5, "m", STARTED_AT + 20, earlier=spans))
+        listen_and_lose_the_gateway(room, 20, {10: "mute", 13: "unmute", 17: "mute", 20: "unmute"})
         room.run(10)
         holes = holes_s(heard_s(room))
         assert holes == [pytest.approx(hole, abs=0.13) for hole in ((9.8, 13.13), (16.8, 20.13))]
@@ -442,30 +440,26 @@ def test_mutes_while_the_gateway_is_away_cost_none_of_the_speech_around_them() -
 @pytest.mark.parametrize("ahead_s", [-40, 40])
 def test_nodes_erase_only_the_mute_though_the_gateway_that_tells_of_it_has_a_wrong_clock(ahead_s: float) -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
-        order(room, ListeningState(1, "m", STARTED_AT - 5))
+        staff = listening_from_boot(room)
         room.run(7)
         room.strike(do="kill", target="gateway", for_s=20)
         room.world.clocks_ahead_s[GATEWAY_ID] += ahead_s
-        room.run(20.01)
-        for _ in range(120):
-            if GATEWAY_ID in room.world.processes:
-                order(room, ListeningState(3, "m", STARTED_AT + 15, earlier=((STARTED_AT - 5, STARTED_AT + 10),)))
-            room.run(0.1)
+        staff.at(10, staff.mute)
+        staff.at(15, staff.unmute)
+        room.run(32)
         assert holes_s(heard_s(room)) == [pytest.approx((9.8, 15.1), abs=0.15)]
         assert all(has_its_sound(it) for it, _ in room.frames if 8 < it.captured_at - STARTED_AT < 25)
 
 
 def restart_the_gateway_in_a_mute(room: StubbedRoom) -> None:
     """The room is muted from 10 s to 15 s. Its streams have ended and been saved when the gateway dies."""
-    order(room, ListeningState(1, "m", began := room.now - 5))
+    staff = listening_from_boot(room)
     room.run(10)
-    order(room, mute := ListeningState(2, "m", began, muted_at := room.now))
+    staff.mute()
     room.run(3)
     room.strike(do="kill", target="gateway", for_s=1)
-    room.run(1.01)
-    order(room, mute)
-    room.run(1)
-    order(room, ListeningState(3, "m", room.now, earlier=((began, muted_at),)))
+    room.run(2)
+    staff.unmute()
     room.run(10)
 
 
@@ -483,15 +477,14 @@ def test_a_gateway_that_restarts_in_a_mute_links_a_talkers_next_stream_to_their_
 
 def test_a_gateway_that_dies_in_a_mute_and_misses_the_unmute_has_each_moment_around_it_once() -> None:
     with StubbedRoom(talkers=1) as room:
-        order(room, ListeningState(1, "m", began := room.now - 5))
+        staff = listening_from_boot(room)
         room.run(10)
-        order(room, ListeningState(2, "m", began, muted_at := room.now))
+        staff.mute()
         room.run(3)
-        order(room, unmute := ListeningState(3, "m", room.now, earlier=((began, muted_at),)))
+        staff.unmute()
         room.run(0.1)
         room.strike(do="kill", target="gateway", for_s=10)
         room.run(10.01)
-        order(room, unmute)
         room.run(20)
         for first, last in (5, 8), (15, 25):
             assert sum(first < it < last for it in heard_s(room)) * SLOT_S == pytest.approx(last - first, abs=0.1)
@@ -502,22 +495,18 @@ def test_a_gateway_that_dies_in_a_mute_and_misses_the_unmute_has_each_moment_aro
 @pytest.mark.parametrize("gone_s", [1, 10], ids=["is back for the unmute", "misses it"])
 def test_a_gateway_that_restarts_in_a_mute_with_the_archive_away_has_each_moment_once(disk: str, gone_s: float) -> None:
     with StubbedRoom(talkers=1) as room:
-        order(room, ListeningState(1, "m", began := room.now - 5))
+        staff = listening_from_boot(room)
         room.run(10)
-        order(room, mute := ListeningState(2, "m", began, muted_at := room.now))
+        staff.mute()
         room.run(3)
         room.strike(do="kill", target="archive", count=3)
-        unmute = ListeningState(3, "m", room.now + 2 * (gone_s < 2), earlier=((began, muted_at),))
         if gone_s > 2:
-            order(room, unmute)
+            staff.unmute()
             room.run(0.01)
+        else:
+            staff.at(15, staff.unmute)
         room.strike(do="kill", target="gateway", for_s=gone_s, disk=disk)
-        room.run(gone_s + 0.01)
-        order(room, mute if gone_s < 2 else unmute)
-        room.run(1)
-        for _ in range(15):
-            order(room, unmute)
-            room.run(1)
+        room.run(gone_s + 16)
         for first, last in (5, 8), (16, 25):
             assert sum(first < it < last for it in heard_s(room)) * SLOT_S == pytest.approx(last - first, abs=0.1)
         assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
@@ -525,17 +514,16 @@ def test_a_gateway_that_restarts_in_a_mute_with_the_archive_away_has_each_moment
 
 def test_a_gateway_that_restarts_in_a_mute_links_nobody_into_the_next_meeting() -> None:
     with StubbedRoom(talkers=1) as room:
-        order(room, ListeningState(1, "m", began := room.now - 5, opened_at=began))
+        staff = listening_from_boot(room)
         room.run(10)
-        order(room, mute := ListeningState(2, "m", began, muted_at := room.now, opened_at=began))
+        staff.mute()
         room.run(3)
         room.strike(do="kill", target="gateway", for_s=1)
         room.run(1.01)
-        order(room, mute)
         room.run(3)
-        order(room, ListeningState(3, "", began, muted_at, opened_at=began))
+        staff.close()
         room.run(1)
-        order(room, ListeningState(4, "next", room.now, opened_at=room.now))
+        staff.open()
         room.run(8)
         assert len(streams(room)) > 1
         assert not links(room)
@@ -549,8 +537,7 @@ def has_on_hand(room: StubbedRoom, true_s: float) -> bool:
 def test_a_gateway_that_comes_back_to_a_muted_room_fetches_all_that_was_said_however_long_that_takes() -> None:
     with patch.object(playouts, "_CLOSING_S", (1.0, 1.0)), StubbedRoom(talkers=1) as room:
         room.cast.append(ScriptedTalker(8, math.inf, math.inf))
-        listen_and_lose_the_gateway(room, for_s=45)
-        order(room, ListeningState(2, "m", STARTED_AT - 5, STARTED_AT + 45))
+        listen_and_lose_the_gateway(room, 45, {45: "mute"})
         room.run(15)
         times_s = times_by_talker(room)
         assert len(times_s) == 2 and not any(map(holes_s, times_s))
@@ -562,8 +549,7 @@ def test_a_gateway_that_comes_back_to_a_muted_room_fetches_all_that_was_said_how
 def test_a_gateway_that_is_unheard_while_it_fetches_a_muted_rooms_sound_gets_the_rest_later(for_s: float) -> None:
     with StubbedRoom(talkers=1) as room:
         room.cast.append(ScriptedTalker(8, math.inf, math.inf))
-        listen_and_lose_the_gateway(room, for_s=45)
-        order(room, ListeningState(2, "m", STARTED_AT - 5, STARTED_AT + 45))
+        listen_and_lose_the_gateway(room, 45, {45: "mute"})
         while max(heard_s(room)) < 8:
             room.run(0.05)
         room.strike(do="partition", target="gateway", one_way=True, for_s=for_s)
@@ -610,8 +596,8 @@ def test_a_restart_while_ended_streams_wait_their_turn_loses_none_and_repeats_no
 
 def test_a_meeting_that_ends_while_the_gateway_is_away_is_whole_though_the_next_has_begun() -> None:
     with StubbedRoom(talkers=1) as room:
-        listen_and_lose_the_gateway(room, for_s=12)
-        open_the_next_meeting(room)
+        listen_and_lose_the_gateway(room, 12, {10: "close", 13: "open"})
+        room.run(16)
         assert any(8 < it.captured_at - STARTED_AT < 9 for it in room.archived() if isinstance(it, Frame))
 
 
@@ -620,11 +606,16 @@ def test_a_meeting_that_ends_while_the_gateway_is_away_is_whole_though_the_next_
 def test_each_of_two_meetings_in_an_outage_has_its_own_speech_in_streams_of_its_own(do: str, for_s: float) -> None:
     with StubbedRoom(talkers=1) as room:
         room.cast.append(ScriptedTalker(6, math.inf, math.inf))
-        order(room, ListeningState(1, "m", STARTED_AT - 5))
+        staff = listening_from_boot(room)
         room.run(4)
         room.strike(do=do, target="gateway", for_s=for_s)
+        staff.is_connected = False
+        staff.at(10, staff.close)
+        staff.at(13, staff.open)
         room.run(for_s + 0.01)
-        open_the_next_meeting(room)
+        staff.is_connected = True
+        staff.tell()
+        room.run(16)
         talkers = sorted(times_by_talker(room), key=min)
         assert not any(map(holes_s, talkers)) and not links_across(room, STARTED_AT + 11)
         assert [max(it) for it in talkers[:2]] == [pytest.approx(9.8, abs=0.15)] * 2
@@ -634,25 +625,15 @@ def test_each_of_two_meetings_in_an_outage_has_its_own_speech_in_streams_of_its_
 @pytest.mark.parametrize("after_s", [0.3, 2])
 def test_a_meeting_that_opens_just_after_the_last_has_its_first_words(after_s: float) -> None:
     with StubbedRoom(talkers=1) as room:
-        order(room, ListeningState(1, "m", began := room.now - 5, opened_at=began))
+        staff = listening_from_boot(room)
         room.run(6)
-        order(room, closed := ListeningState(2, "", began, room.now, opened_at=began))
+        staff.close()
         room.run(after_s)
-        at = room.now
-        for _ in range(12):
-            order(room, ListeningState(3, "next", at, opened_at=at, earlier=closed.spans_held(at)))
-            room.run(1)
+        at = staff.open().date
+        room.run(12)
         later = [it for it in heard_s(room) if it > 6]
         assert later[0] == pytest.approx(6.2 + after_s, abs=0.2) and not holes_s(later)
         assert len(later) * SLOT_S < 12 and not links_across(room, at)
-
-
-def open_the_next_meeting(room: StubbedRoom) -> None:
-    """The first was closed at 10 s, and this one opened at 13 s."""
-    closed, at = ListeningState(2, "", STARTED_AT - 5, STARTED_AT + 10), STARTED_AT + 13
-    for _ in range(16):
-        order(room, ListeningState(3, "next", at, opened_at=at, earlier=closed.spans_held(at)))
-        room.run(1)
 
 
 def links_across(room: StubbedRoom, at: float) -> set[str]:
@@ -661,7 +642,7 @@ def links_across(room: StubbedRoom, at: float) -> set[str]:
     return earlier & {talkers.of(it.stream) for it, _ in room.frames if it.captured_at > at}
 
 
-def test_a_gateway_that_missed_more_mutes_than_an_order_names_fetches_all_the_spans_that_it_does_name() -> None:
+def test_a_gateway_that_missed_twenty_mutes_fetches_every_span_and_nothing_of_a_mute() -> None:
     with StubbedRoom(talkers=1) as room:
         miss_twenty_mutes(room)
         assert all(any(start < it < start + 1 for it in heard_s(room)) for start in range(13, 46, 2))
@@ -677,8 +658,7 @@ def test_a_gateway_that_missed_twenty_mutes_fetches_the_speech_between_the_first
 
 def test_only_a_few_of_a_talkers_spans_between_mutes_are_fetched_at_once() -> None:
     with StubbedRoom(talkers=1) as room:
-        listen_and_lose_the_gateway(room, for_s=24)
-        order(room, muted_often(13, 2))
+        listen_and_lose_the_gateway(room, 24, {it: "mute" if it % 2 else "unmute" for it in range(1, 27)})
         for _ in range(40):
             room.run(0.1)
             assert not room.gateway.leads or len(leader_of(room)._streams.playouts) < 6
@@ -686,15 +666,15 @@ def test_only_a_few_of_a_talkers_spans_between_mutes_are_fetched_at_once() -> No
 
 def muted_often(times: int, every_s: float) -> ListeningState:
     """The last half of each turn is muted."""
-    state = ListeningState(2**50, "8 digits", STARTED_AT, opened_at=STARTED_AT)
-    for turn in range(1, times + 1):
-        state = replace(state, stop=STARTED_AT + (turn - 0.5) * every_s).resumed(STARTED_AT + turn * every_s)
-    return state
+    spans = [(STARTED_AT + turn * every_s, STARTED_AT + (turn + 0.5) * every_s) for turn in range(times)]
+    return ListeningState(2**20, "l1234567", "8 digits", STARTED_AT + times * every_s, opened_at=STARTED_AT).after(
+        spans
+    )
 
 
 @pytest.mark.parametrize("every_s", [0.3, 1.7, 15.3, 33.1, 70.3])
-def test_the_older_spans_take_in_nothing_of_a_mute_and_leave_the_order_in_one_datagram(every_s: float) -> None:
-    state = muted_often(200, every_s)
+def test_the_older_spans_take_in_nothing_of_a_mute_and_fit_one_datagram(every_s: float) -> None:
+    state = muted_often(min(200, int(SPOOL_S / every_s)), every_s)
     for start, stop in state.past_spans:
         began = STARTED_AT + round((start - STARTED_AT) / every_s) * every_s
         assert began - 1e-6 < start < began + 0.13 and -0.13 < stop - began - every_s / 2 < 1e-6
@@ -704,11 +684,7 @@ def test_the_older_spans_take_in_nothing_of_a_mute_and_leave_the_order_in_one_da
 
 def miss_twenty_mutes(room: StubbedRoom) -> None:
     """Every other second from 6 s to 45 s is muted."""
-    listen_and_lose_the_gateway(room, for_s=44)
-    state = ListeningState(41, "m", STARTED_AT - 5, opened_at=STARTED_AT - 5)
-    for stop_s in range(6, 45, 2):
-        state = replace(state, stop=STARTED_AT + stop_s).resumed(STARTED_AT + stop_s + 1)
-    order(room, state)
+    listen_and_lose_the_gateway(room, 44, {it: "unmute" if it % 2 else "mute" for it in range(6, 46)})
     room.run(20)
 
 
@@ -734,7 +710,7 @@ def test_a_talker_who_began_among_nodes_that_were_cut_off_for_long_is_fetched_wh
 
 
 def test_the_sound_of_a_few_scattered_frames_is_fetched_again_without_all_that_lies_between_them() -> None:
-    writer, refetched = ArchiveWriter("room", 1, None, {}), list[range]()
+    writer, refetched = ArchiveWriter("room", 1, None, {}, no_orders()), list[range]()
     writer._stored["1-a"] = [range(10), range(11, 14), range(15, 80), range(81, 100)]
     closed = ClosedStreams("room", writer, lambda *_: None, lambda _, seqs, __: refetched.append(seqs))
     closed.add(Frontier("1-a", 100, 100, STARTED_AT, 0, successor="1-b"))
@@ -869,10 +845,9 @@ def test_the_sound_before_a_power_cut_keeps_its_grid_through_links_and_a_restart
 
 def test_nobody_is_linked_into_the_next_meeting_by_a_gateway_that_was_away_at_the_close() -> None:
     with StubbedRoom(talkers=1) as room:
-        listen_and_lose_the_gateway(room, for_s=1)
-        order(room, ListeningState(3, "", STARTED_AT - 5, room.now - 0.3))
+        staff = listen_and_lose_the_gateway(room, 1, {4.7: "close"})
         room.run(2)
-        order(room, ListeningState(4, "next", opened_at := room.now, opened_at=opened_at))
+        opened_at = staff.open().date
         room.run(8)
         talkers = Talkers(links(room))
         earlier = {talkers.of(it.stream) for it, _ in room.frames if it.captured_at < opened_at}
@@ -901,40 +876,32 @@ def test_a_talker_who_came_and_went_has_a_stream_though_the_gateway_first_follow
         assert any(4 < min(it) < 7 and 10.5 < max(it) < 12.5 and not holes_s(it) for it in times_by_talker(room))
 
 
-def mute_anew_and_unmute(room: StubbedRoom, began: float) -> None:
-    """As a proxy does whose folder lacks the room's last orders."""
-    order(room, muted := ListeningState(8, "m", began, room.now))
-    room.run(3)
-    order(room, replace(muted.resumed(room.now), revision=9))
-    room.run(20)
-
-
-def test_a_mute_that_the_gateway_has_watched_brings_no_lost_frames_though_the_proxy_forgets_it() -> None:
+@pytest.mark.parametrize(
+    "doubt", ["none", "the gateway was cut off", "the gateway lost its disk", "a node was cut off", "a node is off"]
+)
+def test_a_mute_that_the_proxy_has_forgotten_brings_no_lost_frames(doubt: str) -> None:
     with StubbedRoom(talkers=2) as room:
-        order(room, ListeningState(1, "m", began := room.now - 5))
+        staff = listening_from_boot(room)
         room.run(5)
-        order(room, ListeningState(2, "m", began, muted_at := room.now))
-        room.run(5)
-        mute_anew_and_unmute(room, began)
-        assert not any(frame.lost for frame, _ in room.frames)
-        assert [len(holes_s(it)) for it in times_by_talker(room)] == [1, 1]
-        assert all(holes_s(it)[0][0] > muted_at - STARTED_AT - 0.5 for it in times_by_talker(room))
-
-
-@pytest.mark.parametrize("doubt", ["the gateway was cut off", "a node was cut off", "a node is off", "a guess"])
-def test_a_forgotten_mute_is_still_owed_if_some_node_may_have_listened_in_it(doubt: str) -> None:
-    with StubbedRoom(talkers=1) as room:
-        order(room, ListeningState(1, "m", began := room.now - 5))
-        room.run(5)
-        order(room, ListeningState(2, "m", began, room.now, is_guessed=doubt == "a guess"))
+        backup = [staff.ledger.export(it) for it in staff.ledger.changed]
+        muted_at = staff.mute().date
+        staff.is_connected = False
+        room.strike(do="kill", target="archive", count=3)
         room.run(1)
         if doubt.endswith("cut off"):
             room.strike(do="partition", target="gateway" if "gateway" in doubt else 3, for_s=5)
         elif doubt == "a node is off":
             room.strike(do="kill", target=3, for_s=60)
+        elif doubt.endswith("disk"):
+            room.strike(do="kill", target="gateway", for_s=1, disk="empty")
         room.run(9)
-        mute_anew_and_unmute(room, began)
-        listening = room.gateway.listening
-        assert (listening.first_slot - listening.earlier_spans[-1].stop) * SLOT_S < 4, (
-            "only the second mute is left out"
-        )
+        restored = SimulatedStaff(room.world, "restored")
+        for document in backup:
+            restored.ledger.merge(document)
+        room.run(3)
+        assert restored.meeting.state == "muted"
+        unmuted_at = restored.unmute().date
+        room.run(20)
+        assert not any(frame.lost for frame, _ in room.frames)
+        hole = pytest.approx((muted_at - STARTED_AT, unmuted_at - STARTED_AT), abs=0.5)
+        assert [holes_s(it) for it in times_by_talker(room)] == [[hole], [hole]]

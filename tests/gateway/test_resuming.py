@@ -19,7 +19,6 @@ from micmesh.gateway.api import feed
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
 from micmesh.lab.emulation.memory_archive import at_once
-from micmesh.tombstones import Tombstone
 from tests.gateway.scripted_room import ScriptedRoom
 
 
@@ -509,9 +508,8 @@ def test_a_deleted_span_is_one_gap_whether_memory_or_the_archive_serves_it(
         room.begin("2")
         room.advance(300)
         frames = [event for event in room.history if isinstance(event, Frame) and event.stream == "1"]
-        tombstones = [Tombstone(frames[100].captured_at + 0.01, frames[last_deleted].captured_at + 0.01, stream="1")]
         room.store()
-        room.delete(tombstones)
+        room.delete(frames[100].captured_at + 0.01, frames[last_deleted].captured_at + 0.01, "1")
         room.advance(slots_later)
         if restart:
             room.restart()
@@ -840,7 +838,7 @@ def test_a_stream_that_was_erased_before_any_of_it_was_saved_is_a_gap_that_says_
         room.advance(40)
         room.archive_is_up = True
         room.restart()
-        room.delete([Tombstone(began_at - 1, room.now, "1-2")])
+        room.delete(began_at - 1, room.now, "1-2")
         room.advance(1000)
         async with connected(room, {"from": "1:8,1-2:10"}) as received:
             await live(room, 4)

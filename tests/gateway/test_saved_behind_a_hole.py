@@ -22,6 +22,7 @@ from micmesh.gateway.versions import Unsaved
 from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from tests.gateway.scripted_room import ScriptedRoom
+from tests.gateway.staff import no_orders
 from tests.gateway.test_resuming import connected, live, of_kind, saves, seqs
 
 HAS_ALL_THE_FRAMES = {"from": "1:46", "saved": "1:40"}
@@ -142,7 +143,7 @@ def test_a_saved_that_has_waited_for_its_turn_names_no_keeper_that_was_wiped_mea
             cursor.show(event, now_s, in_turn=True)
         return outbox
 
-    save_once, really_collect, recent = Rescue._save_once, Gateway.collect, Recent("stubbed")
+    save_once, really_collect, recent = Rescue._save_once, Gateway.collect, Recent("stubbed", no_orders())
     with StubbedRoom(nodes=10, talkers=1, loss=0) as room:
         room.run(2)
         room.strike(do="kill", target="archive", count=3, for_s=2)

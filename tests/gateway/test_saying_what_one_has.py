@@ -18,10 +18,10 @@ from micmesh.client import Client
 from micmesh.client.progress import Progress
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Event, Frame, Gap, Groups, Joined, SameTalker, Saved, from_message
-from micmesh.gateway.api.handovers import Handovers
-from micmesh.gateway.api.history_limit import HistoryLimit
+from micmesh.gateway.api.door import Door, HistoryLimit
 from micmesh.lab.emulation.memory_archive import at_once
-from micmesh.tombstones import Tombstone
+from micmesh.orders.facts import ROOM, Release, Withhold
+from micmesh.orders.takes import UNLABELLED
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected
 from tests.gateway.test_resuming import connected, live, no_waiting, of_kind, saves, seqs
 
@@ -64,8 +64,8 @@ def test_a_client_that_reconnects_gets_no_saved_for_frames_that_its_token_may_no
     async def visit() -> None:
         async with connected(room, progress.query()) as received:
             await live(room, 4)
-        limit = HistoryLimit(lambda _: room.now)
-        got.extend(filter(progress.record, (it for event in received for it in limit.applied_to([event]))))
+        door = Door(room.recent, lambda: room.now, HistoryLimit(room.now))
+        got.extend(filter(progress.record, (it for event in received for it in door.leaving([event]))))
 
     for _ in range(3):
         loop.run(visit())
@@ -385,23 +385,11 @@ def test_frames_that_are_erased_while_they_wait_for_an_earlier_streams_are_not_s
         room.restart()
         async with connected(room, {"from": "1:40"}) as received:
             await live(room, 10)
-            room.recent.withhold([Tombstone(room.now - 5, room.now - 0.18 + SLOT_S / 2, "1-2")])
+            room.learn(*room.erasures(room.now - 5, room.now - 0.18 + SLOT_S / 2, "1-2"))
             await live(room, 30)
-        assert seqs(received, "1-2") == [*range(10, 40)] and Gap("aspen", "1-2", 0, 0, "deleted") in received
+        assert seqs(received, "1-2") == [*range(10, 40)] and Gap("aspen", "1-2", 0, 9, "deleted") in received
 
     asyncio.run(story())
-
-
-def test_a_handover_lets_go_of_no_frame_that_was_erased_while_it_waited() -> None:
-    """Each run is looked at again as it leaves, so a client alone does not show this."""
-    room, link = ScriptedRoom(), SameTalker("aspen", "2", "1", takeover=True, from_seq=40)
-    room.begin("2")
-    room.advance(1)
-    handovers = Handovers(lambda _: True, room.recent.unerased)
-    handovers.send(link, room.now)
-    handovers.send(next(it for it in room.history if isinstance(it, Frame)), room.now)
-    room.recent.withhold([Tombstone(1, room.now + 1, "2")])
-    assert handovers.take(is_last=True) == [link, Gap("aspen", "2", 0, 0, "deleted")]
 
 
 @pytest.mark.parametrize("second", ["is released", "is still withheld", "is deleted"])
@@ -412,11 +400,16 @@ def test_frames_that_were_withheld_and_are_released_are_served_from_memory_again
             room.begin(stream)
         await live(room, 40)
         room.store()
-        whole, part = Tombstone(1, room.now), Tombstone(1, room.now, "2")
-        room.recent.withhold([whole, part])
-        room.recent.erase([part] * (second == "is deleted"))
-        room.recent.release([whole] if second == "is still withheld" else [whole, part])
-        kept = [event for _, event in room.recent.since(0)]
+        whole, part = (Withhold(ROOM, UNLABELLED, ((1.0, room.now),), "voice", only) for only in ("", "2"))
+        room.learn(whole, part, *room.erasures(only="2") * (second == "is deleted"))
+        async with connected(room, {"from": ""}) as withheld:
+            pass
+        assert not any(isinstance(it, Frame | Saved) for it in withheld)
+        released = [whole] if second == "is still withheld" else [whole, part]
+        room.learn(*(Release(ROOM, it.id, UNLABELLED, ((0.0, room.now),)) for it in released))
+        room.archive_is_up = False
+        async with connected(room, {"from": "1:0,2:0", "saved": "1:0,2:0", "epoch": "0"}) as kept:
+            pass
         assert seqs(kept, "1") == [*range(40)] and seqs(kept, "2") == [*range(40 * (second == "is released"))]
         assert {it.stream for it in kept if isinstance(it, Gap)} == (set() if second == "is released" else {"2"})
         assert sum(isinstance(it, Saved) and it.stream == "1" for it in kept) == 40

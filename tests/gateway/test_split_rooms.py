@@ -14,11 +14,10 @@ from micmesh.lab.emulation.equipment import STANDBY_SEAT
 from micmesh.lab.fuzz import lasting
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.trial import play
-from micmesh.lab.simulator.hosting import HostedGateway
-from micmesh.lab.simulator.world import STARTED_AT
-from micmesh.protocol.messages import ListeningState
+from micmesh.orders.takes import UNORDERED
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.stitching import Stitcher
+from tests.gateway.staff import SimulatedStaff
 from tests.gateway.test_failover import assert_seamless, links
 from tests.gateway.test_owed_sound import heard_s, holes_s
 
@@ -280,12 +279,10 @@ def test_a_leader_that_has_lost_the_proxy_and_the_archive_gives_way_to_a_standby
 ) -> None:
     with StubbedRoom(talkers=1, standby_gateway=True) as room:
         room.run(4)
-        other = room.world.processes[standby_seat(room)].station
-        assert isinstance(other, HostedGateway)
+        staff, seat = SimulatedStaff(room.world), standby_seat(room)
+        staff.reaches = lambda it: reaches_the_standby and it == seat
+        staff.open(UNORDERED)
         room.strike(do="partition", target="archive", count=3)
-        for _ in range(7):
-            if reaches_the_standby:
-                other.core.listening.set(ListeningState(1, "m", STARTED_AT - 5), room.now)
-            room.run(1)
+        room.run(7)
         assert len(takeovers(room)) == reaches_the_standby
         assert_seamless(room, talkers=1)

@@ -10,12 +10,13 @@ from micmesh.archive import scrub
 from micmesh.archive.history import read_summary
 from micmesh.archive.segment import PAGE_S
 from micmesh.archive.spans import _saved_frames, is_as_saved
+from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Frame, Gap, Saved
 from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol import wal_records
 from micmesh.protocol.wal import WriteAheadLog
-from micmesh.tombstones import Tombstone
+from tests.gateway.staff import erase_in
 from tests.gateway.test_failover import assert_all_is_saved
 
 
@@ -79,11 +80,11 @@ def test_a_frontier_passes_no_frame_that_only_its_gateway_has(after_s: float) ->
 def test_an_erasure_takes_a_frame_that_was_stored_early_with_its_original_and_no_successor_brings_it_back() -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(2)
-        archive, tombstone = room._room.archive.memory, Tombstone(room.now + 1, room.now + 2)
+        archive, start, stop = room._room.archive.memory, room.now + 1, room.now + 2
         with no_keeper_takes_a_frame():
             room.run(4)
             room.strike(do="kill", target="gateway", for_s=0.5, disk="empty")
-        erased = {frame.digest for frame, _ in room.frames if tombstone.covers(frame)}
+        erased = {frame.digest for frame, _ in room.frames if start - SLOT_S < frame.captured_at < stop}
         spared = {frame.digest for frame, at in room.frames if at < room.now - 1} - erased
 
         def on_the_servers() -> set[str]:
@@ -94,7 +95,7 @@ def test_an_erasure_takes_a_frame_that_was_stored_early_with_its_original_and_no
             }
 
         assert erased and erased <= on_the_servers()
-        archive.delete("stubbed", [tombstone])
+        erase_in(room, start, stop)
         assert erased.isdisjoint(on_the_servers())
         room.run(10)
         assert erased.isdisjoint(on_the_servers() | saved(room)) and spared <= saved(room)

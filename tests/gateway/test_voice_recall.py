@@ -8,7 +8,7 @@ import pytest
 from micmesh.dsp.speaker.embedding import DIMENSIONS
 from micmesh.events import SameTalker, Talkers
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
-from micmesh.protocol.messages import ListeningState
+from tests.gateway.staff import listening_from_boot
 
 
 @pytest.mark.parametrize("is_the_same_meeting", [True, False])
@@ -18,11 +18,14 @@ def test_a_talker_is_linked_across_a_blackout_of_everything_but_not_into_another
     voice = Mock(vector=np.eye(DIMENSIONS, dtype=np.float32)[0], speech_log_odds=9.0)  # the stubbed first talker's
     net = Mock(in_slices=lambda _: [None, voice])
     with StubbedRoom(talkers=1) as room, patch("micmesh.gateway.failover.voices.trained_net", lambda: net):
+        staff = listening_from_boot(room)
         room.run(6)
         room.strike(do="kill", target="gateway", for_s=1)
         room.strike(do="kill", target="any", count=6, for_s=1)
         room.run(1.1)
-        room.gateway.listening.set(ListeningState(1, "m", 0 if is_the_same_meeting else room.now), room.now)
+        if not is_the_same_meeting:
+            staff.close()
+            staff.open()
         room.run(12)
         talkers = Talkers(event for event, _ in room.notices if isinstance(event, SameTalker))
         first, last = (talkers.of(frame.stream) for frame, _ in (room.frames[0], room.frames[-1]))

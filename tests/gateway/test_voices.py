@@ -12,18 +12,19 @@ from micmesh.dsp.speaker.scoring import Voiceprint
 from micmesh.events import End, SameTalker
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.rooms.synthetic import synthetic_readers
-from micmesh.protocol.messages import ListeningState
+from tests.gateway.staff import listening_from_boot
 
 
 @pytest.mark.parametrize("meeting_ends", [False, True])
 def test_a_talker_is_known_again_after_every_node_reboots_but_not_after_the_meeting(meeting_ends: bool) -> None:
     with StubbedRoom(talkers=1) as room:
-        room.gateway.listening.set(ListeningState(1, "first", room.now - 60, None), room.now)
+        staff = listening_from_boot(room)
         room.run(8)
         room.strike(do="kill", target="any", count=99, for_s=1)
         room.run(3)
         if meeting_ends:
-            room.gateway.listening.set(ListeningState(2, "second", room.now, None), room.now)
+            staff.close()
+            staff.open()
         room.run(16)
         first, second = dict.fromkeys(frame.stream for frame, _ in room.frames)
         assert [event.stream for event, _ in room.notices if isinstance(event, End)] == [first]

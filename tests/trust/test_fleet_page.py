@@ -27,6 +27,7 @@ from micmesh.web.alarms import Alarms
 from micmesh.web.server import http_protocol, json_response
 from tests.cable import cable
 from tests.gateway.scripted_room import free_access, proxy
+from tests.gateway.staff import no_orders
 from tests.ports import listening
 from tests.proxy.browser import CHROMIUM, Browser, browser, look_at
 from tests.trust.test_enrolment import name_of
@@ -66,7 +67,9 @@ class Site:
     async def gateway(self, room: str) -> AsyncIterator[str]:
         identity, access = Identity(room.encode()), free_access()
         keys = Keyring(identity, Roster(room, identity.public_key, 0, b""))
-        monitor = self.monitors[room] = Monitor(room, Link(GATEWAY_ID, keys, Random(0)), Recent(room), Alarms())
+        monitor = self.monitors[room] = Monitor(
+            room, Link(GATEWAY_ID, keys, Random(0)), Recent(room, no_orders()), Alarms()
+        )
         lobby = fleet.Lobby(SharedRadio(self.sent), RosterFile(self.folder / f"{room}.key"))
         api = fleet.FleetApi(Registrar(keys, Random(0)), lobby, monitor, time.time)
 

@@ -17,11 +17,14 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh import events
-from micmesh.archive import deletions, nats_replica
+from micmesh.archive import nats_replica
 from micmesh.archive.segment import Contents, Segment
 from micmesh.archive.stores import Servers
-from micmesh.common import InputError
+from micmesh.common import MALFORMED, InputError
+from micmesh.devices.ledger_file import LedgerFile
 from micmesh.dsp import codec
+from micmesh.orders.exchange import Offer
+from micmesh.orders.ledger import Document, Ledger
 from micmesh.protocol import link
 from micmesh.protocol.messages import Listening, ListeningState, Signal, TimeRequest, Topic
 from micmesh.protocol.plan import GATEWAY_ID
@@ -30,8 +33,9 @@ from micmesh.protocol.security.disk_cipher import DiskCipher
 from micmesh.protocol.security.identity import Identity
 from micmesh.protocol.station import Arrival, Send
 from micmesh.proxy import tokens
-from micmesh.proxy.meetings import Meeting, Talker, read_meeting
-from micmesh.tombstones import Tombstone
+from micmesh.web.status import Telling
+from tests.gateway.scripted_room import ScriptedRoom
+from tests.gateway.staff import ScriptedStaff
 from tests.protocol.bare_link import keys_of
 from tests.trust.mutation import CASES, mutations
 from tests.trust.test_enrolment import Lobby, name_of, room_of
@@ -68,7 +72,7 @@ def test_a_new_node_survives_any_roster_that_a_rogue_signs() -> None:
 
 def test_a_link_survives_any_bytes_that_a_member_seals(monkeypatch: pytest.MonkeyPatch) -> None:
     sender, receiver = (link.Link(me, keys_of(me), Random(me)) for me in (1, GATEWAY_ID))
-    messages = TimeRequest(1), Signal(1, CODED), Listening(ListeningState(1, "m", 2.0), 3.0)
+    messages = TimeRequest(1), Signal(1, CODED), Listening(ListeningState(1, "l1", "m", 2.0), 3.0)
     for body in mutations([msgspec.msgpack.encode(it) for it in messages]):
         monkeypatch.setattr(link, "_encode", lambda _, body=body: body[:1360])
         sender.send(Topic.TIME, TimeRequest(1))
@@ -106,27 +110,64 @@ def test_a_damaged_file_is_read_as_far_as_it_is_whole_or_is_refused(tmp_path: Pa
         assert roster.verified(stored) in (None, gateway.roster)
     for stored in mutations([cipher.seal(b"a") + cipher.seal(b"b")]):
         assert set(cipher.open(stored)) <= set(b"ab")
-    for stored in mutations([msgspec.json.encode(Meeting("m", "aspen", "", 0, 1, talkers={1: Talker(["1"])}))], 300):
-        (tmp_path / "m.json").write_bytes(stored)
+    ledger = Ledger(float)
+    file = LedgerFile(path := tmp_path / "orders.sqlite", ledger)
+    ledger.merge(a_meetings_document())
+    file.save_now()
+    for stored in mutations([path.read_bytes()], 300):
+        path.write_bytes(stored)
         with suppress(InputError):
-            read_meeting(tmp_path / "m.json")
+            LedgerFile(path, Ledger(float))
+
+
+def a_meetings_document() -> Document:
+    staff = ScriptedStaff(room := ScriptedRoom())
+    for order in (staff.open, staff.mute, staff.unmute):
+        order()
+        room.begin(room.id_for(1))
+        room.advance(8)
+        room.end("1")
+    staff.forget(1)
+    room.learn(*room.erasures(only="1-*"))
+    staff.close()
+    return staff.ledger.export(staff.meeting.id)
+
+
+def test_a_gateway_survives_any_facts_that_it_is_told() -> None:
+    for data in mutations([msgspec.msgpack.encode(a_meetings_document())], CASES // 3):
+        try:
+            document = msgspec.msgpack.decode(data, type=Document)
+        except MALFORMED:
+            continue
+        room = ScriptedRoom()
+        room.take(Telling(Offer(documents=(document,))))
+        room.begin(room.id_for(1))
+        room.advance(2)
+        msgspec.msgpack.decode(msgspec.msgpack.encode(room.listening.state), type=ListeningState)
 
 
 def test_whatever_a_stolen_gateway_writes_to_its_archive_the_proxy_gets_only_a_refusal() -> None:
     segment = Segment.of(Contents(((1.0, events.End("aspen", "1", 0)),)), [1.0])
-    ((_, deletion),) = deletions.pack([Tombstone(1, 2)])
 
-    async def read(data: bytes, is_deletion: bool, _: object) -> None:
+    async def read(data: bytes, _: object) -> None:
         nats_replica._label({nats_replica._LABEL: base64.b64encode(data).decode()})
-        if is_deletion:
-            deletions.Deletions().add(deletions._name(data), data)
-        else:
-            Segment(segment.label, segment.body[:4] + zlib.compress(data)).contents()
+        Segment(segment.label, segment.body[:4] + zlib.compress(data)).contents()
 
     async def story() -> None:
-        for data in mutations([deletion, *map(msgspec.msgpack.encode, (segment.label, segment.contents()))]):
-            for is_deletion in (True, False):
-                with suppress(InputError):
-                    await Servers([], None)._ask("aspen", partial(read, data, is_deletion))
+        for data in mutations([*map(msgspec.msgpack.encode, (segment.label, segment.contents()))]):
+            with suppress(InputError):
+                await Servers([], None)._ask("aspen", partial(read, data))
 
     asyncio.run(story())
+
+
+def test_whatever_orders_a_stolen_gateway_writes_to_its_archive_a_reader_goes_on() -> None:
+    document = a_meetings_document()
+    for data in mutations([msgspec.msgpack.encode(document)], CASES // 3):
+        room = ScriptedRoom()
+        room.begin("1")
+        room.advance(4)
+        room.archive.order(room.name, *document.facts[:1])
+        for held in (it.rooms[room.name].orders for it in room.archive.servers):
+            held[document.meeting] = held[document.meeting][0], data
+        assert room.pages

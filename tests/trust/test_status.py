@@ -10,8 +10,8 @@ from micmesh.protocol.messages import Beacon, Sketches, TimeReply, Topic, inbox_
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Arrival, Send
 from micmesh.proxy.metrics import exposition
-from micmesh.tombstones import Tombstone
 from micmesh.web.alarms import Alarm
+from tests.gateway.staff import erase_in
 from tests.protocol.bare_link import keys_of
 from tests.trust.watched_room import WatchedRoom
 
@@ -50,7 +50,7 @@ def test_a_room_that_stalls_says_so_and_an_alarm_lapses_with_its_fault() -> None
 def test_saving_is_not_said_to_be_behind_for_frames_that_were_erased_before_they_were_saved() -> None:
     with WatchedRoom() as room:
         room.run(1)
-        room._room.archive.memory.delete("stubbed", [Tombstone(room.now + 3, room.now + 8)])
+        erase_in(room, room.now + 3, room.now + 8)
         room.run(11)
         assert room.status.unsaved_s < 1 and room.status.alarms == []
 

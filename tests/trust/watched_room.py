@@ -17,7 +17,7 @@ class WatchedRoom(StubbedRoom):
 
     def watch(self) -> None:
         """Again after each restart of the gateway."""
-        self._recent = Recent("watched")
+        self._recent = Recent("watched", self.gateway.orders.verdicts)
         self._recent.open(self.now)
         gateway = self.gateway
         self._monitor = Monitor("stubbed", gateway.link, self._recent, gateway.alarms, unsaved_of=gateway.unsaved_of)

@@ -25,12 +25,12 @@ class Orders:
         self.ledger, self.verdicts = ledger, Verdicts(ledger)
         self.announcer = ListeningAnnouncer(link, time, ledger)
         self.term = 0  # until it leads
+        self.true_from = math.inf  # see `Clock`
         self._time = time
         self._giver = Giver(ledger, f"g{link.boot:x}", lambda: self._now_s)
         self._recorder: Recorder | None = None
         self._version = -1
         self._now_s = self._aged_at_s = -math.inf
-        self._true_from = math.inf
 
     @property
     def spans(self) -> list[Span]:
@@ -44,12 +44,12 @@ class Orders:
     def follow(self, now_s: float) -> None:
         """It is cheap while nothing has changed."""
         self._now_s, spans = now_s, self.spans
-        self._true_from = min(self._true_from, now_s, self._time.began_at_s if self._time.locked else now_s)
+        self.true_from = min(self.true_from, now_s, self._time.began_at_s if self._time.locked else now_s)
         if self._recorder:
             if now_s >= self._aged_at_s + _AGED_EVERY_S:
                 self._aged_at_s = now_s
                 self._giver.follow_the_ages()
-            self._recorder.step(now_s, self._true_from)
+            self._recorder.step(now_s, self.true_from)
             if self._version != self.ledger.version:
                 self._giver.place()
         if self._version != self.ledger.version or spans != self.spans:

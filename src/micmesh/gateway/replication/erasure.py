@@ -91,15 +91,19 @@ class ErasureBroadcast:
         self._sound_due += self._sound - known
 
     def _on_its_own_clock(self) -> Iterator[tuple[Cover, Moments]]:
-        """Only as far as the room listened by the erased take's own order. Other sound is another meeting's."""
+        """Only as far as the room listened by the erased take's own order. Other sound is another meeting's.
+
+        Nodes date the sound from before a power cut by the clock of then, so that is placed whatever the take's term.
+        """
         orders, family = self._orders, self._orders.ledger.family
         spans = {UNORDERED: (-math.inf, min((it.start for it in orders.spans), default=math.inf))}
         spans |= {it.listen.label: (it.start, it.stop) for it in orders.spans}
-        takes = (it for it in self._gone if label_of(it) in spans and family(term_of_take(it)) == family(orders.term))
-        for take in map(orders.verdicts.take, takes):
+        for take in (orders.verdicts.take(it) for it in self._gone if label_of(it) in spans):
+            until = math.inf if family(term_of_take(take.id)) == family(orders.term) else orders.true_from
             for piece in take.pieces:
-                if span := spans.get(piece.listen.label if piece.listen else label_of(take.id)):
-                    yield from ((it, Moments(map(touched_by, it.places & [piece.span])) & [span]) for it in take.gone)
+                start, stop = spans.get(piece.listen.label if piece.listen else label_of(take.id), (0, 0))
+                for cover in take.gone:
+                    yield cover, Moments(map(touched_by, cover.places & [piece.span])) & [(start, min(stop, until))]
 
 
 def _bounded(span: Moment) -> Moment:
