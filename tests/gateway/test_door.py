@@ -237,12 +237,15 @@ def test_memory_withholds_what_is_older_than_the_rooms_retention_and_has_it_agai
         async with connected(room, {"from": f"{stream}:0", "saved": f"{stream}:0", "epoch": "1"}) as got:
             return seqs(got, stream)
 
-    room, _, stream = in_a_meeting(20)
-    room.now += 100
-    room.learn(Retention(ROOM, 1, 50.0))
-    assert not asyncio.run(read(room, stream))
-    room.learn(Retention(ROOM, 2, None))
-    assert asyncio.run(read(room, stream)) == [*range(20)]
+    async def story() -> None:
+        room, _, stream = in_a_meeting(20)
+        room.now += 100
+        room.learn(Retention(ROOM, 1, 50.0))
+        assert not await read(room, stream)
+        room.learn(Retention(ROOM, 2, None))
+        assert await read(room, stream) == [*range(20)]
+
+    asyncio.run(story())
 
 
 def test_a_token_for_one_meeting_gets_no_other_meetings_past_and_all_of_the_present() -> None:

@@ -207,10 +207,14 @@ class Recorder:
                 self._ledger.add(Erase(one.listen.meeting, take, tuple(missed)))
 
     def _is_against_a_stop(self, span: Span) -> bool:
-        """Whether what follows the span is. A place that only a predecessor chose may be of a stop that it presumed."""
+        """Whether what follows the span is. A place that only a predecessor chose may be of a stop that it presumed.
+
+        If a stop's floor is above its ceiling, either may be the wrong one.
+        """
         stops = self._ledger.meeting(span.listen.meeting).enders(span.listen)
         sure = (it for it in stops if not it.is_presumed and it.has_seen(span.listen))
-        return any(self._ceilings[it.id] <= span.stop + _CLOSE_S for it in sure)
+        bounds = ((self._ledger.floor(it, self._term), self._ceilings[it.id]) for it in sure)
+        return any(floor - SLIVER_S < ceiling <= span.stop + _CLOSE_S for floor, ceiling in bounds)
 
     def _write(self, take: str, span: Span, reach: float) -> None:
         listen = span.listen

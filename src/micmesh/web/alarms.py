@@ -13,6 +13,7 @@ class Alarm(StrEnum):
 
     GATEWAY_DOWN = auto()
     CATCHING_UP = auto()
+    OTHER_VERSION = auto()
     MESH_SILENT = auto()
     FRAMES_LOST = auto()
     FRAMES_UNSAVED = auto()

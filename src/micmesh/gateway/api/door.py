@@ -34,11 +34,14 @@ class Door:
         self._limit = limit or HistoryLimit()
         self._came_at = unix_s()
         self._passed_over = Holds()
+        self._news_from: dict[str, int] = {}  # by own stream, the first frame that was published since it came
         self._written = deque[tuple[str, float]](maxlen=_MOST_UNSENT)
 
     def screened(self, entry: Record) -> Record:
         """An entry of memory, as the client's cursor is to see it. Only `leaving` knows what a search means for it."""
         at, event = entry
+        if isinstance(event, Frame) and at >= self._came_at and event.stream in self._recent.own_streams:
+            self._news_from.setdefault(event.stream, event.seq)
         if isinstance(event, Frame | Saved) and (captured_at := self._recent.captured_at(event)) is not None:
             verdict = self._verdicts.of(event.stream, captured_at, self._date(), at)
             if verdict and verdict.kind != "searched":
@@ -77,15 +80,14 @@ class Door:
         events, places = list[Event](), dict[str, tuple[int, Gap]]()  # by stream, the gap that may yet grow
         for event in run:
             if isinstance(event, Frame) and (gap := self._gap_for(event)):
-                is_past = event.emitted_at < self._came_at - _JUST_NOW_S
-                if gap.unsure and (is_past or (event.emitted_at < self._came_at and wants_history(event.stream))):
+                if gap.unsure and self._is_history(gap, event.emitted_at, wants_history):
                     raise _overtaken()
                 self._passed_over.add(event.stream, range(event.seq, event.seq + 1))
                 place = len(events)
                 if (last := places.get(event.stream)) and len(joined := last[1].followed_by(gap)) == 1:
                     place, gap = last[0], joined[0]
                 events[place : place + 1], places[event.stream] = [gap], (place, gap)
-            elif isinstance(event, Gap) and event.unsure and self._is_history(event, wants_history):
+            elif isinstance(event, Gap) and event.unsure and self._is_archived_history(event, wants_history):
                 raise _overtaken()
             elif not (isinstance(event, Saved) and self._passed_over.has(event.stream, event.seq)):
                 events.append(event)
@@ -93,12 +95,17 @@ class Door:
                     places.clear()
         return events
 
-    def _is_history(self, gap: Gap, wants_history: Callable[[str], bool]) -> bool:
-        """Of one from the archive."""
+    def _is_history(self, gap: Gap, emitted_at: float, wants_history: Callable[[str], bool]) -> bool:
+        """A frame may be published long after its `emitted_at`, if it had to be stored first."""
+        if gap.first >= self._news_from.get(gap.stream, math.inf):
+            return False
+        return emitted_at < self._came_at - _JUST_NOW_S * (not wants_history(gap.stream))
+
+    def _is_archived_history(self, gap: Gap, wants_history: Callable[[str], bool]) -> bool:
         if self._passed_over.has(gap.stream, gap.first):
             return False
         extent = self._recent.extents.get(gap.stream)
-        return wants_history(gap.stream) or extent is None or extent.time_of(gap.first) < self._came_at - _JUST_NOW_S
+        return extent is None or self._is_history(gap, extent.time_of(gap.first), wants_history)
 
     def _gap_for(self, frame: Frame) -> Gap | None:
         place, limit = (frame.room, frame.stream, frame.seq, frame.seq), self._limit

@@ -130,7 +130,11 @@ class LiveApi:
     async def _stream_audio(self, stream: str, door: Door) -> Messages:
         """A stream that is being published late may be of an earlier meeting."""
         async for run in self._recent.follow(self._recent.position_at(math.inf)):
-            own = [event for _, event in run if isinstance(event, Frame | End) and stream_of(event) == stream]
+            own = [
+                event
+                for _, event in map(door.screened, run)
+                if isinstance(event, Frame | End) and stream_of(event) == stream
+            ]
             yield (door.write(it).pcm for it in door.leaving(own) if isinstance(it, Frame))
             if own and isinstance(own[-1], End):
                 return
