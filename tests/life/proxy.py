@@ -102,21 +102,21 @@ class Proxy:
         if (
             isinstance(ledger := self._room.ledger, LedgerOfRivals)
             and self.is_up
-            and (it := self._meetings.current(ROOM))
+            and (it := self.meetings.current(ROOM))
         ):
             ledger.held_until_s[it.id] = ledger.now_s()
 
     async def start(self) -> None:
         async def start() -> None:
             rooms, self._gateways = Rooms(self._folder, [ROOM], None), _Gateways(self._room)
-            self._meetings = Meetings(rooms, self._gateways, Servers(self._urls, None), _Reader(self._urls), Mock())
-            self._meeting_api = MeetingApi(self._meetings, 0)
+            self.meetings = Meetings(rooms, self._gateways, Servers(self._urls, None), _Reader(self._urls), Mock())
+            self._meeting_api = MeetingApi(self.meetings, 0)
             self._api = Api(self._meeting_api.routes())
 
         async def run() -> None:
             following = [self._gateways.follow_the_leaders()] if self._room.machines.is_redundant else []
             async with vital.alongside(*following):
-                await self._meetings.run()
+                await self.meetings.run()
 
         await self.stop()
         await on(self.name, start())
@@ -139,38 +139,38 @@ class Proxy:
 
     async def ask(self, method: str, path: str, body: object = None) -> tuple[int, Any]:
         """The status, and the JSON or the reason for refusing."""
-        await on(self.name, self._meetings.await_first_reading())
+        await on(self.name, self.meetings.await_first_reading())
         self._note_what_it_holds()
         status, answer = await on(self.name, self._api.ask(method, URL(path), json.dumps(body).encode()))
         return status, json.loads(answer) if status < 300 else answer.decode()
 
     async def catch_up(self) -> None:
         """Most orders begin with this, which can take a second. The oracle must know when each takes effect."""
-        await on(self.name, self._meetings.of(ROOM).liaison.catch_up())
+        await on(self.name, self.meetings.of(ROOM).liaison.catch_up())
 
     @property
     def troubles(self) -> str:
-        return "; ".join(self._meetings.of(ROOM).custodian.troubles())
+        return "; ".join(self.meetings.of(ROOM).custodian.troubles())
 
     def is_saving(self, meeting: str) -> bool:
-        return self._meetings.find(ROOM, meeting).is_saving
+        return self.meetings.find(ROOM, meeting).is_saving
 
     def doubted(self, meeting: str, doubt: str) -> Doubt | None:
         """What a person must hear in order to settle it. The API has that in words."""
-        return self._meetings.of(ROOM).custodian.doubts.get(meeting, {}).get(doubt)
+        return self.meetings.of(ROOM).custodian.doubts.get(meeting, {}).get(doubt)
 
     async def read_live(self) -> set[Key]:
         """As the router serves a client: it connects, and then has the gateway told what to withhold."""
         gateway = self._room.gateway_on(self._gateways.url(ROOM).host) if self.is_up else None
         if not (gateway and gateway.term) or (self.name, gateway.machine) in self._room.machines.cut:
             return set()
-        is_briefed = await on(self.name, self._meetings.brief(ROOM)) and gateway in self._room.leaders
+        is_briefed = await on(self.name, self.meetings.brief(ROOM)) and gateway in self._room.leaders
         return await on(gateway.machine, gateway.read_everything()) if is_briefed else set()
 
     async def read_export(self, meeting: str) -> set[Key]:
         """The frames from which it would have its export made."""
         with suppress(RefusalError):
-            found = await on(self.name, self._meeting_api.settle_for_reading(self._meetings.find(ROOM, meeting)))
+            found = await on(self.name, self._meeting_api.settle_for_reading(self.meetings.find(ROOM, meeting)))
             span = spans.Span(found.span[0], math.inf if found.state == "open" else found.span[1])
             return await on(self.name, read_archive(self._urls, self._room.ledger, span, meeting))
         return set()
