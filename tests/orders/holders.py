@@ -56,6 +56,8 @@ class Holder:
             offer, receipt = peer.offer()
             offer = msgspec.json.decode(msgspec.json.encode(offer), type=Offer)
             reply_to(offer, other.ledger, other.boot)
+            if offer.is_whole and isinstance(other, Gateway):
+                other.recorder.brief(other.date())
             other.react()
             peer.take(
                 msgspec.json.decode(msgspec.json.encode(reply_to(offer, other.ledger, other.boot)), type=Reply), receipt

@@ -39,7 +39,7 @@ def test_what_another_proxy_showed_as_listening_is_only_withheld():
     proxy.meet(gateway)
     assert proxy.kinds(attended) == {"stopped"}
     (doubt,) = doubts.candidates(proxy.verdicts, proxy.meeting)
-    proxy.ledger.add(*doubts.keeping(proxy.verdicts, doubt))
+    proxy.ledger.add(*doubts.keeping(doubt))
     assert proxy.kinds(attended) == {"served"}
 
 
@@ -149,15 +149,15 @@ def test_erasing_a_talker_withholds_the_past_and_not_what_is_said_next():
 def test_hours_and_retention_go_by_counted_time_and_dates_only_withhold():
     world, proxy, gateway = listening(retention_s=100, for_s=10)
     frames = gateway.record(9)
-    assert not proxy.giver.follow_the_ages()
+    assert not proxy.giver.follow_the_ages(deletes=True)
     world.now += 2
-    assert proxy.giver.follow_the_ages() and proxy.meeting.state == "closed"
+    assert proxy.giver.follow_the_ages(deletes=True) and proxy.meeting.state == "closed"
     proxy.date_error_s = YEAR_S
     world.now += 98
-    assert not proxy.giver.follow_the_ages()
+    assert not proxy.giver.follow_the_ages(deletes=True)
     assert proxy.verdicts.of(*frames[0], proxy.date()).kind == "overdue"
     world.now += 2
-    assert proxy.giver.follow_the_ages() and proxy.verdicts.of(*frames[0]) == ("gone", "expired")
+    assert proxy.giver.follow_the_ages(deletes=True) and proxy.verdicts.of(*frames[0]) == ("gone", "expired")
 
 
 def test_a_rooms_retention_takes_only_what_is_older_by_counted_time():

@@ -89,7 +89,9 @@ def test_what_is_stored_early_after_a_stop_is_erased_though_it_is_never_saved(
         venue.room.now = venue.clock("gateway")
         venue.room.store_early(venue.id_of("702"), 8)
         await asyncio.sleep(10)
-        venue.room.store()
+        assert not venue.frames_of("702")
+        venue.gateway_answers = True
+        await asyncio.sleep(5)
         assert venue.on_disk == {"701"} and "701" in venue.whole
 
     venue.play(story)
@@ -221,6 +223,27 @@ def test_an_unmute_that_has_had_to_wait_does_not_undo_a_later_mute(venue: Virtua
         await asyncio.sleep(0.1)
         await asyncio.gather(venue.switch("mute"), unmuting)
         assert venue.orders.current.state == "muted" and venue.room.listening.state.stop
+
+    venue.play(story)
+
+
+def test_a_mute_that_a_gateway_reads_in_the_archive_destroys_nothing_after_an_unmute_that_is_not_there(
+    venue: VirtualVenue,
+) -> None:
+    async def story() -> None:
+        await begin(venue)
+        venue.gateway_answers = False
+        await venue.switch("mute")
+        await asyncio.sleep(2)
+        venue.room.archive_is_up = False
+        await venue.switch("unmute")
+        await venue.speak("702")
+        await venue.stop_the_proxy()
+        venue.room.archive_is_up = True
+        venue.room.store()
+        venue.gateway_answers = True
+        await venue.start_the_proxy()
+        assert venue.whole == {"701", "702"}
 
     venue.play(story)
 

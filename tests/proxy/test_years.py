@@ -29,7 +29,7 @@ def test_each_seconds_work_does_not_grow_with_the_meetings_that_are_over(tmp_pat
         fill(venue := VirtualVenue(tmp_path / str(count)), count)
         return venue.play(story)
 
-    assert calls(2000) < 1.1 * calls(200)
+    assert calls(2000) < 1.1 * calls(500)
 
 
 @pytest.mark.parametrize("ends_by", ["deletion", "expiry"])

@@ -64,7 +64,9 @@ class Orders:
             is_vouch = self.ledger.live is not None and self.ledger.live.label == telling.live
             self.announcer.hear_the_proxy(telling.live * is_vouch, now_s)
             if is_vouch and self._recorder:
-                self._recorder.vouch(telling.live, now_s)
+                self._recorder.vouch(telling.live, min(telling.sent_at, now_s))
+            if self._recorder and telling.offer.is_whole and telling.offer.boot == self.announcer.boot:
+                self._recorder.brief(min(telling.sent_at, now_s))
         if self._recorder:
             self._recorder.hurry()  # ages may have risen, which is no change of the facts
         self.follow(now_s)

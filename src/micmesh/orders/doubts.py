@@ -7,14 +7,14 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
-from micmesh.orders.facts import LAST, Erase, Fact, Placement, Release, Stop, Why, bounded
+from micmesh.orders.facts import Erase, Fact, Release, Stop, Why, bounded
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import Moment, Moments
-from micmesh.orders.verdict import SLIVER_S, Cover, Piece, Take, Verdicts, touched_by
+from micmesh.orders.verdict import FRAME_S, Cover, Piece, Take, Verdicts, touched_by
 
 _REASONS = {
     "stopped": "may be from after a mute or a close that its gateway missed",
-    "unseen": "was not known of when the meeting was deleted, and may be another's",
+    "unseen": "may be of a meeting that has been deleted, or of another",
     "suspected": "may be an erased talker's, by its voice or since it is from a jam",
     "voice": "may have an erased talker's voice",
     "clock": "may be from after a mute or a close, since a clock has stood still",
@@ -60,24 +60,18 @@ def erasing(doubt: Doubt, why: Why = "deleted") -> Erase:
     return Erase(doubt.meeting, doubt.take, ((bounded(start), bounded(stop)),), doubt.only, why)
 
 
-def keeping(verdicts: Verdicts, doubt: Doubt) -> list[Fact]:
-    """What was said after the next meeting had been opened is that meeting's."""
-    ledger, places = verdicts.ledger, (bounded(doubt.places[0]), bounded(doubt.places[1]))
-    piece = verdicts.take(doubt.take).piece_at(places[0])
-    facts: list[Fact] = [Release(doubt.meeting, it, doubt.take, (places,)) for it in doubt.causes]
-    if (later := piece.successor) and -math.inf < (start := ledger.floor(later, piece.term)) <= places[0]:
-        facts.append(Placement(later.meeting, doubt.take, later.label, start, LAST, LAST))
-        stops = ledger.meeting(later.meeting).enders(later)
-        facts += [Release(later.meeting, it.id, doubt.take, (places,)) for it in stops]
-    return facts
+def keeping(doubt: Doubt) -> list[Fact]:
+    """It stays with the meeting that recorded it. A floor is no proof that sound is the next meeting's."""
+    places = bounded(doubt.places[0]), bounded(doubt.places[1])
+    return [Release(doubt.meeting, it, doubt.take, (places,)) for it in doubt.causes]
 
 
 def kept_sound(verdicts: Verdicts, meeting: Meeting, why: Why) -> Iterator[Erase]:
-    """For a deletion, which by itself goes no further than the close: what a person has said to be the meeting's."""
-    pieces = verdicts.pieces_of(meeting)
-    causes = {it.id for it in meeting.all(Stop)}
+    """For a deletion, which by itself goes no further than the close: what a person has kept, if it is no other's."""
+    pieces, causes = verdicts.pieces_of(meeting), {it.id for it in meeting.all(Stop)}
     for release in (it for it in meeting.all(Release) if it.cause in causes):
-        for span in Moments(release.spans) & (piece.span for take, piece in pieces if take.id == release.take):
+        own = ((it.span[0], min(it.span[1], it.successor_from)) for take, it in pieces if take.id == release.take)
+        for span in Moments(release.spans) & own:
             yield erasing(Doubt(meeting.id, release.take, "", span, "", ()), why)
 
 
@@ -90,7 +84,7 @@ def _sliver(piece: Piece) -> list[Moment]:
     """Between a stop's floor and where its gateway ended the sound. It is not worth a person's time."""
     floors = (it.places.spans[0][0] for it in piece.covers if it.verdict.kind == "stopped")
     floor = min(floors, default=math.inf)
-    return [(floor, piece.placement.stop)] if piece.placement and piece.placement.stop < floor + SLIVER_S else []
+    return [(floor, piece.placement.stop)] if piece.placement and piece.placement.stop < floor + 2 * FRAME_S else []
 
 
 def _edges(verdicts: Verdicts, piece: Piece) -> list[float]:

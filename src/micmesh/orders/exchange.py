@@ -21,6 +21,7 @@ class Offer(Struct, frozen=True):
     since: Count = 0  # and its ledger's version then
     documents: tuple[Document, ...] = ()
     wanted: tuple[Name, ...] = ()
+    is_whole: bool = False  # with these, the replier has all that the offerer knows
 
 
 class Reply(Struct, frozen=True):
@@ -72,7 +73,8 @@ class Peer:
         ages = (ledger.export(id, with_facts=False) for id in sorted(aged))
         wanted = tuple(islice(filter(self._has_news, differing), _MOST_WANTED))
         receipt = {it.meeting: ledger.meeting(it.meeting).digest for it in whole}
-        return Offer(self._boot, self._since, (*whole, *ages), wanted), receipt
+        is_whole = all(id in receipt or id not in ledger.changed or self.has_been_given(id) for id in differing)
+        return Offer(self._boot, self._since, (*whole, *ages), wanted, is_whole and bool(self._boot)), receipt
 
     def take(self, reply: Reply, receipt: dict[str, bytes]) -> None:
         if reply.boot != self._boot:  # it may have any disk now

@@ -79,6 +79,7 @@ class Stop(_Order, frozen=True, tag=2):
 
     closes: bool
     is_presumed: bool = False  # nobody asked for it just then, so it withholds and never destroys
+    by_hours: bool = False  # the meeting's had passed
 
 
 class Forget(_Order, frozen=True, tag=3):

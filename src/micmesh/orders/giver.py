@@ -46,9 +46,9 @@ class Giver:
         left_s = None if last.for_s is None else max(last.for_s - self._ledger.age_s(last), 0.0)
         return self._listen(meeting.id, last.retention_s, left_s)
 
-    def stop(self, meeting: Meeting, *, closes: bool) -> Stop:
+    def stop(self, meeting: Meeting, *, closes: bool, date: float | None = None) -> Stop:
         """For a person."""
-        self._wish = (stop := self._give(Stop(*self._head(meeting.id), closes))), self._known()
+        self._wish = (stop := self._give(Stop(*self._head(meeting.id, date), closes))), self._known()
         return stop
 
     def presume(self, meeting: Meeting, *, closes: bool, date: float | None = None) -> Stop:
@@ -74,7 +74,7 @@ class Giver:
         if (latest := self._ledger.latest) is not None:
             meeting = self._ledger.meeting(latest.meeting)
             is_taken = any(it.listen == latest.label and it.stop < LAST for it in meeting.all(Placement))
-            asked = (it for it in meeting.enders(latest) if not (it.is_presumed or is_taken))
+            asked = (it for it in meeting.enders(latest) if not (it.is_presumed or it.by_hours or is_taken))
             self._wish = next(((it, self._known()) for it in asked), None)
 
     def has_given(self, order: Order) -> bool:
@@ -86,10 +86,16 @@ class Giver:
         for id in (it for it in changed if it in self._given):
             for order in self._given[id]:
                 self._place(order, self._ledger.meeting(id).all(Clock))
+        for id in (it.meeting for it in self._ledger.ranked[-1:]):  # a clock's age may have risen, which is no change
+            for order in self._given.get(id, [])[-1:]:
+                self._place(order, self._ledger.meeting(id).all(Clock))
         self._placed_at_version = self._ledger.version
 
-    def follow_the_ages(self) -> list[Stop | Delete]:
-        """Closes the meetings whose hours have passed, and deletes those whose retention has. Returns those orders."""
+    def follow_the_ages(self, *, deletes: bool = False) -> list[Stop | Delete]:
+        """Closes the meetings whose hours have passed, and `deletes` those whose retention has. Returns those orders.
+
+        Only a proxy that has just read the archive may delete. Any other holder may lack the next meeting's opening.
+        """
         ledger, given = self._ledger, list[Stop | Delete]()
         self._ageing |= dict.fromkeys(ledger.changed_since(self._aged_at_version))
         self._aged_at_version = ledger.version
@@ -97,7 +103,7 @@ class Giver:
             self._ageing.pop(id, None)
             if (meeting := ledger.meeting(id)).listens and not meeting.is_deleted:
                 self._ageing[id] = None
-                given += self._due(meeting)
+                given += self._due(meeting) if deletes or meeting.state != "closed" else ()
         return given
 
     def reconcile(self) -> None:
@@ -121,9 +127,9 @@ class Giver:
                 (age_s(it) * (1 - DRIFT) - it.for_s for it in meeting.listens if it.for_s is not None),
                 default=-math.inf,
             )
-            return (
-                [self._give(Stop(*self._head(meeting.id, self._date() - over_s), True), over_s)] if over_s >= 0 else []
-            )
+            if over_s < 0:
+                return []
+            return [self._give(Stop(*self._head(meeting.id, self._date() - over_s), True, by_hours=True), over_s)]
         has_passed = partial(self._ledger.has_passed, meeting.retention_s)
         if all(any(map(has_passed, meeting.closes_of(it))) for it in meeting.listens):
             return [self.delete(meeting, "expired")]
@@ -155,7 +161,12 @@ class Giver:
         if last and last.meeting != wish.meeting and older.isdisjoint(ledger.meeting(last.meeting).enders(last)):
             id, name, number, _, date = self._head(last.meeting, wish.date)
             seen = Meeting(id, [last]).seen
-            self._give(Stop(id, name, number, seen, date, closes=False, is_presumed=True), ledger.age_s(wish))
+            stop = Stop(id, name, number, seen, date, closes=False, is_presumed=True)
+            if self.has_given(wish):
+                self._give(stop, ledger.age_s(wish))
+            else:  # its age has lost the time of a restart, so no floor can be worked out any more
+                floors = ledger.meeting(wish.meeting).floors(wish).items()
+                ledger.add(stop, *(Floor(id, stop.id, *it) for it in floors), age_s=ledger.age_s(wish))
             self._wish = None
 
     def _follow_the_clocks_of(self, wish: Listen | Stop, older: set[Listen | Stop]) -> None:

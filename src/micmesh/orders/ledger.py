@@ -196,11 +196,10 @@ class Ledger:
             self._holders[fact.take].add(fact.meeting)
 
     def _bound(self, by_term: Mapping[int, float], term: int, side: int) -> float:
-        if term in by_term:
-            return by_term[term]
+        """The tightest, of that term's own and those that its family lends."""
         family = self.family(term)
-        lent = (by_term[it] + side * _IN_STEP_S for it in sorted(by_term) if self.family(it) == family)
-        return next(lent, side * math.inf)
+        bounds = (side * at + _IN_STEP_S * (it != term) for it, at in by_term.items() if self.family(it) == family)
+        return side * min(bounds, default=math.inf)
 
 
 def _rank(listen: Listen) -> tuple[int, str]:

@@ -78,11 +78,11 @@ class Meeting:
         return [it for it in self.closes if it.has_seen(listen)]
 
     def overdue_after(self, listen: Listen) -> float:
-        """The date. That of its close is the latest by the giver's clock and the room's, since one may be behind."""
+        """The date. If several holders have each closed it, the latest, since one's clock may be behind."""
         if self.is_deleted or any(it.cause == BY_DATE for it in self.all(Release)):
             return math.inf
-        dates = (max([it.date, *self.floors(it).values()]) for it in self.closes_of(listen))
-        return min(dates, default=math.inf) + self.retention_s
+        closes = self.closes_of(listen)
+        return max((it.date for it in closes if not any(map(it.has_seen, closes))), default=math.inf) + self.retention_s
 
     def moment_of(self, forget: Forget) -> Forget:
         return next((it for it in self.all(Forget) if it.id == forget.moment_of), forget)

@@ -58,11 +58,16 @@ class Recorder:
         self._vouched_at: dict[str, float] = {}  # by label
         self._streams: dict[str, Moment] = {}  # the first and last places of those that it may yet have to list
         self._reach: dict[str, float] = {}  # by label: the end of its last frame
+        self._briefed_at = -math.inf  # a proxy that was in touch then had given no order that it lacks
         self._links: set[tuple[str, str]] = set()
 
     def vouch(self, label: str, now: float) -> None:
         """A proxy that is in touch shows the room as listening by that order."""
-        self._vouched_at[label] = now
+        self._vouched_at[label] = max(now, self._vouched_at.get(label, now))
+
+    def brief(self, at: float) -> None:
+        """It erases nothing later, since an unmute may have been given that has yet to reach it."""
+        self._briefed_at, self._step_at = max(self._briefed_at, at), -math.inf
 
     def hurry(self) -> None:
         """Has the next step look at the ages again."""
@@ -209,7 +214,8 @@ class Recorder:
                 return
             resumes = min(following.start, self._ledger.floor(following.listen, self._term)) if following else math.inf
             erased = Moments(part for it in self._ledger.of_take(take, Erase) if not it.only for part in it.spans)
-            if self._is_against_a_stop(one) and (missed := Moments([(one.stop, min(resumes, reach))]) - erased):
+            missed = Moments([(one.stop, min(resumes, reach, self._briefed_at))]) - erased
+            if missed and self._is_against_a_stop(one):
                 self._ledger.add(Erase(one.listen.meeting, take, tuple(missed)))
 
     def _is_against_a_stop(self, span: Span) -> bool:

@@ -100,6 +100,11 @@ class Piece:
         return self._ledger.next_meetings(self.listen) if self.listen and not has_ended else None
 
     @cached_property
+    def successor_from(self) -> float:
+        """No earlier sound can be the successor's."""
+        return self._ledger.floor(self.successor, self.term) if self.successor else math.inf
+
+    @cached_property
     def covers(self) -> list[Cover]:
         """What its meeting's orders withhold or destroy. An order that has no floor here may be from before all."""
         if self.listen is None:
@@ -107,9 +112,12 @@ class Piece:
             return [self._withheld("orphaned", ALWAYS, self._label)] * is_lost
         stops = self.meeting.enders(self.listen)
         ends: list[tuple[Order, float]] = [(it, self._ledger.floor(it, self.term)) for it in stops]
-        if self.successor and (resumed := self._ledger.floor(self.successor, self.term)) > -math.inf:
-            ends.append((self.successor, resumed))
+        if self.successor and self.successor_from > -math.inf:
+            ends.append((self.successor, self.successor_from))
         stopped = [self._withheld("stopped", (floor, math.inf), order.id) for order, floor in ends]
+        for delete in self._ledger.meeting(self.successor.meeting).all(Delete) if self.successor else ():
+            start = max(self.successor_from, min((floor for _, floor in ends), default=math.inf))
+            stopped.append(self._withheld("unseen", (start, math.inf), delete.id, why=delete.why))
         return [it for it in (*self._deleted(self.listen), *stopped, *self._forgotten(self.listen)) if it.places]
 
     @cached_property

@@ -109,7 +109,7 @@ class MeetingApi:
                 liaison.require_room_to_listen()
                 room.giver.unmute(meeting.facts)
         elif meeting.state == "open" or (meeting.state == "muted" and (action == "close" or not liaison.report)):
-            room.giver.stop(meeting.facts, closes=action == "close")
+            room.giver.stop(meeting.facts, closes=action == "close", date=max(room.dates))
         return await self._apply(meeting)
 
     async def settle_for_reading(self, meeting: MeetingView) -> MeetingView:

@@ -31,7 +31,7 @@ _AGAIN_S = 10.0  # for a server that a sweep did not reach, and for sound that m
 _SWEPT_WITHIN_S = 5.0  # after that, the answer to an erasure says that it is still under way
 _POLL_S = 0.04
 _PATIENCE_S = 300.0  # an erasure or an expiry that is held up for longer raises an alarm
-_LOST_AFTER_S = 60.0  # sound whose order no holder has shown by then gets a meeting of its own
+_LOST_AFTER_S = 8.0  # sound whose order no holder has shown by then gets a meeting of its own
 _IN_A_TURN = 32  # meetings
 _STREAMS_NAMED = 8
 
@@ -45,6 +45,7 @@ class Custodian:
         self.doubts = defaultdict[str, dict[str, Doubt]](dict)  # by meeting and id
         self._liaison, self._archive, self._reader, self._access_log = liaison, archive, reader, access_log
         self._shared_at = self._swept_at = self._noticed_at = -1  # versions of the ledger
+        self._read_at_s = -math.inf
         self._watched: dict[str, None] = {}  # in turn: meetings in which sound may be withheld
         self._overdue: set[str] = set()
         self._turns: list[str] = []
@@ -73,8 +74,9 @@ class Custodian:
         if doubts := [*map(describe, self.doubts.get(meeting.id, {}).values())]:
             return doubts[0] + f", and {len(doubts) - 1} more such" * (len(doubts) > 1)
         counted_s = min(map(self.room.ledger.age_s, meeting.facts.closes), default=0.0)
-        is_far = counted_s < meeting.facts.retention_s * (1 - 2 * DRIFT) - _PATIENCE_S
-        if is_far and max(self.room.dates) > meeting.overdue_after:
+        overdue_s = max(self.room.dates) - meeting.overdue_after
+        left_s = meeting.facts.retention_s * (1 - 2 * DRIFT) - counted_s
+        if overdue_s > 0 and left_s > 0 and overdue_s + left_s > _PATIENCE_S:
             return "by the date it has expired, but no proxy or gateway has seen so much time pass"
         return None
 
@@ -109,7 +111,7 @@ class Custodian:
             self.is_tried = True
             self.room.follow()
         self._shared_at, self._liaison.has_read_the_archive = max(self._shared_at, version), True
-        self.room.file.may_be_old = False
+        self.room.file.may_be_old, self._read_at_s = False, time.monotonic()
 
     async def carry_out(self, id: str) -> None:
         """Searches for the meeting's erased talkers, and shares the result. Raises InputError."""
@@ -151,7 +153,7 @@ class Custodian:
 
     def _follow_the_ages(self) -> None:
         room = self.room
-        for order in room.giver.follow_the_ages():
+        for order in room.giver.follow_the_ages(deletes=time.monotonic() < self._read_at_s + 2 * _LOOK_EVERY_S[1]):
             did = "expire" if isinstance(order, Delete) else "close"
             self._access_log.write("proxy", did, room=room.name, meeting=order.meeting)
         self._turns = self._turns or list(room.ledger.changed)

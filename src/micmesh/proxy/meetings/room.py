@@ -155,7 +155,7 @@ class Room:
         facts = self.ledger.meeting(doubt.meeting)
         suspects = [it for it in facts.all(Suspect) if it.id in doubt.causes]
         if not erases:
-            self.ledger.add(*doubts.keeping(self.verdicts, doubt))
+            self.ledger.add(*doubts.keeping(doubt))
         elif suspects and not facts.is_deleted:
             for suspect in suspects:
                 order = next(it for it in facts.all(Forget) if it.id == suspect.order)
