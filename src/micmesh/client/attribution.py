@@ -23,7 +23,6 @@ _KEPT_FRAMES = 160
 _KEPT_CLAIMS = 1024  # phrases: more than fit in 45 minutes, the longest outage that can be fetched
 _LEAST_LEFT_S = 0.4  # of a phrase whose other words were shown already
 _FEWEST_REPEATED = 3  # words in a row. Two people who speak at once may well say fewer alike
-_SAME_WORDS = 0.3  # the share of a phrase's words that bears out that it is a copy
 _SAME_MOMENT_S = 2.5  # a word's time is only guessed, from its place in its phrase
 _PITCH_BINS = slice(6, 160)  # 100 to 2,500 Hz, where harmonics tell two voices apart
 _SAME_SOUND = 0.5  # correlation of two spectrograms
@@ -117,13 +116,6 @@ class ShownWords:
 
     def add(self, start: float, end: float, text: str) -> None:
         self._phrases.append((start, end, _bare(text)))
-
-    def has_shown(self, start: float, end: float, text: str) -> bool:
-        """Whether enough of the words are, in their order, in the phrases of that moment."""
-        words = _bare(text)
-        shown = [word for it in sorted(self._phrases) if it[0] < end and start < it[1] for word in it[2]]
-        blocks = SequenceMatcher(None, words, shown, False).get_matching_blocks()
-        return len(words) < _FEWEST_REPEATED or sum(it.size for it in blocks) >= _SAME_WORDS * len(words)
 
     def unshown(self, start: float, end: float, text: str) -> str:
         """The text, less each run of words that another phrase has at the same moment."""
