@@ -8,8 +8,8 @@ Found by: a run of the tests on overloaded cores.
 
 **Cause.** The page hides the room when its status is over 4 s old, as it must. On a starved machine that happened between the test's aim and the release of its mouse. With three browsers and 12 busy loops on one core, 5 of 50 clicks were lost, each in that way.
 
-**Fix.** The tests' mouse notices that its element has been hidden under it, keeps the rest of that click from the page, and aims again. Their keyboard does the like. A click that the page loses in any other way still fails the test.
+**Fix.** The page hides nothing that is being pressed, and never a talker's name field. An earlier fix, in which the tests' own mouse aimed again, went with that driver.
 
-**Test.** `tests/proxy/test_browser.py`
+**Test.** `tests/proxy/test_room_page.py::test_a_click_counts_though_the_status_goes_stale_between_its_press_and_its_release`
 
 **Cost.** None.

@@ -22,7 +22,11 @@ from micmesh.events import to_audio
 from micmesh.proxy import output_api, tokens
 from tests.gateway import scripted_room
 from tests.gateway.scripted_room import ScriptedRoom, free_access, venue
-from tests.proxy.browser import CHROMIUM, browser
+from tests.proxy.chromium import (
+    browser,
+    needs_chromium,
+    until,
+)
 
 SECRET = "sesame"
 PITCHES_HZ = {"701": 440, "702": 1000}
@@ -142,14 +146,14 @@ def test_a_clear_source_asks_for_the_clear_signal_only_while_it_is_heard(monkeyp
     asyncio.run(story())
 
 
-@pytest.mark.skipif(not CHROMIUM, reason="Chromium is not installed")
-def test_chromium_plays_a_talker_over_whep(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
+@needs_chromium
+def test_chromium_plays_a_talker_over_whep(monkeypatch: pytest.MonkeyPatch) -> None:
     async def story() -> None:
-        async with talking(monkeypatch) as (room, url, token), browser(tmp_path) as page:
-            await page.open(f"{url}/captions")
-            await page.until("location.pathname === '/captions'")
+        async with talking(monkeypatch) as (room, url, token), browser() as page:
+            await page.goto(f"{url}/captions")
+            await until(page, "location.pathname === '/captions'")
             assert await page.evaluate(WHEP.replace("TOKEN", token)) == 201
-            await page.until("Math.abs(pitch() - 1000) < 10")
+            await until(page, "Math.abs(pitch() - 1000) < 10")
             headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/sdp"}
             async with aiohttp.request(
                 "POST", f"{url}/v1/rooms/aspen/outputs/mix/whep", data="v=", headers=headers

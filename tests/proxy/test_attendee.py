@@ -21,7 +21,16 @@ from micmesh.proxy.meetings import Meeting
 from micmesh.tombstones import Tombstone
 from tests.gateway.scripted_room import ScriptedRoom, until_connected, venue
 from tests.gateway.test_live_api import UPGRADE
-from tests.proxy.browser import CHROMIUM, browser, look_at
+from tests.proxy.chromium import (
+    accessibility_faults,
+    browser,
+    enter,
+    look_at,
+    needs_chromium,
+    shoot,
+    texts,
+    until,
+)
 from tests.proxy.recognisers import script_captions
 
 OVERHEAD_BYTES = 4 + 22 + 2 * 66  # of a message: WebSocket, TLS, and its TCP segment and acknowledgement on Ethernet
@@ -292,59 +301,56 @@ def test_a_reader_who_never_reads_is_dropped_and_holds_up_nobody(monkeypatch: py
     asyncio.run(story())
 
 
-@pytest.mark.skipif(not CHROMIUM, reason="Chromium is not installed")
-def test_the_page_on_a_phone(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+@needs_chromium
+def test_the_page_on_a_phone(monkeypatch: pytest.MonkeyPatch) -> None:
     said = [(str(700 + n // 2 % 2), f"This is <i>line</i> number {n} of the meeting.", True) for n in range(30)]
     script_captions(monkeypatch, [*said, ("700", "And now", False)])
     at_end = "(m => m.scrollHeight - m.scrollTop - m.clientHeight < 2)(document.querySelector('main'))"
     size = "parseFloat(getComputedStyle(document.querySelector('#lines p')).fontSize)"
 
     async def story() -> None:
-        async with venue(ScriptedRoom(), "sesame") as access, browser(tmp_path) as page:
+        async with venue(ScriptedRoom(), "sesame") as access, browser() as page:
             owner = Client(access.url, "sesame")
-            await page.resize(390, 844)
+            await page.set_viewport_size({"width": 390, "height": 844})
             invitation = await owner.request("GET", *CURRENT, "invitation")
-            await page.open(invitation["site"])
-            await page.call("Page.enable")
-            await page.call("Page.addScriptToEvaluateOnNewDocument", source=SPY)
-            await page.type("input", "0")
-            await page.until("document.querySelector('#state').textContent.includes('No open meeting')")
-            assert await page.accessibility_faults() == {} and "English" in (await page.texts("#about"))[0]
-            await page.shoot("code")
-            await page.evaluate("document.querySelector('form').reset()")
-            await page.type("input", invitation["code"].lower().replace("-", " "))
-            await page.until("document.querySelector('#drafts')?.textContent.includes('And now')")
+            await page.add_init_script(SPY)
+            await page.goto(invitation["site"])
+            await enter(page, "input", "0")
+            await until(page, "document.querySelector('#state').textContent.includes('No open meeting')")
+            assert await accessibility_faults(page) == {} and "English" in (await texts(page, "#about"))[0]
+            await shoot(page, "code")
+            await page.keyboard.press("Backspace")
+            await enter(page, "input", invitation["code"].lower().replace("-", " "))
+            await until(page, "document.querySelector('#drafts')?.textContent.includes('And now')")
             await owner.request("PATCH", *CURRENT, "talkers", "2", body={"name": "Ada"})
-            await page.until("document.querySelector('#lines').textContent.includes('Ada')")
-            assert (await page.texts("#lines b:not([hidden]) span"))[:3] == ["Talker 1", "Ada", "Talker 1"]
-            assert said[-1][1] in (await page.texts("#lines p"))[-1]
+            await until(page, "document.querySelector('#lines').textContent.includes('Ada')")
+            assert (await texts(page, "#lines b:not([hidden]) span"))[:3] == ["Talker 1", "Ada", "Talker 1"]
+            assert said[-1][1] in (await texts(page, "#lines p"))[-1]
             assert await page.evaluate(at_end) and await page.evaluate(size) >= 24
             await look_at(page, "captions")
-            await page.resize(390, 844)
+            await page.set_viewport_size({"width": 390, "height": 844})
             await page.click("#save")
-            saved = await page.until("window.saved?.text()")
+            saved = await until(page, "window.saved?.text()")
             assert saved.count("Ada") == 7 and all(text in saved for _, text, _ in said)
             assert await page.evaluate("window.locked") == "screen"
             for scheme in ("light", "dark"):
-                await page.call(
-                    "Emulation.setEmulatedMedia", features=[{"name": "prefers-color-scheme", "value": scheme}]
-                )
-                assert await page.accessibility_faults() == {}
+                await page.emulate_media(color_scheme=scheme)
+                assert await accessibility_faults(page) == {}
 
             for _ in range(3):
                 await page.click("#larger")
-            await page.call("Page.reload")
-            await page.until(f"{size} >= 60 && {at_end}")
+            await page.reload()
+            await until(page, f"{size} >= 60 && {at_end}")
             assert await page.evaluate("[innerWidth, document.querySelector('main').scrollWidth]") == [390, 390]
             await page.evaluate(
                 "new Promise(requestAnimationFrame).then(() => document.querySelector('main').scroll(0, 0))"
             )
             await page.click("#latest")
-            await page.until(at_end)
+            await until(page, at_end)
 
             await owner.request("POST", *CURRENT, "close")
-            await page.until("document.querySelector('#state').textContent.includes('has ended')")
-            assert len(await page.texts("#lines p")) == 30 and page.errors == []
+            await until(page, "document.querySelector('#state').textContent.includes('has ended')")
+            assert len(await texts(page, "#lines p")) == 30
 
     asyncio.run(story())
 

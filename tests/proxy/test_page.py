@@ -3,11 +3,11 @@
 import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from pathlib import Path
 
 import numpy as np
 import pytest
 from aiohttp import web
+from playwright.async_api import Page
 
 from micmesh.dsp import codec
 from micmesh.protocol.link import Heard
@@ -16,15 +16,22 @@ from micmesh.protocol.plan import Group, Plan
 from micmesh.web.server import http_protocol, json_response
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
 from tests.ports import listening
-from tests.proxy.browser import CHROMIUM, Browser, browser, look_at
+from tests.proxy.chromium import (
+    browser,
+    enter,
+    look_at,
+    needs_chromium,
+    texts,
+    until,
+)
 from tests.proxy.recognisers import script_captions
 
-pytestmark = pytest.mark.skipif(not CHROMIUM, reason="Chromium is not installed")
+pytestmark = needs_chromium
 
 # Each buffer's peak, as it is handed to the sound card.
 EAVESDROP = """window.played = []; const start = AudioBufferSourceNode.prototype.start;
 AudioBufferSourceNode.prototype.start = function (at) {
-  played.push(Math.max(...this.buffer.getChannelData(0)).toFixed(2)); start.call(this, at); }"""
+  played.push(Math.max(...this.buffer.getChannelData(0)).toFixed(2)); start.call(this, at); }; null"""
 
 
 async def sound(room: ScriptedRoom) -> None:
@@ -57,57 +64,58 @@ async def lab(struck: list[object]) -> AsyncIterator[str]:
         yield access.url
 
 
-async def visit(page: Browser, url: str, struck: list[object]) -> None:
-    await page.open(url)
-    await page.until("document.querySelector('.login')")
+async def visit(page: Page, url: str, struck: list[object]) -> None:
+    await page.goto(url)
+    await until(page, "document.querySelector('.login')")
     await look_at(page, "signed-out")
-    await page.type(".login input", "sesame")
-    await page.until("document.querySelectorAll('.room-card').length === 2")
-    assert await page.texts(".room-card h2") == ["birch", "aspen"]
-    assert await page.texts(".room-card .chips") == ["the gateway does not answer", "1 of 6 nodes not heard"]
+    await enter(page, ".login input", "sesame")
+    await until(page, "document.querySelectorAll('.room-card').length === 2")
+    assert await texts(page, ".room-card h2") == ["birch", "aspen"]
+    assert await texts(page, ".room-card .chips") == ["the gateway does not answer", "1 of 6 nodes not heard"]
 
     await look_at(page, "venue")
     await page.click("[href$=aspen]")
-    await page.until("document.querySelector('.caption')?.textContent.includes('good <b>morning</b>')")
-    assert await page.texts(".node.member") == ["1", "2", "3", "4"]
-    assert await page.texts(".node.silent") == ["5"]
-    await page.until("document.querySelector('canvas').getContext('2d').getImageData(0, 0, 1e3, 40).data.some(Boolean)")
+    await until(page, "document.querySelector('.caption')?.textContent.includes('good <b>morning</b>')")
+    assert await texts(page, ".node.member") == ["1", "2", "3", "4"]
+    assert await texts(page, ".node.silent") == ["5"]
+    await until(
+        page, "document.querySelector('canvas').getContext('2d').getImageData(0, 0, 1e3, 40).data.some(Boolean)"
+    )
 
     await look_at(page, "room")
     await page.evaluate(EAVESDROP)
     await page.click("[data-hear=clean]")
-    await page.until("played.includes('0.05')")
+    await until(page, "played.includes('0.05')")
     await page.click("[data-hear=raw]")
-    await page.until("played.length > 5 && played.slice(-5).every((peak) => peak === '0.20')")
+    await until(page, "played.length > 5 && played.slice(-5).every((peak) => peak === '0.20')")
 
     await page.click("[aria-label=node-3]")
-    assert await page.texts(".node-facts") == ["node-3 · member · drift 30 ppm"]
+    assert await texts(page, ".node-facts") == ["node-3 · member · drift 30 ppm"]
     await page.click("[data-do=kill]")
-    await page.until("document.querySelector('#notice').textContent.includes('Node 3')")
+    await until(page, "document.querySelector('#notice').textContent.includes('Node 3')")
     await page.click("[data-do=split]")
-    await page.until("document.querySelector('#notice').textContent.includes('Half')")
+    await until(page, "document.querySelector('#notice').textContent.includes('Half')")
     assert struck == [
         {"do": "kill", "target": 3, "room": "aspen", "for_s": 10},
         {"do": "partition", "target": "half", "room": "aspen", "for_s": 10},
     ]
 
-    await page.type(".who input", "Ada")
-    await page.until("fetch('/v1/meetings?q=ada&token=sesame').then((r) => r.json()).then((it) => it.meetings.length)")
-    await page.open(f"{url}/?again#/room/aspen")
-    await page.until("location.search && document.querySelector('.who input')?.value === 'Ada'")
+    await enter(page, ".who input", "Ada")
+    await until(page, "fetch('/v1/meetings?q=ada&token=sesame').then((r) => r.json()).then((it) => it.meetings.length)")
+    await page.goto(f"{url}/?again#/room/aspen")
+    await until(page, "location.search && document.querySelector('.who input')?.value === 'Ada'")
 
     await page.click("[data-do=mute]")
-    await page.until("document.querySelector('.meeting .state').textContent === 'Muted'")
+    await until(page, "document.querySelector('.meeting .state').textContent === 'Muted'")
     await page.click("[data-do=invite]")
-    await page.until("document.querySelector('dialog[open] img')?.complete")
+    await until(page, "document.querySelector('dialog[open] img')?.complete")
     await look_at(page, "invitation")
-    await page.open(await page.evaluate("document.querySelector('dialog a').href"))
-    await page.until("document.querySelector('#state')?.textContent === 'The room is muted.'")
-    assert await page.texts("#lines span") == ["Ada"]
-    assert page.errors == []
+    await page.goto(await page.evaluate("document.querySelector('dialog a').href"))
+    await until(page, "document.querySelector('#state')?.textContent === 'The room is muted.'")
+    assert await texts(page, "#lines span") == ["Ada"]
 
 
-def test_a_technician_can_watch_listen_name_and_strike(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_technician_can_watch_listen_name_and_strike(monkeypatch: pytest.MonkeyPatch) -> None:
     script_captions(monkeypatch, [("1", "good <b>morning</b>", True)])
 
     async def story() -> None:
@@ -117,7 +125,7 @@ def test_a_technician_can_watch_listen_name_and_strike(tmp_path: Path, monkeypat
             room.serving(inner),
             lab(struck) as lab_url,
             proxy({"aspen": inner.url, "birch": "http://127.0.0.1:1"}, outer, lab_url=lab_url),
-            browser(tmp_path) as page,
+            browser() as page,
         ):
             await visit(page, outer.url, struck)
         sounding.cancel()

@@ -9,6 +9,7 @@ from random import Random
 
 import pytest
 from aiohttp import web
+from playwright.async_api import Page
 
 from micmesh.devices.keys import RosterFile
 from micmesh.gateway.api import fleet
@@ -28,10 +29,18 @@ from micmesh.web.server import http_protocol, json_response
 from tests.cable import cable
 from tests.gateway.scripted_room import free_access, proxy
 from tests.ports import listening
-from tests.proxy.browser import CHROMIUM, Browser, browser, look_at
+from tests.proxy.chromium import (
+    answer,
+    browser,
+    enter,
+    look_at,
+    needs_chromium,
+    texts,
+    until,
+)
 from tests.trust.test_enrolment import name_of
 
-pytestmark = pytest.mark.skipif(not CHROMIUM, reason="Chromium is not installed")
+pytestmark = needs_chromium
 BATTERIES = {"lectern": 81, "table-1": 9, "table-2": None}
 
 
@@ -95,29 +104,31 @@ class Site:
             await asyncio.sleep(0.02)
 
 
-async def visit(page: Browser, url: str, site: Site) -> None:
-    await page.resize(390, 844)
-    await page.open(f"{url}/fleet")
-    await page.until("document.querySelectorAll('#waiting li').length === 3")
-    await page.type("#waiting input", " ".join(map(name_of, BATTERIES)))
-    await page.until("document.querySelector('#members h2').textContent === 'In aspen: 2 of 3 heard'")
-    await page.until("document.querySelector('#members').textContent.includes('battery 9% · version 0.3.0')")
-    assert await page.texts("#members .state") == ["not heard", "low battery", ""]
+async def visit(page: Page, url: str, site: Site) -> None:
+    await page.set_viewport_size({"width": 390, "height": 844})
+    await page.goto(f"{url}/fleet")
+    await until(page, "document.querySelectorAll('#waiting li').length === 3")
+    await enter(page, "#waiting input", " ".join(map(name_of, BATTERIES)))
+    await until(page, "document.querySelector('#members h2').textContent === 'In aspen: 2 of 3 heard'")
+    await until(page, "document.querySelector('#members').textContent.includes('battery 9% · version 0.3.0')")
+    assert await texts(page, "#members .state") == ["not heard", "low battery", ""]
     assert "low battery: table-1" in site.monitors["aspen"].status(time.time()).troubles
     await look_at(page, "nodes")
 
     await page.click("[aria-label='Find lectern']")
-    await page.evaluate("""window.confirm = () => true;
-        Object.assign(document.querySelector('[aria-label^="Move table-2"]'), { value: "birch" }).onchange()""")
-    assert await page.evaluate("document.body.textContent.includes('Switch it on in aspen first')")
-    await page.evaluate("""window.confirm = () => true;
-        Object.assign(document.querySelector('[aria-label^="Move table-1"]'), { value: "birch" }).onchange()""")
+    await page.get_by_text("lectern was asked").wait_for()
+    await page.click("[aria-label='Move table-2']")
+    await page.get_by_text("Switch it on in aspen first").wait_for()
+    await page.click("[aria-label='Move table-1']")
+    await page.select_option(".question select", "birch")
+    await answer(page, "Move")
     await site.until("table-1", "birch")
-    await page.until("document.querySelectorAll('#members li').length === 2")
+    await until(page, "document.querySelectorAll('#members li').length === 2")
     await page.click("[aria-label='Revoke table-2']")
+    await answer(page, "Revoke")
     await site.until("table-2", None)
-    await page.until("document.querySelector('#waiting .state')?.textContent === 'revoked'")
-    assert (site.beeps, site.rooms["lectern"], page.errors) == (["lectern"], "aspen", [])
+    await until(page, "document.querySelector('#waiting .state')?.textContent === 'revoked'")
+    assert (site.beeps, site.rooms["lectern"]) == (["lectern"], "aspen")
 
 
 def test_a_technician_approves_finds_moves_and_revokes_nodes(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -129,7 +140,7 @@ def test_a_technician_approves_finds_moves_and_revokes_nodes(tmp_path: Path, mon
             site.gateway("aspen") as aspen,
             site.gateway("birch") as birch,
             proxy({"aspen": aspen, "birch": birch}, access),
-            browser(tmp_path / "profile") as page,
+            browser() as page,
         ):
             nodes = asyncio.gather(*map(site.node, BATTERIES))
             await visit(page, access.url, site)
@@ -148,15 +159,15 @@ def test_a_stranger_who_waits_is_not_approved_with_the_others(tmp_path: Path, mo
         async with (
             site.gateway("aspen") as aspen,
             proxy({"aspen": aspen}, access),
-            browser(tmp_path / "profile") as page,
+            browser() as page,
         ):
             nodes = asyncio.gather(*map(site.node, BATTERIES))
-            await page.open(f"{access.url}/fleet")
-            await page.until("document.querySelectorAll('#waiting li').length === 3")
-            assert await page.texts("#waiting button:not(li *)") == ["Approve these"]
-            await page.type("#waiting input", f"{name_of('lectern')}, {name_of('table-1').upper()} table-2")
-            await page.until("document.querySelectorAll('#members li').length === 2")
-            assert await page.texts("#waiting b") == ["table-2"]
+            await page.goto(f"{access.url}/fleet")
+            await until(page, "document.querySelectorAll('#waiting li').length === 3")
+            assert await texts(page, "#waiting button:not(li *)") == ["Approve these"]
+            await enter(page, "#waiting input", f"{name_of('lectern')}, {name_of('table-1').upper()} table-2")
+            await until(page, "document.querySelectorAll('#members li').length === 2")
+            assert await texts(page, "#waiting b") == ["table-2"]
             nodes.cancel()
 
     asyncio.run(story())
@@ -169,11 +180,13 @@ def test_a_list_of_nodes_leaves_the_screen_when_the_proxy_freezes(tmp_path: Path
             Site(tmp_path).gateway("aspen") as aspen,
             proxy({"aspen": aspen}, access),
             cable(access.port) as network,
-            browser(tmp_path / "profile") as page,
+            browser() as page,
         ):
-            await page.open(f"{network.url}/fleet")
-            await page.until("document.body?.innerText.includes('0 of 0 heard')")
+            await page.goto(f"{network.url}/fleet")
+            await until(page, "document.body?.innerText.includes('0 of 0 heard')")
             network.freeze()
-            await page.until("(it => it.includes('does not answer') && !it.includes('heard'))(document.body.innerText)")
+            await until(
+                page, "(it => it.includes('does not answer') && !it.includes('heard'))(document.body.innerText)"
+            )
 
     asyncio.run(story())

@@ -4,8 +4,12 @@ import { notify } from "./parts.js";
 import { openSocket } from "./socket.js";
 
 export const FRESH_MS = 4000; // a status that was asked for longer ago than this may be false by now
-const ORDER_WITHIN_MS = 15000;
+export const NO_ANSWER = "The server does not answer.";
+const ANSWER_WITHIN_MS = 15000;
+export const PATIENTLY = { withinMs: undefined }; // for what reads or erases a whole meeting
 const RECONNECT_MS = 1000;
+
+let ordersOver = 0;
 
 class Refused extends Error {
   constructor(status, message) {
@@ -21,24 +25,45 @@ async function signIn() {
   const given = inHash ?? new URLSearchParams(location.search).get("token");
   if (!given) return false;
   history.replaceState(null, "", location.pathname + (inHash ? "" : location.hash));
+  await leadToCaptions(given);
   const objection = localStorage.token && (await objectionTo(given));
   if (objection) notify(`You stay signed in as before: ${objection}.`);
   else localStorage.token = given;
   return !objection;
 }
 
+// With a token that was typed, or a whole link that was pasted. Only one that the server takes is kept.
+export async function signInWith(typed) {
+  const token = typed.trim().replace(/^https?:.*[#&?]token=/, "");
+  await leadToCaptions(token);
+  await reachOf(token);
+  localStorage.token = token;
+}
+
+// A token for a display signs nobody in. It never returns with one of those, since the page is left.
+async function leadToCaptions(token) {
+  let claims;
+  try {
+    claims = JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/")));
+  } catch {
+    return; // it may be the venue's secret
+  }
+  if (claims?.role !== "captions") return;
+  location.replace(`/captions#${new URLSearchParams({ room: claims.room, token })}`);
+  await new Promise(() => {});
+}
+
+async function reachOf(token) {
+  const { me, rooms } = await ask("rooms", { token });
+  return me.roles.flatMap((role) => rooms.map(({ room }) => `${role} ${room}`));
+}
+
 async function objectionTo(token) {
-  const reach = async (it) => {
-    const { me, rooms } = await (await request("rooms", "GET", undefined, it, AbortSignal.timeout(ORDER_WITHIN_MS))).json();
-    return me.roles.flatMap((role) => rooms.map(({ room }) => `${role} ${room}`));
-  };
-  const [now, offered] = await Promise.allSettled([reach(localStorage.token), reach(token)]);
+  const [now, offered] = await Promise.allSettled([reachOf(localStorage.token), reachOf(token)]);
   if (now.reason instanceof Refused) return undefined;
   if (offered.reason) return offered.reason.message;
   if (!now.value?.every((it) => offered.value.includes(it))) return "that link may do less, so sign out before you open it";
 }
-await signIn();
-addEventListener("hashchange", async () => (await signIn()) && location.reload());
 
 // Escapes all that is put into a path. Much of it comes from a gateway, which may be a thief's.
 export const escaped = (parts, ...values) => String.raw({ raw: parts }, ...values.map(part));
@@ -47,23 +72,40 @@ function part(value) {
   return encodeURIComponent(/^\.*$/.test(value) ? "-" : value); // a browser resolves dots even if they are escaped
 }
 
-export const ask = async (...words) => (await request(...words)).json();
+// An error has a `status` only if the server has answered.
+export async function request(path, { method = "GET", body, token = localStorage.token, withinMs } = {}) {
+  if (/[^ -~]/.test(token ?? "")) throw new Refused(401, "no token has such characters; it may have been cut short when it was copied");
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  const signal = withinMs && AbortSignal.timeout(withinMs);
+  const response = await fetch(`/v1/${path}`, { method, headers, body: body && JSON.stringify(body), signal }).catch(noAnswer);
+  if (!response.ok) throw new Refused(response.status, (await response.json().catch(noAnswer)).error);
+  return response;
+}
 
-export const askStatus = (path) => ask(path, "GET", undefined, undefined, AbortSignal.timeout(FRESH_MS));
+function noAnswer() {
+  throw new Error(NO_ANSWER);
+}
 
-export async function order(path, method, body) {
-  try {
-    return await ask(path, method, body, undefined, AbortSignal.timeout(ORDER_WITHIN_MS));
-  } catch (error) {
-    throw error.status ? error : new Error("The server did not answer, so this may or may not have been done.");
+const askOnce = async (path, options) => (await request(path, { withinMs: ANSWER_WITHIN_MS, ...options })).json().catch(noAnswer);
+
+// The answer is from after this page's last order, so it cannot bring back the state or the name that went with that.
+export async function ask(path, options) {
+  for (;;) {
+    const [before, answer] = [ordersOver, await askOnce(path, options)];
+    if (before === ordersOver) return answer;
   }
 }
 
-export async function request(path, method = "GET", body = undefined, token = localStorage.token, signal = undefined) {
-  const headers = token ? { Authorization: `Bearer ${token}` } : {};
-  const response = await fetch(`/v1/${path}`, { method, headers, body: body && JSON.stringify(body), signal });
-  if (!response.ok) throw new Refused(response.status, (await response.json()).error);
-  return response;
+export const askStatus = (path) => ask(path, { withinMs: FRESH_MS });
+
+export async function order(path, method, body, options) {
+  try {
+    return await askOnce(path, { method, body, ...options });
+  } catch (error) {
+    throw error.status ? error : new Error("The server did not answer, so this may or may not have been done.");
+  } finally {
+    ordersOver++;
+  }
 }
 
 // Keeps a WebSocket open until the function that this returns is called. That has a `send` too.
@@ -88,3 +130,6 @@ export function parseEvent(data) {
   frame.pcm = data.byteLength > newline + 1 ? new Int16Array(data.slice(newline + 1)) : new Int16Array(frame.samples);
   return frame;
 }
+
+await signIn();
+addEventListener("hashchange", async () => (await signIn()) && location.reload());

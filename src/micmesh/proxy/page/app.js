@@ -1,13 +1,14 @@
 // Chooses the view from the address, and gives it the venue's status once a second.
 
-import { FRESH_MS, askStatus } from "./api.js";
+import { FRESH_MS, NO_ANSWER, askStatus, signInWith } from "./api.js";
+import { on } from "./controls.js";
 import { showFor } from "./frame.js";
-import { fromTemplate, notify, showTroubles } from "./parts.js";
+import { fromTemplate, notify, say, sentence, showTroubles } from "./parts.js";
 import { RoomView } from "./room.js";
 import { VenueView } from "./venue.js";
 
 const POLL_MS = 1000;
-const NO_ANSWER = "The server does not answer. Trying again.";
+const TRYING_AGAIN = `${NO_ANSWER} Trying again.`;
 
 const main = document.querySelector("main");
 const troubles = document.getElementById("troubles");
@@ -33,7 +34,7 @@ function forget(why) {
   venue = undefined;
   main.classList.add("unknown");
   view?.forget();
-  if (troubles.textContent !== why) showTroubles(troubles, { reachable: false, troubles: [why] });
+  showTroubles(troubles, { reachable: false, troubles: [why] });
 }
 
 const isStale = (since) => Math.abs(Date.now() - since) > FRESH_MS;
@@ -41,15 +42,19 @@ const isStale = (since) => Math.abs(Date.now() - since) > FRESH_MS;
 function askForToken(why) {
   venue = undefined;
   troubles.replaceChildren();
-  if (localStorage.token) notify(why);
+  delete document.body.dataset.roles;
+  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
   view?.close();
   main.className = "";
   main.replaceChildren(fromTemplate("login"));
-  main.querySelector("form").onsubmit = (event) => {
-    event.preventDefault();
-    localStorage.token = event.target.token.value;
-    location.reload();
-  };
+  const [form, refusal] = main.querySelectorAll("form, [role=alert]");
+  if (localStorage.token) say(refusal, sentence(why));
+  on(form, () =>
+    signInWith(form.token.value).then(
+      () => location.reload(),
+      (error) => say(refusal, error.status ? sentence(error.message) : error.message),
+    ),
+  );
 }
 
 async function poll() {
@@ -60,7 +65,7 @@ async function poll() {
     [venue, askedAt] = [answer, began];
   } catch (error) {
     if ([401, 403].includes(error.status)) return askForToken(error.message);
-    forget(error.status ? error.message : NO_ANSWER);
+    forget(error.status ? error.message : TRYING_AGAIN);
     return setTimeout(poll, POLL_MS);
   }
   setTimeout(poll, POLL_MS);
@@ -72,5 +77,5 @@ async function poll() {
 
 addEventListener("hashchange", () => venue && route());
 // No timer runs while a laptop sleeps or a tab is frozen, so the status's age is checked by the date.
-setInterval(() => venue && isStale(askedAt) && forget(NO_ANSWER), POLL_MS / 4);
+setInterval(() => venue && isStale(askedAt) && forget(TRYING_AGAIN), POLL_MS / 4);
 poll();

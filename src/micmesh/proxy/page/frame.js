@@ -1,6 +1,9 @@
 // What every page for the staff has: the brand, the links between the pages, and who is signed in.
 
 import { askStatus } from "./api.js";
+import { say, sentence } from "./parts.js";
+
+const WATCH_MS = 2000;
 
 const header = document.querySelector("header");
 header.insertAdjacentHTML(
@@ -11,10 +14,12 @@ header.insertAdjacentHTML(
 );
 header.insertAdjacentHTML(
   "beforeend",
-  `<nav hidden><a href="/">Rooms</a><a href="/fleet" data-needs="operate">Nodes</a>
+  `<nav><a href="/" data-needs="audio archive operate">Rooms</a><a href="/fleet" data-needs="operate">Nodes</a>
     <a href="/meetings" data-needs="archive operate">Meetings</a><a href="/people" data-needs="owner">People</a>
     <button hidden>Sign out</button></nav>`,
 );
+header.insertAdjacentHTML("afterend", `<p id="problem" class="card warning" role="alert" hidden></p>`);
+header.querySelector("nav button").hidden = !localStorage.token; // even one that the server refuses
 header.querySelector("nav button").onclick = () => {
   delete localStorage.token;
   location.assign("/");
@@ -23,20 +28,41 @@ header.querySelector("nav button").onclick = () => {
 // An element with `data-needs` is shown only to someone who has one of those roles.
 export function showFor({ who, roles }) {
   document.body.dataset.roles = roles.join(" ");
-  header.querySelector("nav").hidden = false;
-  Object.assign(header.querySelector("nav button"), { hidden: !localStorage.token, title: who ?? "" });
+  header.querySelector("nav button").title = who ?? "";
 }
 
-// Gives the venue's status. Whoever is not signed in is sent to the first page, which tells them how to.
-export async function enter() {
-  try {
-    const venue = await askStatus("rooms");
-    showFor(venue.me);
-    return venue;
-  } catch (error) {
-    if (error.status === 401) location.replace("/");
-    throw error;
-  }
+const problems = new Map(); // by the function that keeps asking
+
+function showProblem(source, error) {
+  error ? problems.set(source, error.status ? sentence(error.message) : `${error.message} Trying again.`) : problems.delete(source);
+  say(document.getElementById("problem"), [...problems.values()].at(-1) ?? "");
+  document.getElementById("problem").hidden = !problems.size;
 }
+
+// Calls `show` with each answer to `ask`, every `everyMs` (or as that function says), and `forget` with each error.
+// Returns a function that asks at once. An answer that this has overtaken is dropped, which `show` can ask about.
+// Whoever is not signed in, or no longer, is sent to the first page.
+export function keepRefreshing(everyMs, ask, show, forget = () => {}) {
+  let timer, turns = 0;
+  async function refresh() {
+    const turn = ++turns, isLatest = () => turn === turns;
+    clearTimeout(timer);
+    try {
+      const answer = await ask();
+      if (isLatest()) await show(answer, isLatest);
+      if (isLatest()) showProblem(refresh, null);
+    } catch (error) {
+      if (error.status === 401) return document.querySelector("main").remove(), location.replace("/");
+      if (isLatest()) forget(error), showProblem(refresh, error);
+    }
+    if (isLatest()) timer = setTimeout(refresh, everyMs.call?.() ?? everyMs);
+  }
+  refresh();
+  return refresh;
+}
+
+// Gives the venue's status once it is known, and goes on checking that this browser is still signed in.
+export const enter = () =>
+  new Promise((resolve) => keepRefreshing(WATCH_MS, () => askStatus("rooms"), (venue) => (showFor(venue.me), resolve(venue))));
 
 export const may = (role) => document.body.dataset.roles.split(" ").includes(role);

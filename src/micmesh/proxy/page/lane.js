@@ -1,7 +1,8 @@
 // One talker: a name, the last seconds of level, captions, and the switch between clean and raw sound.
 
+import { SavedField } from "./controls.js";
 import { may } from "./frame.js";
-import { element, fromTemplate } from "./parts.js";
+import { element, fromTemplate, say } from "./parts.js";
 
 const SHOWN_S = 20;
 const RANGE_DB = 32;
@@ -17,28 +18,27 @@ export function levelDb(pcm) {
 export const loudness = (db, loudestDb) => Math.max(0, Math.min(1, 1 + (db - loudestDb) / RANGE_DB));
 
 export class Lane {
-  item = fromTemplate("lane").firstElementChild;
-  #name = this.item.querySelector("input");
-  #canvas = this.item.querySelector("canvas");
+  row = fromTemplate("lane").firstElementChild;
+  #name = this.row.querySelector("input");
+  #canvas = this.row.querySelector("canvas");
   #frames = [];
   #said = "";
-  #colour;
+  #colour; #field;
 
-  constructor(onChange, onHear) {
-    this.#name.onchange = () => onChange({ name: this.#name.value });
-    this.#name.onkeydown = (event) => event.key === "Enter" && this.#name.blur();
-    for (const button of this.item.querySelectorAll("[data-hear]")) button.onclick = () => onHear(button.dataset.hear);
+  constructor(saveName, onHear) {
+    this.#field = new SavedField(this.#name, saveName);
+    for (const button of this.row.querySelectorAll("[data-hear]")) button.onclick = () => onHear(button.dataset.hear);
   }
 
-  update({ colour, talker: [number, { name, channel }], nodes, stream, hearing }) {
-    this.item.style.setProperty("--colour", (this.#colour = colour));
-    this.#name.placeholder = `Talker ${number}`;
+  update({ colour, talker: [number, { name, channel }] = [undefined, {}], nodes, stream, hearing }) {
+    this.row.style.setProperty("--colour", (this.#colour = colour));
+    this.#name.placeholder = number ? `Talker ${number}` : "New talker";
     this.#name.readOnly = !may("operate") && !may("archive");
     this.#name.title = `stream ${stream}`;
-    if (document.activeElement !== this.#name) this.#name.value = name ?? "";
+    this.#field.show(name ?? "");
     const served = nodes.length ? `nodes ${nodes.join(" ")}` : "no node left";
-    this.item.querySelector("small").textContent = [channel && `ch ${channel}`, served].filter(Boolean).join(" · ");
-    for (const button of this.item.querySelectorAll("[data-hear]")) button.ariaPressed = button.dataset.hear === hearing;
+    say(this.row.querySelector("small"), [channel && `ch ${channel}`, served].filter(Boolean).join(" · "));
+    for (const button of this.row.querySelectorAll("[data-hear]")) button.ariaPressed = button.dataset.hear === hearing;
   }
 
   add({ captured_at: at, samples, degraded, lost }, db) {
@@ -48,7 +48,7 @@ export class Lane {
 
   caption(finished, draft, isReset) {
     this.#said = [isReset ? "" : this.#said, ...finished].join(" ").slice(-CAPTION_CHARACTERS);
-    this.item.querySelector(".caption").replaceChildren(element("i", this.#said), element("span", ` ${draft}`));
+    this.row.querySelector(".caption").replaceChildren(element("i", this.#said), element("span", ` ${draft}`));
   }
 
   draw(now, loudestDb) {

@@ -86,7 +86,11 @@ export class NodeMap {
       const dot = shape("g", this.#onChoose ? { tabindex: 0, role: "button" } : {});
       dot.append(shape("circle", { r: 4.6 }), shape("text"));
       dot.onclick = () => this.#onChoose?.(node);
-      dot.onkeydown = (event) => event.key === "Enter" && dot.onclick();
+      dot.addEventListener("keydown", (event) => {
+        if (event.key !== "Enter" && event.key !== " ") return;
+        event.preventDefault();
+        dot.onclick();
+      });
       this.#dots.set(node, this.#nodes.appendChild(dot));
     }
     return this.#dots.get(node);

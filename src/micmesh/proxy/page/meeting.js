@@ -1,15 +1,20 @@
 // The bar above a room, from which its meeting is opened, muted, shown as a QR code and closed.
 
-import { follow, order } from "./api.js";
+import { ask, escaped, follow, order } from "./api.js";
+import { askPerson, hideUnlessInUse, keyed, on, showList } from "./controls.js";
 import { may } from "./frame.js";
-import { notify, stateOf } from "./parts.js";
+import { Invitation } from "./invitation.js";
+import { markAsOff } from "./off.js";
+import { element, notify, say, stateOf } from "./parts.js";
 
 const MOST_NAMED = 5;
 const PROMPT_MS = 250;
+const ZERO_DAYS = "0 days would erase the meeting as soon as it ends. To keep it for good, give 36500. To keep nothing, give 1 and delete it afterwards.";
 
 function describeMeeting(meeting, status) {
   const known = { open: "Listening", muted: "Muted", closed: "Not listening" }[stateOf(meeting, status)];
-  if (known) return known;
+  const off = status.nodes.filter((node) => node.off).length;
+  if (known) return off && known === "Muted" ? `Muted, with ${off} marked as off` : known;
   if (!meeting) return "No meeting is open";
   if (meeting.state === "open") {
     return meeting.nodes === 0 ? "Open, but the room has no nodes to listen with" : "Open, but the room is not heard";
@@ -21,52 +26,84 @@ function describeMeeting(meeting, status) {
 }
 
 export class MeetingBar {
-  #bar; #path; #meeting; #status; #isMuteLast; #line;
+  #bar; #find; #room; #path; #meeting; #status; #isMuteLast; #line; #invitation;
 
-  constructor(bar, roomPath) {
-    this.#bar = bar;
-    this.#path = `${roomPath}/meetings`;
-    if (may("operate")) this.#line = follow(`${roomPath}/mute`, (text) => this.#hearOverTheLine(JSON.parse(text)));
-    bar.querySelector("form").onsubmit = (event) => {
-      event.preventDefault();
-      this.#isMuteLast = false;
-      const fields = new FormData(event.target);
-      this.#send("", { title: fields.get("title"), retention_days: Number(fields.get("days")) });
+  constructor(bar, room) {
+    [this.#bar, this.#room, this.#path] = [bar, room, escaped`rooms/${room}/meetings`];
+    this.#find = (selector) => bar.querySelector(selector);
+    this.#invitation = new Invitation(this.#find("dialog"), this.#path);
+    if (may("operate")) this.#line = follow(escaped`rooms/${room}/mute`, (text) => this.#hearOverTheLine(JSON.parse(text)));
+    const form = this.#find("form"), { title, days } = form.elements;
+    form.oninput = () => {
+      title.setCustomValidity(title.value.trim() ? "" : "Give the meeting a title.");
+      days.setCustomValidity(days.valueAsNumber === 0 ? ZERO_DAYS : "");
     };
+    on(form, () => this.#open(form));
     // Two buttons that never move, so that neither a double click nor a colleague's click undoes a mute.
-    bar.querySelector("[data-do=mute]").onclick = () => this.#mute();
-    bar.querySelector("[data-do=unmute]").onclick = () => this.#unmute();
-    bar.querySelector("[data-do=close]").onclick = () =>
-      confirm(`End “${this.#meeting.title}”?`) && this.#stop(`/${this.#meeting.id}/close`);
-    bar.querySelector("[data-do=invite]").onclick = () => this.#invite("GET").catch((error) => notify(error.message));
-    bar.querySelector("[data-do=new-code]").onclick = () =>
-      confirm("Shut out everyone who has this code?") && this.#invite("POST").catch((error) => notify(error.message));
+    // Mute is never busy: an earlier press may still be waiting for its answer.
+    this.#find("[data-do=mute]").onclick = () => this.#mute();
+    on(this.#find("[data-do=unmute]"), () => this.#unmute());
+    on(this.#find("[data-do=close]"), () => this.#end(this.#meeting));
+    on(this.#find("[data-do=invite]"), () => this.#invitation.open(this.#meeting));
   }
 
   update(meeting, status) {
     [this.#meeting, this.#status] = [meeting, status];
     const isOpen = Boolean(meeting) && meeting.state !== "closed";
     this.#show(stateOf(meeting, status), describeMeeting(meeting, status));
-    this.#bar.querySelector("form").hidden = isOpen;
-    this.#bar.querySelector(".controls").hidden = !isOpen;
-    this.#bar.querySelector(".controls h2").textContent = meeting?.title ?? "";
-    this.#bar.querySelector("[data-do=unmute]").disabled = meeting?.state !== "muted";
+    hideUnlessInUse(this.#find("form"), isOpen);
+    this.#find(".controls").hidden = !isOpen;
+    say(this.#find(".controls h2"), meeting?.title ?? "");
+    this.#find("[data-do=unmute]").disabled = meeting?.state !== "muted";
+    this.#showSilent(status.nodes.filter(({ node, alive }) => !alive && meeting?.unmuted_nodes[node]));
+    this.#invitation.closeUnlessOf(isOpen && meeting);
   }
 
   // The Mute button stays, since an order may still get through.
   forget() {
     this.#status = undefined;
     this.#show("unknown", "Not known: the microphones may be on");
-    this.#bar.querySelector("[data-do=unmute]").disabled = true;
+    this.#find("[data-do=unmute]").disabled = true;
+    this.#showSilent([]);
   }
 
   close() {
     this.#line?.();
+    this.#invitation.closeUnlessOf(null);
   }
 
   #show(state, text) {
     this.#bar.dataset.state = state;
-    this.#bar.querySelector(".state").textContent = text;
+    say(this.#find(".state"), text);
+  }
+
+  // The nodes that a mute waits for, and that are not heard.
+  #showSilent(nodes) {
+    showList(this.#find(".silent-nodes"), keyed(nodes, ({ name }) => name), ({ name }) => {
+      const button = element("button", `Mark ${name} as off`);
+      on(button, async () => {
+        const { members } = await ask(escaped`rooms/${this.#room}/fleet`);
+        const done = await markAsOff(this.#room, members.find((member) => member.name === name));
+        if (done) notify(done);
+      });
+      return button;
+    });
+  }
+
+  async #open(form) {
+    const { title, days } = form.elements;
+    this.#isMuteLast = false;
+    const { meeting } = await this.#send("", { title: title.value, retention_days: days.valueAsNumber });
+    if (!meeting) return;
+    title.value = "";
+    this.#find(".state").focus(); // the next Tab leads to Mute
+    hideUnlessInUse(form, true);
+  }
+
+  async #end({ id, title }) {
+    if (!(await askPerson(`End “${title}”?`, "End"))) return;
+    this.#find(".state").focus();
+    this.#stop(escaped`/${id}/close`);
   }
 
   #mute() {
@@ -78,7 +115,7 @@ export class MeetingBar {
     this.#isMuteLast = true;
     const overTheLine = () => this.#isMuteLast && this.#line?.send("mute");
     const timer = setTimeout(overTheLine, PROMPT_MS);
-    if (await this.#send(path)) clearTimeout(timer);
+    if ((await this.#send(path)).isAnswered) clearTimeout(timer);
   }
 
   #hearOverTheLine({ confirmed }) {
@@ -88,27 +125,19 @@ export class MeetingBar {
   // A mute that is pressed while this is on its way may arrive first, so it is then sent again.
   async #unmute() {
     this.#isMuteLast = false;
-    await this.#send(`/${this.#meeting.id}/unmute`);
+    await this.#send(escaped`/${this.#meeting.id}/unmute`);
     if (this.#isMuteLast) this.#mute();
   }
 
-  // Gives whether the server has answered.
-  #send(path, body) {
+  async #send(path, body) {
     this.#show("unknown", "Waiting for the server…");
-    return order(this.#path + path, "POST", body).then(
-      (meeting) => (this.#status && this.update(meeting, this.#status), true),
-      (error) => (notify(error.message), Boolean(error.status)),
-    );
-  }
-
-  async #invite(method) {
-    const { url, qr, site, code } = await order(`${this.#path}/${this.#meeting.id}/invitation`, method);
-    const dialog = this.#bar.querySelector("dialog");
-    dialog.querySelector("h2").textContent = this.#meeting.title;
-    dialog.querySelector("img").src = qr;
-    dialog.querySelector("a").href = url;
-    dialog.querySelector(".site").textContent = site.replace("http://", "");
-    dialog.querySelector(".code").textContent = code;
-    dialog.showModal();
+    try {
+      const meeting = await order(this.#path + path, "POST", body);
+      if (this.#status) this.update(meeting, this.#status);
+      return { meeting, isAnswered: true };
+    } catch (error) {
+      notify(error.message);
+      return { isAnswered: Boolean(error.status) };
+    }
   }
 }

@@ -1,8 +1,9 @@
-// Small pieces that the venue's view and a room's share.
+// Small pieces that the staff's pages share.
 
 // No amber and no red: those two mean trouble.
 const COLOURS = ["#5cb8ff", "#56d39a", "#c792ff", "#ff8fc7", "#4fdde0", "#c3e05a", "#8f9dff", "#e8b9a0", "#a9e8d0", "#e06ae8"];
 const NOTICE_MS = 4000;
+const READING_MS = 60; // for each character
 
 const seats = new Map();
 let noticeTimer;
@@ -12,6 +13,14 @@ export const fromTemplate = (id) => document.getElementById(id).content.cloneNod
 export function element(tag, text = "", className = "") {
   return Object.assign(document.createElement(tag), { textContent: text, className });
 }
+
+// Text that is written again loses its selection, and a screen reader repeats it.
+export function say(part, text) {
+  if (part.textContent !== text) part.textContent = text;
+}
+
+// The server's messages begin in lower case, and have no full stop.
+export const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
 
 // The part of a stream's id that stays the same when another gateway takes over.
 export const planIdOf = (stream) => stream.split("-")[0];
@@ -33,12 +42,15 @@ export const colourOf = (status, stream) => COLOURS[seatOf(status, stream) % COL
 export function showTroubles(chips, status) {
   const tone = status.reachable ? "" : "bad";
   const troubles = status.troubles.map((trouble) => element("span", trouble, tone));
-  chips.replaceChildren(...(troubles.length ? troubles : [element("span", "all is well", "good")]));
+  const latest = troubles.length ? troubles : [element("span", "all is well", "good")];
+  const isSame = latest.length === chips.children.length && latest.every((chip, place) => chip.isEqualNode(chips.children[place]));
+  if (!isSame) chips.replaceChildren(...latest);
 }
 
 // "open", "muted" or "closed" only if the room's gateway bears that out now. Otherwise "unknown".
-export function stateOf(meeting, { reachable, nodes }) {
+export function stateOf(meeting, { reachable, nodes, alarms }) {
   if (!reachable) return "unknown";
+  if (meeting?.state !== "open" && alarms.includes("mute_unconfirmed")) return "unknown";
   if (!meeting) return "closed";
   const isBorneOut = meeting.state === "open" ? nodes.some((node) => node.alive) : meeting.confirmed;
   return isBorneOut && meeting.nodes > 0 ? meeting.state : "unknown";
@@ -68,7 +80,7 @@ export const nodesHeard = ({ nodes }) =>
 export function notify(text) {
   const notice = Object.assign(document.getElementById("notice"), { textContent: text, hidden: false });
   clearTimeout(noticeTimer);
-  noticeTimer = setTimeout(() => (notice.hidden = true), NOTICE_MS);
+  noticeTimer = setTimeout(() => (notice.hidden = true), Math.max(NOTICE_MS, READING_MS * text.length));
 }
 
 // What fits on a node's dot: the number that ends its name, if that tells the nodes apart, or else the name's ends.
@@ -83,8 +95,9 @@ export const when = (at) => new Date(1000 * at).toLocaleString([], { dateStyle: 
 
 export const talkerName = ([number, { name }]) => name || `Talker ${number}`;
 
-export function meetingFacts({ room, state, opened_at, closed_at, expires_at, erasing, doubt }) {
-  const length = closed_at ? `${Math.ceil((closed_at - opened_at) / 60)} min` : state;
+// It does not say whether the room is muted, since only the room's page knows if that is borne out.
+export function meetingFacts({ room, opened_at, closed_at, expires_at, erasing, doubt }) {
+  const length = closed_at ? `${Math.ceil((closed_at - opened_at) / 60)} min` : "not ended";
   const kept = expires_at && `kept until ${when(expires_at)}`;
-  return [room, when(opened_at), length, kept, erasing && "an erasure is under way", doubt && `in doubt: ${doubt}`].filter(Boolean).join(" · ");
+  return [room, when(opened_at), length, kept, erasing && "an erasure is under way", doubt && "in doubt"].filter(Boolean).join(" · ");
 }

@@ -1,48 +1,74 @@
 // The owner's page: make a link that signs someone in, or revoke one.
 
-import { ask } from "./api.js";
-import { enter } from "./frame.js";
-import { element, fromTemplate, notify, when } from "./parts.js";
+import { askStatus, escaped, order } from "./api.js";
+import { askPerson, keyed, on, showList } from "./controls.js";
+import { enter, keepRefreshing } from "./frame.js";
+import { fromTemplate, say, when } from "./parts.js";
 
-const [form, made, list] = ["form", "#made", "ul"].map((selector) => document.querySelector(selector));
-const complain = (error) => notify(error.message);
+const POLL_MS = 4000;
 
-function row({ sub: who, role, room, exp: expiresAt, jti: id, via: [makerId] = [] }, _, tokens) {
-  const item = fromTemplate("person").firstElementChild;
-  const maker = makerId && `let in by ${tokens.find(({ jti }) => jti === makerId)?.sub ?? `token ${makerId}`}`;
-  const facts = [role, room === "*" ? "every room" : room, `until ${when(expiresAt)}`, maker];
+const [form, made, list, nobody] = ["main form", "#made", "ul", "#nobody"].map((selector) => document.querySelector(selector));
+const { me, rooms } = await enter();
+let tokens = [];
+
+async function revoke({ sub: who, jti: id }) {
   const others = tokens.filter(({ via }) => via?.includes(id)).map(({ sub }) => sub);
-  const question = `Shut ${who} out?${others.length ? ` Those whom they let in go too: ${others.join(", ")}.` : ""}`;
-  item.querySelector("b").textContent = who;
-  item.querySelector("span").textContent = facts.filter(Boolean).join(" · ");
-  item.querySelector("button").ariaLabel = `Revoke ${who}`;
-  item.querySelector("button").onclick = () => confirm(question) && ask(`tokens/${id}`, "DELETE").then(show, complain);
-  return item;
+  const isOwn = me.tokens.includes(id);
+  const sentences = [
+    `Shut ${who} out?`,
+    others.length && `Those whom they let in go too: ${others.join(", ")}.`,
+    isOwn && "You are signed in by this link, so you will be shut out yourself.",
+    isOwn && "No page can undo that: a new link for the owner comes only from “micmesh token”, or from restarting “micmesh host”.",
+  ];
+  if (!(await askPerson(sentences.filter(Boolean).join(" "), isOwn ? "Shut myself out" : "Revoke"))) return;
+  show(await order(escaped`tokens/${id}`, "DELETE"));
 }
 
-function show({ tokens }) {
-  list.replaceChildren(...(tokens.length ? tokens.map(row) : [element("li", "Nobody yet.", "facts")]));
-  made.hidden = !tokens.some(({ jti }) => jti === made.dataset.id);
+function makeRow() {
+  const row = fromTemplate("person").firstElementChild;
+  on(row.querySelector("button"), () => revoke(row.item));
+  return row;
+}
+
+function showRow(row, { sub: who, role, room, exp: expiresAt, jti: id, via: [makerId] = [] }) {
+  const maker = makerId && `let in by ${tokens.find(({ jti }) => jti === makerId)?.sub ?? `token ${makerId}`}`;
+  const facts = [id === me.tokens[0] && "you", role, room === "*" ? "every room" : room, `until ${when(expiresAt)}`, maker];
+  say(row.querySelector("b"), who);
+  say(row.querySelector("span"), facts.filter(Boolean).join(" · "));
+  row.querySelector("button").ariaLabel = `Revoke ${who}`;
+}
+
+function show(answer) {
+  tokens = answer.tokens;
+  showList(list, keyed(tokens, ({ jti }) => jti), makeRow, showRow);
+  nobody.hidden = tokens.length > 0;
+  if (!tokens.some(({ jti }) => jti === made.dataset.id)) made.hidden = true;
 }
 
 async function letIn() {
   const wish = Object.fromEntries(new FormData(form));
-  const { id, url, token, qr } = await ask("tokens", "POST", { ...wish, days: Number(wish.days) });
-  made.dataset.id = id;
+  const { id, url, token, qr } = await order("tokens", "POST", { ...wish, days: Number(wish.days) });
+  form.elements.who.value = ""; // so that Enter, pressed twice, makes one link
+  [made.dataset.id, made.hidden] = [id, false];
   made.querySelector("h2").textContent = `The link for ${wish.who}`;
   made.querySelector("img").src = qr;
   made.querySelector("[name=url]").value = url;
   made.querySelector("[name=token]").value = token;
-  show(await ask("tokens"));
   made.scrollIntoView({ block: "nearest" });
+  await refresh();
 }
 
-form.onsubmit = (event) => {
-  event.preventDefault();
-  letIn().catch(complain);
-};
+// A display shows one room.
+function limitRooms() {
+  const { role, room } = form.elements;
+  room.options[0].disabled = role.value === "captions";
+  if (room.selectedOptions[0].disabled) room.selectedIndex = 1;
+}
+
+form.elements.room.append(...rooms.map(({ room }) => room).sort().map((room) => new Option(room)));
+form.elements.role.onchange = limitRooms;
+limitRooms();
 for (const input of made.querySelectorAll("input")) input.onfocus = () => input.select();
-enter()
-  .then(({ rooms }) => form.elements.room.append(...rooms.map(({ room }) => new Option(room))))
-  .then(() => ask("tokens"))
-  .then(show, complain);
+const refresh = keepRefreshing(POLL_MS, () => askStatus("tokens"), show);
+on(form, letIn);
+form.querySelector("button").disabled = false;

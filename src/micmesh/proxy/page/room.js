@@ -1,13 +1,14 @@
 // One room: its figures, its nodes, and a lane for each talker.
 
 import { escaped, follow, order, parseEvent } from "./api.js";
+import { keyed, showList } from "./controls.js";
 import { CaptionFeed } from "./feed.js";
 import { may } from "./frame.js";
 import { Lane, levelDb, loudness } from "./lane.js";
 import { NodeMap } from "./map.js";
 import { MeetingBar } from "./meeting.js";
 import {
-  colourOf, fromTemplate, measure, nodesHeard, notify, planIdOf, shortNames, showFigures, showTroubles, stateOf, withMeeting,
+  colourOf, fromTemplate, measure, nodesHeard, notify, planIdOf, say, shortNames, showFigures, showTroubles, stateOf, withMeeting,
 } from "./parts.js";
 import { Player } from "./player.js";
 
@@ -34,7 +35,7 @@ export class RoomView {
     this.#room = room;
     this.#path = `rooms/${encodeURIComponent(room)}`;
     this.#map = new NodeMap(this.#find(".map"), (node) => this.#choose(node));
-    this.#bar = new MeetingBar(this.#find(".meeting"), this.#path);
+    this.#bar = new MeetingBar(this.#find(".meeting"), room);
     this.#stopLive = follow(`${this.#path}/live`, (data) => this.#receive(parseEvent(data)), () => this.#hasTalkers);
     this.#drawing = setInterval(() => this.#draw(), DRAW_MS);
     const actions = {
@@ -87,21 +88,7 @@ export class RoomView {
     const status = this.#status;
     this.#map.update(status, this.#chosen);
     this.#showChosen();
-    for (const [planId, lane] of this.#lanes) {
-      if (this.#groupOf(planId)) continue;
-      if (this.#hearing?.planId === planId) this.#stopHearing();
-      lane.item.remove();
-      this.#lanes.delete(planId);
-    }
-    const labels = shortNames(status.nodes);
-    for (const { stream, nodes: numbers } of status.streams) {
-      const nodes = numbers.map((node) => labels.get(node));
-      const planId = planIdOf(stream);
-      const hearing = this.#hearing?.planId === planId && this.#hearing.kind;
-      const talker = Object.entries(this.#meeting?.talkers ?? {}).find(([, { streams }]) => streams.map(planIdOf).includes(planId));
-      this.#laneOf(planId).update({ colour: colourOf(status, stream), talker: talker ?? ["", {}], nodes, stream, hearing });
-    }
-    this.#find(".empty").hidden = this.#lanes.size > 0;
+    this.#showLanes();
     this.#find(".lab-bar").hidden = !this.#lab;
   }
 
@@ -111,32 +98,43 @@ export class RoomView {
     const sends = streams.some((group) => group.nodes.includes(this.#chosen));
     const facts = node && [
       node.name,
-      !node.alive ? "not heard" : streams.some(({ head }) => head === node.node) ? "head" : sends ? "member" : "spare",
+      node.off ? "marked as off" : !node.alive ? "not heard" : streams.some(({ head }) => head === node.node) ? "head" : sends ? "member" : "spare",
       node.node === coordinator && "coordinator",
       node.faulty && "faulty microphone",
       node.desk && "mixing desk",
       `drift ${node.drift_ppm} ppm`,
     ];
-    this.#find(".node-facts").textContent = facts?.filter(Boolean).join(" · ") ?? "Click a node to inspect it.";
+    say(this.#find(".node-facts"), facts?.filter(Boolean).join(" · ") ?? "Choose a node to inspect it.");
     const listening = this.#hearing?.node === this.#chosen;
     Object.assign(this.#find("[data-do=listen-node]"), { hidden: !sends && !listening, ariaPressed: listening });
     this.#find("[data-do=kill]").hidden = !(this.#lab && node?.alive);
   }
 
-  #groupOf(planId) {
-    return this.#status.streams.find(({ stream }) => planIdOf(stream) === planId);
+  // In the order of the talkers' numbers, which is the same on every page and after a reload.
+  #showLanes() {
+    const [status, meeting, list] = [this.#status, this.#meeting, this.#find(".lanes")];
+    const talkerOf = (planId) => Object.entries(meeting.talkers).find(([, { streams }]) => streams.map(planIdOf).includes(planId));
+    const groups = (meeting && meeting.state !== "closed" ? status.streams : [])
+      .map((group) => ({ ...group, meetingId: meeting.id, planId: planIdOf(group.stream), talker: talkerOf(planIdOf(group.stream)) }))
+      .sort((a, b) => (a.talker?.[0] ?? Infinity) - (b.talker?.[0] ?? Infinity) || a.planId - b.planId);
+    if (this.#hearing?.planId && !groups.some(({ planId }) => planId === this.#hearing.planId)) this.#stopHearing();
+    const labels = shortNames(status.nodes);
+    this.#lanes.clear();
+    showList(list, keyed(groups, (it) => `${it.meetingId} ${it.planId}`), () => this.#makeLane(), ({ lane }, { stream, nodes, planId, talker }) => {
+      const hearing = this.#hearing?.planId === planId && this.#hearing.kind;
+      lane.update({ colour: colourOf(status, stream), talker, nodes: nodes.map((node) => labels.get(node)), stream, hearing });
+      this.#lanes.set(planId, lane);
+    });
+    for (const row of list.children) row.classList.toggle("over", this.#lanes.get(row.item.planId) !== row.lane);
+    this.#find(".empty").hidden = list.children.length > 0;
   }
 
-  #laneOf(planId) {
-    if (!this.#lanes.has(planId)) {
-      const lane = new Lane(
-        (change) => this.#changeTalker(this.#groupOf(planId).stream, change),
-        (kind) => this.#hear({ kind, planId, node: kind === "raw" ? this.#groupOf(planId).nodes[0] : undefined }),
-      );
-      this.#lanes.set(planId, lane);
-      this.#find(".lanes").append(lane.item);
-    }
-    return this.#lanes.get(planId);
+  #makeLane() {
+    const lane = new Lane(
+      (name) => this.#name(lane.row.item, name),
+      (kind) => this.#hear({ kind, planId: lane.row.item.planId, node: kind === "raw" ? lane.row.item.nodes[0] : undefined }),
+    );
+    return Object.assign(lane.row, { lane });
   }
 
   #receive(event) {
@@ -205,11 +203,10 @@ export class RoomView {
     }
   }
 
-  #changeTalker(stream, change) {
-    order(this.#path + escaped`/meetings/current/talkers/${stream}`, "PATCH", change).then(
-      (meeting) => ((this.#meeting = meeting), this.#refresh()),
-      (error) => notify(error.message),
-    );
+  // The stream or its meeting may have ended while the name was being typed.
+  async #name({ meetingId, stream }, name) {
+    const meeting = await order(this.#path + escaped`/meetings/${meetingId}/talkers/${stream}`, "PATCH", { name });
+    if (meeting.id === this.#meeting?.id) this.#meeting = meeting;
   }
 
   #strike(fault, told) {

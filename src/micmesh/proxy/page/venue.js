@@ -1,11 +1,18 @@
 // Every room at a glance. The proxy lists those in trouble first.
 
+import { keyed, showList } from "./controls.js";
 import { NodeMap } from "./map.js";
 import { fromTemplate, measure, nodesHeard, showFigures, showTroubles, stateOf, withMeeting } from "./parts.js";
 
+function makeCard({ room }) {
+  const card = fromTemplate("venue-card").firstElementChild;
+  card.href = `#/room/${encodeURIComponent(room)}`;
+  card.querySelector("h2").textContent = room;
+  return Object.assign(card, { map: new NodeMap(card.querySelector(".map")) });
+}
+
 export class VenueView {
   #main;
-  #cards = new Map();
 
   constructor(main) {
     this.#main = main;
@@ -13,13 +20,11 @@ export class VenueView {
 
   update({ rooms: reported, meetings }) {
     const rooms = reported.map((status) => withMeeting(status, meetings[status.room]));
-    rooms.forEach((status, place) => {
+    showList(this.#main, keyed(rooms, ({ room }) => room), makeCard, (card, status) => {
       const state = meetings[status.room] ? stateOf(meetings[status.room], status) : "none";
-      const { card, map } = this.#cardOf(status.room);
-      if (this.#main.children[place] !== card) this.#main.insertBefore(card, this.#main.children[place] ?? null);
       card.classList.toggle("troubled", status.troubles.length > 0);
       card.classList.toggle("down", !status.reachable);
-      map.update(status);
+      card.map.update(status);
       showTroubles(card.querySelector(".chips"), status);
       showFigures(card.querySelector("dl"), {
         meeting: state === "unknown" ? "not confirmed" : state,
@@ -37,14 +42,4 @@ export class VenueView {
   forget() {}
 
   close() {}
-
-  #cardOf(room) {
-    if (!this.#cards.has(room)) {
-      const card = fromTemplate("venue-card").firstElementChild;
-      card.href = `#/room/${encodeURIComponent(room)}`;
-      card.querySelector("h2").textContent = room;
-      this.#cards.set(room, { card, map: new NodeMap(card.querySelector(".map")) });
-    }
-    return this.#cards.get(room);
-  }
 }
