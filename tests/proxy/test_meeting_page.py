@@ -87,7 +87,8 @@ def test_a_search_finds_words_in_any_order_and_without_their_accents(settings: d
             assert await texts(page, "#lines li:visible b") == ["Seán"]
             assert await texts(page, "#lines mark") == ["Seán", "seconds", "sound"]
             await page.keyboard.type(" zebra")
-            assert await page.inner_text("#hits") == "No line matches." and not await texts(page, "#lines li:visible")
+            await expect(page.locator("#hits")).to_have_text("No line matches.")
+            assert not await texts(page, "#lines li:visible")
             assert len((await owner.request("GET", "meetings", q="SEAN"))["meetings"]) == 1
 
     asyncio.run(story())

@@ -68,7 +68,7 @@ async def work_on_the_meeting(page: Page) -> None:
     await look_at(page, "transcript")
 
     await page.click("[aria-label='Merge Talker 3']")
-    await page.select_option(".question select", label="Bob")
+    await page.select_option(".question select", label="Bob (talker 2)")
     await answer(page, "Merge")
     await until(page, "document.querySelectorAll('#talkers li').length === 2")
     assert "Talker 3" not in await texts(page, "#lines b")
