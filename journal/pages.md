@@ -17,6 +17,9 @@ Most faults were of five kinds. Each kind got one rule, in `proxy/page/controls.
 A menu that acts on `change` cannot be used with arrow keys, which change it at each press. So merging and moving are buttons now,
 with the menu in their question.
 
+**A search in 10,000 lines** took 6.6 s to type, in one run. Waiting for a pause in the typing made that 37 s, since Chromium renumbers a list for
+each item that is hidden, and now nearly all were hidden at once. With the lines no longer drawn as list items it takes 0.7 s.
+
 **The tests** use Playwright and the system's Chromium. Its `wait_for_function` needs `eval`, which the pages' content policy forbids, so the
 tests poll with `evaluate` and leave the policy on. `tests/proxy/test_keyboard.py` runs a whole meeting with no mouse.
 
