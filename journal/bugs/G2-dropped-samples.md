@@ -21,4 +21,4 @@ A drop while a node starts is [Z1](Z1-a-drop-while-a-node-starts.md).
 `::test_a_source_that_a_busy_machine_holds_up_by_a_few_milliseconds_loses_no_sound`, and the expected failure `::test_after_a_pipe_drops_one_piece_no_sound_is_given_as_another_moments`
 
 **Cost.** A piece that is held up waits for the next prompt one, usually 8 ms. A source that is over 10 ms late for 1.5 s loses that sound. If every pipe of a room drops samples at once, 1.8 s are `lost` and not
-misdated; with the flag, two frames a stream. The flag has met only a stand-in for PortAudio.
+misdated; with the flag, two frames a stream. The real PortAudio raises the flag on a simulated card that overruns (`tests/devices/test_cards.py`).

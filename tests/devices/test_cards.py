@@ -48,6 +48,8 @@ MODELS = {
     "32 kHz, 32 bits": Model(32_000, format="S32_LE"),
     "24 bits in 32": Model(channels=2, format="S24_LE"),
     "few periods": Model(most_periods=8),
+    "two periods": Model(most_periods=2),
+    "long periods": Model(least_period_bytes=2048),
     "a small buffer": Model(channels=2, most_buffer_bytes=2**16),
 }
 
@@ -92,12 +94,12 @@ def test_each_channel_is_a_microphone_and_one_microphone_may_be_on_either_input(
     assert spectra_db(cards, "USB", 1)[0, [250, 500]].min() > -6.1
 
 
-@pytest.mark.parametrize("model", MODELS.values(), ids=MODELS)
-def test_the_buffer_is_as_deep_as_periods_of_8_ms_allow(cards: Cards, model: Model) -> None:
-    cards.plug_in(0, "2", model=model)
+@pytest.mark.parametrize("name", MODELS)
+def test_the_buffer_is_as_deep_as_the_shortest_periods_allow(cards: Cards, name: str) -> None:
+    cards.plug_in(0, "2", model=MODELS[name])
     rate_hz, period_s, buffer_s = json.loads(start(cards, "-c", DESCRIBE, "USB").communicate()[0])
-    assert rate_hz == model.rate_hz and period_s < 0.0085
-    assert buffer_s > {MODELS["few periods"]: 0.05, MODELS["a small buffer"]: 0.24}.get(model, 0.5)
+    assert rate_hz == MODELS[name].rate_hz and period_s < (0.022 if name == "long periods" else 0.0085)
+    assert buffer_s > {"two periods": 0.007, "few periods": 0.05, "a small buffer": 0.24}.get(name, 0.5)
 
 
 @pytest.mark.parametrize(("stall_s", "overruns"), [(0.06, 0), (0.7, 3)])

@@ -42,6 +42,7 @@ class Model:
     other_rate_hz: int = 0  # which it has too, but at which the sound is wrong
     channels: int = 1
     format: str = "S16_LE"
+    least_period_bytes: int = 64
     most_periods: int = 1024
     most_buffer_bytes: int = 2**20
     drift_ppm: int = 0
@@ -85,8 +86,8 @@ class Cards:
         sound = tones(model.rate_hz, *[1000] * model.channels) if sound is None else sound
         format, bits, size = _FORMATS[model.format]
         whole = np.rint(sound.T.clip(-1, 0.999) * 2 ** (bits - 1)).astype("<i4").reshape(-1, 1).view(np.uint8)
-        limits = model.most_periods, model.most_buffer_bytes, model.drift_ppm
-        header = struct.pack("6Ii", model.rate_hz, model.other_rate_hz, model.channels, format, *limits)
+        limits = model.least_period_bytes, model.most_periods, model.most_buffer_bytes, model.drift_ppm
+        header = struct.pack("7Ii", model.rate_hz, model.other_rate_hz, model.channels, format, *limits)
         (draft := self._folder / "draft").write_bytes(header + whole[:, :size].tobytes())
 
         device = self._folder / "sys/devices/pci0000:00/0000:00:1f.3"

@@ -20,7 +20,7 @@ from micmesh.devices.multicast import FIRST_GROUP, LOBBY, _block_of
 from micmesh.protocol.security.identity import Identity
 from micmesh.proxy.programs import MICMESH
 from tests.field import hosts
-from tests.field.cards import Cards, Model, needs_cards, place
+from tests.field.cards import Cards, Model, needs_cards, place, tones
 from tests.lab.tiny_runs import wait_until
 
 needs_namespaces = pytest.mark.skipif(bool(hosts.why_no_namespaces()), reason=str(hosts.why_no_namespaces()))
@@ -76,6 +76,10 @@ def test_microphones_keep_their_names_and_are_used_whenever_they_are_plugged_in(
             room.has_nodes("123")
             cards.unplug(2)
             room.has_nodes("13", missing="2")
+            cards.plug_in(7, "2.2", tones(48_000, 1000), Model(channels=0))
+            room.says("PortAudio has crashed")
+            cards.unplug(7)
+            time.sleep(2)
             cards.plug_in(7, "2.2")
             room.has_nodes("123")
         for number in (1, 3, 7):

@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import sys
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -18,8 +19,10 @@ from micmesh.devices.card_numbers import CardNumbers
 from micmesh.devices.keys import RosterFile, read_identity
 from micmesh.protocol.security.identity import fingerprint
 from micmesh.protocol.security.roster import verified
+from micmesh.proxy.programs import child
 
 _LOOK_EVERY_S = 1.0
+_ASK_EVERY_S, _ANSWER_WITHIN_S = 4.0, 90.0  # PortAudio
 _MOST_RETRY_S = 30.0
 _ENDED_WITHIN_S = 7.0  # a node whose card has gone
 _ROSTER_EVERY_S = 0.5
@@ -44,6 +47,8 @@ class Nodes:
         self._running: dict[str, asyncio.Task[float]] = {}  # by place
         self._not_before_s: dict[str, float] = {}  # by place
         self._known: set[str] = set()  # the places of the last look
+        self._new: set[str] = set()  # those of them that had no node
+        self._ask_at_s = 0.0
         self._retry_s: dict[int, float] = {}
         self._problem = ""
 
@@ -83,7 +88,9 @@ class Nodes:
         """Stops the nodes whose cards have gone, and starts one for each card that is free."""
         free = await self._free_cards()
         listed, now_s = set(cards.places().values()), time.monotonic()
-        wanted = self._numbers.wanted(listed | {it.place for it in free})
+        if free is None and not listed:
+            return
+        wanted = self._numbers.wanted(listed | {it.place for it in free or ()})
         for place in [place for place, task in self._running.items() if task.done()]:
             self._not_before_s[place] = self._running.pop(place).result()
         if listed:
@@ -94,7 +101,7 @@ class Nodes:
         self._known = wanted
         self._not_before_s = {it: at_s for it, at_s in self._not_before_s.items() if it in wanted and at_s > now_s}
         unused = wanted - self._running.keys() - self._not_before_s.keys()
-        ready = [it for it in free if it.place in unused]
+        ready = [it for it in free or () if it.place in unused]
         if is_first:
             say(f"Sound inputs: {len(ready)}. More may be plugged in at any time. The logs are in {self._parts.logs}.")
             for place in sorted(listed - wanted):
@@ -103,17 +110,20 @@ class Nodes:
         if is_first and (busy := unused - self._running.keys()):
             say(f"Waiting for {', '.join(sorted(busy))}: another program has it, or you are not in the group audio.")
 
-    async def _free_cards(self) -> list[cards.Card]:
-        """PortAudio opens each card to list it, so it is not asked while Linux shows that there is nothing new."""
-        listed = cards.places().values()
-        if listed and self._numbers.wanted(listed) <= self._running.keys() | self._not_before_s.keys():
-            return []
+    async def _free_cards(self) -> list[cards.Card] | None:
+        """None if PortAudio was not asked. It opens each card to list it, so it is left alone while nothing is new."""
+        listed, now_s = cards.places().values(), time.monotonic()
+        new = self._numbers.wanted(listed) - self._running.keys() - self._not_before_s.keys()
+        was_new, self._new = self._new, new
+        if (listed and not new) or (new <= was_new and now_s < self._ask_at_s):
+            return None
+        self._ask_at_s = now_s + _ASK_EVERY_S
         try:
-            return await asyncio.to_thread(cards.free_cards)
+            return await _ask_portaudio()
         except InputError as error:
-            self._complain(f"No microphone here: {error}.")
-            await asyncio.sleep(_MOST_RETRY_S)
-            return []
+            self._complain(f"Cannot look for microphones: {error}.")
+            self._ask_at_s = now_s + _MOST_RETRY_S
+            return None
 
     def _start(self, ready: Sequence[cards.Card], present: set[str]) -> None:
         self._enrol(numbers := self._numbers.assign(ready, present))
@@ -171,3 +181,15 @@ class Nodes:
                     await self._owner().request("POST", "rooms", self._room, "fleet", body=body)
                 return
             await asyncio.sleep(RETRY_S / 4)
+
+
+async def _ask_portaudio() -> list[cards.Card]:
+    """In a process of its own: PortAudio may crash or hang on a card that is being unplugged, and the room must not."""
+    command = [sys.executable, "-c", "from micmesh.devices import cards; cards.print_free_cards()"]
+    with suppress(TimeoutError):
+        async with child(command, {}, 0, stderr=asyncio.subprocess.PIPE) as process:
+            listing, said = await asyncio.wait_for(process.communicate(), _ANSWER_WITHIN_S)
+        if process.returncode:
+            raise InputError(said.decode(errors="replace").strip().rpartition("\n")[2] or "PortAudio has crashed")
+        return msgspec.json.decode(listing.splitlines()[-1], type=list[cards.Card])
+    raise InputError("PortAudio does not answer")

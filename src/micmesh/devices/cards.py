@@ -6,6 +6,7 @@ plugged into, such as `usb-0000:00:14.0-2.3`, or the device that it is built int
 
 import atexit
 import ctypes.util
+import json
 import os
 import re
 import socket
@@ -24,7 +25,7 @@ _SYSFS = Path("/sys/class/sound")
 _ALSA_NAME = re.compile(r"hw:\d+,\d+")
 _USB_PATH = re.compile(r"(?P<hub>.*/(?P<controller>[^/]+)/usb\d+)/(.*/)?\d+-(?P<ports>[\d.]+)(/|$)")
 _PERIOD_S = 0.008
-_PERIODS = 64, 32, 16, 8, 4  # in the card's buffer; the first rides out a stall of half a second
+_PERIODS = 64, 32, 16, 8, 4, 2  # in the card's buffer; the first rides out a stall of half a second
 _GUESSED_HZ, _USUAL_HZ = (
     44_100,
     48_000,
@@ -72,6 +73,14 @@ def free_cards() -> list[Card]:
     return [Card(known.get(alsa, alsa), name.partition(":")[0]) for alsa, name in named]
 
 
+def print_free_cards() -> None:
+    """As JSON, for a program that keeps PortAudio out of its own process."""
+    try:
+        print(json.dumps(free_cards()))
+    except InputError as error:
+        sys.exit(str(error))
+
+
 def record(device: str | None, channels: int) -> Recording:
     """`device` is a place, a number in PortAudio's list, or part of a name there. None is the system's default.
 
@@ -103,7 +112,7 @@ def _choose(sounddevice: Any, inputs: list[dict[str, Any]], device: str | None) 
     else:
         words = ".*".join(map(re.escape, device.split()))
         matches = [it for it in inputs if device in (it["name"], place_of.get(it["index"]))]
-        matches = matches or [it for it in inputs if re.search(words, f"{it['name']}, ALSA", re.IGNORECASE)]
+        matches = matches or [it for it in inputs if re.search(words, it["name"], re.IGNORECASE)]
     if len(matches) == 1:
         return matches[0]
     choices = ", ".join(f"{place_of.get(it['index']) or it['index']} ({it['name']})" for it in matches or inputs)
@@ -122,16 +131,29 @@ def _own_rate(sounddevice: Any, card: dict[str, Any]) -> int:
 
 
 def _start(sounddevice: Any, device: int | str, channels: int, rate_hz: int) -> Recording:
-    """With the deepest buffer that has short periods. A card that is asked for too many periods makes them longer."""
-    period = round(_PERIOD_S * rate_hz)
-    for periods in _PERIODS:
+    """With the deepest buffer that the card gives at its shortest period, or at 8 ms.
+
+    A card that is asked for more periods than it has makes them longer, which would delay every frame.
+    """
+
+    def open_stream(period: int, periods: int) -> tuple[Any, bool]:
+        """And whether it is as asked. PortAudio's latency is the buffer, less one period."""
         with suppress(AttributeError):  # a PortAudio without ALSA
             ctypes.CDLL(ctypes.util.find_library("portaudio")).PaAlsa_SetNumPeriods(periods)
-        wanted_s = (periods - 1) * period / rate_hz  # PortAudio's latency is the buffer, less one period
-        stream = sounddevice.RawInputStream(rate_hz, period, device, channels, "int16", latency=wanted_s)
-        if abs(getattr(stream, "latency", wanted_s) - wanted_s) < _PERIOD_S / 2 or periods == _PERIODS[-1]:
-            break
+        asked_s = (periods - 1) * period / rate_hz
+        stream = sounddevice.RawInputStream(rate_hz, period, device, channels, "int16", latency=asked_s)
+        return stream, abs(getattr(stream, "latency", asked_s) - asked_s) < _PERIOD_S / 2
+
+    stream, is_as_asked = open_stream(period := round(_PERIOD_S * rate_hz), _PERIODS[0])
+    if not is_as_asked:
         stream.close()
+        stream, _ = open_stream(period, 2)
+        period = round(stream.latency * rate_hz)
+        for periods in _PERIODS:
+            stream.close()
+            stream, is_as_asked = open_stream(period, periods)
+            if is_as_asked:
+                break
     stream.start()
     # PortAudio 19.6 may never return from reading a card that was unplugged. Closing the stream then hangs or crashes.
     atexit.unregister(getattr(sounddevice, "_exit_handler", print))

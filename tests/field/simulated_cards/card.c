@@ -15,7 +15,7 @@ enum { MOST_CARDS = 32, OPENING_US = 5000 };
 
 typedef struct {
     unsigned rate_hz, other_rate_hz; /* the samples are at the first */
-    unsigned channels, format, most_periods, most_buffer_bytes;
+    unsigned channels, format, least_period_bytes, most_periods, most_buffer_bytes;
     int drift_ppm;
 } Header;
 
@@ -107,6 +107,7 @@ SND_PCM_PLUGIN_DEFINE_FUNC(simulated) {
     card->file = file;
     card->file_bytes = lseek(file, 0, SEEK_END);
     const Header *header = card->header = mmap(NULL, card->file_bytes, PROT_READ, MAP_SHARED, file, 0);
+    if (!header->channels) _exit(1); /* a driver that takes its caller down */
     card->frame_bytes = header->channels * snd_pcm_format_physical_width(header->format) / 8;
     snd_pcm_ioplug_t *io = &card->io;
     *io = (snd_pcm_ioplug_t){
@@ -117,7 +118,7 @@ SND_PCM_PLUGIN_DEFINE_FUNC(simulated) {
     snd_pcm_ioplug_set_param_list(io, SND_PCM_IOPLUG_HW_FORMAT, 1, &header->format);
     snd_pcm_ioplug_set_param_list(io, SND_PCM_IOPLUG_HW_CHANNELS, 1, &header->channels);
     snd_pcm_ioplug_set_param_list(io, SND_PCM_IOPLUG_HW_RATE, header->other_rate_hz ? 2 : 1, &header->rate_hz);
-    snd_pcm_ioplug_set_param_minmax(io, SND_PCM_IOPLUG_HW_PERIOD_BYTES, 64, 1 << 19);
+    snd_pcm_ioplug_set_param_minmax(io, SND_PCM_IOPLUG_HW_PERIOD_BYTES, header->least_period_bytes, 1 << 19);
     snd_pcm_ioplug_set_param_minmax(io, SND_PCM_IOPLUG_HW_BUFFER_BYTES, 128, header->most_buffer_bytes);
     snd_pcm_ioplug_set_param_minmax(io, SND_PCM_IOPLUG_HW_PERIODS, 2, header->most_periods);
     *pcmp = io->pcm;
