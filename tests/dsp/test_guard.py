@@ -325,7 +325,7 @@ def another_voice(level: float, risk: float) -> Estimate:
 @pytest.mark.parametrize("others_are_amplified", [False, True])
 @pytest.mark.parametrize(
     ("quiet_frames", "level", "risk", "elsewhere"),
-    [(20, 0.05, 0.1, False), (20, 0.3, 0.3, False), (3, 0.1, 0.1, False), (20, 0.1, 0.03, True)],
+    [(20, 0.05, 0.1, False), (20, 0.3, 0.3, False), (3, 0.3, 0.2, False), (20, 0.3, 0.03, True)],
     ids=["at rest", "at rest, far louder than its talker", "in a pause", "in doubt"],
 )
 def test_a_stream_takes_more_risk_to_keep_out_a_voice_from_loudspeakers(
@@ -333,6 +333,21 @@ def test_a_stream_takes_more_risk_to_keep_out_a_voice_from_loudspeakers(
 ) -> None:
     decision = after_a_turn(others_are_amplified, quiet_frames).decide(another_voice(level, risk), elsewhere)
     assert (decision.samples is None) == others_are_amplified
+
+
+@pytest.mark.parametrize(("spoken_frames", "is_muted"), [(40, True), (1000, False)])
+def test_only_a_stream_that_another_voice_could_outweigh_takes_that_risk(spoken_frames: int, is_muted: bool) -> None:
+    guard = Guard(1)
+    guard.note_loudspeakers(others_are_amplified=True)
+    for estimate in [estimate_at(0.1, 0)] * spoken_frames:
+        guard.decide(estimate)
+    assert (guard.decide(another_voice(0.2, 0.2)).samples is None) == is_muted
+
+
+def test_with_no_loudspeakers_a_stream_that_has_let_in_much_other_sound_lets_in_no_more() -> None:
+    guard, neighbour = after_a_turn(others_are_amplified=False), another_voice(0.1, 0.1)
+    is_sent = [guard.decide(neighbour).samples is not None for _ in range(40)]
+    assert is_sent[0] and not any(is_sent[10:])
 
 
 @pytest.mark.parametrize(("level", "risk"), [(0.05, 0.2), (1, 0.7)])
