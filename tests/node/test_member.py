@@ -130,10 +130,11 @@ def test_a_signal_cut_on_an_unsteady_clock_is_not_fit_for_a_passthrough() -> Non
     assert not Harness((ME, 1), 1, timed=False).asked_for_detail().hear(10, VOICE)[0].fine
 
 
-def test_a_signal_says_how_long_it_waited_for_its_sound_card_but_not_for_its_processor() -> None:
+def test_a_signal_says_how_long_it_waited_for_its_sound_card_or_its_processor() -> None:
     harness = Harness((ME, 1), ME)
     harness.capture.overdue_slot, late_s = 11, harness.member.send_offset_s + 0.03
-    assert [harness.hear(slot, VOICE, late_s)[0].held_ms for slot in (10, 11)] == [0, 30]
+    assert [harness.hear(slot, VOICE, late_s)[0].held_ms for slot in (10, 11)] == [30, 30]
+    assert harness.hear(12, VOICE, harness.member.send_offset_s)[0].held_ms == 0
 
 
 def test_one_retransmission_serves_every_head_that_asks_at_once() -> None:
@@ -173,5 +174,5 @@ def test_spooled_sound_that_is_cut_anew_just_before_an_onset_is_still_its_microp
     sound[BLOCK + quiet_samples :] *= 18
     node, cut = Harness((ME,), ME), slice(quiet_samples, BLOCK + quiet_samples)
     with patch.object(node.capture, "replay", dict(enumerate(np.split(sound, 2))).get):
-        spooled = np.concatenate([codec.decode(node.member._code_for_the_spool(slot) or b"") for slot in (0, 1)])
+        spooled = np.concatenate([*map(codec.decode, node.member._code_for_the_spool(range(2)).values())])
     assert np.mean((spooled - sound)[cut] ** 2) < np.mean(sound[cut] ** 2) / 16

@@ -33,7 +33,7 @@ class Driver:
         inputs: list[Input] = [*devices.radio.receive(), *devices.disk.finished()]
         now_s = devices.clock.now_s()
         if now_s > self._due_s + _OVERSLEPT_S:
-            inputs.append(Overslept())
+            inputs.append(Overslept(now_s - self._due_s))
         if devices.microphone is not None and (capture := devices.microphone.read(now_s)) is not None:
             inputs.append(capture)
         self._perform(self._station.step(now_s, inputs))

@@ -7,6 +7,7 @@ from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Frame, Heartbeat, HighestEpoch, Outdated, ReplicaSet, Topic, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID, Plan, counter_of
 from micmesh.protocol.security.vetting import FREE_COUNTER
+from micmesh.protocol.starvation import Starvation
 from micmesh.protocol.station import Note
 from micmesh.protocol.timing import REPLICA_SET_EVERY_S
 
@@ -25,6 +26,7 @@ class PlanFollower:
         self.gateway_heard_at_s: float | None = None  # when a gateway did, if one ever has
         self.attended_s = 0.0  # for how long, in all, gateways have been heard
         self.congestion_level = 0
+        self.starvation = Starvation()
         self.doubts: tuple[tuple[int, int], ...] = ()
         self.blind_from: int | None = None  # see `Heartbeat`
         self.missed_opening: int | None = None  # a meeting's first slot, if the last one's streams outlasted that
@@ -33,6 +35,11 @@ class PlanFollower:
     @property
     def newest(self) -> Plan | None:
         return self._plans[-1] if self._plans else None
+
+    @property
+    def silence_s(self) -> float:
+        """After which the coordinator is taken for gone."""
+        return SILENCE_S + self.starvation.slack_s
 
     @property
     def epochs(self) -> list[int]:
@@ -73,6 +80,7 @@ class PlanFollower:
         self.following, self.congestion_level, self.doubts = beat.following, beat.congestion_level, beat.doubts
         self._most_following[beat.plan.epoch] = max(beat.following, self._most_following.get(beat.plan.epoch, 0))
         self.heard_at_s, self.blind_from = max(self.heard_at_s, at_s), beat.blind_from
+        self.starvation.hear(beat.is_starved, beat.slack_ms / 1000, at_s)
 
     def adopt(self, plan: Plan) -> None:
         """Takes a plan known from elsewhere, so that no lower epoch is followed again."""
@@ -94,7 +102,7 @@ class PlanFollower:
 
     def _consider(self, beat: Heartbeat, at_s: float) -> None:
         newest = self.newest
-        leaderless = at_s - self.heard_at_s > SILENCE_S
+        leaderless = at_s - self.heard_at_s > self.silence_s
         if newest is None or beat.plan.epoch == newest.epoch:
             self.obey(beat, at_s)
         elif beat.plan.epoch > newest.epoch:

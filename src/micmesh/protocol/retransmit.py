@@ -18,6 +18,8 @@ from micmesh.protocol.timing import RTT_S, TIMEOUT_RTTS
 _CONGESTED_RTT_S = 5 * RTT_S
 _MEDIAN_STEP, _CLEAR_STEP = 1.03, 1.002
 _SLOW_IN_A_ROW = 4  # show a jam, in which answers are too few for the median to creep up
+_MOST_HELD_S, _HELD_KEPT = 0.3, 0.97  # a keeper must still be found silent within its quarantine
+_PROMPT_S = RTT_S  # datagrams that overtake each other make an answer seem held for up to so long
 _IDLE_S = 0.005
 _DEAF_S = 0.4
 
@@ -31,17 +33,21 @@ class RttEstimator:
         self.median_s = RTT_S
         self._latest_s = deque([RTT_S], maxlen=_SLOW_IN_A_ROW)
         self.clear_s = RTT_S  # the lower tercile, over seconds: a passing queue does not move it
+        self.held_s = 0.0  # for which peers that lack processor time have lately held their answers, at worst
 
     @property
     def timeout_s(self) -> float:
-        return TIMEOUT_RTTS * self.median_s
+        return TIMEOUT_RTTS * self.median_s + self.held_s
 
     @property
     def is_congested(self) -> bool:
         """The channel is narrower than it should be, and has a standing queue."""
         return self.median_s > _CONGESTED_RTT_S
 
-    def observe(self, rtt_s: float) -> None:
+    def observe(self, rtt_s: float, held_s: float = 0.0) -> None:
+        """As in QUIC (RFC 9002), the time for which the peer held its answer lengthens timeouts, but is no queue."""
+        held_s = min(max(held_s - _PROMPT_S, 0.0), rtt_s)
+        self.held_s, rtt_s = max(min(held_s, _MOST_HELD_S), _HELD_KEPT * self.held_s), rtt_s - held_s
         self.median_s *= _MEDIAN_STEP if rtt_s > self.median_s else 1 / _MEDIAN_STEP
         self._latest_s.append(rtt_s)
         if min(self._latest_s) > 2 * _CONGESTED_RTT_S:

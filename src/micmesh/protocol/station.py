@@ -38,6 +38,8 @@ class Synced(Struct, frozen=True):
 class Overslept(Struct, frozen=True):
     """The station was woken well after the time that it asked for, as when other programs have all the processors."""
 
+    late_s: float
+
 
 class Send(Struct, frozen=True):
     topic: int

@@ -19,6 +19,7 @@ _AWAITED_S = 30.0
 _NEAR_NODES = 3
 _SKETCHED_S = 0.8  # three batches
 _LEAST_SLOTS = round(1 / SLOT_S)  # the tracker looks back so far in any case
+_MOST_SLACK_S = 1.5  # a starved tracker looks so much less often, and a stream's first words still reach back
 _NOTICED_SLOTS = round(2 / SLOT_S)  # in which it hears all who are talking
 _NAMED_SLOTS = round(8 / SLOT_S)  # and in which they get their streams
 _PAUSE_A_SLOT, _LONGEST_PAUSE_SLOTS = 3, round(30 / SLOT_S)  # whoever is heard first afterwards may have paused
@@ -63,7 +64,8 @@ class Blindness:
         if max(self.from_slot or 0, self._until_slot - _NOTICED_SLOTS) > slot + _NOTICED_SLOTS:  # time has begun anew
             self.from_slot, self._covered_until, self._pause_until_slot, self._until_slot = None, {}, 0, 0
         blind_slots = round(min(now_s - self._saw_at_s, SPOOL_S) / SLOT_S)
-        if blind_slots > _LEAST_SLOTS or (self.from_slot is not None and not self._until_slot):
+        least_slots = _LEAST_SLOTS + min(self._plans.starvation.slack_s, _MOST_SLACK_S) / SLOT_S
+        if blind_slots > least_slots or (self.from_slot is not None and not self._until_slot):
             if self.from_slot is None:
                 self.from_slot = max(slot - blind_slots - round(_SKETCHED_S / SLOT_S), 0)
             pause_slots = min(_PAUSE_A_SLOT * max(blind_slots, slot - self.from_slot), _LONGEST_PAUSE_SLOTS)
@@ -78,7 +80,8 @@ class Blindness:
             self.from_slot, self._covered_until = None, {}
 
     def _sketching(self, now_s: float) -> int:
-        return sum(now_s - at_s < _SKETCHED_S for at_s in self._sketched_at_s.values())
+        within_s = _SKETCHED_S + self._plans.starvation.slack_s
+        return sum(now_s - at_s < within_s for at_s in self._sketched_at_s.values())
 
     def cover(self, orphans: Iterable[Group], slot: int) -> None:
         """Their streams have had their references' sound up to that slot, unless they are of an earlier meeting."""

@@ -25,6 +25,7 @@ class Membership:
         self._empty_batches = Counter[int]()  # in a row, while most nodes had sound
         self.reports: dict[int, Sketches] = {}
         self.jammed = False
+        self.slack_s = 0.0  # see `Starvation`
 
     def note(self, heard: Heard) -> None:
         if isinstance(message := heard.message, Sketches):
@@ -48,7 +49,8 @@ class Membership:
         return frozenset(
             node
             for node, at_s in self._heard_at_s.items()
-            if now_s - at_s < patience * (_SENDER_SILENCE_S if self._was_sending(node) else _SPARE_SILENCE_S)
+            if now_s - at_s - self.slack_s
+            < patience * (_SENDER_SILENCE_S if self._was_sending(node) else _SPARE_SILENCE_S)
         )
 
     @property

@@ -24,7 +24,7 @@ class CountClock:
         return len(self._knots) == _KNOTS
 
     def count_s(self, local_s: float) -> float:
-        for knot in self._knots:
+        for knot in self._knots if self._knots[-1].local_s <= local_s else ():
             if knot.local_s <= local_s:
                 break
         else:
@@ -32,7 +32,7 @@ class CountClock:
         return knot.count_s + (local_s - knot.local_s) * (1 + knot.drift)
 
     def local_s(self, count_s: float) -> float:
-        for knot in self._knots:
+        for knot in self._knots if self._knots[-1].count_s <= count_s else ():
             if knot.count_s <= count_s:
                 break
         else:

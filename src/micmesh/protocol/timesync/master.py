@@ -15,6 +15,7 @@ from micmesh.protocol.timesync.rate_correction import DriftPoll, corrected_s
 
 _QUIET_FROM_S = 0.029  # signals fill the channel for the first part of each slot
 _DENSE, _SPARSE, _RIVALLED = 14, 4, 1  # beacons a slot
+_WHEN_STARVED = 3, 1  # dense and sparse. Opening beacons is a third of the work of most nodes
 _DENSE_FOR_S = 4.0
 _TRIPS_FOR_S = 4.0
 _DELAY_SLACK_S = 200e-6
@@ -84,7 +85,7 @@ class TimeMaster:
         )
         return early >= max(_FEWEST_EARLY, _EARLY_SHARE * echoed)
 
-    def step(self, now_s: float, clock: CountClock) -> float:
+    def step(self, now_s: float, clock: CountClock, is_starved: bool = False) -> float:
         if now_s < self._due_s:
             return self._due_s
         self.correction = correction = self.correction or self._poll.result(clock.count_s(now_s))
@@ -94,7 +95,7 @@ class TimeMaster:
         if now_s >= self._delay_due_s:
             self._delay_due_s = now_s + 2 * SLOT_S
             self._review_delay(now_s)
-        self._schedule(now_s, corrected_s(clock.count_s(now_s), correction) % SLOT_S)
+        self._schedule(now_s, corrected_s(clock.count_s(now_s), correction) % SLOT_S, is_starved)
         return self._due_s
 
     @property
@@ -104,13 +105,14 @@ class TimeMaster:
         is_quick_radio = self.delay_s is not None and self.delay_s < FULL_QUEUE_S / 2
         return is_quick_radio and len(latest_s) == _FEWEST_TRIPS and min(latest_s) > 2 * FULL_QUEUE_S
 
-    def _schedule(self, now_s: float, into_slot_s: float) -> None:
+    def _schedule(self, now_s: float, into_slot_s: float, is_starved: bool) -> None:
         is_dense = now_s < self._dense_until_s and not self._is_jammed
-        count = _RIVALLED if now_s < self._rivalled_until_s else _DENSE if is_dense else _SPARSE
+        dense, sparse = _WHEN_STARVED if is_starved else (_DENSE, _SPARSE)
+        count = _RIVALLED if now_s < self._rivalled_until_s else dense if is_dense else sparse
         gap_s = (SLOT_S - _QUIET_FROM_S) / count
         turn = max(0, math.floor((into_slot_s - _QUIET_FROM_S) / gap_s + 0.25) + 1)
         self._due_s = now_s + _QUIET_FROM_S + (turn * gap_s if turn < count else SLOT_S) - into_slot_s
-        self._topic = Topic.TIME if turn >= count or turn * _SPARSE % count < _SPARSE else Topic.DENSE_TIME
+        self._topic = Topic.TIME if turn >= count or turn * sparse % count < sparse else Topic.DENSE_TIME
 
     def _review_delay(self, now_s: float) -> None:
         """Half the quickest recent round trip. Every follower's time rests on it, so it changes only when it must."""

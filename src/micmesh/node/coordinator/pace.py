@@ -1,0 +1,54 @@
+"""How a coordinator judges its room's want of processor time, and paces its own tracker."""
+
+import math
+from statistics import median_low
+
+from micmesh.node.coordinator.membership import Membership
+from micmesh.protocol.send_schedule import BATCH_SLOTS, STARVED_BATCHES
+from micmesh.protocol.starvation import LATE_S, MOST_SLACK_S, RecentWorst, slack_for
+
+_STARVED_FOR_S = 5.0  # or the work that it leaves out would end the lateness, come back, and cause it again
+_HARMLESS_REFRESH_S = 0.25  # no follower misses a heartbeat that is so late
+_SLACK_PER_REFRESH = 3
+_SLACK_STEP_S = 0.5  # every node must check the signature of a heartbeat that differs from the last
+_LONGEST_REST_S = 0.3
+
+
+class Pace:
+    def __init__(self) -> None:
+        self.is_starved = False  # most nodes are woken late
+        self.slack_s = 0.0  # see `Starvation`
+        self.rests_until_s = -math.inf  # the tracker
+        self._starved_until_s = -math.inf
+        self._refreshes = RecentWorst()
+        self._began_s: float | None = None  # the refresh of the last step
+
+    @property
+    def lag_slots(self) -> int:
+        """After which a slot's sketches have come."""
+        return BATCH_SLOTS * STARVED_BATCHES + 1 if self.is_starved else BATCH_SLOTS
+
+    def refresh_begins(self, now_s: float) -> None:
+        self._began_s = now_s
+
+    def step(self, now_s: float) -> None:
+        """A step has no clock, so only the next shows how long a refresh took. A starved tracker rests as long."""
+        if self._began_s is None:
+            return
+        took_s, self._began_s = now_s - self._began_s, None
+        if took_s < MOST_SLACK_S:  # or the node was paused
+            self._refreshes.note(took_s, now_s)
+        if self.is_starved:
+            self.rests_until_s = now_s + min(took_s, _LONGEST_REST_S)
+
+    def review(self, members: Membership, now_s: float) -> None:
+        """Before each heartbeat. No other is sent during a refresh, so followers are told to wait that out."""
+        reports = [members.reports[node] for node in members.alive(now_s) & members.reports.keys()]
+        late_s = median_low([report.late_ms / 1000 for report in reports] or [0.0])
+        if late_s > LATE_S:
+            self._starved_until_s = now_s + _STARVED_FOR_S
+        self.is_starved = now_s < self._starved_until_s
+        self._refreshes.forget_old(now_s)
+        overrun_s = max(self._refreshes.worst_s - _HARMLESS_REFRESH_S, 0.0)
+        slack_s = max(slack_for(late_s), _SLACK_STEP_S) * self.is_starved + _SLACK_PER_REFRESH * overrun_s
+        self.slack_s = min(math.ceil(slack_s / _SLACK_STEP_S) * _SLACK_STEP_S, MOST_SLACK_S)
