@@ -1,37 +1,42 @@
-"""Separates whole recordings: puts them in step, rehearses on their beginning, and then plays them through the stages.
+"""Separates whole recordings that are in step: rehearses on a part of them, and then plays them through the stages.
 
 The stages need some seconds of a talker to find and learn them. So only what they make of the second playing is kept.
 """
 
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import TypeAlias
+from functools import cached_property
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, RATE_HZ, Samples
-from micmesh.offline.alignment import Alignment, align
-from micmesh.offline.recording import Allocate, Recording, Slip, in_memory, mended
-from micmesh.offline.slips import find_slips
+from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, RATE_HZ, Floats, Samples
+from micmesh.offline.alignment import Advance, Alignment
+from micmesh.offline.recording import Recording
 from micmesh.offline.stages import Heard, Stages
-
-Advance: TypeAlias = Callable[[float], object]  # is given shares of the work as they are done
-_Push: TypeAlias = Callable[[Sequence[Samples]], dict[int, Heard]]
+from micmesh.offline.tape import Allocate, Sound, in_memory
 
 _REHEARSAL = 90 * RATE_HZ
 _BACKFILL = 2 * RATE_HZ  # of a talker whom the rehearsal did not meet: what they said before they were found
 _SLOTS_A_READ = 64
-_ONSET_FRAMES, _ONSET_SHARE = 8, 0.1  # speech begins when so many frames have this share of a voice's mean energy
+_NOTICE = RATE_HZ // 2  # that the stages get of a device's end, to give its talker another
+_SEAM = RATE_HZ // 5  # a shorter gap is not worth that
+_ONSET_FRAMES, _ONSET_SHARE = 4, 0.1  # speech begins when so many frames have this share of a voice's mean energy
+_SPEECH_SEGMENTS, _SPEECH_SHARE = 30, 0.3  # either makes a voice a talker's
 
 
 @dataclass
 class Voice:
     """One talker, over the whole programme, at the level that the nearest device recorded."""
 
-    samples: Samples
+    samples: Sound
     references: Counter[int] = field(default_factory=Counter)  # frames with sound, by recording
+    is_speech: bool = True  # and not music, say
+
+    def chunks(self) -> Iterator[Samples]:
+        for start in range(0, len(self.samples), 256 * BLOCK):
+            yield self.samples[start : start + 256 * BLOCK]
 
 
 @dataclass(frozen=True)
@@ -40,76 +45,123 @@ class Programme:
 
     recordings: Sequence[Recording]
     alignment: Alignment
-    slips: Mapping[int, Sequence[Slip]] = field(default_factory=dict)  # by recording: those that were mended
+    microphones: Sequence[Sequence[int]]  # the recordings of each, in order
     lags: Mapping[int, int] = field(default_factory=dict)  # by recording: taken out, and put back in its talkers' sound
 
-    @property
+    @cached_property
+    def spans(self) -> list[list[range]]:
+        """Each recording's, in the alignment's common time."""
+        common = self.alignment.common
+        return [
+            [range(round(common(index, it.start)), round(common(index, it.stop))) for it in recording.spans]
+            for index, recording in enumerate(self.recordings)
+        ]
+
+    @cached_property
     def span(self) -> range:
-        """In the alignment's common time."""
-        ends = [[self.alignment.common(index, at) for at in (0, len(it))] for index, it in enumerate(self.recordings)]
-        return range(round(np.min(ends)), round(np.max(ends)))
+        spans = [span for its in self.spans for span in its]
+        return range(min(it.start for it in spans), max(it.stop for it in spans))
 
-    def read(self, recording: int, start: int, count: int) -> Samples:
-        return self.alignment.read(self.recordings, recording, start, count)
+    @cached_property
+    def attendance(self) -> Floats:
+        """For each second of the span, how many microphones record at its middle."""
+        changes = np.zeros(len(self.span) // RATE_HZ + 2)
+        for span in (span for its in self.spans for span in its):
+            changes[round((span.start - self.span.start) / RATE_HZ)] += 1
+            changes[round((span.stop - self.span.start) / RATE_HZ)] -= 1
+        return np.cumsum(changes)[: max(len(self.span) // RATE_HZ, 1)]
 
+    @cached_property
+    def _presences(self) -> list[list[range]]:
+        """Each microphone's spans, joined at their seams."""
+        presences: list[list[range]] = [[] for _ in self.microphones]
+        for joined, recordings in zip(presences, self.microphones, strict=True):
+            for span in (span for index in recordings for span in self.spans[index]):
+                first = joined.pop().start if joined and span.start - joined[-1].stop < _SEAM else span.start
+                joined.append(range(first, span.stop))
+        return presences
 
-def put_in_step(recordings: Sequence[Recording], advance: Advance, allocate: Allocate = in_memory) -> Programme:
-    """For recordings that each have their own start and clock, and may have dropped samples."""
-    alignment = align(recordings, advance)
-    if not (slips := {index: its for index, its in enumerate(find_slips(recordings, alignment)) if its}):
-        return Programme(recordings, alignment)
-    recordings = [mended(it, slips[index], allocate) if index in slips else it for index, it in enumerate(recordings)]
-    return Programme(recordings, align(recordings, lambda _: None), slips)
+    def away(self, time: int) -> set[int]:
+        """Microphones that have no sound then, or are about to stop while the programme goes on."""
+        time = min(max(time, self.span.start), self.span.stop - 2 * _NOTICE)
+        presences = enumerate(self._presences)
+        return {mic for mic, its in presences if not any(it.start - BLOCK <= time < it.stop - _NOTICE for it in its)}
+
+    def recordings_at(self, microphone: int, start: int, count: int) -> list[int]:
+        edges = ((it, self.spans[it][0].start, self.spans[it][-1].stop) for it in self.microphones[microphone])
+        return [index for index, first, stop in edges if first < start + count and start < stop]
+
+    def read(self, microphone: int, start: int, count: int) -> Samples:
+        sound = np.zeros(count, np.float32)
+        for index in self.recordings_at(microphone, start, count):
+            sound += self.alignment.read(self.recordings, index, start, count)
+        return sound
 
 
 def play(programme: Programme, caution: float, advance: Advance, allocate: Allocate = in_memory) -> list[Voice]:
-    """The talkers, in the order in which they first speak."""
+    """The voices, in the order in which they first sound."""
     span, stages, voices = programme.span, Stages(caution), dict[int, Voice]()
-    first_end = min(programme.alignment.common(index, len(it)) for index, it in enumerate(programme.recordings))
-    rehearsal = range(0, min(_REHEARSAL, round(first_end)), BLOCK)  # common time starts when all devices have
-    performance = range(span.start - BLOCK, span.stop + BLOCK, BLOCK)
+    rehearsal, performance = _rehearsal(programme), range(span.start - BLOCK, span.stop + BLOCK, BLOCK)
     share = 1 / (len(rehearsal) + 2 * len(performance))
-    energies = defaultdict[int, dict[int, float]](dict)  # by stream, and the start of each of its frames
     with threadpool_limits(1):
         rehearsed = set[int]()
-        for _, frames in _frames(programme, rehearsal, {0: stages.push}):
+        for _, frames in _frames(programme, rehearsal, stages, is_twice=False):
             rehearsed |= frames.keys()
             advance(share)
-        for start, frames in _frames(programme, performance, {0: stages.push, BLOCK // 2: stages.push_between}):
-            for stream, (samples, reference) in frames.items():
+        for start, frames in _frames(programme, performance, stages, is_twice=True):
+            for stream, (samples, microphone) in frames.items():
+                reference = (programme.recordings_at(microphone, start, BLOCK) or programme.microphones[microphone])[0]
                 gain, at = programme.recordings[reference].gain, start - span.start + programme.lags.get(reference, 0)
                 if stream not in voices:
-                    voices[stream] = Voice(allocate((len(span),)))
+                    voices[stream] = Voice(allocate(len(span)))
                     if stream not in rehearsed:
-                        backfill = programme.read(reference, start - _BACKFILL, _BACKFILL)[0]
+                        backfill = programme.read(microphone, start - _BACKFILL, _BACKFILL)
                         _place(backfill / gain, voices[stream].samples, at - _BACKFILL)
                 _place(samples / gain / 2, voices[stream].samples, at)
                 voices[stream].references[reference] += 1
-                energies[stream][start] = float(samples @ samples)
             advance(share)
-    return [voices[stream] for stream in sorted(voices, key=lambda stream: _onset(energies[stream]))]
+    for stream, voice in voices.items():
+        speech, other = stages.segments[stream, True], stages.segments[stream, False]
+        voice.is_speech = speech >= min(_SPEECH_SEGMENTS, _SPEECH_SHARE * (speech + other))
+    return sorted(voices.values(), key=_onset)
 
 
-def _onset(energies: Mapping[int, float]) -> int:
-    """Not its first frame: whoever spoke as the rehearsal ended has faint ones from the start."""
-    each = np.array([*energies.values()])
+def _rehearsal(programme: Programme) -> range:
+    """The first stretch that has the most microphones."""
+    seconds = min(_REHEARSAL // RATE_HZ, len(programme.attendance))
+    totals = np.append(0, np.cumsum(programme.attendance))
+    first = int((totals[seconds:] - totals[: len(totals) - seconds]).argmax())
+    fullest = first + np.flatnonzero(programme.attendance[first : first + seconds] > 1)
+    if not len(fullest):
+        return range(0)
+    start = programme.span.start
+    return range(start + RATE_HZ * int(fullest[0]), start + RATE_HZ * int(fullest[-1] + 1), BLOCK)
+
+
+def _onset(voice: Voice) -> int:
+    """Not its first sound: whoever spoke as the rehearsal ended has a faint one from the start."""
+    each = np.concatenate([np.add.reduceat(it * it, np.arange(0, len(it), BLOCK)) for it in voice.chunks()])
     lately = np.convolve(each, np.ones(_ONSET_FRAMES) / _ONSET_FRAMES)[: len(each)]
-    return [*energies][int(np.argmax(lately >= min(_ONSET_SHARE * each.mean(), lately.max())))]
+    return int(np.argmax(lately >= min(_ONSET_SHARE * each.sum() / max(np.count_nonzero(each), 1), lately.max())))
 
 
-def _frames(programme: Programme, slots: range, pushes: Mapping[int, _Push]) -> Iterator[tuple[int, dict[int, Heard]]]:
-    """For the slots that start at those samples: frames, and where they start. Each push is given for an offset."""
+def _frames(
+    programme: Programme, slots: range, stages: Stages, is_twice: bool
+) -> Iterator[tuple[int, dict[int, Heard]]]:
+    """For the slots that start at those samples, and if `is_twice` those between them: frames, and where they start."""
+    pushes = {0: stages.push, BLOCK // 2: stages.push_between} if is_twice else {0: stages.push}
     for first in range(0, len(slots), _SLOTS_A_READ):
         starts = slots[first : first + _SLOTS_A_READ]
         count = (len(starts) + 1) * BLOCK
-        sounds = [programme.read(index, starts[0], count) for index in range(len(programme.recordings))]
+        sounds = [programme.read(index, starts[0], count)[None] for index in range(len(programme.microphones))]
         for start in starts:
+            stages.away = programme.away(start)
             for offset, push in pushes.items():
                 at = start + offset
                 yield at - BLOCK + FRAME_OFFSET, push([it[:, at - starts[0] :][:, :BLOCK] for it in sounds])
 
 
-def _place(piece: Samples, samples: Samples, start: int) -> None:
+def _place(piece: Samples, samples: Sound, start: int) -> None:
     first, stop = max(start, 0), min(start + len(piece), len(samples))
     if first < stop:
         samples[first:stop] += piece[first - start : stop - start]

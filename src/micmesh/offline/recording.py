@@ -1,88 +1,66 @@
-"""One device's sound as 16 kHz samples at a standard level, in memory or mapped from a file."""
+"""One microphone's sound as 16 kHz samples at a standard level, in memory or on disk."""
 
-from collections.abc import Callable, Sequence
+import math
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from typing import NamedTuple, TypeAlias
+from typing import Self
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+from scipy import fft
 
 from micmesh.dsp.primitives.resample import REACH, read_at
-from micmesh.dsp.primitives.units import BLOCK, Floats, Samples
-
-Allocate: TypeAlias = Callable[[tuple[int, ...]], Samples]  # makes zeros of a shape, wherever long sound is to be kept
+from micmesh.dsp.primitives.units import BLOCK, Samples, Spectra
+from micmesh.offline.tape import Sound
 
 SHORTEST_S = 10
 MOST_RECORDINGS = 250
-_MOST_MICROPHONES = 4  # of one device
 _USUAL_RMS = 0.01
-_OWN_SHARE = 1e-3  # of the loudest channel's power, that a channel must add to those before it to be a microphone
+_EXCERPTS = 4000  # blocks, by which a level is judged
 
 
-class Slip(NamedTuple):
-    position: int  # in the recording, to within a second or so
-    missing: int  # samples; negative if the device made some up
-
-
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Recording:
     name: str
-    samples: Samples  # (sample, channel), as recorded
-    microphones: list[int]  # the channels that are neither empty nor copies
+    samples: Sound  # as recorded
     gain: float
+    spans: Sequence[range]  # of the samples that are to be heard, in order
+
+    @classmethod
+    def of(cls, name: str, samples: Sound) -> Self | None:
+        """None if it is silent. Its level is that of its differences, so that an offset or a rumble does not count."""
+        for step in BLOCK * max(1, len(samples) // BLOCK // _EXCERPTS), BLOCK:
+            starts = range(0, len(samples) - 1, step)
+            if levels := [*filter(None, (np.diff(samples[at : at + BLOCK].astype(float)).std() for at in starts))]:
+                return cls(name, samples, _USUAL_RMS / 3 / float(np.median(levels)), [range(len(samples))])
+        return None
 
     def __len__(self) -> int:
         return len(self.samples)
 
+    def within(self, first: int, stop: int) -> Self:
+        spans = (range(max(span.start, first), min(span.stop, stop)) for span in self.spans)
+        return replace(self, spans=[*filter(None, spans)])
+
+    def without(self, first: int, stop: int) -> Self:
+        return replace(self, spans=[*self.within(0, first).spans, *self.within(stop, len(self)).spans])
+
     def read(self, start: float, step: float, count: int) -> Samples:
-        """(microphone, sample) at positions start + step * i, and silence outside the recording."""
-        first = min(max(int(start) - REACH, 0), len(self) - 1)
-        stop = max(int(start + step * count) + REACH + 1, 1)
-        span = np.asarray(self.samples[first:stop])[:, self.microphones].T * np.float32(self.gain)
-        return read_at(span, start - first, step, count)
+        """At positions start + step * i, with silence outside its spans."""
+        first, stop = math.floor(start) - REACH, math.ceil(start + step * count) + REACH
+        if not (spans := self.within(first, stop).spans):
+            return np.zeros(count, np.float32)
+        heard = np.zeros(stop - first, np.float32)
+        for span in spans:
+            heard[span.start - first : span.stop - first] = self.samples[span.start : span.stop]
+        return read_at(heard * np.float32(self.gain), start - first, step, count)
 
 
-def in_memory(shape: tuple[int, ...]) -> Samples:
-    return np.zeros(shape, np.float32)
+def stft(sound: Samples, window: int) -> Spectra:
+    """(frame, bin), with frames that overlap by half."""
+    frames = sliding_window_view(sound, window)[:: window // 2]
+    return np.asarray(fft.rfft(frames * np.hanning(window).astype(np.float32)), np.complex64)
 
 
-def of_device(name: str, samples: Samples) -> Recording | None:
-    """The channels of (sample, channel) as one device's microphones. None if all are silent."""
-    excerpts = _excerpts(samples)
-    microphones = _microphones(excerpts.reshape(-1, samples.shape[1]), _MOST_MICROPHONES)
-    return Recording(name, samples, microphones, _gain(excerpts[..., microphones[0]])) if microphones else None
-
-
-def of_channels(samples: Samples) -> list[Recording]:
-    """A multitrack recording, (sample, channel), as one device for each channel that has sound of its own."""
-    excerpts = _excerpts(samples)
-    levelled = excerpts.reshape(-1, samples.shape[1]) / (excerpts.std(axis=(0, 1)) + 1e-20)
-    channels = _microphones(levelled, MOST_RECORDINGS)
-    return [Recording(f"channel {each + 1}", samples, [each], _gain(excerpts[..., each])) for each in channels]
-
-
-def mended(recording: Recording, slips: Sequence[Slip], allocate: Allocate = in_memory) -> Recording:
-    """With silence where samples are missing, and without those that are too many."""
-    samples = allocate((len(recording) + sum(max(slip.missing, 0) for slip in slips), recording.samples.shape[1]))
-    start = written = 0
-    for position, missing in [*slips, Slip(len(recording), 0)]:
-        piece = recording.samples[start:position]
-        samples[written : written + len(piece)] = piece
-        start, written = position + max(-missing, 0), written + len(piece) + max(missing, 0)
-    return replace(recording, samples=samples[:written])
-
-
-def _excerpts(samples: Samples) -> Floats:
-    """(excerpt, sample, channel), to judge levels by: differences, so that an offset or a rumble does not count."""
-    blocks = samples[: len(samples) // BLOCK * BLOCK].reshape(-1, BLOCK, samples.shape[1])
-    return np.diff(blocks[:: max(1, len(blocks) * samples.shape[1] // 4000)], axis=1).astype(float)
-
-
-def _gain(excerpts: Floats) -> float:
-    rms = excerpts.std(axis=1)
-    return _USUAL_RMS / 3 / float(np.median(rms[rms > 0]))
-
-
-def _microphones(samples: Floats, most: int) -> list[int]:
-    """Many a stereo file is one microphone twice, or one and silence."""
-    added = np.diag(np.linalg.qr(samples, mode="r")) ** 2
-    return np.flatnonzero(added > _OWN_SHARE * added.max()).tolist()[:most]
+def phases(spectrum: Spectra) -> Spectra:
+    return spectrum / (np.abs(spectrum) + np.float32(1e-12))

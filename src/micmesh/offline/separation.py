@@ -1,18 +1,22 @@
 """`micmesh.separate`: one signal for each talker, from whole recordings in memory."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from micmesh.common import InputError
 from micmesh.dsp.primitives.polyphase import resampled
 from micmesh.dsp.primitives.resample import read_at
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples
-from micmesh.offline import alignment
+from micmesh.offline.alignment import Alignment, align
 from micmesh.offline.arrays import as_samples, require_microphones, whole_rate
-from micmesh.offline.programme import Programme, play, put_in_step
-from micmesh.offline.recording import SHORTEST_S, Recording, of_channels, of_device
+from micmesh.offline.assembly import assemble, programme_of
+from micmesh.offline.programme import Programme, play
+from micmesh.offline.recording import SHORTEST_S, Recording
+from micmesh.offline.redundancy import among_channels
+from micmesh.offline.takes import Piece, Take
+from micmesh.offline.timeline import timelines
 
 _LEAST_S = 1
 # Recordings of one length whose clocks seem to differ by less than both of these came from one sound card.
@@ -33,8 +37,8 @@ def separate(
 ) -> Samples:
     """Finds the talkers in recordings of one room, and returns each one's voice as (talker, sample).
 
-    `microphones` is (microphone, sample), or a list of recordings of any lengths that started within two minutes of
-    each other. The result has the rate, start and length of the first of them that has sound, and 8 kHz of bandwidth.
+    `microphones` is (microphone, sample), or a list of recordings of any lengths that overlap in time. The result has
+    the rate, start and length of the first of them that has sound, and 8 kHz of bandwidth.
     Talkers are in the order in which they first speak, each as the nearest microphone would have heard them alone.
 
     `in_step` says whether the microphones shared a clock; without it, that is found from the sound. `caution` is the
@@ -48,14 +52,11 @@ def separate(
     if not (heard := {number: sound for number, sound in enumerate(sounds) if np.ptp(sound)}):
         return np.zeros((0, len(sounds[0])), np.float32)
     length = len(next(iter(heard.values())))
-    try:
-        programme = _programme({n: resampled(it[None], rate_hz, RATE_HZ).T for n, it in heard.items()}, in_step)
-    except InputError as error:
-        raise ValueError(str(error)) from None
+    programme = _programme({n: resampled(it[None], rate_hz, RATE_HZ)[0] for n, it in heard.items()}, in_step)
     voices = play(programme, caution, lambda _: None)
     talkers = np.zeros((len(voices), length), np.float32)
     for talker, voice in zip(talkers, voices, strict=True):
-        samples = resampled(_on_first_clock(voice.samples, programme)[None], RATE_HZ, rate_hz)[0, :length]
+        samples = resampled(_on_first_clock(voice.samples[:], programme)[None], RATE_HZ, rate_hz)[0, :length]
         talker[: len(samples)] = samples
     return talkers
 
@@ -74,19 +75,32 @@ def _sounds(microphones: ArrayLike | Sequence[ArrayLike], rate_hz: int) -> list[
 
 
 def _programme(sounds: dict[int, Samples], in_step: bool | None) -> Programme:
-    """Each sound is (sample, 1), by the number of its microphone."""
+    """The sounds are by the numbers of their microphones."""
     lengths = {len(sound) for sound in sounds.values()}
-    if in_step or (in_step is None and len(lengths) == 1):
-        tracks = np.hstack([np.pad(sound, ((0, max(lengths) - len(sound)), (0, 0))) for sound in sounds.values()])
-        channels = _at_least_two(of_channels(tracks))
-        if in_step or min(lengths) < SHORTEST_S * RATE_HZ:
-            return Programme(channels, alignment.in_step(channels))
-        if (lags := _lags_on_one_clock(channels)) is not None:
-            return Programme(channels, alignment.in_step(channels, lags), lags=dict(enumerate(map(int, lags))))
+    may_share_a_clock = in_step or (in_step is None and len(lengths) == 1)
+    if may_share_a_clock:
+        sounds = {number: np.pad(sound, (0, max(lengths) - len(sound))) for number, sound in sounds.items()}
+    recordings = _at_least_two([*filter(None, (Recording.of(f"microphone {n}", it) for n, it in sounds.items()))])
+    if may_share_a_clock:
+        redundant = among_channels(recordings)
+        recordings = _at_least_two([it for index, it in enumerate(recordings) if index not in redundant])
+    if in_step or (may_share_a_clock and min(lengths) < SHORTEST_S * RATE_HZ):
+        return _on_one_clock(recordings, np.zeros(len(recordings)))
     if min(lengths) < SHORTEST_S * RATE_HZ:
         raise ValueError(f"it takes {SHORTEST_S} s from each microphone to put them in step")
-    devices = [of_device(f"microphone {number}", sound) for number, sound in sounds.items()]
-    return put_in_step(_at_least_two([device for device in devices if device is not None]), lambda _: None)
+    takes = [Take.of({0: recording}) for recording in recordings]
+    pieces = max(timelines(takes), key=lambda its: len({piece.take for piece in its}))
+    pieces = sorted((replace(it, device=takes.index(it.take)) for it in pieces), key=lambda piece: piece.device)
+    if may_share_a_clock and (lags := _lags_on_one_clock(pieces, len(takes))) is not None:
+        return _on_one_clock(recordings, lags)
+    if strays := sorted({*range(len(takes))} - {piece.device for piece in pieces}):
+        raise ValueError(f"{recordings[strays[0]].name} does not match the others; they must be of one room and time")
+    clips, alignment = assemble(pieces, lambda _: None)
+    for clip in clips:
+        if clip.original:
+            names = f"{clip.original.recording.name} and {clip.recording.name}"
+            raise ValueError(f"{names} are copies of one sound; take one out")
+    return programme_of(clips, alignment)
 
 
 def _at_least_two(recordings: list[Recording]) -> list[Recording]:
@@ -95,30 +109,35 @@ def _at_least_two(recordings: list[Recording]) -> list[Recording]:
     return recordings
 
 
-def _lags_on_one_clock(channels: list[Recording]) -> Floats | None:
+def _on_one_clock(channels: list[Recording], lags: Floats) -> Programme:
+    """`lags` are the samples by which each is late."""
+    knots, microphones = np.array([0.0, len(channels[0])]), [[index] for index in range(len(channels))]
+    return Programme(channels, Alignment(knots, knots + lags[:, None]), microphones, dict(enumerate(map(int, lags))))
+
+
+def _lags_on_one_clock(pieces: list[Piece], microphones: int) -> Floats | None:
     """The samples by which each is late, or None if they do not share a clock. A broken one goes with the rest."""
-    lags = np.zeros(len(channels))
-    try:
-        found = alignment.align(channels, lambda _: None)
-    except alignment.StrayError as error:
-        if len(error.matching) < 2:
-            return lags  # the sound says nothing of their clocks, and their lengths are the same
-        if (theirs := _lags_on_one_clock([channels[index] for index in error.matching])) is None:
-            return None
-        lags[error.matching] = theirs
-        return lags
-    except alignment.CopyError:
-        raise
-    except InputError:
-        return None
-    starts, ends = found.positions[:, [0, -1]].T
+    lags, devices = np.zeros(microphones), [piece.device for piece in pieces]
+    if len(devices) == 1:
+        return lags  # the sound says nothing of their clocks, and their lengths are the same
+    starts, ends = align(pieces, lambda _: None).positions[:, [0, -1]].T
     if np.ptp(starts) >= _IN_STEP_START or np.ptp(ends - starts) >= _IN_STEP_DRIFT:
         return None
-    return lags if np.ptp(starts) < _HARMLESS_LAG else np.round(starts - starts[0])
+    if np.ptp(starts) >= _HARMLESS_LAG:
+        lags[devices] = np.round(starts - starts[0])
+    return lags
 
 
 def _on_first_clock(samples: Samples, programme: Programme) -> Samples:
-    starts = np.arange(0, len(programme.recordings[0]) + _PIECE, _PIECE)
-    edges = np.array([programme.alignment.common(0, start) for start in starts.tolist()]) - programme.span.start
-    steps = np.diff(edges) / _PIECE
-    return np.concatenate([read_at(samples, edge, step, _PIECE) for edge, step in zip(edges, steps, strict=False)])
+    """Without what the first microphone dropped, so that the result stays in step with it."""
+    indices = programme.microphones[0]
+    result = np.zeros(len(programme.recordings[indices[0]]), np.float32)
+    for index in indices:
+        spans = programme.recordings[index].spans
+        for first in range(spans[0].start, spans[-1].stop, _PIECE):
+            count = min(_PIECE, spans[-1].stop - first)
+            begins, ends = (programme.alignment.common(index, it) for it in (first, first + count))
+            result[first : first + count] = read_at(
+                samples, begins - programme.span.start, (ends - begins) / count, count
+            )
+    return result

@@ -7,6 +7,7 @@ each lag is summed by CUSUM (Page 1954, "Continuous inspection schemes").
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from scipy import fft
@@ -14,7 +15,7 @@ from scipy.ndimage import maximum_filter1d
 
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Spectra
 from micmesh.offline.alignment import Alignment, Pair
-from micmesh.offline.recording import Recording, Slip
+from micmesh.offline.recording import Recording, phases
 
 _SIZE = 2**15  # a second, and as much again of zeros
 _BINS = slice(200, 6150)  # 100 Hz to 3 kHz
@@ -28,6 +29,11 @@ _KNOWN_SOURCE = 3.5
 _SURE = 8.0
 
 
+class Slip(NamedTuple):
+    position: int  # in the recording, to within a second or so
+    missing: int  # samples; negative if the device made some up
+
+
 class _Templates:
     def __init__(self) -> None:
         self._templates: dict[Pair, Spectra] = {}
@@ -35,9 +41,9 @@ class _Templates:
     def matches(self, crosses: dict[Pair, Spectra]) -> dict[Pair, Floats]:
         """For each pair, (lag,): how like its template this second is, if the second device is that much late."""
         found = {}
-        for pair, template in self._templates.items():
+        for pair in filter(self._templates.__contains__, crosses):
             product = np.zeros(_SIZE // 2 + 1, np.complex64)
-            product[_BINS] = crosses[pair] * template.conj()
+            product[_BINS] = crosses[pair] * self._templates[pair].conj()
             if norm := float(np.linalg.norm(product)):
                 found[pair] = fft.irfft(product)[_LAGS] * (_SIZE / 2 / norm)
         return found
@@ -71,22 +77,26 @@ class _Cusum:
 
 def find_slips(recordings: Sequence[Recording], alignment: Alignment) -> list[list[Slip]]:
     """For each recording, in order."""
-    devices, templates = range(len(recordings)), _Templates()
-    slips: list[list[Slip]] = [[] for _ in devices]
-    cusums = [_Cusum(device) for device in devices]
-    begins = sorted(alignment.common(device, 0) for device in devices)[1]
-    ends = sorted(alignment.common(device, len(recordings[device])) for device in devices)[-2]
-    for start in range(round(begins), round(ends) - RATE_HZ, RATE_HZ):
-        shifts = [sum(slip.missing for slip in its) for its in slips]
-        spectra = [_phases(recordings, alignment, device, start - shifts[device]) for device in devices]
-        crosses = {(a, b): spectra[b] * spectra[a].conj() for a, b in alignment.pairs}
+    templates, cusums = _Templates(), dict[int, _Cusum]()
+    slips: list[list[Slip]] = [[] for _ in recordings]
+    spans = {
+        device: (alignment.common(device, it.spans[0].start), alignment.common(device, it.spans[-1].stop) - RATE_HZ)
+        for device, it in enumerate(recordings)
+        if it.spans and any(device in pair for pair in alignment.pairs)
+    }
+    edges = [round(edge) for span in spans.values() for edge in span]
+    for start in range(min(edges, default=0), max(edges, default=0), RATE_HZ):
+        cusums = {it: cusums.get(it) or _Cusum(it) for it, (first, last) in spans.items() if first <= start <= last}
+        shifts = {device: sum(slip.missing for slip in slips[device]) for device in cusums}
+        spectra = {device: _phases(recordings, alignment, device, start - shifts[device]) for device in cusums}
+        crosses = {(a, b): spectra[b] * spectra[a].conj() for a, b in alignment.pairs if a in cusums and b in cusums}
         matches = templates.matches(crosses)
-        for cusum in cusums:
+        for cusum in cusums.values():
             cusum.add(matches, start)
         for pair, cross in crosses.items():
             if all(cusums[device].sums.max() < _SURE / 4 for device in pair):
                 templates.learn(pair, cross)
-        for device, cusum in enumerate(cusums):
+        for device, cusum in cusums.items():
             if cusum.sums[best := cusum.sums.argmax()] > _SURE:
                 position = round(alignment.position(device, cusum.since[best] - shifts[device]))
                 _note(slips[device], Slip(position, -int(_LAGS[best])))
@@ -103,5 +113,5 @@ def _note(slips: list[Slip], slip: Slip) -> None:
 
 
 def _phases(recordings: Sequence[Recording], alignment: Alignment, device: int, start: int) -> Spectra:
-    spectrum = fft.rfft(alignment.read(recordings, device, start, RATE_HZ)[0], _SIZE)[_BINS]
-    return np.asarray(spectrum / (np.abs(spectrum) + np.float32(1e-9)), np.complex64)
+    spectrum = fft.rfft(alignment.read(recordings, device, start, RATE_HZ), _SIZE)[_BINS]
+    return phases(np.asarray(spectrum, np.complex64))

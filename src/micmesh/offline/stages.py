@@ -1,6 +1,7 @@
 """What a whole mesh does to a slot of sound, in one place: find places, choose microphones, filter, guard and name."""
 
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Mapping, Sequence, Set
 from copy import deepcopy
 from dataclasses import replace
 from itertools import count
@@ -73,13 +74,17 @@ class Stages:
         self._segmenters: dict[int, Segmenter] = {}
         self._groups: tuple[Group, ...] = ()
         self._slot = self._regrouped_slot = 0
+        self.away: Set[int] = frozenset()  # devices that have no sound now, or soon will have none
+        self.segments = Counter[tuple[int, bool]]()  # by stream, and whether they sounded like speech
 
     def push(self, devices: Sequence[Samples]) -> dict[int, Heard]:
         """Takes slot n + 1 of each device, as (microphone, sample). Returns frame n of the talkers who sound."""
         for device, data in enumerate(sketch(np.array([blocks[0] for blocks in devices]))):
-            self._finder.add(device, self._slot, data)
+            if device not in self.away or devices[device].any():
+                self._finder.add(device, self._slot, data)
         self._slot += 1
         if self._slot % REFRESH_SLOTS == 0 and self._slot >= WINDOW_SLOTS:
+            self._finder.most_nodes = len(devices) - len(self.away)
             self._finder.refresh(self._slot, self._talkers.two_people())
             self._talkers.follow(self._finder.news)
             self._finder.keep(self._talkers.seats)
@@ -91,6 +96,8 @@ class Stages:
             while self._segmenters[track].has_work:
                 if segment := self._segmenters[track].take():
                     self._talkers.hear(track, segment)
+                    if talker := self._talkers.speakers.get(track):
+                        self.segments[talker.first_stream, segment.speech_log_odds > 0] += 1
         return self._frames(self._filter, estimates)
 
     def push_between(self, devices: Sequence[Samples]) -> dict[int, Heard]:
@@ -119,7 +126,8 @@ class Stages:
         # There is one filter for all groups, so a standby head has nothing to learn.
         ready = {(group.stream, group.standby) for group in groups if group.standby is not None}
         scores_db = {track: self._finder.places[track].scores for track in tracks}
-        situation = grouping.Situation(scores_db, {*range(devices)} - self._finder.faulty - {self._finder.desk}, ready)
+        usable = {*range(devices)} - self._finder.faulty - {self._finder.desk} - self.away
+        situation = grouping.Situation(scores_db, usable, ready)
         revise = grouping.improve if self._slot >= self._regrouped_slot + _IMPROVE_EVERY_SLOTS else grouping.follow
         groups = tuple(group for group in grouping.mend(revise(groups, situation), situation) if group.nodes)
         if groups != tuple(known.values()):

@@ -1,0 +1,213 @@
+"""Reads a folder as an editor would: puts every track on one timeline, and says why any was left out."""
+
+import os
+import re
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+from difflib import SequenceMatcher
+from pathlib import Path
+
+from micmesh.common import InputError
+from micmesh.dsp.primitives.units import RATE_HZ
+from micmesh.offline.alignment import Advance
+from micmesh.offline.assembly import Clip, assemble, programme_of
+from micmesh.offline.files import Stream, decode, files_in
+from micmesh.offline.programme import Programme
+from micmesh.offline.recording import MOST_RECORDINGS, Recording
+from micmesh.offline.redundancy import among_channels
+from micmesh.offline.takes import Piece, Take, is_steady
+from micmesh.offline.tape import Scratch
+from micmesh.offline.timeline import timelines
+
+_LEAST_TRACK_S = 2
+_LEAST_SHARED_S = 5
+_MOST_OVERLAP = 2 * RATE_HZ  # of two files of one device
+_LIKE_NAMES = 0.6
+
+
+@dataclass(eq=False)
+class Track:
+    """One channel of a file, or a file that has none, and what became of it."""
+
+    file: str
+    name: str
+    channel: int = 0
+    stream: Stream | None = None
+    recording: Recording | None = None
+    left_out: str = ""  # why
+    remarks: list[str] = field(default_factory=list)
+    rows: list[int] = field(default_factory=list)  # its clips, which are also the programme's recordings
+
+    @property
+    def length(self) -> int:
+        return len(self.stream.channels[0]) if self.stream else 0
+
+
+class Folder:
+    """Call `read`, and then `edit`. `tracks` says what became of everything, also after a refusal."""
+
+    def __init__(self, source: Path, scratch: Scratch) -> None:
+        self.tracks: list[Track] = []
+        self.clips: list[Clip] = []
+        self._source, self._scratch = source, scratch
+        self._tracks_of: dict[Take, dict[int, Track]] = {}  # in the order of their files
+
+    def read(self, advance: Advance) -> None:
+        found = [*files_in(self._source)]
+        for file, problem in found:
+            name = printable(file.name if file == self._source else file.relative_to(self._source))
+            self.tracks += [Track(name, name, left_out=problem)] if problem else _tracks(file, name, self._scratch)
+            advance(1 / len(found))
+        self._leave_out_the_redundant()
+        by_stream = defaultdict[Stream | None, dict[int, Track]](dict)
+        for track in self._usable():
+            by_stream[track.stream][track.channel] = track
+        for tracks in by_stream.values():
+            recordings = {channel: it.recording for channel, it in tracks.items() if it.recording}
+            self._tracks_of[Take.of(recordings, self._scratch.tape)] = tracks
+
+    def edit(self, advance: Advance) -> Programme:
+        self._require(len(self._usable()) >= 2)
+        pieces = self._with_devices(self._end_to_end(timelines([*self._tracks_of])))
+        if (count := len({(it.device, channel) for it in pieces for channel in it.take.tracks})) > MOST_RECORDINGS:
+            raise InputError(f"{printable(self._source)} holds {count} microphones; give up to {MOST_RECORDINGS}")
+        pieces.sort(key=lambda piece: (*_worth(self._first_track(piece.take)), piece.first))
+        self.clips, alignment = assemble(pieces, advance)
+        for row, clip in enumerate(self.clips):
+            self._track_of(clip).rows.append(row)
+        for track in self._usable():
+            clips = [self.clips[row] for row in track.rows]
+            if originals := [it.original for it in clips if it.is_redundant]:
+                reason = _redundancy(self._track_of(originals[0]) if originals[0] else None)
+                if any(it.recording.spans for it in clips):
+                    track.remarks.append(f"the rest is not used: {reason}")
+                else:
+                    track.left_out = reason
+        programme = programme_of(self.clips, alignment)
+        self._require((programme.attendance >= 2).sum() >= _LEAST_SHARED_S)
+        return programme
+
+    def _require(self, is_enough: bool) -> None:
+        if not is_enough:
+            raise InputError(
+                f"too little is left of {printable(self._source)}: talkers are told apart by where they are, which "
+                f"takes two microphones in one room, at the same time, for {_LEAST_SHARED_S} s"
+            )
+
+    def _usable(self) -> list[Track]:
+        return [track for track in self.tracks if not track.left_out]
+
+    def _track_of(self, clip: Clip) -> Track:
+        return self._tracks_of[clip.piece.take][clip.channel]
+
+    def _first_track(self, take: Take) -> Track:
+        return next(iter(self._tracks_of[take].values()))
+
+    def _leave_out_the_redundant(self) -> None:
+        """Tracks of just the same length may be one recorder's, whose mix is plainest before anything is resampled."""
+        by_length = defaultdict[int, list[Track]](list)
+        for track in sorted(self._usable(), key=_worth):
+            by_length[track.length].append(track)
+        for tracks in (its for its in by_length.values() if 1 < len(its) <= 2 * MOST_RECORDINGS):
+            for index, original in among_channels([it.recording for it in tracks if it.recording]).items():
+                tracks[index].left_out = _redundancy(None if original is None else tracks[original])
+
+    def _end_to_end(self, found: Sequence[list[Piece]]) -> list[Piece]:
+        """If all devices were stopped together, no sound joins what came before and after. File names give the order.
+
+        A timeline belongs to the meeting if it has several microphones, some of a kind that the main one has too.
+        """
+
+        def microphones(pieces: list[Piece]) -> int:
+            return sum(len(take.tracks) for take in {piece.take for piece in pieces})
+
+        def forms(pieces: list[Piece]) -> set[object]:
+            return {stream.form for it in pieces if (stream := self._first_track(it.take).stream)}
+
+        def weight(pieces: list[Piece]) -> tuple[bool, bool, float]:
+            """One stereo file may well be a record."""
+            is_room = microphones(pieces) > 2 or len({piece.take for piece in pieces}) > 1
+            return is_room, microphones(pieces) > 1, sum((it.stop - it.first) * len(it.take.tracks) for it in pieces)
+
+        main, takes, joined = max(found, key=weight), [*self._tracks_of], list[Piece]()
+        for pieces in sorted(found, key=lambda its: min(takes.index(piece.take) for piece in its)):
+            tracks = [track for take in {piece.take for piece in pieces} for track in self._tracks_of[take].values()]
+            if microphones(pieces) < 2 or not (weight(pieces)[0] or forms(pieces) & forms(main)):
+                for track in tracks:
+                    track.left_out = "its sound is in no other recording"
+                continue
+            for track in tracks if joined else ():
+                track.remarks.append("it shares no sound with the files before it, and is put straight after them")
+            ends = max((piece.ends for piece in joined), default=0)
+            joined += [piece.later(ends) for piece in pieces]
+        self._require(bool(joined))
+        return joined
+
+    def _with_devices(self, pieces: Sequence[Piece]) -> list[Piece]:
+        """A take goes on from one of the same form that has ended, and has the likest name."""
+        takes = [take for take in self._tracks_of if any(piece.take is take for piece in pieces)]
+        begins = {take: min(it.begins for it in pieces if it.take is take) for take in takes}
+        ends = {take: max(it.ends for it in pieces if it.take is take) for take in takes}
+
+        def kinship(earlier: Take, later: Take) -> float:
+            one, other = self._first_track(earlier), self._first_track(later)
+            has_ended = ends[earlier] - begins[later] < min(_MOST_OVERLAP, len(earlier) / 4, len(later) / 4)
+            if not (has_ended and one.stream and other.stream and one.stream.form == other.stream.form):
+                return 0
+            return SequenceMatcher(None, one.file, other.file).ratio()
+
+        latest: list[Take] = []  # of each device
+        devices: dict[Take, int] = {}
+        waiting = sorted(takes, key=begins.__getitem__)
+        while waiting:
+            together = [take for take in waiting if begins[take] < ends[waiting[0]] - _MOST_OVERLAP] or waiting[:1]
+            kin = ((kinship(it, take), device, take) for device, it in enumerate(latest) for take in together)
+            likeness, device, take = max(kin, key=lambda each: each[0], default=(0, 0, waiting[0]))
+            if likeness < _LIKE_NAMES:
+                device, take = len(latest), waiting[0]
+            latest[device : device + 1], devices[take] = [take], device
+            waiting.remove(take)
+        return [replace(piece, device=devices[piece.take]) for piece in pieces]
+
+
+def printable(path: Path | str) -> str:
+    """A name from another system may be no UTF-8, and any may hold a terminal's control codes."""
+    text = os.fsencode(path).decode(errors="backslashreplace")
+    return re.sub(r"[\x00-\x1f\x7f-\x9f]", lambda code: f"\\x{ord(code[0]):02x}", text)
+
+
+def _tracks(file: Path, name: str, scratch: Scratch) -> list[Track]:
+    decoded, tracks = decode(file, scratch), []
+    # Damage makes scraps of other forms.
+    streams = [it for it in decoded.streams.values() if len(it.channels[0]) >= _LEAST_TRACK_S * RATE_HZ]
+    if not streams:
+        problem = f"it holds under {_LEAST_TRACK_S} s of sound"
+        return [Track(name, name, left_out=f"no sound can be read ({decoded.problem})" if decoded.problem else problem)]
+    for number, stream in enumerate(streams, 1):
+        remarks = [f"damaged in {decoded.failures} place(s)"] * bool(decoded.failures)
+        remarks += [f"gaps of {stream.missing_s:.2f} s in its time stamps"] * bool(stream.missing_s)
+        remarks += [f"the rest cannot be read ({decoded.problem})"] * bool(decoded.problem)
+        for channel, samples in enumerate(stream.channels, 1):
+            label = (
+                name + f", stream {number}" * (len(streams) > 1) + f", channel {channel}" * (stream.form.channels > 1)
+            )
+            tracks.append(track := Track(name, label, channel, stream, remarks=[*remarks]))
+            if not (recording := Recording.of(label, samples)):
+                track.left_out = "it is silent"
+            elif is_steady(recording):
+                track.left_out = "it has only a steady noise, as a dead input has"
+            else:
+                for hole in stream.holes:
+                    recording = recording.without(hole.start, hole.stop)
+                track.recording = recording
+    return tracks
+
+
+def _worth(track: Track) -> tuple[bool, int]:
+    """Least for the better of two copies."""
+    return not (track.stream and track.stream.is_lossless), -round(track.length / RATE_HZ)
+
+
+def _redundancy(original: Track | None) -> str:
+    return f"it is a copy of {original.name}" if original else "it is a mix of other tracks"

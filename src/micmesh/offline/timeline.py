@@ -1,0 +1,210 @@
+"""Puts takes on one timeline by their loudness, however late they start and wherever they were paused.
+
+The longest take starts the timeline, and each of the others is matched against all that is on it so far. As in the
+alignment of gene sequences, a short seed is looked for everywhere and then extended each way while it matches. Between
+two such runs time is missing, and it is missing from whichever side has less of it: no recorder makes time up.
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+from scipy import signal
+
+from micmesh.dsp.primitives.units import RATE_HZ, Floats
+from micmesh.offline.takes import BANDS, HOP, Piece, Take
+
+_SECOND = RATE_HZ // HOP  # all times here are in frames of loudness
+_STEP = 3 * _SECOND
+_SEEDS = 48 * _SECOND, 6 * _SECOND  # a long one finds a faint likeness, and a short one a short piece
+_MOST_SEEDS = 200  # of each length in a take, so that the work grows no faster than the sound
+_SEARCH = 300 * _SECOND  # of the timeline at a time
+_WITNESSES = 3  # pieces whose mean stands for the timeline
+_RIVALS, _NEARLY = 6, 0.8  # places that match a seed nearly as well as the best does, as with music on a loop
+_WANDER = 3  # how far a run may move in a step, and be looked for
+_JUMP, _MOST_DRIFT = 0.1 * _SECOND, 400e-6  # less is left to the search for slips
+_CHANCE = 0.14  # the likeness that a step must have to add to its run's evidence
+_GIVE_UP = 0.5  # of evidence lost since a run was at its best
+_SURE = 0.45
+_LEAST_UNPLACED = 2 * _SECOND
+
+
+class _Step(NamedTuple):
+    frame: int  # where it starts in the take
+    offset: int
+    evidence: float
+
+
+@dataclass
+class _Run:
+    steps: list[_Step]
+
+    @property
+    def first(self) -> int:
+        return self.steps[0].frame
+
+    @property
+    def stop(self) -> int:
+        return self.steps[-1].frame + _STEP
+
+    @property
+    def evidence(self) -> float:
+        return sum(step.evidence for step in self.steps)
+
+    def precedes(self, other: "_Run") -> bool:
+        """Both in the take and on the timeline."""
+        ends, begins = self.stop + self.steps[-1].offset, other.first + other.steps[0].offset
+        return self.stop <= other.first and ends - 2 * _STEP <= begins
+
+
+def timelines(takes: Sequence[Take]) -> list[list[Piece]]:
+    """One for each set of takes that are joined by sound that they share. Each starts at 0."""
+    waiting, found = sorted(takes, key=len, reverse=True), []
+    while waiting:
+        timeline, tried = _Timeline([Piece.whole(waiting.pop(0))]), dict[Take, int]()
+        while take := next((it for it in waiting if timeline.growth > tried.get(it, -1)), None):
+            tried[take] = timeline.growth
+            if timeline.add(take):
+                waiting.remove(take)
+        begins = min(piece.begins for piece in timeline.pieces)
+        found.append([piece.later(-begins) for piece in timeline.pieces])
+    return found
+
+
+class _Timeline:
+    def __init__(self, pieces: list[Piece]) -> None:
+        self.pieces = pieces
+        self.growth = 0  # takes that have been added, after each of which one that did not match may do so
+
+    def add(self, take: Take) -> bool:
+        """Returns whether any of it matches."""
+        if not (runs := self._runs(take)):
+            return False
+        pieces, first, steps, inserted = [], 0, runs[0].steps, 0
+        for before, after in pairwise(runs):
+            last, following = steps[-1], [it._replace(offset=it.offset + inserted) for it in after.steps]
+            jump = following[0].offset - last.offset
+            if abs(jump) <= _JUMP + _MOST_DRIFT * (after.first - before.stop):
+                steps = steps + following
+                continue
+            stop, resumed = self._edges(take, last, following[0])
+            if jump > 0:
+                pieces.append(_piece(take, first * HOP, stop * HOP, steps))
+                first, steps = resumed, following
+            else:
+                self._insert((stop + last.offset) * HOP, -jump * HOP)
+                steps, inserted = steps + [it._replace(offset=it.offset - jump) for it in following], inserted - jump
+        pieces.append(_piece(take, first * HOP, len(take), steps))
+        self.pieces += [piece for piece in pieces if piece.first < piece.stop]
+        self.growth += 1
+        return True
+
+    def _onsets(self, first: int, stop: int) -> Floats:
+        total, witnesses = np.zeros((stop - first, BANDS), np.float32), np.zeros(stop - first)
+        for piece in self.pieces:
+            covered = witnesses[max(int(piece.begins) // HOP - first, 0) : max(int(piece.ends) // HOP - first, 0)]
+            if (covered < _WITNESSES).any():
+                total += piece.onsets(first, stop)
+                covered += 1
+        return total / np.maximum(witnesses, 1).astype(np.float32)[:, None]
+
+    def _likeness(self, seed: Floats, first: int, count: int) -> Floats:
+        """The seed's correlation with the timeline, if it starts at each of so many frames."""
+        onsets = self._onsets(first, first + count + len(seed) - 1)
+        products = signal.fftconvolve(onsets, seed[::-1], "valid", axes=0).sum(axis=1)
+        energies = np.append(0, np.cumsum(np.square(onsets).sum(axis=1), dtype=float))
+        energy = float(np.square(seed).sum())
+        # Where they hardly overlap, a few frames could match by chance.
+        theirs = np.maximum(energies[len(seed) :] - energies[: -len(seed)], energy / 4)
+        return np.asarray(products / (np.sqrt(theirs * energy) + 1e-9))
+
+    def _runs(self, take: Take) -> list[_Run]:
+        """In order, and in no conflict with each other."""
+        frames, runs = len(take) // HOP, list[_Run]()
+        for length in _SEEDS:
+            stride = max(length // 2, frames // _MOST_SEEDS) // _STEP * _STEP
+            for first in range(0, max(frames - length // 2, 1), stride):
+                stop = min(first + length, frames)
+                if 2 * sum(max(min(it.stop, stop) - max(it.first, first), 0) for it in runs) <= stop - first:
+                    rivals = [self._extend(take, first, stop, offset) for offset in self._places(take, first, stop)]
+                    runs = _consistent([*runs, *sorted(rivals, key=lambda run: run.evidence)[-1:]])
+        return runs
+
+    def _places(self, take: Take, first: int, stop: int) -> list[int]:
+        """The offsets at which these frames match best. Of rivals, those by which the whole take overlaps most."""
+        seed, peaks = take.onsets(first, stop), dict[int, float]()
+        begins, ends = min(it.begins for it in self.pieces) // HOP, max(it.ends for it in self.pieces) // HOP
+        for start in range(int(begins) - len(seed), int(ends), _SEARCH):
+            likeness = self._likeness(seed, start, min(_SEARCH, int(ends) - start))
+            at, _ = signal.find_peaks(likeness, max(_NEARLY * likeness.max(), _CHANCE / 2), distance=_SECOND // 4)
+            peaks |= {start + peak - first: float(likeness[peak]) for peak in at.tolist()}
+        best = sorted(peaks, key=peaks.__getitem__, reverse=True)
+        rivals = [offset for offset in best if peaks[offset] >= _NEARLY * peaks[best[0]]]
+        rivals.sort(key=lambda offset: max(offset, begins) - min(offset + len(take) // HOP, ends))
+        return [*dict.fromkeys([*best[:1], *rivals[:_RIVALS]])]
+
+    def _extend(self, take: Take, first: int, stop: int, offset: int) -> _Run:
+        """From the seed's best step."""
+        inside = (self._step(take, frame, offset) for frame in range(first, stop, _STEP))
+        start = max(inside, key=lambda step: step.evidence)
+        return _Run([*self._follow(take, start, -_STEP)[::-1], start, *self._follow(take, start, _STEP)])
+
+    def _follow(self, take: Take, start: _Step, direction: int) -> list[_Step]:
+        steps, offset, total, best, kept = [], start.offset, 0.0, 0.0, 0
+        for frame in range(start.frame + direction, -1 if direction < 0 else len(take) // HOP, direction):
+            step = self._step(take, frame, offset)
+            offset = step.offset if step.evidence > _CHANCE else offset
+            steps.append(step._replace(offset=offset))
+            if (total := total + step.evidence) > best:
+                best, kept = total, len(steps)
+            elif total < best - _GIVE_UP:
+                break
+        return steps[:kept]
+
+    def _step(self, take: Take, frame: int, offset: int) -> _Step:
+        likeness = self._likeness(take.onsets(frame, frame + _STEP), frame + offset - _WANDER, 2 * _WANDER + 1)
+        share = min((len(take) // HOP - frame) / _STEP, 1)
+        return _Step(frame, offset + int(likeness.argmax()) - _WANDER, share * (float(likeness.max()) - _CHANCE))
+
+    def _edges(self, take: Take, last: _Step, following: _Step) -> tuple[int, int]:
+        """The frames of the take at which one run stops and the next begins."""
+        first, stop = max(last.frame - _STEP, 0), following.frame + 2 * _STEP
+        skipped = min(max(last.offset - following.offset, 0), stop - first)
+        onsets, sums = take.onsets(first, stop), []
+        for offset in last.offset, following.offset:
+            theirs = self._onsets(first + offset, stop + offset)
+            sizes = np.linalg.norm(onsets, axis=1) * np.linalg.norm(theirs, axis=1)
+            sums.append(np.append(0, np.cumsum((onsets * theirs).sum(axis=1) - _CHANCE * sizes)))
+        ends, begins = int(sums[0].argmax()), int(sums[1].argmin())
+        if skipped or begins - ends < _LEAST_UNPLACED:
+            ends = begins = int((sums[0][: len(sums[0]) - skipped] - sums[1][skipped:]).argmax())
+        return first + ends, first + begins
+
+    def _insert(self, time: float, samples: int) -> None:
+        """Every piece that is there was paused at that time."""
+        self.pieces = [*(part for piece in self.pieces for part in _parted(piece, time, samples))]
+
+
+def _parted(piece: Piece, time: float, samples: int) -> Iterator[Piece]:
+    position = round(piece.position(time))
+    if position > piece.first:
+        yield replace(piece, stop=min(position, piece.stop))
+    if position < piece.stop:
+        yield replace(piece, first=max(position, piece.first)).later(samples)
+
+
+def _piece(take: Take, first: int, stop: int, steps: Sequence[_Step]) -> Piece:
+    frames, offsets, _ = np.array(steps).T * HOP
+    return Piece(take, first, stop, frames + _STEP * HOP / 2, offsets)
+
+
+def _consistent(runs: Sequence[_Run]) -> list[_Run]:
+    """The surest first. Each of the others keeps what those have not claimed, if it is then in order with them."""
+    kept: list[_Run] = []
+    for run in sorted(runs, key=lambda run: -run.evidence):
+        rest = _Run([step for step in run.steps if not any(it.first <= step.frame < it.stop for it in kept)])
+        if rest.evidence >= _SURE and all(rest.precedes(it) or it.precedes(rest) for it in kept):
+            kept.append(rest)
+    return sorted(kept, key=lambda run: run.first)
