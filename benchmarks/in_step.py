@@ -7,6 +7,7 @@ The rooms are those of `benchmarks.separate`. The others have clocks within 5 pp
 
 import argparse
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -16,7 +17,9 @@ from benchmarks.separate import room
 from micmesh.common import RATE_HZ
 from micmesh.dsp.primitives.resample import read_at
 from micmesh.offline.alignment import align
-from micmesh.offline.recording import of_channels
+from micmesh.offline.recording import Recording
+from micmesh.offline.takes import Take
+from micmesh.offline.timeline import timelines
 
 _CASES = {"in step": (0, 0), "clocks within 5 ppm": (0, 5e-6), "starts within 50 ms": (0.05, 0)}
 
@@ -28,7 +31,9 @@ def spreads(speech: Path | None, seed: int) -> list[tuple[float, float]]:
     for apart_s, drift in _CASES.values():
         clocks = [(random.uniform(0, apart_s) * RATE_HZ, 1 + random.uniform(-drift, drift)) for _ in sounds]
         tracks = np.array([read_at(it, *clock, len(it) - RATE_HZ) for it, clock in zip(sounds, clocks, strict=True)])
-        starts, ends = align(of_channels(tracks.T), lambda _: None).positions[:, [0, -1]].T
+        takes = [Take.of({0: it}) for it in (Recording.of("track", track) for track in tracks) if it]
+        pieces = [replace(piece, device=takes.index(piece.take)) for piece in timelines(takes)[0]]
+        starts, ends = align(pieces, lambda _: None).positions[:, [0, -1]].T
         found.append((1000 * np.ptp(starts) / RATE_HZ, np.ptp(ends - starts)))
     return found
 

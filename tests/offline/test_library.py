@@ -85,7 +85,7 @@ def test_a_broken_microphone_does_not_make_recordings_of_one_length_pass_for_bei
 
 @pytest.mark.parametrize("starts", [[0, 0, 0, 0], [0, 100, 200, 300]])
 def test_a_broken_channel_of_one_recorder_is_borne_and_the_lags_of_the_others_are_taken_out(starts: list[int]) -> None:
-    sounds = {node: sound[:, None] for node, sound in enumerate(with_a_broken_microphone(starts))}
+    sounds = dict(enumerate(with_a_broken_microphone(starts)))
     found = separation._programme(sounds, None).alignment
     assert np.ptp(found.positions[NODES, 0] + starts) < 0.006 * RATE_HZ
 
@@ -121,6 +121,19 @@ def test_one_talker_in_a_dry_quiet_room_is_not_taken_for_copies() -> None:
         micmesh.separate([*sounds, np.roll(sounds[1], 4000)], rate_hz=RATE_HZ)
 
 
+def test_a_recorders_mix_does_not_take_the_place_of_its_microphones() -> None:
+    sounds = recorded(RATE_HZ)
+    mix = np.array([[0.9, 0.7, 0.4, 0.2], [0.2, 0.4, 0.7, 0.9]]) @ sounds
+    assert least_gain_db(micmesh.separate(np.r_[mix, sounds], rate_hz=RATE_HZ, in_step=True), RATE_HZ) > 4
+
+
+def test_two_microphones_with_no_echoes_and_two_talkers_are_not_taken_for_copies() -> None:
+    one, other = (room().dry(talker, 0, room().samples) for talker in range(2))
+    sounds = np.array([one + np.roll(other, 40) / 3, np.roll(one, 30) / 3 + other])
+    sounds += np.random.default_rng(0).normal(0, sounds.std() / 30, sounds.shape)
+    assert micmesh.separate([sounds[0], sounds[1, 500:]], rate_hz=RATE_HZ).shape[1] == room().samples
+
+
 def test_a_copy_that_has_been_through_a_coarse_codec_is_refused() -> None:
     """Rounding stands in for the codec."""
     sounds = recorded(RATE_HZ)
@@ -132,7 +145,6 @@ def test_a_copy_that_has_been_through_a_coarse_codec_is_refused() -> None:
     assert "copies of one sound" in refusal
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="E7: such a copy is as alike as two microphones can be")
 def test_a_copy_through_the_coarsest_codec_is_refused_among_two_recordings() -> None:
     """Keeping only each sample's sign stands in for the codec."""
     sound, refusal = recorded(RATE_HZ)[1], ""

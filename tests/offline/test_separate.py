@@ -4,9 +4,9 @@ import json
 import shutil
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
-import av
 import numpy as np
 import pytest
 import soundfile
@@ -18,7 +18,8 @@ from micmesh.common import RATE_HZ, Samples
 from micmesh.lab.rooms import render
 from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene
-from micmesh.offline.files import load, load_channels
+from tests.offline.recorders import coded, cut, microphones, wav
+from tests.offline.recorders import scene as meeting
 
 STARTS_S = [0.0, 1.5, 0.4, 6.0, 2.2]
 DRIFTS_PPM = [-90, 100, 20, -55, 25]
@@ -81,37 +82,81 @@ def test_a_raw_file_gets_a_message_and_no_traceback(tmp_path: Path) -> None:
 
 def test_a_scratch_disk_that_fills_up_gets_a_message_and_no_bus_error(tmp_path: Path) -> None:
     (small := tmp_path / "small").mkdir()
-    mount = ["unshare", "-rm", "sh", "-c", f'mount -t tmpfs -o size=4m small {small} && TMPDIR={small} exec "$@"', "sh"]
+    mount = ["unshare", "-rm", "sh", "-c", f'mount -t tmpfs -o size=4m small {small} && exec "$@"', "sh"]
     if not shutil.which("unshare") or subprocess.run([*mount, "true"], capture_output=True).returncode:
         pytest.skip("a small disk needs a mount namespace")
     room = {"nodes": 4, "talkers": 2, "at_once": 1.7, "size_m": [7, 5, 3], "rt60_s": 0.3}
     scene = Scene.load(render(parse({"duration_s": 14, "room": [room]}))["aspen"])
     soundfile.write(tmp_path / "all.wav", np.array([scene.mic(node, 0, scene.samples) for node in range(4)]).T, RATE_HZ)
-    words = [*mount, sys.executable, "-m", "micmesh", "separate", str(tmp_path / "all.wav")]
+    words = [*mount, sys.executable, "-m", "micmesh", "separate", str(tmp_path / "all.wav"), "--out", str(small)]
     ended = subprocess.run(words, capture_output=True, text=True)
     assert (ended.returncode, "No space left" in ended.stderr) == (2, True)
 
 
-def test_copied_and_empty_channels_are_not_taken_for_microphones(tmp_path: Path) -> None:
-    left, right = np.random.default_rng(0).normal(0, 0.1, (2, 11 * RATE_HZ))
-    soundfile.write(tmp_path / "a.wav", np.stack([0 * left, left, left / 2, right], 1), RATE_HZ)
-    assert load(tmp_path / "a.wav", tmp_path).microphones == [1, 3]
+def test_scratch_is_kept_with_the_result_and_nothing_is_left_of_it(tmp_path, monkeypatch):
+    wav(tmp_path / "in/all.wav", microphones(14))
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "absent"))
+    assert main(["separate", str(tmp_path / "in"), "--out", str(tmp_path / "new/out")]) == 0
+    assert {it.suffix for it in tmp_path.rglob("*") if it.is_file()} == {".wav", ".json"}
 
 
-def test_a_phone_memo_is_decoded_to_its_sound(tmp_path: Path) -> None:
-    sound = np.random.default_rng(0).normal(0, 0.1, 11 * 4000).astype(np.float32)
-    with av.open(tmp_path / "memo.m4a", "w") as container:
-        stream = container.add_stream("aac", rate=44_100, layout="mono")
-        frame = av.AudioFrame.from_ndarray(soxr.resample(sound, 4000, 44_100)[None], "fltp", "mono")
-        frame.sample_rate = 44_100
-        container.mux([*stream.encode(frame), *stream.encode(None)])
-    heard = load(tmp_path / "memo.m4a", tmp_path).read(0, 1, 10 * RATE_HZ)[0]
-    assert snr_db(heard, soxr.resample(sound, 4000, RATE_HZ)[: len(heard)]) > 15
+def test_a_refusal_still_says_what_became_of_each_file(tmp_path, capsys):
+    wav(tmp_path / "a.wav", microphones(14)[0])
+    wav(tmp_path / "b.wav", np.zeros(5 * RATE_HZ))
+    assert main(["separate", str(tmp_path)]) == 2
+    said = capsys.readouterr()
+    assert "b.wav: 0:05.0 long; not used: it is silent" in said.out and "too little is left" in said.err
+    assert not (tmp_path / "talkers").exists()
 
 
-def test_each_channel_of_a_multitrack_file_is_a_device_whatever_its_gain(tmp_path: Path) -> None:
-    tracks = np.random.default_rng(0).normal(0, 0.1, (11 * RATE_HZ, 10)) * [1, 0, 0.01, *[1] * 7]
-    soundfile.write(tmp_path / "desk.wav", tracks, RATE_HZ)
-    devices = load_channels(tmp_path / "desk.wav", tmp_path)
-    assert [device.name for device in devices] == [f"channel {n}" for n in (1, *range(3, 11))]
-    assert np.ptp([device.read(0, 1, RATE_HZ).std() for device in devices]) < 2e-4
+def turns_heard(folder, room, start_s=0):
+    """The share of the talkers' long turns whose loudness their own file follows."""
+    files = sorted(folder.glob("talker-*.wav"))
+    voices = [soundfile.read(file, start=start_s * RATE_HZ)[0] for file in files]
+    turns = [turn for turn in room.turns if 2 * RATE_HZ < turn.stop - turn.start and turn.stop < len(voices[0])]
+    heard = np.zeros((room.room.talkers, len(voices)))
+    for turn in turns:
+        count = (turn.stop - turn.start) // 800 * 800
+        dry = room.dry(turn.talker, turn.start, turn.start + count)
+        levels = [it[:count].reshape(-1, 800).std(axis=1) for it in (dry, *(it[turn.start :] for it in voices))]
+        heard[turn.talker] += np.nan_to_num(np.corrcoef(levels)[0, 1:]) > 0.7
+    assert sorted(heard.argmax(axis=1)) == [*range(len(files))]
+    return heard.max(axis=1).sum() / len(turns)
+
+
+@pytest.mark.slow
+@pytest.mark.filterwarnings("ignore:invalid value")
+def test_no_turn_is_lost_while_devices_come_and_go(tmp_path):
+    mics = microphones()
+    wav(tmp_path / "T1.WAV", cut(np.r_[[mics[:3].sum(axis=0)], mics[:3]], (0, 33)))
+    wav(tmp_path / "T2.WAV", cut(np.r_[[mics[:3].sum(axis=0)], mics[:3]], (33, 60)))
+    coded(tmp_path / "call.m4a", cut(mics[3], (1, 20), (40, 60)))
+    coded(tmp_path / "flat.ogg", cut(mics[4], (0, 45)))
+    coded(tmp_path / "late.mp3", cut(mics[5], (25, 60)))
+    assert main(["separate", str(tmp_path)]) == 0
+    assert turns_heard(tmp_path / "talkers", meeting()) >= 0.9
+
+
+@pytest.mark.slow
+def test_memory_does_not_grow_with_the_sound(tmp_path):
+    """Up to the stages, whose memory is fixed. A tape that was held or mapped would add 100 MB."""
+    peaks_mb, random = [], np.random.default_rng(0)
+    for minutes in 2, 12:
+        loudness = np.repeat(random.exponential(0.02, minutes * 480), 2000)
+        sound = loudness * random.normal(size=len(loudness))
+        for name, echo in ("a", 400), ("b", 900):
+            heard = sound + np.roll(sound, echo) + random.normal(0, 0.01, len(sound))
+            soundfile.write(tmp_path / f"{name}.wav", heard[echo:], RATE_HZ)
+        peaks_mb.append(int(subprocess.check_output([sys.executable, "-c", EDIT, tmp_path])) / 1024)
+    assert peaks_mb[1] < peaks_mb[0] + 30
+
+
+EDIT = """
+import pathlib, re, sys, tempfile
+from micmesh.offline import folder, tape
+with tempfile.TemporaryFile() as file:
+    edited = folder.Folder(pathlib.Path(sys.argv[1]), tape.Scratch(file))
+    edited.read(lambda _: None)
+    edited.edit(lambda _: None)
+print(re.search(r"VmHWM:\\s+(\\d+)", pathlib.Path("/proc/self/status").read_text())[1])
+"""

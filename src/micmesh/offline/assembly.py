@@ -16,6 +16,7 @@ from micmesh.offline.takes import HOP, Piece
 
 _LEAST_JUDGED, _MOST_JUDGED = 5 * RATE_HZ, 30 * RATE_HZ  # of sound, for mixes and copies
 _UNSURE = 5 * RATE_HZ  # on either side of a slip, where the timeline may be between its two offsets
+_UNSEEN = RATE_HZ // 8  # a longer slip is a mistake, unless the timeline shows it too
 _TRIED = 20  # parts of a long stretch, of which the liveliest is judged
 
 
@@ -43,9 +44,9 @@ def in_step_and_mended(pieces: Sequence[Piece], advance: Advance) -> tuple[list[
 def _cut(piece: Piece, slips: Sequence[Slip]) -> Iterator[Piece]:
     """The timeline may have followed a short slip or not, so the rest takes its place from the part before."""
     for position, missing in slips:
-        if piece.first + RATE_HZ <= position <= piece.stop - RATE_HZ:
+        before, after = (piece.time(position + it) - it for it in (-_UNSURE, _UNSURE))
+        if piece.first + RATE_HZ <= position <= piece.stop - RATE_HZ and abs(before + missing - after) < _UNSEEN:
             yield replace(piece, stop=position)
-            before, after = (piece.time(position + it) - it for it in (-_UNSURE, _UNSURE))
             offsets = np.interp(np.maximum(piece.marks, position + _UNSURE), piece.marks, piece.offsets)
             piece = replace(piece, first=position, offsets=offsets + before + missing - after)
     yield piece

@@ -1,40 +1,46 @@
-"""Puts takes on one timeline by their loudness, however late they start and wherever they were paused.
+"""Puts takes on one timeline by their sound, however late they start and wherever they were paused.
 
 The longest take starts the timeline, and each of the others is matched against all that is on it so far. As in the
-alignment of gene sequences, a short seed is looked for everywhere and then extended each way while it matches. Between
-two such runs time is missing, and it is missing from whichever side has less of it: no recorder makes time up.
+alignment of gene sequences, a seed is looked for everywhere, by its loudness, and then extended each way for as long
+as the waves match, by GCC-PHAT (Knapp and Carter 1976). Between two such runs time is missing, and it is missing from
+whichever side has less of it: no recorder makes time up.
 """
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
-from itertools import pairwise
+from itertools import islice, pairwise
 from typing import NamedTuple
 
 import numpy as np
-from scipy import signal
+from scipy import fft, signal
 
-from micmesh.dsp.primitives.units import RATE_HZ, Floats
+from micmesh.dsp.primitives.units import RATE_HZ, Floats, Spectra
+from micmesh.offline.recording import phases
 from micmesh.offline.takes import BANDS, HOP, Piece, Take
+from micmesh.offline.tape import padded
 
 _SECOND = RATE_HZ // HOP  # all times here are in frames of loudness
-_STEP = 3 * _SECOND
+_STEP = 2 * _SECOND
 _SEEDS = 48 * _SECOND, 6 * _SECOND  # a long one finds a faint likeness, and a short one a short piece
 _MOST_SEEDS = 200  # of each length in a take, so that the work grows no faster than the sound
 _SEARCH = 300 * _SECOND  # of the timeline at a time
 _WITNESSES = 3  # pieces whose mean stands for the timeline
 _RIVALS, _NEARLY = 6, 0.8  # places that match a seed nearly as well as the best does, as with music on a loop
-_WANDER = 3  # how far a run may move in a step, and be looked for
 _JUMP, _MOST_DRIFT = 0.1 * _SECOND, 400e-6  # less is left to the search for slips
-_CHANCE = 0.14  # the likeness that a step must have to add to its run's evidence
-_GIVE_UP = 0.5  # of evidence lost since a run was at its best
-_SURE = 0.45
+_CHANCE = 0.14  # a likeness of loudness
+_PATIENCE = 10 * _STEP  # without a match, after which a run ends
+_SURE = 2  # steps
+_MOST_ASKED = 8  # pieces, whether they match a step
+_GLIMPSE, _BINS = 2**14, slice(160, 3000)  # samples: a second, and some zeros. A bin is about 1 Hz.
+_TAPER = signal.windows.tukey(RATE_HZ, 0.2).astype(np.float32)
+_LAGS = np.arange(-240, 241)  # 60 ms either way
+_CLEAR = 12  # times the mean power; chance gives about 5
 _LEAST_UNPLACED = 2 * _SECOND
 
 
 class _Step(NamedTuple):
     frame: int  # where it starts in the take
     offset: int
-    evidence: float
 
 
 @dataclass
@@ -48,10 +54,6 @@ class _Run:
     @property
     def stop(self) -> int:
         return self.steps[-1].frame + _STEP
-
-    @property
-    def evidence(self) -> float:
-        return sum(step.evidence for step in self.steps)
 
     def precedes(self, other: "_Run") -> bool:
         """Both in the take and on the timeline."""
@@ -80,7 +82,7 @@ class _Timeline:
 
     def add(self, take: Take) -> bool:
         """Returns whether any of it matches."""
-        if not (runs := self._runs(take)):
+        if not ((runs := self._runs(take)) and self._is_enough(take, runs)):
             return False
         pieces, first, steps, inserted = [], 0, runs[0].steps, 0
         for before, after in pairwise(runs):
@@ -100,6 +102,16 @@ class _Timeline:
         self.pieces += [piece for piece in pieces if piece.first < piece.stop]
         self.growth += 1
         return True
+
+    def _is_enough(self, take: Take, runs: Sequence[_Run]) -> bool:
+        """Two meetings may share a jingle. So the longer the take would overlap the timeline, the more must match."""
+        begins, ends = runs[0].steps[0].offset, runs[-1].steps[-1].offset + len(take) // HOP
+        steps = (min(ends, self._span.stop) - max(begins, self._span.start)) / _STEP
+        return sum(len(run.steps) for run in runs) >= min(steps / 3, 5 + steps / 100)
+
+    @property
+    def _span(self) -> range:
+        return range(int(min(it.begins for it in self.pieces)) // HOP, int(max(it.ends for it in self.pieces)) // HOP)
 
     def _onsets(self, first: int, stop: int) -> Floats:
         total, witnesses = np.zeros((stop - first, BANDS), np.float32), np.zeros(stop - first)
@@ -129,15 +141,15 @@ class _Timeline:
                 stop = min(first + length, frames)
                 if 2 * sum(max(min(it.stop, stop) - max(it.first, first), 0) for it in runs) <= stop - first:
                     rivals = [self._extend(take, first, stop, offset) for offset in self._places(take, first, stop)]
-                    runs = _consistent([*runs, *sorted(rivals, key=lambda run: run.evidence)[-1:]])
+                    runs = _consistent([*runs, *sorted(rivals, key=lambda run: len(run.steps))[-1:]])
         return runs
 
     def _places(self, take: Take, first: int, stop: int) -> list[int]:
         """The offsets at which these frames match best. Of rivals, those by which the whole take overlaps most."""
         seed, peaks = take.onsets(first, stop), dict[int, float]()
-        begins, ends = min(it.begins for it in self.pieces) // HOP, max(it.ends for it in self.pieces) // HOP
-        for start in range(int(begins) - len(seed), int(ends), _SEARCH):
-            likeness = self._likeness(seed, start, min(_SEARCH, int(ends) - start))
+        begins, ends = self._span.start, self._span.stop
+        for start in range(begins - len(seed), ends, _SEARCH):
+            likeness = self._likeness(seed, start, min(_SEARCH, ends - start))
             at, _ = signal.find_peaks(likeness, max(_NEARLY * likeness.max(), _CHANCE / 2), distance=_SECOND // 4)
             peaks |= {start + peak - first: float(likeness[peak]) for peak in at.tolist()}
         best = sorted(peaks, key=peaks.__getitem__, reverse=True)
@@ -146,27 +158,31 @@ class _Timeline:
         return [*dict.fromkeys([*best[:1], *rivals[:_RIVALS]])]
 
     def _extend(self, take: Take, first: int, stop: int, offset: int) -> _Run:
-        """From the seed's best step."""
         inside = (self._step(take, frame, offset) for frame in range(first, stop, _STEP))
-        start = max(inside, key=lambda step: step.evidence)
+        if not (start := next(filter(None, inside), None)):
+            return _Run([])
         return _Run([*self._follow(take, start, -_STEP)[::-1], start, *self._follow(take, start, _STEP)])
 
     def _follow(self, take: Take, start: _Step, direction: int) -> list[_Step]:
-        steps, offset, total, best, kept = [], start.offset, 0.0, 0.0, 0
+        steps = [start]
         for frame in range(start.frame + direction, -1 if direction < 0 else len(take) // HOP, direction):
-            step = self._step(take, frame, offset)
-            offset = step.offset if step.evidence > _CHANCE else offset
-            steps.append(step._replace(offset=offset))
-            if (total := total + step.evidence) > best:
-                best, kept = total, len(steps)
-            elif total < best - _GIVE_UP:
+            if step := self._step(take, frame, steps[-1].offset):
+                steps.append(step)
+            elif abs(frame - steps[-1].frame) > _PATIENCE:
                 break
-        return steps[:kept]
+        return steps[1:]
 
-    def _step(self, take: Take, frame: int, offset: int) -> _Step:
-        likeness = self._likeness(take.onsets(frame, frame + _STEP), frame + offset - _WANDER, 2 * _WANDER + 1)
-        share = min((len(take) // HOP - frame) / _STEP, 1)
-        return _Step(frame, offset + int(likeness.argmax()) - _WANDER, share * (float(likeness.max()) - _CHANCE))
+    def _step(self, take: Take, frame: int, offset: int) -> _Step | None:
+        """If some piece has the same waves as the take near that offset. Loudness alone can match by chance."""
+        time, own = (frame + offset) * HOP, _phases(take, frame * HOP)
+        there = (piece for piece in self.pieces if piece.begins < time + RATE_HZ < piece.ends)
+        for piece in islice(there, _MOST_ASKED):
+            cross = np.zeros((len(own), _GLIMPSE // 4), np.complex64)
+            cross[:, _BINS] = _phases(piece.take, round(piece.position(time))) * own.conj()
+            power = (np.abs(fft.ifft(cross)) ** 2).sum(axis=0)  # at every fourth lag
+            if power[_LAGS].max() > _CLEAR * power[_LAGS].mean():
+                return _Step(frame, offset + round(4 * int(_LAGS[power[_LAGS].argmax()]) / HOP))
+        return None
 
     def _edges(self, take: Take, last: _Step, following: _Step) -> tuple[int, int]:
         """The frames of the take at which one run stops and the next begins."""
@@ -187,6 +203,13 @@ class _Timeline:
         self.pieces = [*(part for piece in self.pieces for part in _parted(piece, time, samples))]
 
 
+def _phases(take: Take, position: int) -> Spectra:
+    """(glimpse, bin), of a step from there."""
+    track = take.tracks[max(take.typicality, key=take.typicality.__getitem__)]
+    glimpses = padded(track.samples, position, position + _STEP * HOP).reshape(-1, RATE_HZ)
+    return phases(fft.rfft(glimpses * _TAPER * np.float32(track.gain), _GLIMPSE)[:, _BINS])
+
+
 def _parted(piece: Piece, time: float, samples: int) -> Iterator[Piece]:
     position = round(piece.position(time))
     if position > piece.first:
@@ -196,15 +219,15 @@ def _parted(piece: Piece, time: float, samples: int) -> Iterator[Piece]:
 
 
 def _piece(take: Take, first: int, stop: int, steps: Sequence[_Step]) -> Piece:
-    frames, offsets, _ = np.array(steps).T * HOP
+    frames, offsets = np.array(steps).T * HOP
     return Piece(take, first, stop, frames + _STEP * HOP / 2, offsets)
 
 
 def _consistent(runs: Sequence[_Run]) -> list[_Run]:
     """The surest first. Each of the others keeps what those have not claimed, if it is then in order with them."""
     kept: list[_Run] = []
-    for run in sorted(runs, key=lambda run: -run.evidence):
+    for run in sorted(runs, key=lambda run: -len(run.steps)):
         rest = _Run([step for step in run.steps if not any(it.first <= step.frame < it.stop for it in kept)])
-        if rest.evidence >= _SURE and all(rest.precedes(it) or it.precedes(rest) for it in kept):
+        if len(rest.steps) >= _SURE and all(rest.precedes(it) or it.precedes(rest) for it in kept):
             kept.append(rest)
     return sorted(kept, key=lambda run: run.first)
