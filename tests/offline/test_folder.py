@@ -6,7 +6,7 @@ import tempfile
 
 import numpy as np
 import pytest
-from scipy.signal import butter, correlate, sosfilt
+from scipy.signal import butter, correlate, lfilter, sosfilt
 
 from micmesh.common import RATE_HZ, InputError
 from micmesh.offline import report
@@ -67,8 +67,8 @@ def mics():
     return microphones()
 
 
-def others(folder, mics, count=2):
-    for number, ppm in zip(range(1, count + 1), (40, -30, 70, -60), strict=False):
+def others(folder, mics, count=2, drifts_ppm=(40, -30, 70, -60)):
+    for number, ppm in zip(range(1, count + 1), drifts_ppm, strict=False):
         wav(folder / f"mic{number}.wav", mics[number], ppm)
 
 
@@ -90,12 +90,27 @@ def test_a_mix_in_a_file_of_its_own_is_left_out_though_it_was_filtered_limited_a
     assert [*edit().left_out] == ["ZOOM0001_LR.WAV, channel 1", "ZOOM0001_LR.WAV, channel 2"]
 
 
+def test_a_mix_is_left_out_though_its_faders_moved(tmp_path, mics, edit):
+    seconds = np.arange(mics.shape[1]) / RATE_HZ
+    faders = 2 ** np.array([np.sin(seconds / (2 + track) + track) for track in range(4)])
+    wav(tmp_path / "T.WAV", np.r_[PANS @ (faders * mics[:4]) / 3, mics[:4]])
+    assert [*edit().left_out] == ["T.WAV, channel 1", "T.WAV, channel 2"]
+
+
+def test_a_mixdown_is_left_out_though_it_was_trimmed_compressed_and_coded(tmp_path, mics, edit):
+    others(tmp_path, mics, 3, drifts_ppm=(0, 0, 0))
+    mix = cut(mics[1:4].sum(axis=0), (3, 58))
+    level = lfilter([1e-3], [1, -0.999], np.abs(mix))
+    coded(tmp_path / "mixdown.mp3", mix * (np.median(level) / (level + 1e-4)) ** 0.6, bit_rate=128_000)
+    assert edit().left_out == {"mixdown.mp3": "it is a mix of other tracks"}
+
+
 def test_a_camera_that_was_fed_the_mix_is_used_only_where_the_recorder_was_off(tmp_path, mics, edit):
     wav(tmp_path / "T.WAV", cut(mics[:4], (15, 60)), ppm=50)
     coded(tmp_path / "camera.m4a", PANS[0] @ mics[:4], bit_rate=128_000)
     found = edit()
     found.assert_at("camera.m4a", [(0, 15)], 0.05)
-    assert "Only one microphone recorded from 0:00.0 to 0:15.0" in found.lines[-1]
+    assert found.programme.stretches(1) == [range(15 * RATE_HZ)]
 
 
 def test_every_stream_of_a_file_is_read_and_its_mix_left_out(tmp_path, mics, edit):

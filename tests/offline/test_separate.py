@@ -18,6 +18,7 @@ from micmesh.common import RATE_HZ, Samples
 from micmesh.lab.rooms import render
 from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene
+from micmesh.offline.stages import Stages
 from tests.offline.recorders import coded, cut, microphones, wav
 from tests.offline.recorders import scene as meeting
 
@@ -113,7 +114,7 @@ def turns_heard(folder, room, start_s=0):
     """The share of the talkers' long turns whose loudness their own file follows."""
     files = sorted(folder.glob("talker-*.wav"))
     voices = [soundfile.read(file, start=start_s * RATE_HZ)[0] for file in files]
-    turns = [turn for turn in room.turns if 2 * RATE_HZ < turn.stop - turn.start and turn.stop < len(voices[0])]
+    turns = [turn for turn in room.turns if turn.stop - turn.start > 2 * RATE_HZ and turn.stop < len(voices[0])]
     heard = np.zeros((room.room.talkers, len(voices)))
     for turn in turns:
         count = (turn.stop - turn.start) // 800 * 800
@@ -135,6 +136,36 @@ def test_no_turn_is_lost_while_devices_come_and_go(tmp_path):
     coded(tmp_path / "late.mp3", cut(mics[5], (25, 60)))
     assert main(["separate", str(tmp_path)]) == 0
     assert turns_heard(tmp_path / "talkers", meeting()) >= 0.9
+
+
+@pytest.mark.slow
+@pytest.mark.filterwarnings("ignore:invalid value")
+def test_what_one_microphone_heard_alone_goes_to_its_talkers_by_voice_and_is_also_kept_whole(tmp_path, capsys):
+    mics = microphones()
+    wav(tmp_path / "early.wav", mics[0])
+    wav(tmp_path / "T.WAV", cut(mics[1:], (25, 60)))
+    assert main(["separate", str(tmp_path)]) == 0
+    assert "At most 1 microphone(s) recorded from 0:00.0 to 0:25.0" in capsys.readouterr().out
+    kept, _ = soundfile.read(tmp_path / "talkers/unseparated.wav", dtype="float32")
+    assert snr_db(cut(kept, (0, 24)), cut(mics[0], (0, 24))) > 20 and not cut(kept, (27, 60)).any()
+    assert turns_heard(tmp_path / "talkers", meeting()) >= 0.8
+
+
+def test_music_is_no_talker(tmp_path, monkeypatch):
+    """The stages hear the first voice's segments as they would hear music's."""
+    push = Stages.push
+
+    def hearing_music(stages, devices):
+        frames = push(stages, devices)
+        for stream in sorted(stream for stream, _ in stages.segments)[:1]:
+            stages.segments[stream, False] += stages.segments.pop((stream, True), 0)
+        return frames
+
+    monkeypatch.setattr(Stages, "push", hearing_music)
+    wav(tmp_path / "all.wav", microphones(14))
+    assert main(["separate", str(tmp_path)]) == 0
+    told = json.loads((tmp_path / "talkers/separation.json").read_text())
+    assert [it["file"] for it in told["not_speech"]] == ["not-speech-1.wav"]
 
 
 @pytest.mark.slow

@@ -22,6 +22,7 @@ _BACKFILL = 2 * RATE_HZ  # of a talker whom the rehearsal did not meet: what the
 _SLOTS_A_READ = 64
 _NOTICE = RATE_HZ // 2  # that the stages get of a device's end, to give its talker another
 _SEAM = RATE_HZ // 5  # a shorter gap is not worth that
+_LEAST_STRETCH_S = 3
 _ONSET_FRAMES, _ONSET_SHARE = 4, 0.1  # speech begins when so many frames have this share of a voice's mean energy
 _SPEECH_SEGMENTS, _SPEECH_SHARE = 30, 0.3  # either makes a voice a talker's
 
@@ -70,6 +71,23 @@ class Programme:
             changes[round((span.start - self.span.start) / RATE_HZ)] += 1
             changes[round((span.stop - self.span.start) / RATE_HZ)] -= 1
         return np.cumsum(changes)[: max(len(self.span) // RATE_HZ, 1)]
+
+    def stretches(self, microphones: int) -> list[range]:
+        """Those of some seconds in which there is sound from at most so many, by the samples of the span."""
+        edges = np.flatnonzero(np.diff((self.attendance > 0) & (self.attendance <= microphones), prepend=0, append=0))
+        seconds = (range(*it) for it in edges.reshape(-1, 2).tolist())
+        return [range(it.start * RATE_HZ, it.stop * RATE_HZ) for it in seconds if len(it) >= _LEAST_STRETCH_S]
+
+    def raw(self, start: int, count: int) -> Samples:
+        """At the level that was recorded, from the first microphone that has each sample of the span."""
+        sound, start = np.zeros(count, np.float32), start + self.span.start
+        for microphone in reversed(range(len(self.microphones))):
+            for index in self.recordings_at(microphone, start, count):
+                heard = self.alignment.read(self.recordings, index, start, count) / self.recordings[index].gain
+                for span in self.spans[index]:
+                    inside = slice(max(span.start - start, 0), max(span.stop - start, 0))
+                    sound[inside] = heard[inside]
+        return sound
 
     @cached_property
     def _presences(self) -> list[list[range]]:
@@ -123,7 +141,7 @@ def play(programme: Programme, caution: float, advance: Advance, allocate: Alloc
     for stream, voice in voices.items():
         speech, other = stages.segments[stream, True], stages.segments[stream, False]
         voice.is_speech = speech >= min(_SPEECH_SEGMENTS, _SPEECH_SHARE * (speech + other))
-    return sorted(voices.values(), key=_onset)
+    return sorted(voices.values(), key=onset)
 
 
 def _rehearsal(programme: Programme) -> range:
@@ -138,7 +156,7 @@ def _rehearsal(programme: Programme) -> range:
     return range(start + RATE_HZ * int(fullest[0]), start + RATE_HZ * int(fullest[-1] + 1), BLOCK)
 
 
-def _onset(voice: Voice) -> int:
+def onset(voice: Voice) -> int:
     """Not its first sound: whoever spoke as the rehearsal ended has a faint one from the start."""
     each = np.concatenate([np.add.reduceat(it * it, np.arange(0, len(it), BLOCK)) for it in voice.chunks()])
     lately = np.convolve(each, np.ones(_ONSET_FRAMES) / _ONSET_FRAMES)[: len(each)]

@@ -14,7 +14,8 @@ from scipy.ndimage import uniform_filter1d
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples, Spectra
 from micmesh.offline.recording import Recording, phases, stft
 
-_BAND_HZ, _FREQUENCIES = (500, 3500), 96
+_BAND_HZ = 500, 3500
+_FADER_FRAMES = 200
 _FRAMES_A_TRACK = 8  # with fewer, chance explains much of any track
 _EXCERPTS = 30  # of a second each
 # Shares of a track that the others do not explain:
@@ -25,7 +26,8 @@ _WINDOW = 4096
 _BINS = slice(40, 1000)  # 160 Hz to 3.9 kHz
 _LOUDEST_SHARE = 0.1
 _SMOOTH_BINS = 64  # a filter's phase hardly turns within so many, and an echo's does
-_ECHOLESS = 0.96
+_ECHOLESS = 0.97  # two microphones with one talker in a very dry room had up to 0.955
+_NEARLY_ECHOLESS, _ECHO_SHARE = 0.9, 0.15  # will do if echoes are only this share of all that is unexplained
 _LEAST_SAMENESS = 0.45
 _GLIMPSE_FRAMES = 16
 
@@ -42,18 +44,21 @@ def redundant(sounds: Sequence[Samples]) -> dict[int, int | None]:
 
     A mix and each of its sources are all explained by the rest, but the mix is explained best.
     """
-    coherence, left, suspects, shares = _coherence(sounds), [*range(len(sounds))], [], []
+    spectra, left, suspects, shares = _spectra(sounds), [*range(len(sounds))], [], []
+    coherence = spectra @ spectra.conj().swapaxes(1, 2)
+    coherence[:, left, left] = 1  # also of one that is silent here
     while len(left) > 1:
         theirs = coherence[:, left][:, :, left]
         inverses = np.linalg.inv(theirs + 1e-6 * np.eye(len(left)))
         own = np.median(1 / np.einsum("fii->fi", inverses).real, axis=0)
-        shares.append(float(own[worst := int(own.argmin())]))
+        weights = np.asarray(inverses[:, worst := int(own.argmin())], np.complex64)
+        shares.append(min(float(own[worst]), _with_faders(spectra[:, left], weights / weights[:, [worst]], worst)))
         if shares[-1] > _DOUBTFUL:
             break
         apart = np.median(1 - np.abs(theirs[:, worst]) ** 2, axis=0)
         apart[worst] = 1
         twin = int(apart.argmin())
-        is_copy = apart[twin] < max(2 * shares[-1], _EXACT)
+        is_copy = apart[twin] < max(2 * own[worst], _EXACT)
         original = left[min(worst, twin)] if is_copy else None
         suspects.append((left.pop(max(worst, twin) if is_copy else worst), original))
     # In a dry, quiet room every microphone is well explained, and none stands out.
@@ -64,17 +69,29 @@ def redundant(sounds: Sequence[Samples]) -> dict[int, int | None]:
     return dict(suspects[: max((index + 1 for index, sure in enumerate(is_sure) if sure), default=0)])
 
 
-def _coherence(sounds: Sequence[Samples]) -> Spectra:
-    """(frequency, track, track), in which pauses count as much as speech."""
-    window = int(np.clip(2 ** int(np.log2(2 * len(sounds[0]) / len(sounds) / _FRAMES_A_TRACK)), 64, 2048))
-    bins = np.unique((np.linspace(*_BAND_HZ, _FREQUENCIES) * window / RATE_HZ).astype(int))
-    spectra = np.array([stft(sound, window)[:, bins] for sound in sounds], complex).transpose(2, 0, 1)
-    spectra /= np.linalg.norm(spectra, axis=2, keepdims=True) + 1e-30
-    spectra /= np.linalg.norm(spectra, axis=1, keepdims=True) + 1e-30
-    spectra /= np.linalg.norm(spectra, axis=2, keepdims=True) + 1e-30
-    coherence = spectra @ spectra.conj().swapaxes(1, 2)
-    coherence[:, *np.diag_indices(len(sounds))] = 1  # also of one that is silent here
-    return np.asarray(coherence)
+def _spectra(sounds: Sequence[Samples]) -> Spectra:
+    """(frequency, track, frame), in which pauses count as much as speech."""
+    window = int(np.clip(2 ** int(np.log2(2 * len(sounds[0]) / len(sounds) / _FRAMES_A_TRACK)), 64, 1024))
+    bins = slice(*(hz * window // RATE_HZ for hz in _BAND_HZ))
+    spectra = np.array([stft(sound, window)[:, bins].astype(complex) for sound in sounds]).transpose(2, 0, 1)
+    for axis in 2, 1, 2:
+        spectra /= np.linalg.norm(spectra, axis=axis, keepdims=True) + 1e-30
+    return spectra
+
+
+def _with_faders(spectra: Spectra, weights: Spectra, track: int) -> float:
+    """The share of a track that the others do not explain, if each one's level is free in each frame.
+
+    That is how faders and compressors act. `weights`, (frequency, track), sum the tracks to as near nothing as can be.
+    """
+    parts = (spectra * weights[..., None]).T[:: max(spectra.shape[2] // _FADER_FRAMES, 1)]  # (frame, track, frequency)
+    sources = np.abs(weights).mean(axis=0).argsort()[::-1][: len(spectra) // _FRAMES_A_TRACK + 1].tolist()
+    parts = parts[:, [track, *(it for it in sources if it != track)]]
+    products = (parts @ parts.conj().swapaxes(1, 2)).real
+    if not len(products := products[products[:, 0, 0] > 0]):
+        return 1
+    ridge = 1e-7 * products[:, :1, :1] * np.eye(parts.shape[1])
+    return float(np.median(1 / (np.linalg.inv(products + ridge)[:, 0, 0] * products[:, 0, 0])))
 
 
 def coded_copies(sounds: Sequence[Samples]) -> dict[int, int]:
@@ -98,7 +115,8 @@ def _neighbours(spectra: Sequence[Spectra]) -> list[tuple[int, int]]:
 
 def _is_copy(cross: Spectra) -> bool:
     sameness, echolessness = likeness(cross)
-    return sameness > _LEAST_SAMENESS and echolessness > _ECHOLESS and _has_one_delay(cross)
+    least = np.clip(1 - _ECHO_SHARE * (1 - sameness**2), _NEARLY_ECHOLESS, _ECHOLESS)
+    return sameness > _LEAST_SAMENESS and echolessness > least and _has_one_delay(cross)
 
 
 def likeness(cross: Spectra) -> tuple[float, float]:

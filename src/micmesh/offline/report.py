@@ -4,14 +4,11 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
 
-import numpy as np
-
 from micmesh.dsp.primitives.units import RATE_HZ
 from micmesh.offline.folder import Folder, Track
 from micmesh.offline.programme import Programme
 
 _LEAST_SLIP = RATE_HZ // 1000
-_LEAST_LONELY_S = 3
 _MOST_SHOWN = 6
 
 
@@ -24,11 +21,12 @@ def lines(folder: Folder, programme: Programme | None) -> Iterator[str]:
         elif programme:
             facts += _whereabouts(track, folder, programme)
         yield f"{track.name}: {'; '.join([*facts, *track.remarks])}"
-    if programme:
-        edges = np.flatnonzero(np.diff(programme.attendance == 1, prepend=False, append=False)).reshape(-1, 2)
-        for first_s, stop_s in edges[edges[:, 1] - edges[:, 0] >= _LEAST_LONELY_S]:
-            when = f"from {_clock(first_s)} to {_clock(stop_s)}"
-            yield f"Only one microphone recorded {when}, so talkers cannot be told apart there."
+
+
+def shortage(stretch: range, programme: Programme, file: str) -> str:
+    most = programme.attendance[stretch.start // RATE_HZ : stretch.stop // RATE_HZ].max()
+    when = f"from {_clock(stretch.start / RATE_HZ)} to {_clock(stretch.stop / RATE_HZ)}"
+    return f"At most {most:.0f} microphone(s) recorded {when}: a talker's file may lack words there, which {file} has."
 
 
 def summary(folder: Folder, programme: Programme) -> dict[str, Any]:

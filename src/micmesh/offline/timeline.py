@@ -207,7 +207,7 @@ def _phases(take: Take, position: int) -> Spectra:
     """(glimpse, bin), of a step from there."""
     track = take.tracks[max(take.typicality, key=take.typicality.__getitem__)]
     glimpses = padded(track.samples, position, position + _STEP * HOP).reshape(-1, RATE_HZ)
-    return phases(fft.rfft(glimpses * _TAPER * np.float32(track.gain), _GLIMPSE)[:, _BINS])
+    return phases(np.asarray(fft.rfft(glimpses * _TAPER * np.float32(track.gain), _GLIMPSE)[:, _BINS], np.complex64))
 
 
 def _parted(piece: Piece, time: float, samples: int) -> Iterator[Piece]:
