@@ -23,13 +23,13 @@ REFUSALS = {
     "run nan.toml --out new": "1.wav is corrupt",
     "separate unrelated --out corrupt": "not an empty folder",
     "separate nowhere": "not a folder",
-    "separate .": "holds 0 sound files",
-    "separate corrupt": "cannot read corrupt/1.wav",
-    "separate empty": "cannot read empty/1.wav",
-    "separate nan": "1.wav is corrupt",
-    "separate silent": "1.wav is silent",
-    "separate short": "10 s are needed",
-    "separate unrelated": "does not match",
+    "separate .": "too little is left",
+    "separate corrupt": "1.wav: no sound can be read",
+    "separate empty": "1.wav: no sound can be read",
+    "separate nan": "1.wav: it is silent",
+    "separate silent": "1.wav: it is silent",
+    "separate short": "under 2 s of sound",
+    "separate unrelated": "only a steady noise",
     NODE: "needs PortAudio",
     f"{NODE} --stdin --key precious": "is not a key",
     f"{NODE} --stdin --interface wlan99": "no network interface",
@@ -63,7 +63,11 @@ def desk(tmp_path_factory: pytest.TempPathFactory) -> Path:
         (desk / name).mkdir()
         soundfile.write(desk / name / "0.wav", noise, 16_000)
         (desk / name / "1.wav").write_bytes(content)
-    for name, text in {"precious": "keep me", "room.toml": "", "nan.toml": "[[room]]\nrecording = 'nan'"}.items():
+    for name, text in {
+        "precious": "keep me",
+        "room.toml": "seed = 1",
+        "nan.toml": "[[room]]\nrecording = 'nan'",
+    }.items():
         (desk / name).write_text(text)
     main(["key", str(desk / "room.key")])
     return desk

@@ -24,6 +24,7 @@ _LEAST_TRACK_S = 2
 _LEAST_SHARED_S = 5
 _MOST_OVERLAP = 2 * RATE_HZ  # of two files of one device
 _LIKE_NAMES = 0.6
+_MOST_NAMED = 3  # tracks, in a refusal
 
 
 @dataclass(eq=False)
@@ -90,9 +91,11 @@ class Folder:
 
     def _require(self, is_enough: bool) -> None:
         if not is_enough:
+            unused = [track for track in self.tracks if track.left_out]
             raise InputError(
                 f"too little is left of {printable(self._source)}: talkers are told apart by where they are, which "
                 f"takes two microphones in one room, at the same time, for {_LEAST_SHARED_S} s"
+                + "".join(f"; {track.name}: {track.left_out}" for track in unused[:_MOST_NAMED])
             )
 
     def _usable(self) -> list[Track]:
