@@ -49,6 +49,8 @@ Linux makes the local copy of a multicast datagram only if it can route and queu
 | The uplink slows to 500 kbit/s | 34% | 100% |
 | The machine loses its address | 0% | 100% |
 
+A whole `micmesh host` that lost its address in a meeting gave no frame in 12 s. It now gives 564, as in the 12 s before, and none is degraded.
+
 - **Loopback alone, until another machine's node is approved** was the first plan, and was not built. Every station would restart at that approval,
   and from then on the fault would be back.
 - **Sending out only while another machine is heard** was not built either: a mute must get out when only the way back is cut.
