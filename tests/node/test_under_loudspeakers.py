@@ -1,0 +1,71 @@
+"""Loudspeakers carry one talker to every microphone, and the other talkers' streams keep that voice out."""
+
+import math
+
+import numpy as np
+import pytest
+
+from micmesh.dsp import codec
+from micmesh.dsp.identity.segments import Segment
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.dsp.speaker.embedding import DIMENSIONS
+from micmesh.dsp.tracking.snapshot import is_of_a_holder
+from micmesh.dsp.tracking.track import REFRESH_SLOTS
+from micmesh.node.coordinator.coordinator import Coordinator
+from micmesh.node.head.head import Head
+from micmesh.node.settings import NodeSettings
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import VoiceReport
+from micmesh.protocol.plan import Group, Plan
+from micmesh.protocol.plan_follower import PlanFollower
+from micmesh.protocol.snapshots import Snapshots
+from tests.node.test_coordinator import ME, TrueTime, hear
+from tests.node.toy_room import ToyRoom, new_tracker
+from tests.protocol.bare_link import BareLink
+
+LECTERN, SEAT = (1.0, 1.0), (3.0, 2.0)
+PRESENTER_STOPS_S, QUESTION_S = 4.6, 3.5
+
+
+def hall(is_amplified: bool) -> ToyRoom:
+    room = ToyRoom(9)
+    room.talk(0.5, PRESENTER_STOPS_S, LECTERN)
+    if is_amplified:
+        room.amplify(0.5, PRESENTER_STOPS_S)
+    room.talk(QUESTION_S, 9, SEAT, voice=1)
+    return room
+
+
+@pytest.mark.parametrize("is_amplified", [False, True])
+def test_a_questioners_first_words_begin_once_the_loudspeakers_are_quiet(is_amplified: bool) -> None:
+    room, link = hall(is_amplified), BareLink(ME)
+    plans = PlanFollower(link)
+    coordinator = Coordinator(link, plans, TrueTime(link), Snapshots(link), 0)
+    for slot in range(135):
+        hear(coordinator, room, slot)
+        for number, group in enumerate(plans.newest.groups if slot % 8 == 0 else ()):
+            if group.track in coordinator._finder.news.heard:
+                voice = Segment(slot - 7, slot, 8, False, 9.0, np.full(DIMENSIONS, (-1) ** number, np.float32))
+                coordinator.receive(Heard(group.head, VoiceReport(group.track, (voice.encode(),)), slot * SLOT_S))
+    _, questioner = plans.newest.published
+    begins_s = (questioner.born_slot - questioner.lead_slots) * SLOT_S
+    assert (begins_s > PRESENTER_STOPS_S - REFRESH_SLOTS * SLOT_S) == is_amplified
+    assert begins_s < PRESENTER_STOPS_S + 0.6
+
+
+@pytest.mark.parametrize("is_amplified", [False, True])
+def test_a_head_learns_from_the_snapshots_whose_streams_must_keep_out_loudspeakers(is_amplified: bool) -> None:
+    finder, link = new_tracker(), BareLink(0)
+    hall(is_amplified).feed(finder, 0, 8)
+    snapshots = {track: finder.snapshot(track) for track in sorted(finder.places)}
+    assert [*map(is_of_a_holder, snapshots.values())] == [is_amplified, False]
+
+    plans = PlanFollower(link)
+    groups = (Group(100 + track, 0, (node,), 0, track=track) for node, track in enumerate(snapshots))
+    plans.adopt(Plan(1, 0, 1, tuple(groups)))
+    head = Head(link, plans, TrueTime(link), snapshots, NodeSettings(), codec.NoiseFloor())
+    head.hear(8, np.zeros((1, 1024), np.float32))
+    now_s = 9 * SLOT_S
+    while (now_s := head.step(now_s)) < math.inf:
+        pass
+    assert [guard._policy.others_are_amplified for guard in head._emitter._guards.values()] == [False, is_amplified]
