@@ -10,6 +10,7 @@ from micmesh.protocol.messages import Frontier
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _UNKNOWN_PERCENT = 50
+_RESTING_PERCENT = 2  # below any `expected_active_percent`, so a head must have said it
 
 
 class Position(Struct, frozen=True):
@@ -41,6 +42,11 @@ class Position(Struct, frozen=True):
     def after(self, version: Version) -> "Position":
         place = self.seq + 1, version.slot + 1, version.epoch, version.reference, version.captured_at
         return Position(*place, not version.coded, version.fragile_end, version.active_percent, self.offset)
+
+    @property
+    def is_resting(self) -> bool:
+        """Whether its head muted the frame before, and was sure that its talker was not speaking."""
+        return self.silent and self.active_percent <= _RESTING_PERCENT
 
     @property
     def expected_active_percent(self) -> int:

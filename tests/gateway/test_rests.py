@@ -1,0 +1,32 @@
+"""A stream at rest stays silent through the loss of one of its head's frames."""
+
+import pytest
+from msgspec.structs import replace
+
+from micmesh.protocol.link import Link
+from micmesh.protocol.messages import Frame
+from tests.gateway.stories import delay_s, frames_of, trial
+
+LOST_EVERY_SLOTS = 20
+
+
+@pytest.mark.parametrize(
+    ("active_percent", "lost_in_a_row", "degraded_in_a_row"), [(0, 1, 0), (0, 3, 2), (10, 1, 1)], ids=str
+)
+def test_a_rest_outlasts_one_lost_frame_if_its_head_was_sure_of_it(
+    active_percent: int, lost_in_a_row: int, degraded_in_a_row: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    send = Link.send
+
+    def send_rests(link: Link, topic: int, message: object) -> None:
+        if not isinstance(message, Frame):
+            send(link, topic, message)
+        elif message.slot % LOST_EVERY_SLOTS >= lost_in_a_row:
+            send(link, topic, replace(message, nodes=(message.reference,), coded=b"", active_percent=active_percent))
+
+    monkeypatch.setattr(Link, "send", send_rests)
+    frames = frames_of(trial(loss=0))
+    for stream in {frame.stream for frame in frames}:
+        own = [frame for frame in frames if frame.stream == stream][-LOST_EVERY_SLOTS - 5 : -5]
+        assert sum(frame.degraded for frame in own) == degraded_in_a_row
+        assert all(not frame.audio and delay_s(frame) < 0.25 for frame in own if not frame.degraded)
