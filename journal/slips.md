@@ -1,4 +1,4 @@
-*Current. Commit f312ac6 has its script in `benchmarks/`.*
+*Current, but a slip now cuts its recording in two, and [the timeline](folders.md) finds those over 0.1 s. Commit f312ac6 has its script in `benchmarks/`.*
 
 # Devices that drop samples
 

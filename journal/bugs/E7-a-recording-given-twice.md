@@ -15,12 +15,12 @@ It needs no other pairs to compare with, so it works among two recordings.
 
 The first fix asked how much of the pair one delay explains. Opus at 12 kbit/s left 0.81 to 0.92, as two real microphones do in a dry room, so it passed.
 
-**Open:** Opus at 6 kbit/s had 0.90 to 0.99, and a copy that keeps only each sample's sign 0.86 to 1.00. Of those 26 copies, 4 pass. With `in_step=True`, only copies that are in step are found.
+**Open:** Opus at 6 kbit/s had 0.90 to 0.99, and a copy that keeps only each sample's sign 0.86 to 1.00. Of those 26 copies, 15 pass the limit of 0.975. A limit that fell with the codec's noise, as far as 0.9, let only 4 pass, but took three real microphones of 28 in two dry rooms for copies. With `in_step=True`, only copies that are in step are found.
 
 An earlier attempt to find the codec's own traces failed, on 180 real pairs and 108 copies from 18 rooms. Opus at 12 kbit/s left no band limit, and the codecs that do leave one do so on a real second microphone too.
 In the quietest sixth of each bin, its copies had a coherence of 0.42 to 0.58, and their levels a correlation of 0.41 to 0.54. Real pairs in a dry, quiet room had up to 0.57 and 0.68.
 
 **Test.** `tests/offline/test_library.py::test_a_recording_that_is_given_twice_is_refused`, and the other tests of copies there and in `test_folder.py`.
-The expected failure is `test_library.py::test_a_ruined_copy_is_refused_in_a_dry_room`.
+The expected failure is `test_library.py::test_a_copy_through_the_coarsest_codec_is_refused_among_two_recordings`.
 
 **Cost.** Two microphones that almost touch, or that hear one talker with no echo at all, can be taken for copies.

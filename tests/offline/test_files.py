@@ -41,6 +41,19 @@ def test_a_wavs_stated_size_is_not_believed(tmp_path, size):
     np.testing.assert_allclose(heard[100:-100], SOUND[100:-100], atol=1e-3)
 
 
+@pytest.mark.slow
+def test_a_wav_of_over_4_gb_is_read_to_its_end(tmp_path):
+    """It is nearly all a hole, at a rate so high that little comes of it."""
+    soundfile.write(file := tmp_path / "a.wav", np.zeros(0), 768_000, "DOUBLE")
+    with file.open("r+b") as sink:
+        sink.seek(700 * 768_000 * 8, os.SEEK_END)
+        sink.write(soxr.resample(cut(SOUND, (0, 3)).astype(float), RATE_HZ, 768_000).tobytes())
+        sink.seek(0)
+        sink.seek(at := sink.read(200).index(b"data") + 4)
+        sink.write(struct.pack("<I", (file.stat().st_size - at - 4) % 2**32))
+    assert where_s(*channels(file), 1) == 701
+
+
 def unfinished(folder, container):
     with soundfile.SoundFile(folder / "a", "w", RATE_HZ, 1, "PCM_16", format=container) as file:
         file.write(SOUND)

@@ -6,7 +6,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from micmesh.dsp.primitives.units import RATE_HZ
+from micmesh.dsp.primitives.units import RATE_HZ, Samples
 from micmesh.offline.alignment import Advance, Alignment, align, leading_tracks
 from micmesh.offline.programme import Programme
 from micmesh.offline.recording import Recording
@@ -93,19 +93,26 @@ def _take_out_the_redundant(clips: Sequence[Clip], alignment: Alignment) -> None
     edges = sorted({edge for span in spans for edge in span})
     stretches = [(first, stop) for first, stop in pairwise(edges) if stop - first >= _LEAST_JUDGED]
     recordings, margins = [clip.recording for clip in clips], [edges[0], *np.ravel(stretches), edges[-1]]
-    for number, (first, stop) in enumerate(stretches):
-        rows = [row for row, span in enumerate(spans) if span[0] <= first and stop <= span[1]]
-        if len({clips[row].piece for row in rows}) < 2:
-            continue
+
+    def liveliest(rows: Sequence[int], first: float, stop: float) -> list[Samples]:
         count = int(min(stop - first, _MOST_JUDGED))
         starts = np.linspace(first, stop - count, min(int((stop - first) // count), _TRIED))
         frames = [int(alignment.position(rows[0], start)) // HOP for start in starts]
         start = starts[np.argmax([clips[rows[0]].piece.take.onsets(at, at + count // HOP).std() for at in frames])]
-        sounds = [alignment.read(recordings, row, start, count) for row in rows]
-        found = redundant(sounds)
+        return [alignment.read(recordings, row, start, count) for row in rows]
+
+    for number, (first, stop) in enumerate(stretches):
+        rows = [row for row, span in enumerate(spans) if span[0] <= first and stop <= span[1]]
+        if len({clips[row].piece for row in rows}) < 2:
+            continue
+        found = redundant(sounds := liveliest(rows, first, stop))
         left = [index for index in range(len(rows)) if index not in found]
-        found |= {left[copy]: left[original] for copy, original in coded_copies([sounds[it] for it in left]).items()}
-        for index, original in found.items():
+        for copy, original in coded_copies([sounds[it] for it in left]).items():
+            pair = rows[left[original]], rows[left[copy]]
+            # A few seconds of one talker in a dry room can make two microphones look alike.
+            if coded_copies(liveliest(pair, max(spans[it][0] for it in pair), min(spans[it][1] for it in pair))):
+                found[left[copy]] = left[original]
+        for index, source in found.items():
             clip, ends = clips[rows[index]], (margins[2 * number], margins[2 * number + 3])
-            clip.is_redundant, clip.original = True, None if original is None else clips[rows[original]]
+            clip.is_redundant, clip.original = True, None if source is None else clips[rows[source]]
             clip.recording = clip.recording.without(*(round(alignment.position(rows[index], it)) for it in ends))

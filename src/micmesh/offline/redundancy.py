@@ -26,8 +26,7 @@ _WINDOW = 4096
 _BINS = slice(40, 1000)  # 160 Hz to 3.9 kHz
 _LOUDEST_SHARE = 0.1
 _SMOOTH_BINS = 64  # a filter's phase hardly turns within so many, and an echo's does
-_ECHOLESS = 0.97  # two microphones with one talker in a very dry room had up to 0.955
-_NEARLY_ECHOLESS, _ECHO_SHARE = 0.9, 0.15  # will do if echoes are only this share of all that is unexplained
+_ECHOLESS = 0.975  # Opus at 12 kbit/s has 0.986; two microphones with one talker in a very dry room, up to 0.96
 _LEAST_SAMENESS = 0.45
 _GLIMPSE_FRAMES = 16
 
@@ -114,12 +113,11 @@ def _neighbours(spectra: Sequence[Spectra]) -> list[tuple[int, int]]:
 
 
 def _is_copy(cross: Spectra) -> bool:
-    sameness, echolessness = likeness(cross)
-    least = np.clip(1 - _ECHO_SHARE * (1 - sameness**2), _NEARLY_ECHOLESS, _ECHOLESS)
-    return sameness > _LEAST_SAMENESS and echolessness > least and _has_one_delay(cross)
+    sameness, echolessness = _likeness(cross)
+    return sameness > _LEAST_SAMENESS and echolessness > _ECHOLESS and _has_one_delay(cross)
 
 
-def likeness(cross: Spectra) -> tuple[float, float]:
+def _likeness(cross: Spectra) -> tuple[float, float]:
     """How well one delay explains each bin's loudest moments, and that as a share of what any filter could.
 
     A codec's noise lowers the first, but not the second. Echoes lower both.
