@@ -17,6 +17,7 @@ T = TypeVar("T", bound=Order)
 
 _WORTH_S = 0.02  # by which a floor must rise to be written again
 _IN_A_TURN = 32  # meetings
+_WISHES = 8
 _REVIEWED = 4  # the last meetings, in which a person's order may have missed something
 
 
@@ -33,7 +34,7 @@ class Giver:
         self._count = self._placed_at_version = self._aged_at_version = self._reconciled_at_version = 0
         self._unreconciled: set[str] = set()  # meetings
         self._given: dict[str, list[Order]] = {}  # by each document whose clocks may need their floors
-        self._wish: tuple[Listen | Stop, set[str]] | None = None  # a person's last, and the orders then known
+        self._wishes: dict[Listen | Stop, set[str]] = {}  # a person's last orders, each with the ids then known
         self._ageing: dict[str, None] = {}  # in turn: the meetings that time alone can change
 
     def open(
@@ -48,7 +49,7 @@ class Giver:
 
     def stop(self, meeting: Meeting, *, closes: bool, date: float | None = None) -> Stop:
         """For a person."""
-        self._wish = (stop := self._give(Stop(*self._head(meeting.id, date), closes))), self._known()
+        self._wish(stop := self._give(Stop(*self._head(meeting.id, date), closes)), self._known())
         return stop
 
     def presume(self, meeting: Meeting, *, closes: bool, date: float | None = None) -> Stop:
@@ -70,12 +71,12 @@ class Giver:
         return listen
 
     def recall(self) -> None:
-        """After a restart: takes up a person's last stop, if no gateway had it. Call it before any exchange."""
-        if (latest := self._ledger.latest) is not None:
-            meeting = self._ledger.meeting(latest.meeting)
-            is_taken = any(it.listen == latest.label and it.stop < LAST for it in meeting.all(Placement))
-            asked = (it for it in meeting.enders(latest) if not (it.is_presumed or it.by_hours or is_taken))
-            self._wish = next(((it, self._known()) for it in asked), None)
+        """After a restart: takes up a person's last stops, if no gateway had them. Call it before any exchange."""
+        for listen in self._ledger.ranked[-_WISHES:]:
+            meeting = self._ledger.meeting(listen.meeting)
+            if not any(it.listen == listen.label and it.stop < LAST for it in meeting.all(Placement)):
+                for stop in (it for it in meeting.enders(listen) if not (it.is_presumed or it.by_hours)):
+                    self._wish(stop, self._known())
 
     def has_given(self, order: Order) -> bool:
         return order.giver == self._name
@@ -109,8 +110,8 @@ class Giver:
     def reconcile(self) -> None:
         """Call it when the ledger is in step with another holder's, which may have had orders that this one lacked."""
         ledger = self._ledger
-        if self._wish:
-            self._review(*self._wish)
+        for wish, known in [*self._wishes.items()]:
+            self._review(wish, known)
         self._unreconciled.update(ledger.changed_since(self._reconciled_at_version))
         self._reconciled_at_version = ledger.version
         for meeting in map(ledger.meeting, sorted(self._unreconciled)):
@@ -135,6 +136,11 @@ class Giver:
             return [self.delete(meeting, "expired")]
         return []
 
+    def _wish(self, order: Listen | Stop, known: set[str]) -> None:
+        """Any later order ends a wish to listen. A stop stands, since the room may have been listening for another."""
+        stops = [it for it in self._wishes.items() if isinstance(it[0], Stop)]
+        self._wishes = dict([*stops[-_WISHES:], (order, known)])
+
     def _review(self, wish: Listen | Stop, known: set[str]) -> None:
         """A person's order may have been given from an old folder, and so about the wrong meeting or under a low rank.
 
@@ -147,7 +153,7 @@ class Giver:
         if isinstance(wish, Stop):
             self._stop_the_others(wish, older)
         elif any((it.listen, it.stop) == (wish.label, LAST) for it in own.all(Placement)) or own.state == "closed":
-            self._wish = None
+            del self._wishes[wish]
         elif missed and older == {*missed} and ledger.live != wish:
             self.unmute(own)
         elif older != {*missed} and ledger.live == wish:
@@ -167,7 +173,7 @@ class Giver:
             else:  # its age has lost the time of a restart, so no floor can be worked out any more
                 floors = ledger.meeting(wish.meeting).floors(wish).items()
                 ledger.add(stop, *(Floor(id, stop.id, *it) for it in floors), age_s=ledger.age_s(wish))
-            self._wish = None
+            del self._wishes[wish]
 
     def _follow_the_clocks_of(self, wish: Listen | Stop, older: set[Listen | Stop]) -> None:
         for id in {it.meeting for it in older} if isinstance(wish, Listen) else ():
@@ -182,7 +188,7 @@ class Giver:
         known = self._known()
         times_s = _as_float(retention_s), _as_float(for_s)
         listen = self._give(self._sealed(Listen(*self._head(id, date), label or new_label(), rank, *times_s)))
-        self._wish = listen, known | self._known()
+        self._wish(listen, known | self._known())
         return listen
 
     def _known(self) -> set[str]:

@@ -30,7 +30,7 @@ class HistoryLimit:
 class Door:
     def __init__(self, recent: Recent, unix_s: Callable[[], float], limit: HistoryLimit | None = None) -> None:
         self._recent, self._verdicts = recent, recent.verdicts
-        self._date = lambda: recent.date(unix_s())
+        self._date: Callable[[], float] = lambda: recent.date(unix_s())
         self._limit = limit or HistoryLimit()
         self._came_at = unix_s()
         self._passed_over = Holds()
