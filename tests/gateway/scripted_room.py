@@ -320,7 +320,7 @@ def free_access(token: str | None = None) -> Access:
 @asynccontextmanager
 async def proxy(gateways: dict[str, str], access: Access, **settings: Any) -> AsyncIterator[None]:
     """Unless `settings` for the `Venue` say otherwise, each room has a meeting open, as in the lab."""
-    state = TemporaryDirectory()
+    state = TemporaryDirectory(ignore_cleanup_errors=True)  # a thread may still be saving its orders
     defaults: dict[str, Any] = {"state": Path(state.name), "archive_urls": ["nats://127.0.0.1:1"], "lab_opens_at": 1.0}
     task = asyncio.create_task(serve_proxy(Venue(gateways, **defaults | settings), access))
     while not task.done():

@@ -40,11 +40,11 @@ class Staff:
         return self.ledger.meeting(self.ledger.latest.meeting)
 
     def open(self, label: str = "", retention_s: float | None = None, for_s: float | None = None) -> Listen:
-        with patch("secrets.token_hex", lambda _: next(self._ids)):
+        with self._fixed_ids():
             return self._told(self.giver.open(retention_s, for_s, label))
 
     def unmute(self) -> Listen:
-        with patch("secrets.token_hex", lambda _: next(self._ids)):
+        with self._fixed_ids():
             return self._told(self.giver.unmute(self.meeting))
 
     def mute(self) -> Stop:
@@ -66,9 +66,15 @@ class Staff:
                 (offer, receipt), live = peer.offer(), self.ledger.live
                 peer.take(answer(Telling(offer, live.label if live else "", now)), receipt)
                 self.giver.place()
+                if peer.is_in_step:
+                    with self._fixed_ids():
+                        self.giver.reconcile()
 
     def _gateways(self) -> Iterable[tuple[object, float, Callable[[Telling], Reply]]]:
         raise NotImplementedError
+
+    def _fixed_ids(self):
+        return patch("secrets.token_hex", lambda _: next(self._ids))
 
     def _told(self, order):
         self.tell()

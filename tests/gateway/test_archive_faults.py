@@ -117,7 +117,9 @@ def test_nothing_that_a_stolen_gateway_has_left_in_the_archive_stops_its_success
         room.run(3)
         room.strike(do="kill", target="gateway", for_s=1, disk="empty")
         union, plan = room._room.archive.memory.open("stubbed"), Groups("stubbed", 2**53 - 1, {})
-        at_once(union.publish(Rules(term=(2**53 - 1) * (left == "term"))))
+        at_once(union.look())
+        rules = Rules(term=(2**53 - 1) * (left == "term"))
+        at_once(union.update_states(range(3), lambda view: view.state.under(rules)))
         with patch.object(zlib, "compress", (lambda *_: b"?") if left == "malformed segment" else zlib.compress):
             segment = Segment.of(Contents(((room.now, plan),) * (left != "term")), [room.now])
         at_once(union.store(segment))

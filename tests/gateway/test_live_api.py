@@ -2,7 +2,10 @@
 
 import asyncio
 import logging
+import socket
 import ssl
+import time
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 from random import Random
@@ -16,6 +19,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from micmesh.client import Client
 from micmesh.common import InputError
+from micmesh.dsp.primitives.units import BLOCK
 from micmesh.events import Event, Frame, labels
 from micmesh.gateway.api import live
 from micmesh.web.access import HISTORY_FROM, TOO_SLOW, Access
@@ -179,6 +183,7 @@ def test_a_frozen_gateway_is_reported_and_holds_up_no_other_room() -> None:
     async def story() -> None:
         frozen = await asyncio.start_server(lambda *connection: held.append(connection), "127.0.0.1", 0)
         room, inner, outer = short_meeting(), free_access(), free_access()
+        room.clock = time.time
         gateways = {"aspen": inner.url, "birch": f"http://127.0.0.1:{frozen.sockets[0].getsockname()[1]}"}
         async with room.serving(inner), proxy(gateways, outer), aiohttp.ClientSession(outer.url) as session:
             waiting = asyncio.create_task(everything(outer.url, "birch"))
@@ -325,19 +330,34 @@ def test_a_frame_that_waits_behind_unread_history_is_marked_late() -> None:
     uvloop.run(story())
 
 
+_UPGRADE = (
+    b"GET /v1/rooms/aspen/live?from= HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+    b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n"
+)
+
+
 def test_a_slow_reader_gets_no_erased_sound_from_the_buffers_on_its_way() -> None:
+    """What has reached its own machine cannot be taken back, so it has little room there."""
+
     async def story() -> int:
-        room, access, frames = ScriptedRoom(), free_access(), 0
+        room, access, count = ScriptedRoom(), free_access(), 0
         room.begin("1")
         room.advance(900)
-        async with room.serving(access), aiohttp.ClientSession() as session:
-            socket = await session.ws_connect(f"{access.url}/v1/rooms/aspen/live?from=")
-            while not isinstance((await socket.receive(60)).data, bytes):
-                pass
+        own = socket.socket()
+        own.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        async with room.serving(access):
+            own.connect((access.host, access.port))
+            reader, writer = await asyncio.open_connection(sock=own, limit=1024)
+            writer.write(_UPGRADE)
+            await reader.readexactly(65_536)
+            writer.transport.pause_reading()
             room.learn(*room.erasures())
             room.close()
-            async for message in socket:
-                frames += isinstance(message.data, bytes)
-        return frames
+            writer.transport.resume_reading()
+            with suppress(ConnectionResetError):
+                while (data := await reader.read(4096)) and count < 65_536:
+                    count += len(data)
+            writer.close()
+        return count
 
-    assert asyncio.run(story()) < 16
+    assert uvloop.run(story()) < 16 * 2 * BLOCK > asyncio.run(story())

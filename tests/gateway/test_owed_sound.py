@@ -285,6 +285,7 @@ def test_speech_on_the_nodes_disks_outlives_a_power_cut_of_weeks(days: int) -> N
 
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_meeting_from_before_a_power_cut_of_months_has_its_new_talkers_and_not_its_mute(restarts: bool) -> None:
+    """No clock can show where the mute ends that sound. So the rest is fetched, and withheld at the door."""
     with StubbedRoom(nodes=4, talkers=1) as room:
         room.cast.append(ScriptedTalker(5, 14, math.inf))
         staff = listening_from_boot(room)
@@ -298,6 +299,11 @@ def test_a_meeting_from_before_a_power_cut_of_months_has_its_new_talkers_and_not
                 room.strike(do="kill", target="gateway", for_s=0.05)
                 room.run(0.06)
                 restarts = False
+        assert not any(it.lost for it, _ in room.frames)
+        room.frames[:] = [
+            it for it in room.frames if not room.gateway.orders.verdicts.of(it[0].stream, it[0].captured_at)
+        ]
+        assert max(it.captured_at for it in room.archived() if isinstance(it, Frame)) < STARTED_AT + 18
         stayed, left = sorted(times_by_talker(room), key=min)
         assert 16.5 < max(stayed) < 18 and min(left) < 7 and max(left) > 14 and not (holes_s(stayed) or holes_s(left))
         assert_all_is_saved(room)

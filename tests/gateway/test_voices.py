@@ -19,11 +19,13 @@ from tests.gateway.staff import listening_from_boot
 def test_a_talker_is_known_again_after_every_node_reboots_but_not_after_the_meeting(meeting_ends: bool) -> None:
     with StubbedRoom(talkers=1) as room:
         staff = listening_from_boot(room)
+        staff.is_connected = False
         room.run(8)
         room.strike(do="kill", target="any", count=99, for_s=1)
         room.run(3)
         if meeting_ends:
             staff.close()
+            staff.is_connected = True
             staff.open()
         room.run(16)
         first, second = dict.fromkeys(frame.stream for frame, _ in room.frames)

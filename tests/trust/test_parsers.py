@@ -10,6 +10,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from random import Random
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
@@ -18,7 +19,8 @@ from msgspec.structs import replace
 
 from micmesh import events
 from micmesh.archive import nats_replica
-from micmesh.archive.segment import Contents, Segment
+from micmesh.archive.replica import Filed
+from micmesh.archive.segment import Contents, Label, Segment
 from micmesh.archive.stores import Servers
 from micmesh.common import MALFORMED, InputError
 from micmesh.devices.ledger_file import LedgerFile
@@ -150,7 +152,8 @@ def test_whatever_a_stolen_gateway_writes_to_its_archive_the_proxy_gets_only_a_r
     segment = Segment.of(Contents(((1.0, events.End("aspen", "1", 0)),)), [1.0])
 
     async def read(data: bytes, _: object) -> None:
-        nats_replica._label({nats_replica._LABEL: base64.b64encode(data).decode()})
+        for kind in (Label, Filed):
+            nats_replica._from_header(Mock(headers={nats_replica._LABEL: base64.b64encode(data).decode()}), kind)
         Segment(segment.label, segment.body[:4] + zlib.compress(data)).contents()
 
     async def story() -> None:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from micmesh.events import plan_id_of
 from micmesh.orders.facts import (
     LAST,
+    ROOM,
     Ceiling,
     Clock,
     Erase,
@@ -95,7 +96,7 @@ class Recorder:
         if self._version == self._ledger.version and now < self._step_at:
             return
         self._true_from = true_from
-        self._ledger.add(*self._readings(now, [it.meeting for it in self._ledger.ranked[-1:]]))
+        self._ledger.add(*self._readings(now, [it.meeting for it in self._ledger.ranked[-1:]] or [ROOM]))
         self.spans = self._spans(now)
         meetings = list(dict.fromkeys(it.listen.meeting for it in self.spans))
         self._ledger.add(*self._readings(now, meetings))
