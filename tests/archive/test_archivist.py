@@ -24,13 +24,14 @@ from micmesh.archive.copy import write_copy
 from micmesh.archive.exchange import Request
 from micmesh.archive.history import Page
 from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.meeting_file import MeetingFile
 from micmesh.archive.scrub import Findings
 from micmesh.archive.stores import Servers
 from micmesh.commands.cli import main
 from micmesh.events import Event, Frame
-from micmesh.proxy.meetings import Meeting, Talker
 from tests.archive.servers import write_all
 from tests.gateway.scripted_room import free_access, meeting, tone
+from tests.proxy.earlier import Talker
 
 
 def archive(*words: object) -> int:
@@ -38,7 +39,9 @@ def archive(*words: object) -> int:
 
 
 def meeting_file(folder: Path, talkers: dict[int, Talker]) -> Path:
-    closed = Meeting("m", "aspen", "", 0, 1, closed_at=time.time(), talkers=talkers)
+    names = {stream: it.name for it in talkers.values() for stream in it.streams}
+    numbers = {stream: str(number) for number, it in talkers.items() for stream in it.streams}
+    closed = MeetingFile("aspen", "m", 0, time.time(), names, numbers, is_saving=False)
     (path := folder / "meeting.json").write_bytes(msgspec.json.encode(closed))
     return path
 

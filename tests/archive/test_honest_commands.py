@@ -11,13 +11,14 @@ from typing import Any
 from unittest.mock import AsyncMock, patch
 from zipfile import ZipFile
 
+import msgspec
 import pytest
-from micmesh.proxy.eraser import Eraser
 from msgspec.structs import replace
 
 from micmesh.archive import spans
 from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.meeting_file import MeetingFile
 from micmesh.archive.nats_replica import NatsReplica
 from micmesh.archive.segment import Segment
 from micmesh.archive.stores import Servers as Archivist
@@ -27,7 +28,7 @@ from micmesh.commands.cli import main
 from micmesh.common import InputError
 from micmesh.events import Frame
 from micmesh.orders.facts import ROOM, Erase
-from micmesh.proxy.meetings import Meeting, Meetings, Talker
+from micmesh.proxy.meetings.custodian import Custodian
 from tests.archive.fir import (
     MEETINGS,
     archive_command,
@@ -35,7 +36,6 @@ from tests.archive.fir import (
     dated,
     door,
     fill_with,
-    kept_on_disk,
     opened,
     store,
     stored,
@@ -43,6 +43,7 @@ from tests.archive.fir import (
 )
 from tests.archive.servers import TOKEN, Servers, write_all
 from tests.gateway.scripted_room import ScriptedRoom, meeting, venue
+from tests.proxy.earlier import Meeting, Talker, kept_on_disk
 
 Printed = pytest.CaptureFixture[str]
 
@@ -69,6 +70,14 @@ def meeting_command(servers: Servers, state: Path, words: str) -> int:
             return await asyncio.to_thread(main, ["meeting", *words.split(), "--id", "b0a2d", "--url", it.url])
 
     return asyncio.run(act())
+
+
+def open_meeting(folder: Path, began: float) -> Path:
+    """The file that a proxy gives its export. The scripted rooms' bare streams are in the room's own document."""
+    (path := folder / "open.json").write_bytes(
+        msgspec.json.encode(MeetingFile("fir", ROOM, began, None, {}, {}, False))
+    )
+    return path
 
 
 def board(state: Path, began: float) -> list[Request]:
@@ -127,8 +136,10 @@ def test_an_export_of_a_meeting_that_is_still_open_is_not_called_whole(
 ) -> None:
     """Its gateway may be away, or may be catching up."""
     asyncio.run(store(servers, meeting("fir", began := time.time() - 80).requests))
-    asyncio.run((meetings := Meetings(tmp_path)).save(opened := meetings.open("fir", "Board", 30, None, at=began - 1)))
-    assert archive_command("export", servers, "--meeting", meetings.path_of(opened), "--out", tmp_path / "out") == 1
+    assert (
+        archive_command("export", servers, "--meeting", open_meeting(tmp_path, began - 1), "--out", tmp_path / "out")
+        == 1
+    )
     assert (
         "STILL OPEN" in capsys.readouterr().out and not json.loads((tmp_path / "out/export.json").read_text())["whole"]
     )
@@ -138,7 +149,6 @@ def test_an_export_of_an_open_meeting_has_nothing_of_the_next_one(servers: Serve
     """The meeting closes, and the next one is saved, after the export has read the meeting's file."""
     room, talkers_of = meeting("fir", began := time.time() - 80), spans.talkers_of
     asyncio.run(store(servers, room.requests))
-    asyncio.run((meetings := Meetings(tmp_path)).save(opened := meetings.open("fir", "Board", 30, None, at=began - 1)))
 
     async def after_the_next(*arguments: Any) -> object:
         room.requests, room.now = [], room.now + 5
@@ -149,7 +159,7 @@ def test_an_export_of_an_open_meeting_has_nothing_of_the_next_one(servers: Serve
         return await talkers_of(*arguments)
 
     with patch.object(spans, "talkers_of", after_the_next):
-        archive_command("export", servers, "--meeting", meetings.path_of(opened), "--out", tmp_path / "out")
+        archive_command("export", servers, "--meeting", open_meeting(tmp_path, began - 1), "--out", tmp_path / "out")
     frames = map(json.loads, (tmp_path / "out/provenance.jsonl").read_text().splitlines())
     assert {it["stream"] for it in frames} == {"1", "2"}
 
@@ -245,7 +255,7 @@ def test_an_erasure_that_has_not_left_the_disks_is_not_called_done(servers: Serv
     asyncio.run(fill_with(servers, board(tmp_path, time.time() - 80)))
     with (
         patch.object(NatsReplica, "remove", AsyncMock(return_value=False)),
-        patch.object(Eraser, "await_sweep", AsyncMock()),
+        patch.object(Custodian, "await_sweep", AsyncMock()),
     ):
         assert meeting_command(servers, tmp_path, "delete fir --yes") == 1
 
@@ -255,7 +265,7 @@ def test_a_deleted_meeting_that_a_silent_server_still_has_is_not_called_gone(
 ) -> None:
     asyncio.run(fill_with(servers, board(tmp_path, time.time() - 80)))
     servers.kill(2)
-    with patch("micmesh.proxy.eraser._SWEPT_WITHIN_S", 120):
+    with patch("micmesh.proxy.meetings.custodian._SWEPT_WITHIN_S", 120):
         assert meeting_command(servers, tmp_path, "delete fir --yes") == 1
     assert "1 of the archive's servers does not answer" in capsys.readouterr().err
 

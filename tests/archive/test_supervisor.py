@@ -24,11 +24,11 @@ from micmesh.archive.supervisor import LEFT_FREE_BYTES, RESERVE_BYTES
 from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.events import Frame
-from micmesh.proxy.meetings import Meeting
-from tests.archive.fir import MEETINGS, archive_command, catch_up, dated, door, fill_with, kept_on_disk, opened, stored
+from tests.archive.fir import MEETINGS, archive_command, catch_up, dated, door, fill_with, opened, stored
 from tests.archive.servers import TOKEN, Servers, write_all
 from tests.gateway import scripted_room
 from tests.gateway.scripted_room import ScriptedRoom, meeting
+from tests.proxy.earlier import Meeting, kept_on_disk
 
 _DISK_BYTES = LEFT_FREE_BYTES + 3 * RESERVE_BYTES + (64 << 20)
 
@@ -236,7 +236,7 @@ def test_a_server_starts_in_a_folder_whose_name_is_not_ascii(tmp_path: Path) -> 
 
 
 def test_a_server_refuses_the_folder_of_an_archive_with_another_token(servers: Servers) -> None:
-    """The gateways would join that archive's tombstones to their own."""
+    """The gateways would join that archive's orders to their own."""
     asyncio.run(fill_with(servers, scripted_room.meeting("fir").requests))
     servers.kill(1)
     folder, address = servers.folder / "1", ServerAddress("127.0.0.1", 1)

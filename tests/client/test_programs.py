@@ -20,7 +20,7 @@ from micmesh.client.live import DEFAULT_URL
 from micmesh.commands.listen import _frames
 from micmesh.common import InputError
 from micmesh.events import Event, Frame, from_message, labels, to_message
-from micmesh.gateway.api.history_limit import HistoryLimit
+from micmesh.gateway.api.door import HistoryLimit
 from micmesh.lab.runs.recorder import record
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Heartbeat

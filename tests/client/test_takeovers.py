@@ -19,7 +19,7 @@ from micmesh.client.progress import Progress
 from micmesh.commands import listen
 from micmesh.common import InputError
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Talkers
-from micmesh.proxy import archive_reader
+from micmesh.proxy.meetings import archive_reader
 from tests.gateway.scripted_room import ScriptedRoom
 from tests.gateway.test_resuming import connected, live, no_waiting, of_kind, seqs
 from tests.speech import STARTED_AT, frames_of, voice
@@ -166,7 +166,7 @@ def test_the_pages_transcript_has_a_takeovers_repeat_once(
 
     monkeypatch.setattr(spans, "talkers_of", AsyncMock(return_value=Talkers([takeover("7-b", 48)])))
     monkeypatch.setattr(transcript, "load_recogniser", lambda _: lambda it: f"{len(it)}" * (len(it) > 0))
-    job = archive_reader._Job("transcript", [], None, "aspen", Span(STARTED_AT, STARTED_AT + 10), ())
+    job = archive_reader._Job("transcript", [], None, "aspen", "m", Span(STARTED_AT, STARTED_AT + 10), ())
     asyncio.run(archive_reader._transcribe(job, saved()))
     assert 0 < sum(map(int, re.findall(r'"text":"(\d+)"', capsys.readouterr().out))) <= len(noise)
 
@@ -178,7 +178,9 @@ def test_a_clip_is_no_louder_where_a_takeover_repeats_it(capsysbinary: pytest.Ca
         for frame in (*frames_of("7-a", level), *frames_of("7-b", level, STARTED_AT + 24 * FRAME_S)):
             yield frame
 
-    job = archive_reader._Job("clip", [], None, "aspen", Span(STARTED_AT, STARTED_AT + 56 * FRAME_S), ("7-a", "7-b"))
+    job = archive_reader._Job(
+        "clip", [], None, "aspen", "m", Span(STARTED_AT, STARTED_AT + 56 * FRAME_S), ("7-a", "7-b")
+    )
     asyncio.run(archive_reader._cut_clip(job, saved()))
     assert len(set(np.frombuffer(capsysbinary.readouterr().out[44:], np.int16))) == 1
 

@@ -11,6 +11,7 @@ from tempfile import TemporaryDirectory
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from micmesh.archive.exchange import Original, Record, Request
 from micmesh.archive.history import History, IsSpared, Page, read_summary_at
@@ -29,9 +30,9 @@ from micmesh.gateway.registrar import Registrar
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.lab.emulation.keys import LabKeys
 from micmesh.lab.emulation.memory_archive import MemoryArchive, at_once
-from micmesh.orders.facts import FIRST, Erase, Fact, Why
+from micmesh.orders.facts import FIRST, LAST, Ceiling, Erase, Fact, Floor, Placement, Why, bounded
 from micmesh.orders.ledger import Ledger
-from micmesh.orders.takes import take_for, take_of
+from micmesh.orders.takes import UNLABELLED, take_for, take_of
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Muted
 from micmesh.protocol.plan import GATEWAY_ID
@@ -68,8 +69,26 @@ class _PromptNodes(Orders):
 
     def follow(self, now_s: float) -> None:
         super().follow(now_s)
+        if self._room.places_bare_streams:
+            self._place_bare_streams()
         for node in self.announcer.unmuted_nodes().keys() - self._room.deaf_nodes:
             self.announcer.receive(Heard(node, Muted(self.announcer.state.revision), now_s))
+
+    def _place_bare_streams(self) -> None:
+        """As the upgrade places streams that have no label: each frame is of the meeting in whose time it lies."""
+        for listen, start, stop in self.spans:
+            meeting = self.ledger.meeting(listen.meeting)
+            placed = bounded(listen.date if start == -math.inf else start), bounded(stop), LAST
+            own = [it for it in (*meeting.all(Floor), *meeting.all(Ceiling)) if it.term == self.term]
+            if not any(
+                it.take == UNLABELLED and it.listen == listen.label and it.stop < LAST for it in meeting.all(Placement)
+            ):
+                old = next(
+                    (it for it in meeting.all(Placement) if (it.take, it.listen) == (UNLABELLED, listen.label)), None
+                )
+                if old is None or stop < math.inf:
+                    self.ledger.add(Placement(meeting.id, UNLABELLED, listen.label, *placed, version=int(bool(old))))
+            self.ledger.add(*(replace(it, term=0) for it in own))
 
 
 class ScriptedRoom:
@@ -84,6 +103,7 @@ class ScriptedRoom:
         self.ledger = Ledger(lambda: self.steady_s())  # it outlasts a restart, as on a gateway's disk
         self.archive = MemoryArchive(Random(0), lambda: self.now)
         self.requests: list[Request] = []  # all that the archive has taken
+        self.places_bare_streams = False
         self.deaf_nodes: set[int] = set()
         self.history: list[Event] = []
         self.pages_read = 0
@@ -143,7 +163,8 @@ class ScriptedRoom:
         return self.now
 
     def on_the_wall_clock(self) -> "ScriptedRoom":
-        """As a real proxy needs it, unless a test has given it another."""
+        """As a real proxy needs it, unless a test has given it another. Bare streams then belong to meetings too."""
+        self.places_bare_streams = True
         if self.clock == self._scripts_time:
             ahead_s = self.steady_s() - time.monotonic()
             self.clock, self.steady_s = lambda: time.time(), lambda: time.monotonic() + ahead_s

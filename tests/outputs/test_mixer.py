@@ -10,8 +10,9 @@ from msgspec.structs import replace
 
 from micmesh.common import RATE_HZ, Samples
 from micmesh.events import Frame, to_audio
+from micmesh.orders.facts import Link
 from micmesh.outputs.mixer import BLOCK, LATENCY_S, Mixer, soft_clip
-from micmesh.proxy.meetings import Meeting
+from tests.proxy.earlier import Meeting, Talker, room_of
 
 SLOT_S = 0.064
 
@@ -82,15 +83,17 @@ def test_a_loud_mix_never_clips_and_a_quiet_one_is_untouched() -> None:
 
 
 def test_a_talker_keeps_their_channel_until_all_are_taken() -> None:
-    meeting, streams = Meeting("m", "aspen", "", 0, 1), list(map(str, range(100, 118)))
-    for stream in streams:
-        meeting.talker_of(stream)
-    meeting.assign_channels(streams[:2])
-    meeting.link("102", "100")
-    meeting.assign_channels(streams[2:4])
-    assert [meeting.talker_of(stream).channel for stream in streams[:4]] == [1, 2, 1, 3]
-    meeting.assign_channels(streams[2:])
-    assert [meeting.talker_of(stream).channel for stream in ("101", "102", "116", "117")] == [None, 1, 16, 2]
+    def channels(*wanted: str) -> list[int | None]:
+        return [next(it.channel for it in room.latest.listed_talkers.values() if one in it.streams) for one in wanted]
+
+    streams = list(map(str, range(100, 118)))
+    room = room_of(Meeting("m", "aspen", "", 0, 1, talkers={at: Talker([it]) for at, it in enumerate(streams, 1)}))
+    room.assign_channels(streams[:2])
+    room.ledger.add(Link("m", 102, 100))
+    room.assign_channels(streams[2:4])
+    assert channels(*streams[:4]) == [1, 2, 1, 3]
+    room.assign_channels(streams[2:])
+    assert channels("101", "102", "116", "117") == [None, 1, 16, 2]
 
 
 def test_nothing_is_played_of_the_history_that_comes_after_a_break() -> None:

@@ -30,7 +30,7 @@ def test_the_manuals_ffmpeg_command_outlasts_a_restart_of_the_proxy(tmp_path: Pa
             seconds -= bool(np.frombuffer(await sound.readexactly(_SECOND_BYTES), np.float32).std() > 0.01)
 
     async def story() -> None:
-        room, inner, outer = ScriptedRoom(now=time.time()), free_access(SECRET), free_access(SECRET)
+        room, inner, outer = ScriptedRoom(now=time.time()).on_the_wall_clock(), free_access(SECRET), free_access(SECRET)
         room.begin("1")
         url = f"{outer.url}/v1/rooms/aspen/outputs/mix.ogg?token={tokens.issue(SECRET, 'desk', 'audio', 'aspen', 600)}"
         words, ffmpeg = ["-loglevel", "error", *options, "-i", url, "-f", "f32le", "-"], None

@@ -7,18 +7,17 @@ import time
 from pathlib import Path
 from random import Random
 from typing import Any
-from unittest.mock import AsyncMock, Mock
 
 import aiohttp
 import pytest
 from yarl import URL
 
-from micmesh import vital
 from micmesh.client import Client
-from micmesh.proxy import captioning, programs
+from micmesh.orders.facts import Erase
+from micmesh.orders.takes import UNLABELLED
+from micmesh.proxy import programs
 from micmesh.proxy.caption_board import TICK_S, Caption, CaptionBoard
-from micmesh.proxy.meetings import Meeting
-from micmesh.tombstones import Tombstone
+from micmesh.proxy.meetings.hidden import Hidden, hidden_in
 from tests.gateway.scripted_room import ScriptedRoom, until_connected, venue
 from tests.gateway.test_live_api import UPGRADE
 from tests.proxy.chromium import (
@@ -31,6 +30,7 @@ from tests.proxy.chromium import (
     texts,
     until,
 )
+from tests.proxy.earlier import Meeting, Talker, room_of, view_of
 from tests.proxy.recognisers import script_captions
 
 OVERHEAD_BYTES = 4 + 22 + 2 * 66  # of a message: WebSocket, TLS, and its TCP segment and acknowledgement on Ethernet
@@ -64,13 +64,13 @@ class Reader:
 @pytest.mark.parametrize("erased", ["nothing", "before the restart", "after the restart", "after the first new line"])
 def test_a_phone_keeps_its_lines_across_a_restart_of_the_proxy_unless_one_may_have_been_erased(erased: str) -> None:
     """It drops them when it is sent another edition. The new board has none of them."""
-    meeting, old, new = Meeting("m", "aspen", "Board", 0, 1), CaptionBoard(), CaptionBoard()
+    meeting, old, new = view_of("m", "aspen", "Board", 0, 1), CaptionBoard(), CaptionBoard()
     old.tick(None)
     old.add(Caption(10, 12, "1", "before", True))
     old.tick(meeting)
     editions = {json.loads(old.snapshot())["edition"]}
     for step in ("before the restart", "after the restart", "a new line", "after the first new line"):
-        new.tombstones = [Tombstone(9, 13)] if step == erased else new.tombstones
+        new.hidden = [Hidden(-1, 9, 13)] if step == erased else new.hidden
         if step == "a new line":
             new.add(Caption(20, 22, "1", "after", True))
         if (message := json.loads(new.tick(meeting) or b"{}")).get("reset"):
@@ -83,40 +83,24 @@ def test_after_a_restart_no_phone_keeps_its_lines_until_the_archive_has_said_wha
         board.tick(meeting)
         return str(json.loads(board.snapshot())["edition"])
 
-    meeting, old, new = Meeting("m", "aspen", "Board", 0, 1), CaptionBoard(), CaptionBoard()
+    meeting, old, new = view_of("m", "aspen", "Board", 0, 1), CaptionBoard(), CaptionBoard()
     old.add(Caption(10, 12, "1", "before", True))
     missed_the_deletion = edition(old)
-    old.tombstones = [Tombstone(9, 13)]
+    old.hidden = [Hidden(-1, 9, 13)]
     obeyed_it, new.is_unsure = edition(old), True
     assert edition(new) not in (missed_the_deletion, obeyed_it)
-    new.tombstones, new.is_unsure = old.tombstones, False
+    new.hidden, new.is_unsure = old.hidden, False
     assert edition(new) == obeyed_it
 
 
 def test_a_proxy_that_captioned_before_the_archive_answered_then_has_the_edition_that_the_next_will_have() -> None:
-    meeting, board, following = Meeting("m", "aspen", "Board", 0, 1), CaptionBoard(), CaptionBoard()
+    meeting, board, following = view_of("m", "aspen", "Board", 0, 1), CaptionBoard(), CaptionBoard()
     board.is_unsure = True
     board.add(Caption(10, 12, "1", "meanwhile", True))
     board.tick(meeting)
     board.is_unsure = False
     message = json.loads(board.tick(meeting) or b"{}")
     assert message.get("edition") == json.loads(following.tick(meeting) or b"{}")["edition"] and message["lines"]
-
-
-def test_a_new_proxy_follows_deletions_though_nobody_has_read_its_captions(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(captioning, "_DELETIONS_EVERY_S", 0)
-    archive = Mock(tombstones=AsyncMock(return_value=[]))
-    rooms = captioning.Captioning(["aspen"], Mock(), Mock(), Mock(), Mock(), archive, Mock(), Mock())
-
-    async def story() -> None:
-        async with vital.alongside(rooms._follow_deletions("aspen")):
-            await asyncio.sleep(0.01)
-            archive.tombstones.return_value = [Tombstone(9, 13)]
-            for _ in range(10):
-                await asyncio.sleep(0)
-
-    asyncio.run(story())
-    assert rooms.rooms["aspen"].board.tombstones == [Tombstone(9, 13)]
 
 
 def test_a_phrase_that_is_spoken_while_the_proxy_restarts_is_captioned(
@@ -191,17 +175,17 @@ def test_a_phrase_that_a_restart_of_the_proxy_cuts_is_captioned_whole_and_no_lin
 
 
 def test_a_phone_drops_an_earlier_proxys_erased_line_though_the_new_one_has_caught_up_on_an_older_phrase() -> None:
-    meeting, board = Meeting("m", "aspen", "Board", 0, 1), CaptionBoard()
+    meeting, board = view_of("m", "aspen", "Board", 0, 1), CaptionBoard()
     board.goes_on = True
     board.add(Caption(10, 19, "2", "a long phrase that the restart cut", True))
     board.tick(meeting)
     edition = json.loads(board.snapshot())["edition"]
-    board.tombstones = [Tombstone(12, 14, "1")]
+    board.hidden = [Hidden(1, 12, 14)]
     assert json.loads(board.tick(meeting) or b"{}").get("edition", edition) != edition
 
 
 def test_eight_talkers_whose_drafts_never_settle_take_under_10_kbps_and_lose_no_line() -> None:
-    board, reader, meeting, random = CaptionBoard(), Reader(), Meeting("m", "aspen", "Babble", 0, 1), Random(0)
+    board, reader, meeting, random = CaptionBoard(), Reader(), view_of("m", "aspen", "Babble", 0, 1), Random(0)
     said, sent_bytes, ticks = [], 0, 200
     for tick in range(ticks):
         for talker in range(8):
@@ -219,38 +203,41 @@ def test_eight_talkers_whose_drafts_never_settle_take_under_10_kbps_and_lose_no_
 
 
 def test_an_erased_talker_a_deleted_span_and_an_earlier_meeting_leave_every_screen() -> None:
-    board, reader, meeting = CaptionBoard(), Reader(), Meeting("m", "aspen", "Board", 0, 1)
+    room = room_of(Meeting("m", "aspen", "Board", 0, 1, talkers={1: Talker(["1"], erased_at=7), 2: Talker(["2"])}))
+    board, reader, meeting = CaptionBoard(), Reader(), room.latest
     for start, stream, text in [(1, "1", "secret"), (2, "2", "leaked"), (4, "2", "public"), (6, "1", "sec")]:
         board.add(Caption(start, start + 2, stream, text, start < 6))
     reader.apply(board.tick(meeting) or "{}")
-    meeting.erase(meeting.talker_of("1"), 7)
+    board.hidden = hidden_in(room, meeting)
     board.add(Caption(6, 8, "1", "secret too", True))
     board.add(Caption(9, 10, "1", "later", True))
     reader.apply(board.tick(meeting) or "{}")
     assert (reader.lines, reader.drafts) == (["leaked", "public", "later"], {})
-    board.tombstones = [Tombstone(1, 3)]
+    board.hidden = [*board.hidden, Hidden(-1, 1, 3)]
     reader.apply(board.tick(meeting) or "{}")
     assert reader.lines == ["public", "later"]
     board.add(Caption(11, 12, "2", "last words", True))
-    reader.apply(board.tick(Meeting("n", "aspen", "Next", 20, 1)) or "{}")
+    reader.apply(board.tick(view_of("n", "aspen", "Next", 20, 1)) or "{}")
     assert reader.lines == []
 
 
 def test_a_meeting_that_opens_at_once_shows_none_of_the_last_ones_words() -> None:
-    board, reader, meeting = CaptionBoard(), Reader(), Meeting("n", "aspen", "Next", 20, 1)
+    board, reader, meeting = CaptionBoard(), Reader(), view_of("n", "aspen", "Next", 20, 1)
     board.add(Caption(19.4, 19.98, "1", "last words", True))
     board.add(Caption(19.93, 20.02, "2", "oh", False))
     board.add(Caption(19.97, 21, "3", "first words", True))
     reader.apply(board.tick(meeting) or "{}")
-    assert (reader.lines, reader.drafts, meeting.names) == (["first words"], {}, {"3": "Talker 1"})
+    assert (reader.lines, reader.drafts) == (["first words"], {})
 
 
 def test_a_deleted_streams_words_go_though_they_have_its_id_from_before_a_takeover() -> None:
-    board, reader, meeting = CaptionBoard(), Reader(), Meeting("m", "aspen", "Board", 0, 1)
+    room = room_of(Meeting("m", "aspen", "Board", 0, 1))
+    board, reader, meeting = CaptionBoard(), Reader(), room.latest
     board.add(Caption(10, 12, "1-a", "secret", True))
     board.add(Caption(10, 12, "2-a", "public", True))
     reader.apply(board.tick(meeting) or "{}")
-    board.tombstones = [Tombstone(0, 20, "1-b")]
+    room.ledger.add(Erase("m", UNLABELLED, ((0, 20),), "1-b"))
+    board.hidden = hidden_in(room, room.latest)
     reader.apply(board.tick(meeting) or "{}")
     assert reader.lines == ["public"]
 

@@ -15,9 +15,10 @@ import pytest
 from micmesh import vital
 from micmesh.archive.spans import Span
 from micmesh.common import InputError
-from micmesh.proxy import archive_reader, attendee_process, programs
-from micmesh.proxy.archive_reader import ArchiveReader
+from micmesh.proxy import attendee_process, programs
 from micmesh.proxy.attendee_process import AttendeeProcess
+from micmesh.proxy.meetings import archive_reader
+from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.programs import child
 from micmesh.web.access import Access
 

@@ -23,14 +23,13 @@ from micmesh.client import Client
 from micmesh.commands.cli import main
 from micmesh.common import InputError
 from micmesh.events import Frame
-from micmesh.protocol.messages import ListeningState
 from micmesh.proxy import tokens
-from micmesh.proxy.archive_reader import ArchiveReader
-from micmesh.proxy.exporting import Exporter
-from micmesh.proxy.meetings import Meeting, Talker, read_meeting
-from micmesh.tombstones import Tombstone
+from micmesh.proxy.meetings.archive_reader import ArchiveReader
+from micmesh.proxy.meetings.exporting import Exporter
+from micmesh.upgrade.format_2 import Listening
 from tests.archive.test_archivist import store
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
+from tests.proxy.earlier import Meeting, Talker, kept_on_disk
 from tests.proxy.test_access import SECRET, token
 from tests.proxy.test_meetings import until
 
@@ -41,13 +40,12 @@ def two_meetings(state: Path) -> ScriptedRoom:
     talkers = {1: Talker(["701", "703"], "Ada <Byron>"), 2: Talker(["702"], "Bob")}
     board = Meeting("b0a2d", "aspen", "Board", room.now - 1, 30, talkers=talkers)
     for stream in ("701", "702", "703", "704"):
-        board.closed_at, board.known_at, room.now = room.now, room.now, room.now + 1
+        board.closed_at, room.now = room.now, room.now + 1
         room.begin(stream)
         room.advance(48)
         room.end(stream)
     room.close()
-    (state / "meetings").mkdir(parents=True)
-    (state / "meetings/b0a2d.json").write_bytes(msgspec.json.encode(board))
+    kept_on_disk(state, board)
     return room
 
 
@@ -105,7 +103,7 @@ class Interrupted(ScriptedRoom):
 
 
 @contextmanager
-def archived_meeting(folder: Path) -> Iterator[dict[str, Any]]:
+def archived_meeting(folder: Path, change=lambda _: None, secret: str | None = None) -> Iterator[dict[str, Any]]:
     """Settings for a venue with the closed meeting b0a2d, in which Ada interrupts Bob, who comes back as talker 3."""
     room, address = Interrupted(now=time.time() - 60), ServerAddress("127.0.0.1", free_access().port)
     talkers = {1: Talker(["701"], "Ada"), 2: Talker(["702"], "Bob"), 3: Talker(["703"])}
@@ -118,8 +116,8 @@ def archived_meeting(folder: Path) -> Iterator[dict[str, Any]]:
     room.advance(48)
     room.close()
     board.closed_at = room.now
-    (folder / "state/meetings").mkdir(parents=True)
-    (folder / "state/meetings/b0a2d.json").write_bytes(msgspec.json.encode(board))
+    change(board)
+    kept_on_disk(folder / "state", board, secret=secret)
     with subprocess.Popen(server_command(address, folder / "nats"), stderr=subprocess.DEVNULL) as server:
         try:
             store(address.url, "aspen", room.requests)
@@ -153,9 +151,7 @@ def test_erasing_a_talker_takes_their_moments_from_every_stream_and_says_so_firs
 
 
 def test_erasing_a_talker_again_leaves_the_others_what_the_first_erasure_did(tmp_path: Path) -> None:
-    async def erase_up_to(after_s: float) -> Any:
-        meeting = read_meeting(file := tmp_path / "state/meetings/b0a2d.json")
-        file.write_bytes(msgspec.json.encode(msgspec.structs.replace(meeting, closed_at=meeting.opened_at + after_s)))
+    async def erase_again() -> Any:
         async with venue(ScriptedRoom(), None, **settings) as access:
             client, ada = Client(access.url), ("rooms", "aspen", "meetings", "b0a2d", "talkers", "1")
             cost = await client.request("GET", *ada, "erasure")
@@ -163,7 +159,7 @@ def test_erasing_a_talker_again_leaves_the_others_what_the_first_erasure_did(tmp
         return cost["others_s"], (await verify(Servers(settings["archive_urls"], None), "aspen", Span(0, 4e9))).gaps
 
     with archived_meeting(tmp_path) as settings:
-        (_, before), (others_s, after) = (asyncio.run(erase_up_to(after_s)) for after_s in (7, 12))
+        (_, before), (others_s, after) = (asyncio.run(erase_again()) for _ in range(2))
     lost = [sum(it.last + 1 - it.first for it in gaps if it.stream == "702") for gaps in (before, after)]
     assert others_s <= 0.2 and lost[1] - lost[0] <= 2  # the frames at the first order's own moment
     assert [(it.first, it.last > 160) for it in after if it.stream == "701"] == [(0, True)]
@@ -205,7 +201,7 @@ def test_an_export_is_withheld_if_its_sound_is_deleted_from_the_archive_while_it
 
             async def make(*_: object) -> object:
                 (packed := tmp_path / "made.zip").write_bytes(b"off the record")
-                await Servers(settings["archive_urls"], None).delete("aspen", [Tombstone(start + 2, start + 3)])
+                await Servers(settings["archive_urls"], None).delete("aspen", start + 2, start + 3)
                 return packed if wanted == "export" else packed.read_bytes()
 
             monkeypatch.setattr(Exporter, "_make", make)
@@ -251,15 +247,22 @@ def test_what_was_saved_after_a_mute_is_not_exported_or_played_while_no_gateway_
 
     async def story(settings: dict[str, Any], muted_at: float) -> None:
         async with proxy({"aspen": free_access().url}, access := free_access(), **settings):
-            await Client(access.url).download(packed, "rooms", "aspen", "meetings", "b0a2d", "export")
+            client, board = Client(access.url), ("rooms", "aspen", "meetings", "b0a2d")
+            with pytest.raises(InputError, match="after a mute"):
+                await client.download(packed, *board, "export")
             clip = f"{access.url}/v1/rooms/aspen/meetings/b0a2d/talkers/3/audio?start={muted_at}&stop={muted_at + 2}"
             async with aiohttp.request("GET", clip) as answer:
                 assert answer.status == 409
+            doubts = list((await client.request("GET", *board))["doubts"])
+            await client.request("POST", *board, "settle", body={"erase": True, "doubts": doubts})
+            await client.download(packed, *board, "export")
 
-    with archived_meeting(tmp_path) as settings:
-        board, packed = read_meeting(path := tmp_path / "state/meetings/b0a2d.json"), BytesIO()
-        board.listening = ListeningState(5, "", board.opened_at, muted_at := board.opened_at + 8)
-        path.write_bytes(msgspec.json.encode(board))
-        asyncio.run(story(settings, muted_at))
+    def mute(board: Meeting) -> None:
+        board.listening = Listening(board.opened_at + 8)
+        muted.append(board.listening.stop)
+
+    muted, packed = [], BytesIO()
+    with archived_meeting(tmp_path, mute) as settings:
+        asyncio.run(story(settings, *muted))
     streams = {Path(name).stem for name in ZipFile(packed).namelist()}
     assert "702" in streams and "703" not in streams

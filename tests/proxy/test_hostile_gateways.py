@@ -1,8 +1,10 @@
 """Whoever runs one room's gateway cannot harm the proxy, the staff's browsers or another room."""
 
 import asyncio
+import cProfile
 import gzip
 import json
+import shutil
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing, suppress
@@ -10,20 +12,20 @@ from pathlib import Path
 from unittest.mock import patch
 
 import aiohttp
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from micmesh.archive.export import export
-from micmesh.archive.register import Entry
-from micmesh.archive.replica import Stop
 from micmesh.archive.spans import Span
 from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.events import Frame, Saved, Talkers, digest
+from micmesh.orders.exchange import Reply
+from micmesh.orders.facts import Clock, Link, Note, Voice
+from micmesh.orders.ledger import MOST_VOICES, Document
 from micmesh.proxy.gateways import Gateways
-from micmesh.proxy.meetings import Meeting, Meetings, Talker
-from micmesh.proxy.stream_intake import StreamIntake
-from micmesh.web.status import ListeningReport
+from micmesh.proxy.meetings.view import TITLE
 from tests.gateway.scripted_room import ScriptedRoom, free_access, meeting, proxy, venue
 from tests.proxy.recognisers import script_captions
 from tests.proxy.virtual_venue import ROOM, VirtualVenue
@@ -54,15 +56,8 @@ async def gateway(answer: Callable[[bytes], bytes]) -> AsyncIterator[str]:
 
 
 def reporting(**lies: object) -> Callable[[bytes], bytes]:
-    report = {
-        "revision": 0,
-        "boot": 1,
-        "nodes": 0,
-        "leads": True,
-        "unmuted_nodes": {},
-        "streams": {},
-        "same_talker": [],
-    }
+    report = {"boot": 1, "label": "x", "is_stopped": False, "nodes": 0, "term": 1, "unmuted_nodes": {}}
+    report["orders"] = msgspec.to_builtins(Reply(1, 1, {}, ()))
     return lambda _: ok(json.dumps(report | {"now": time.time()} | lies).encode())
 
 
@@ -81,56 +76,54 @@ def test_a_gateway_can_neither_serve_a_page_nor_be_sent_a_browsers_next_request(
 
 
 @pytest.mark.parametrize(
-    "lie", [{"streams": {"x": False, "y": False}}, {"now": 1e308, "revision": 2**52}, {"revision": 2**60}], ids=str
+    "lie",
+    [{"live_streams": ["x", "y"]}, {"now": 1e308}, {"term": 2**70}, {"owed_from": -1e308}, {"orders": 7}],
+    ids=str,
 )
 def test_a_false_report_neither_ends_the_proxy_nor_spoils_its_folder(lie: dict[str, object], tmp_path: Path) -> None:
     async def story() -> None:
-        def answer(head: bytes) -> bytes:
-            return reporting(**{"revision": revision} | lie)(head)
-
-        revision = 0
-        async with gateway(answer) as birch:
+        async with gateway(reporting(**lie)) as birch:
             for _ in range(2):  # on leaving, `proxy` raises whatever has ended it
                 async with proxy({"birch": birch}, outer := free_access(), state=tmp_path):
-                    revision = Meetings(tmp_path / "meetings").listening("birch").revision
                     await asyncio.sleep(1.5)
                     assert (await Client(outer.url).request("GET", "meetings"))["meetings"]
 
     asyncio.run(story())
 
 
-def test_a_report_of_thousands_of_streams_is_taken_in_small_parts(tmp_path: Path) -> None:
-    """Each new stream is compared with all the others, in the loop that copies every room's frames."""
-    streams = dict.fromkeys(map(str, range(3000)), False)
+def test_the_work_for_a_gateways_thousands_of_streams_grows_no_faster_than_they_do(tmp_path: Path) -> None:
+    """It is done in the loop that copies every room's frames."""
 
-    async def story() -> int:
-        def answer(head: bytes) -> bytes:
-            return reporting(streams=streams, revision=Meetings(tmp_path / "meetings").listening("birch").revision)(
-                head
-            )
+    def calls(streams: int) -> int:
+        async def story() -> int:
+            await it.start_the_proxy()
+            meeting = await it.open()
+            voices = [Voice(meeting, str(plan), 1.0, plan + 1) for plan in range(streams)]
+            links = [Link(meeting, plan, plan + 1) for plan in range(0, streams, 2)]
+            it.room.ledger.merge(Document(meeting, (*voices, *links)))
+            with cProfile.Profile() as profile:
+                await asyncio.sleep(3)
+                assert await it.switch("mute") == 200
+            assert len(it.answer["talkers"]) == min(streams, MOST_VOICES) // 2
+            return sum(entry.callcount for entry in profile.getstats())
 
-        async with gateway(answer) as birch, proxy({"birch": birch}, outer := free_access(), state=tmp_path):
-            while not (
-                talkers := (await Client(outer.url).request("GET", "rooms", "birch", "meetings", "current"))["talkers"]
-            ):
-                await asyncio.sleep(0.05)
-            return len(talkers)
+        return (it := VirtualVenue(tmp_path / str(streams))).play(story)
 
-    assert asyncio.run(asyncio.wait_for(story(), 120)) < 1100
+    assert calls(8000) < 10 * calls(1000)
 
 
-def test_a_report_takes_no_more_work_when_a_hostile_meeting_has_gone_on_for_hours() -> None:
-    """The work is a pass over all the meeting's streams, for each stream that is looked up."""
+def test_a_gateway_cannot_change_a_title(tmp_path: Path) -> None:
+    async def story() -> None:
+        await it.start_the_proxy()
+        meeting = await it.open()
+        it.room.learn(Note(meeting, TITLE, 99, b"=A lie"))
+        await asyncio.sleep(5)
+        await it.stop_the_proxy()
+        shutil.rmtree(it.folder)
+        await it.start_the_proxy()
+        assert it.view(meeting).title == "Board"
 
-    def streams_passed(known: int) -> int:
-        meeting = Meeting("m", "birch", "Long", 1, None, talkers={it: Talker([str(it)]) for it in range(known)})
-        links = [(str(2 * it), str(2 * it + 1)) for it in range(64)]
-        report = ListeningReport(2, 1, 1, 1, {}, dict.fromkeys(map(str, range(known, known + 64)), False), links)
-        with patch.object(Meeting, "talker_of", autospec=True, side_effect=Meeting.talker_of) as looked_up:
-            StreamIntake().take(meeting, report)
-        return known * looked_up.call_count
-
-    assert 0 < streams_passed(4096) <= streams_passed(256)
+    (it := VirtualVenue(tmp_path)).play(story)
 
 
 def test_a_gateway_cannot_speak_for_another_room() -> None:
@@ -201,7 +194,9 @@ def test_such_a_stream_in_one_rooms_archive_neither_ends_the_proxy_nor_keeps_the
         await it.speak("701")
         await it.switch_off_for(1)
         with patch("tests.gateway.scripted_room.talker", lambda _: 1):
-            await it.speak("x")
+            it.room.begin("x")
+            it.room.advance(8)
+            it.room.store()
         await it.start_the_proxy()
         assert await it.switch("close") == 200
         await it.delete(held)
@@ -211,10 +206,8 @@ def test_such_a_stream_in_one_rooms_archive_neither_ends_the_proxy_nor_keeps_the
     (it := VirtualVenue(tmp_path)).play(story)
 
 
-@pytest.mark.parametrize("where", ["report", "register"])
+@pytest.mark.parametrize("where", ["report", "archive"])
 def test_no_date_that_a_stolen_gateway_names_keeps_its_successor_from_being_muted(where: str, tmp_path: Path) -> None:
-    """A room's time never goes back, so the successor is told to go on from that date."""
-
     async def story() -> None:
         await it.start_the_proxy()
         await it.open(hours=8000)
@@ -222,12 +215,11 @@ def test_no_date_that_a_stolen_gateway_names_keeps_its_successor_from_being_mute
             it.ahead_s["gateway"] = 2**36 - 70 - it.clock("gateway")
             await asyncio.sleep(3)
         else:
-            await it.archive.register(ROOM, [Entry(1, "thief", 2**36 - 70, 2**36 - 70)], Stop())
+            it.room.archive.order(ROOM, Clock(it.orders.current.id, 2**40, 2**36 - 70, 0))
             await it.start_the_proxy()
         it.ahead_s["gateway"] = 0
         it.replace_the_gateway()
         await asyncio.sleep(3)
-        it.ahead_s["gateway"] = max(it.room.listening.not_before + 7 - it.clock("gateway"), 0)  # as its core would
         await asyncio.sleep(100)
         if it.meetings.current(ROOM):
             await it.switch("close")

@@ -6,15 +6,14 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Any
 
-import msgspec
 import pytest
 from playwright.async_api import Page, expect
 
 from micmesh.client import Client
-from micmesh.proxy.meetings import Talker, read_meeting
 from tests.cable import Cable, cable
 from tests.gateway.scripted_room import ScriptedRoom, venue
 from tests.proxy.chromium import answer, browser, enter, look_at, needs_chromium, texts, until
+from tests.proxy.earlier import Talker
 from tests.proxy.test_export import archived_meeting
 
 pytestmark = needs_chromium
@@ -96,11 +95,10 @@ def test_a_search_finds_words_in_any_order_and_without_their_accents(settings: d
 
 @pytest.mark.parametrize(("verdict", "is_erased"), [("Keep", False), ("Erase", True)])
 def test_erasing_streams_that_were_joined_by_voice_asks_first_and_is_settled_on_the_page(
-    verdict: str, is_erased: bool, settings: dict[str, Any]
+    verdict: str, is_erased: bool, tmp_path: Path
 ) -> None:
-    meeting = read_meeting(file := settings["state"] / "meetings/b0a2d.json")
-    meeting.talkers = {1: Talker(["701", "703"], "Ada", is_guessed=True), 2: Talker(["702"], "Bob")}
-    file.write_bytes(msgspec.json.encode(meeting))
+    def join(meeting) -> None:
+        meeting.talkers = {1: Talker(["701", "703"], "Ada", is_guessed=True), 2: Talker(["702"], "Bob")}
 
     async def story() -> None:
         async with board(settings) as (page, owner, _):
@@ -128,7 +126,8 @@ def test_erasing_streams_that_were_joined_by_voice_asks_first_and_is_settled_on_
             erased = {stream for it in talkers if it.get("erased_at") for stream in it["streams"]}
             assert erased == ({"701", "703"} if is_erased else {"701"})
 
-    asyncio.run(story())
+    with archived_meeting(tmp_path, join) as settings:
+        asyncio.run(story())
 
 
 def test_a_deleted_meeting_cannot_be_exported(settings: dict[str, Any]) -> None:

@@ -95,7 +95,7 @@ async def talk(room: ScriptedRoom) -> None:
 
 @asynccontextmanager
 async def site() -> AsyncIterator[Site]:
-    room, inner, outer = ScriptedRoom(now=time.time()), free_access(), free_access()
+    room, inner, outer = ScriptedRoom(now=time.time()).on_the_wall_clock(), free_access(), free_access()
     room.begin("1")
     room.begin("2")
     async with (

@@ -13,7 +13,7 @@ import uvloop
 from aiohttp import web
 
 from micmesh.events import Frame, from_message
-from micmesh.proxy.archivist_api import ArchivistApi
+from micmesh.proxy.meetings.archivist_api import ArchivistApi
 from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected
 
@@ -50,7 +50,7 @@ def test_an_erasure_takes_back_a_slow_readers_backlog_and_leaves_a_live_listener
     tmp_path: Path, has_tls: bool
 ) -> None:
     async def story() -> None:
-        room, inner, outer, trusting = ScriptedRoom(), free_access(), free_access(), None
+        room, inner, outer, trusting = ScriptedRoom().on_the_wall_clock(), free_access(), free_access(), None
         if has_tls:
             outer = replace(outer, tls_cert=(pem := self_signed(tmp_path / "venue.pem")))
             trusting = ssl.create_default_context(cafile=pem)
@@ -79,7 +79,7 @@ def test_an_erasure_takes_back_a_clip_that_is_being_downloaded(monkeypatch: pyte
         return web.Response(body=bytes(1_900_000), content_type="audio/wav")
 
     async def story() -> None:
-        room, inner, outer = ScriptedRoom(), free_access(), free_access()
+        room, inner, outer = ScriptedRoom().on_the_wall_clock(), free_access(), free_access()
         room.begin("1")
         room.advance(100)
         request = f"GET {_ROOM}/meetings/current/talkers/1/audio HTTP/1.1\r\nHost: localhost\r\n\r\n".encode()
