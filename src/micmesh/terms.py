@@ -1,10 +1,7 @@
 """What anyone can read from a gateway's term. `gateway.terms` makes them."""
 
-import numpy as np
-
 TICKS_PER_S = 1024
 TICK = 1 << 10  # the rest is random
-NO_STREAM = "*"  # an order to erase that names this is only for the nodes' own sound
 _LAST_BELIEVED = 3 * 2**51  # in the year 2174, which leaves room for later ones below 2**53
 
 
@@ -12,11 +9,6 @@ def term_of(stream: str) -> int:
     """0 if the id has none, as one that a client has made up may not."""
     term = [*stream.split("-"), ""][1]
     return int(term, 36) if term.isascii() and term.isalnum() else 0
-
-
-def every_stream_of(term: int) -> str:
-    """For an order to erase: a stream's id, with a star in place of its plan id."""
-    return f"*-{np.base_repr(term, 36).lower()}"
 
 
 def began_at(term: int) -> float:

@@ -74,7 +74,7 @@ def test_a_stop_that_nobody_asked_for_erases_nothing():
     proxy.giver.presume(proxy.meeting, closes=False)
     frames = gateway.record(4)
     proxy.meet(gateway)
-    assert gateway.kinds(frames) == {"stopped"}
+    assert gateway.kinds(frames) == {"stopped"} and spans_of(gateway) == [(1, 4.97)], "nor do the nodes"
 
 
 def test_the_sound_for_which_a_proxy_vouched_is_spared_for_as_long_as_its_page_showed_that():
@@ -108,6 +108,7 @@ def test_an_age_that_contradicts_the_floor_only_withholds():
     gateway.ledger.merge(Document(stop.meeting, tuple(proxy.meeting.facts), {stop.id: 10.0}))
     gateway.react()
     assert gateway.kinds(frames) == {"served", "held", "stopped"} and gateway.meeting.all(Withhold)
+    assert spans_of(gateway) == [(1, 20.97)]
 
 
 def test_a_successor_erases_nothing_of_its_predecessors_take():
@@ -138,7 +139,7 @@ def test_an_order_that_a_stale_proxy_gave_later_under_a_lower_rank_moves_no_span
     world.now += 30
     (stale := world.holder()).giver.open(None, None)
     stale.meet(gateway)
-    assert spans_of(gateway)[-1] == (16, math.inf)
+    assert spans_of(gateway) == [(1, 11), (16, math.inf)]
 
 
 def test_the_labs_order_covers_what_the_nodes_recorded_from_their_boot():
