@@ -167,7 +167,7 @@ paths:
               required: [title, retention_days]
               properties:
                 title: { type: string, maxLength: 200 }
-                retention_days: { type: number, minimum: 0 }
+                retention_days: { type: number, exclusiveMinimum: 0, maximum: 36500 }
                 hours: { type: number, default: 12, description: After which it closes by itself. }
       responses:
         "201": &one_meeting { description: The meeting., content: { application/json: { schema: { $ref: "#/components/schemas/Meeting" } } } }
