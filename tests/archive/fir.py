@@ -44,7 +44,7 @@ async def catch_up(servers: Servers) -> None:
         await write_all(archive, [Request(1)])
         while True:
             await asyncio.sleep(rest_s := await scrubber.step() / 10)
-            is_swept = not any(view.state.unswept for view in union.views.values())
+            is_swept = not any(union.orders.unswept(union.replicas[at], view) for at, view in union.views.items())
             if union.sure_servers(0, union.views) == 3 and is_swept and archive.writer.is_surveyed and rest_s > 0.01:
                 return
 
@@ -74,8 +74,6 @@ def archive_command(action: str, servers: Servers, *words: object) -> int:
 def door(room: ScriptedRoom, servers: Servers, state: Path) -> AbstractAsyncContextManager[Access]:
     """A proxy that keeps its meetings in `state`, in front of that room."""
     return venue(room, state=state, archive_urls=servers.urls, archive_token=TOKEN, lab_opens_at=None)
-
-
 
 
 def true_clock(ahead_s: float = 0) -> Callable[[], float]:

@@ -398,7 +398,7 @@ def test_spreading_the_archive_removes_no_copy_that_it_has_not_copied(tmp_path: 
         patch.multiple(host._Host, _archive_server=lambda *_: asyncio.sleep(9), _copy_among=copy),
         suppress(InputError, InterruptedError),
     ):
-        asyncio.run(host._Host(arguments)._spread_the_archive())
+        asyncio.run(host._Host(arguments)._spread_the_archive(""))
     assert len(list(tmp_path.rglob("micmesh-hall-segments"))) == 3
 
 

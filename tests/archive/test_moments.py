@@ -21,7 +21,7 @@ def speech(other: str, *own: str) -> Speech:
 
 def test_a_talkers_turns_go_with_a_margin_and_the_others_speech_in_them_is_counted() -> None:
     found = speech("...####.........####", "..##.....#..")
-    assert found == Speech(["1-0"], [(1.5, 4.5), (8.5, 10.5)], own_s=3, others_s=2)
+    assert found == Speech(["1-0"], [(1.5, 4.5), (8.5, 10.5)], own_s=3, others_s=2, spoken=[(1.5, 4.5), (8.5, 10.5)])
 
 
 def test_whatever_is_not_saved_yet_may_be_the_talkers_speech() -> None:

@@ -57,7 +57,7 @@ def test_the_backup_of_the_proxys_folder_remembers_the_hosts(tmp_path: Path) -> 
         return host._Host(Namespace(room="main", disk=tmp_path / name, interface="lo", hosts=hosts))
 
     (tmp_path / "old").mkdir()
-    asyncio.run(machine("old", HOSTS)._spread_the_archive())
+    asyncio.run(machine("old", HOSTS)._spread_the_archive(""))
     (tmp_path / "old" / "proxy").mkdir(exist_ok=True)
     (tmp_path / "new" / "archive-0").mkdir(parents=True)  # as a trial leaves it
     (tmp_path / "old" / "proxy").rename(tmp_path / "new" / "proxy")

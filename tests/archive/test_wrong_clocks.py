@@ -27,6 +27,7 @@ from micmesh.gateway.versions import Unsaved
 from micmesh.lab.emulation.memory_archive import MemoryServers, at_once
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.orders.facts import ROOM, Erase, Extent
+from micmesh.orders.ledger import Ledger
 from micmesh.protocol.messages import Frontier
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from tests.archive.erasures import erasure, retention
@@ -75,11 +76,14 @@ def kept_for_a_day() -> ScriptedRoom:
 
 
 def cared_for(room: ScriptedRoom, for_s: float = 0) -> Union:
-    """By a new gateway, which runs for so long."""
-    at_once((union := room.archive.open("fir")).look())
+    """By a gateway that starts, and runs for so long. Its ledger lasts, as on its disk."""
+    uptime_s = vars(room).setdefault("uptime_s", [0.0])
+    ledger = vars(room).setdefault("kept", Ledger(lambda: uptime_s[0]))
+    at_once((union := room.archive.open("fir", orders=ledger)).look())
     expiry = Expiry(union)
     for _ in range(round(for_s / 20)):
         room.now += 20
+        uptime_s[0] += 20
         at_once(union.look())
     at_once(expiry.remove())
     return union
@@ -364,7 +368,7 @@ def test_a_gateway_whose_date_is_behind_closes_its_predecessors_stream_without_m
 ) -> None:
     room = meeting("fir")
     last, now_s = next(it for it in reversed(room.history) if isinstance(it, Frame)), room.now - YEAR_S
-    writer = ArchiveWriter("fir", 2, None, {1: now_s, 2: now_s})
+    writer = ArchiveWriter("fir", 2, None, {1: now_s, 2: now_s}, room.orders.verdicts)
     writer.answered(Answer(True, None), now_s)
 
     def save(end: Unsaved, _: float) -> None:

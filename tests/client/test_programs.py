@@ -19,8 +19,7 @@ import uvloop
 from micmesh.client.live import DEFAULT_URL
 from micmesh.commands.listen import _frames
 from micmesh.common import InputError
-from micmesh.events import Event, Frame, from_message, labels, to_message
-from micmesh.gateway.api.door import HistoryLimit
+from micmesh.events import Event, Frame, Gap, Saved, from_message, labels, to_message
 from micmesh.lab.runs.recorder import record
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Heartbeat
@@ -138,8 +137,11 @@ def test_listen_stops_and_says_so_if_the_last_sound_after_a_takeover_is_older_th
     withheld = "1-2" if is_cut_short else "1"
 
     async def events(*_: object, **__: object) -> AsyncGenerator[Event, None]:
-        for event in HistoryLimit(lambda stream: room.now * (stream == withheld)).applied_to(room.history):
-            yield event
+        for event in room.history:
+            if not (isinstance(event, Frame | Saved) and event.stream == withheld):
+                yield event
+            elif isinstance(event, Frame):
+                yield Gap("aspen", withheld, event.seq, event.seq, "expired", withheld=True)
         await asyncio.Event().wait()
 
     async def story() -> None:

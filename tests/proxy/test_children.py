@@ -67,7 +67,7 @@ def test_a_reading_of_the_archive_whose_process_hangs_fails_and_so_holds_up_no_o
     monkeypatch.setattr(archive_reader, "__name__", "hangs")
     monkeypatch.setattr(programs, "_IDLE_S", 1.0)
     with pytest.raises(InputError, match="has hung"):
-        asyncio.run(asyncio.wait_for(ArchiveReader([], None, None).transcribe("aspen", Span(0, 1), []), 60))
+        asyncio.run(asyncio.wait_for(ArchiveReader([], None, None).transcribe("aspen", "m", Span(0, 1), []), 60))
 
 
 def test_a_job_that_works_is_let_be_however_long_it_takes(monkeypatch: pytest.MonkeyPatch) -> None:

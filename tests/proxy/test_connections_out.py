@@ -97,7 +97,7 @@ def test_a_name_that_nobody_answers_for_keeps_no_other_server_from_being_reached
         await asyncio.sleep(0.1)
         try:
             async with asyncio.timeout(30):
-                while not await on.put_deletion("any", b""):
+                while not await on.put_note("any", b""):
                     on.dial()
                     await asyncio.sleep(0.1)
         finally:

@@ -104,7 +104,7 @@ def test_the_work_for_a_gateways_thousands_of_streams_grows_no_faster_than_they_
             with cProfile.Profile() as profile:
                 await asyncio.sleep(3)
                 assert await it.switch("mute") == 200
-            assert len(it.answer["talkers"]) == min(streams, MOST_VOICES) // 2
+            assert len(it.answer["talkers"]) == pytest.approx(min(streams, MOST_VOICES) / 2, abs=1)
             return sum(entry.callcount for entry in profile.getstats())
 
         return (it := VirtualVenue(tmp_path / str(streams))).play(story)

@@ -172,7 +172,7 @@ def test_a_standby_is_told_that_the_room_is_served_only_while_its_leader_publish
     async def story() -> None:
         async with (pair := _Pair(0, 6)).followed():
             for heard_until, is_served in ((99.5, True), (90, False)):
-                pair.report = ListeningReport(100, 1, 1, 4, {}, {}, [], True, heard_until)
+                pair.report = ListeningReport(100, 1, "x", False, 4, {}, term=1, heard_until=heard_until)
                 await until(lambda: pair.is_served == [is_served, False])  # noqa: B023
 
     uvloop.run(story())

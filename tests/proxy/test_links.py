@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 from micmesh.client import Client
-from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
+from tests.gateway.scripted_room import free_access, live_room, proxy
 from tests.proxy.test_meetings import CURRENT, archive, opening
 
 __all__ = ["archive"]  # a stand-in for the servers
@@ -13,7 +13,7 @@ __all__ = ["archive"]  # a stand-in for the servers
 
 def test_the_proxy_learns_both_links_of_a_stream_that_were_made_while_it_was_down(tmp_path: Path) -> None:
     async def streams_of_each_talker() -> list[list[str]]:
-        room, inner = ScriptedRoom(), free_access()
+        room, inner = live_room(), free_access()
         async with room.serving(inner):
             async with proxy({"aspen": inner.url}, outer := free_access(), state=tmp_path, lab_opens_at=None):
                 await opening(Client(outer.url))

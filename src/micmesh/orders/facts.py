@@ -72,6 +72,7 @@ class Listen(_Order, frozen=True, tag=1):
     retention_s: Seconds | None  # of the meeting, from its close; None keeps it for ever
     for_s: Seconds | None  # what was left of the meeting's hours
     seal: bytes = b""  # shows a proxy that a proxy gave it
+    rivals: Count | None = None  # how many of `Ledger.rivals_below` its giver knew
 
 
 class Stop(_Order, frozen=True, tag=2):

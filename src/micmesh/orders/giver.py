@@ -7,7 +7,7 @@ from functools import partial
 from typing import TypeVar
 
 from micmesh.orders.doubts import kept_sound
-from micmesh.orders.facts import LAST, Clock, Delete, Floor, Forget, Listen, Order, Placement, Stop, Why, bounded
+from micmesh.orders.facts import LAST, ROOM, Clock, Delete, Floor, Forget, Listen, Order, Placement, Stop, Why, bounded
 from micmesh.orders.ledger import DRIFT, Ledger
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.takes import new_label
@@ -18,6 +18,7 @@ T = TypeVar("T", bound=Order)
 _WORTH_S = 0.02  # by which a floor must rise to be written again
 _IN_A_TURN = 32  # meetings
 _WISHES = 8
+_CONTEST_S = 3.0
 _REVIEWED = 4  # the last meetings, in which a person's order may have missed something
 
 
@@ -35,6 +36,8 @@ class Giver:
         self._unreconciled: set[str] = set()  # meetings
         self._given: dict[str, list[Order]] = {}  # by each document whose clocks may need their floors
         self._wishes: dict[Listen | Stop, set[str]] = {}  # a person's last orders, each with the ids then known
+        self._contest = "", 0.0  # the id of the last order that was contested, and since when
+        self._in_effect = ROOM  # the latest meeting, when it was last in step with a gateway
         self._ageing: dict[str, None] = {}  # in turn: the meetings that time alone can change
 
     def open(
@@ -51,6 +54,11 @@ class Giver:
         """For a person."""
         self._wish(stop := self._give(Stop(*self._head(meeting.id, date), closes)), self._known())
         return stop
+
+    def stop_whatever_listens(self) -> None:
+        """For a person, while no meeting is known to be open and no gateway can say that none is."""
+        latest = self._ledger.latest
+        self.stop(self._ledger.meeting(latest.meeting if latest else secrets.token_hex(4)), closes=False)
 
     def presume(self, meeting: Meeting, *, closes: bool, date: float | None = None) -> Stop:
         return self._give(Stop(*self._head(meeting.id, date), closes, is_presumed=True))
@@ -107,11 +115,15 @@ class Giver:
                 given += self._due(meeting) if deletes or meeting.state != "closed" else ()
         return given
 
-    def reconcile(self) -> None:
+    def reconcile(self, *, with_a_gateway: bool = True) -> None:
         """Call it when the ledger is in step with another holder's, which may have had orders that this one lacked."""
         ledger = self._ledger
         for wish, known in [*self._wishes.items()]:
             self._review(wish, known)
+        if not self._settle_a_contest():
+            return
+        if with_a_gateway and ledger.latest and not ledger.is_contested:
+            self._in_effect = ledger.latest.meeting
         self._unreconciled.update(ledger.changed_since(self._reconciled_at_version))
         self._reconciled_at_version = ledger.version
         for meeting in map(ledger.meeting, sorted(self._unreconciled)):
@@ -120,6 +132,34 @@ class Giver:
                 self.presume(meeting, closes=True)
             if meeting.state == "closed":
                 self._unreconciled.discard(meeting.id)
+
+    def _settle_a_contest(self) -> bool:
+        """Returns whether there is none, or every proxy has had its time to settle it.
+
+        The latest order stands if its giver can show that it is the younger. Otherwise the room goes on as it was.
+        """
+        ledger, latest = self._ledger, self._ledger.latest
+        if latest is None or not ledger.is_contested:
+            return True
+        if self._contest[0] != latest.id:
+            self._contest = latest.id, ledger.steady_s()
+        own, waited_s = ledger.meeting(latest.meeting), ledger.steady_s() - self._contest[1]
+        rival = ledger.meeting(next(it.meeting for it in reversed(ledger.ranked) if it.meeting != own.id))
+        is_younger = all(ledger.has_passed(ledger.age_s(latest) * (1 + DRIFT), it) for it in rival.orders)
+        if self.has_given(latest) and is_younger:
+            self._go_on(own)
+        elif waited_s > _CONTEST_S:
+            if own.state == "open" and own.id != self._in_effect:
+                self.presume(own, closes=False)
+            self._go_on(ledger.meeting(self._in_effect))
+        return not ledger.is_contested or waited_s > 3 * _CONTEST_S
+
+    def _go_on(self, meeting: Meeting) -> None:
+        """Makes it the room's latest, unless it is closed."""
+        if meeting.state != "closed":
+            self.unmute(meeting)
+        if meeting.state == "muted":
+            self.presume(self._ledger.meeting(meeting.id), closes=False)
 
     def _due(self, meeting: Meeting) -> list[Stop | Delete]:
         age_s = self._ledger.age_s
@@ -149,9 +189,12 @@ class Giver:
         ledger, own = self._ledger, self._ledger.meeting(wish.meeting)
         orders = {it for id in (own.id, *self._last_meetings(_REVIEWED)) for it in ledger.meeting(id).orders}
         missed = [it for it in orders if isinstance(it, Listen | Stop) and not (self.has_given(it) or it.id in known)]
+        missed = [it for it in missed if not (isinstance(it, Listen) and it.meeting == own.id)]
         older = {it for it in missed if ledger.has_passed(ledger.age_s(wish) * (1 + DRIFT), it)}
         if isinstance(wish, Stop):
             self._stop_the_others(wish, older)
+        elif ledger.is_contested and ledger.latest == wish:
+            pass
         elif any((it.listen, it.stop) == (wish.label, LAST) for it in own.all(Placement)) or own.state == "closed":
             del self._wishes[wish]
         elif missed and older == {*missed} and ledger.live != wish:
@@ -187,7 +230,10 @@ class Giver:
         rank = self._ledger.latest.rank + 1 if self._ledger.latest else 1
         known = self._known()
         times_s = _as_float(retention_s), _as_float(for_s)
-        listen = self._give(self._sealed(Listen(*self._head(id, date), label or new_label(), rank, *times_s)))
+        listen = Listen(
+            *self._head(id, date), label or new_label(), rank, *times_s, b"", self._ledger.rivals_below(rank, id)
+        )
+        listen = self._give(self._sealed(listen))
         self._wish(listen, known | self._known())
         return listen
 

@@ -8,7 +8,7 @@ import math
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Mapping
-from itertools import islice
+from itertools import islice, takewhile
 from typing import TypeVar
 
 from msgspec import Struct
@@ -37,6 +37,7 @@ F = TypeVar("F", bound=OfATake)
 
 DRIFT = 100e-6  # of one steady clock against another, at most
 _FREE_RANKS = 2**20
+_NEAR_RANKS = 64
 _IN_STEP_S = 0.2  # two clocks of one family agree so well
 MOST_VOICES = 6000  # and links, of one meeting, so that its document fits one message
 _LEAP_S = 5.0
@@ -96,9 +97,23 @@ class Ledger:
         return self.ranked[-1] if self.ranked else None
 
     @property
+    def is_contested(self) -> bool:
+        """The latest order to listen was given without knowing of another meeting's, so its rank proves nothing."""
+        latest = self.latest
+        return bool(
+            latest and latest.rivals is not None and latest.rivals < self.rivals_below(latest.rank, latest.meeting)
+        )
+
+    def rivals_below(self, rank: int, meeting: str) -> int:
+        """Other meetings' orders to listen, of that rank and a little less."""
+        near = takewhile(lambda it: it.rank > rank - _NEAR_RANKS, reversed(self.ranked))
+        return sum(it.meeting != meeting for it in near)
+
+    @property
     def live(self) -> Listen | None:
         """The order by which the room is to listen now."""
-        return self.latest if self.latest and self.meeting(self.latest.meeting).state == "open" else None
+        is_open = self.latest and self.meeting(self.latest.meeting).state == "open"
+        return self.latest if is_open and not self.is_contested else None
 
     @property
     def takes(self) -> list[str]:

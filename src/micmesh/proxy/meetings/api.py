@@ -94,11 +94,18 @@ class MeetingApi:
     async def switch(self, request: web.Request, action: str) -> MeetingView:
         """An order that changes the state waits for nothing, so that orders keep their sequence.
 
-        A stop is given again unless the nodes bear out that they are stopped.
+        A mute of a muted room is noted too, since an unmute may be on its way from another proxy.
         """
         room, liaison, _ = self._meetings.of(request.match_info["room"])
         is_a_change = (current := room.current) is not None and (current.state == "muted") == (action == "unmute")
-        meeting = self.find(request) if is_a_change else await self.find_afresh(request)
+        if not is_a_change:
+            await liaison.catch_up()
+        is_any = request.match_info.get("meeting", "current") == "current" and action != "unmute"
+        if is_any and room.current is None and liaison.is_cut_off:
+            room.giver.stop_whatever_listens()
+            problem = f"no meeting is known to be open in room {room.name!r}, but its gateway does not answer"
+            raise RefusalError(503, f"{problem}; if the room listens, it will be muted as soon as that does")
+        meeting = self.find(request)
         is_overtaken = not is_a_change and any(
             map(room.giver.has_given, meeting.facts.enders(meeting.facts.listens[-1]))
         )
@@ -108,7 +115,7 @@ class MeetingApi:
             if (meeting.state == "muted" and not is_overtaken) or not room.seals.is_genuine(meeting.facts.listens[-1]):
                 liaison.require_room_to_listen()
                 room.giver.unmute(meeting.facts)
-        elif meeting.state == "open" or (meeting.state == "muted" and (action == "close" or not liaison.report)):
+        elif meeting.state != "closed":
             room.giver.stop(meeting.facts, closes=action == "close", date=max(room.dates))
         return await self._apply(meeting)
 

@@ -180,7 +180,7 @@ class Custodian:
         """With all that it knows."""
         room, ledger = self.room, self.room.ledger
         if self._liaison.report is None and self._liaison.is_tried:
-            room.giver.reconcile()
+            room.giver.reconcile(with_a_gateway=False)
             self._liaison.close_if_overdue()
         for extent in ledger.meeting(ROOM).all(Extent):
             label = label_of(extent.take)

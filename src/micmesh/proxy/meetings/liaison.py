@@ -62,6 +62,10 @@ class Liaison:
         return all(it.is_tried for it in self._each)
 
     @property
+    def is_cut_off(self) -> bool:
+        return bool(self._each) and self.report is None
+
+    @property
     def report(self) -> ListeningReport | None:
         """The leader's, or a standby's in place of a silent leader. None if neither answers."""
         in_turn = sorted(self._each, key=lambda it: it is not self._leader)

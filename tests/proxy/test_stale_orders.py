@@ -8,13 +8,8 @@ import pytest
 from tests.proxy.two_proxies import SecondProxy, listens
 from tests.proxy.virtual_venue import VirtualVenue
 
-
-def found(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 # Both openings have one rank, so their labels decide which is the latest.
-LABELS = ["l0", pytest.param("lz", marks=found("the older opening outranks the later, and is obeyed when it arrives"))]
+LABELS = ["l0", "lz"]
 
 
 @pytest.fixture
@@ -30,7 +25,6 @@ async def ever_listens(venue, seconds):
     return heard
 
 
-@found("a mute of a muted room leaves no fact, so it cannot end an older unmute")
 def test_a_mute_stands_against_an_earlier_unmute_that_was_held_up(venue):
     async def story():
         await venue.start_the_proxy()
@@ -94,7 +88,6 @@ def test_a_meeting_goes_on_when_an_earlier_opening_turns_up(venue, label):
     assert venue.play(story) == ("open", True)
 
 
-@found("it answers 404 from a ledger that it knows to be out of date, and notes no stop")
 @pytest.mark.parametrize("order", ["mute", "close"])
 def test_a_cut_off_proxy_does_not_say_that_a_listening_room_has_no_meeting(venue, order):
     async def story():
