@@ -1,11 +1,11 @@
 """An order that a cut-off proxy could not deliver must not undo what staff have ordered since, at another."""
 
 import asyncio
-from unittest.mock import patch
+import shutil
 
 import pytest
 
-from tests.proxy.two_proxies import SecondProxy, listens
+from tests.proxy.two_proxies import SecondProxy, labelled, listens
 from tests.proxy.virtual_venue import VirtualVenue
 
 
@@ -58,10 +58,10 @@ def test_a_close_stands_against_an_earlier_opening_that_was_held_up(venue, resta
         await venue.start_the_proxy()
         async with SecondProxy(venue) as second:
             second.cut_off()
-            with patch("micmesh.orders.giver.new_label", lambda: label):
+            with labelled(label):
                 await second.open()
             await asyncio.sleep(10)
-            with patch("micmesh.orders.giver.new_label", lambda: "lm"):
+            with labelled("lm"):
                 await venue.hold("1")
             await asyncio.sleep(600)
             if restarts:
@@ -80,10 +80,10 @@ def test_a_meeting_goes_on_when_an_earlier_opening_turns_up(venue, label):
         await venue.start_the_proxy()
         async with SecondProxy(venue) as second:
             second.cut_off()
-            with patch("micmesh.orders.giver.new_label", lambda: label):
+            with labelled(label):
                 await second.open()
             await asyncio.sleep(10)
-            with patch("micmesh.orders.giver.new_label", lambda: "lm"):
+            with labelled("lm"):
                 meeting = await venue.open()
             await venue.speak("1")
             await asyncio.sleep(600)
@@ -132,3 +132,67 @@ def test_a_mute_at_a_proxy_that_knows_only_the_last_meeting(venue, old):
             return status, listens(venue), venue.served
 
     assert venue.play(story) == (503, False, set())
+
+
+@found("the gateway gives all that no proxy vouched for to the stale order's meeting")
+@pytest.mark.parametrize("order", ["open", "unmute"])
+def test_deleting_a_stale_orders_meeting_spares_the_one_that_was_held(venue, order):
+    """The first proxy loses the gateway in mid-meeting, and has it again when the meeting has been closed."""
+
+    async def story():
+        await venue.start_the_proxy()
+        async with SecondProxy(venue) as second:
+            if order == "unmute":
+                await venue.open()
+                await venue.switch("mute")
+                await asyncio.sleep(5)
+            second.cut_off()
+            with labelled("lz"):
+                await (second.open() if order == "open" else second.switch("unmute"))
+            stale = second.orders.latest.id
+            await asyncio.sleep(10)
+            await venue.switch("close")
+            with labelled("lm"):
+                await venue.open()
+            await venue.speak("1")
+            venue.gateway_answers = False
+            await asyncio.sleep(30)
+            await venue.speak("2")
+            await venue.switch("close")
+            venue.gateway_answers = True
+            await asyncio.sleep(30)
+            second.reconnect()
+            await asyncio.sleep(20)
+            await venue.switch("close")
+            await venue.delete(stale)
+            await asyncio.sleep(20)
+            return venue.whole
+
+    assert venue.play(story) == {"1", "2"}
+
+
+@found("it has a lower rank than the archive's old meetings, so it is closed as superseded")
+@pytest.mark.parametrize("folder", ["lost", "restored"])
+def test_a_meeting_of_a_replaced_machine_goes_on_when_the_archive_is_back(venue, folder):
+    async def story():
+        await venue.start_the_proxy()
+        await venue.hold("1")
+        backup = venue.back_up()
+        await venue.hold("2")
+        await venue.hold("3")
+        await venue.stop_the_proxy()
+        venue.room.archive_is_up = False
+        await venue.switch_off_for(50_000)
+        shutil.rmtree(venue.folder)
+        if folder == "restored":
+            shutil.copytree(backup, venue.folder)
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("4")
+        await asyncio.sleep(60)
+        venue.room.archive_is_up = True
+        venue.room.store()
+        await asyncio.sleep(30)
+        return venue.view(meeting).state, listens(venue), venue.withheld
+
+    assert venue.play(story) == ("open", True, set())

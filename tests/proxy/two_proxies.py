@@ -1,5 +1,7 @@
 """A second proxy for a virtual venue, with a folder and cables of its own."""
 
+from unittest.mock import patch
+
 from micmesh.common import InputError
 from micmesh.lab.emulation.memory_archive import MemoryServers
 from tests.proxy.virtual_venue import VirtualVenue
@@ -51,3 +53,8 @@ def listens(venue):
     """Whether the gateway tells its nodes to."""
     announcer = venue.room.listening
     return announcer.state.stop is None and announcer._may_order(venue.room.clock())
+
+
+def labelled(label):
+    """Of two orders to listen that have one rank, the greater label is the latest."""
+    return patch("micmesh.orders.giver.new_label", lambda: label)

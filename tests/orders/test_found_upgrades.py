@@ -1,0 +1,58 @@
+"""`micmesh upgrade` of the stored venue, when the proxy's folder is not the one that 0.3.1 last wrote."""
+
+import json
+import shutil
+import tarfile
+
+import pytest
+
+from micmesh.proxy.meetings.rooms import Rooms
+from tests.stored.test_stored import STORED
+from tests.stored.venue import ASPEN, Venue
+
+MEETINGS = json.loads((STORED / "manifest.json").read_text("utf-8"))["meetings"]
+
+
+def found(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.fixture
+def venue(tmp_path):
+    with tarfile.open(STORED / "venue.tar.xz") as packed:
+        packed.extractall(folder := tmp_path / "venue")
+    with Venue(folder, tmp_path / "logs") as venue:
+        venue.start_the_archive()
+        yield venue
+
+
+def upgrade(venue, state):
+    return venue.command("upgrade", "--state", state, "--archive", venue.archive).returncode
+
+
+def room_of(venue):
+    return Rooms(venue.folder / "proxy", [ASPEN], venue._environment["MICMESH_TOKEN"])[ASPEN]
+
+
+@found("the register does not say that a meeting is muted, and the upgrade reads no other stop")
+@pytest.mark.parametrize("folder", ["lost", "from before the mute"])
+def test_a_muted_room_stays_muted(venue, folder):
+    state = venue.folder / "proxy"
+    if folder == "lost":
+        shutil.rmtree(state)
+        state.mkdir()
+    else:
+        stored = json.loads((file := state / "meetings" / f"{MEETINGS['open']['id']}.json").read_text("utf-8"))
+        stored["listening"] |= {"stop": None, "revision": stored["listening"]["revision"] - 1}
+        file.write_text(json.dumps(stored), "utf-8")
+    if upgrade(venue, state):
+        pytest.fail("the upgrade was refused")
+    assert room_of(venue).ledger.live is None
+
+
+@found("the second run finds the note that the room is whole, and removes the meetings' files unread")
+def test_a_first_run_with_the_wrong_folder_loses_no_title(venue):
+    upgrade(venue, venue.folder)
+    if upgrade(venue, venue.folder / "proxy"):
+        pytest.fail("the upgrade was refused")
+    assert {it.title for it in room_of(venue)} >= {it["title"] for it in MEETINGS.values()}
