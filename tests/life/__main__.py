@@ -14,19 +14,22 @@ import sys
 import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
 from functools import partial
 
 import micmesh.commands  # noqa: F401  # before numpy, which would spin a BLAS thread on every core
+from tests.life.safeguards import REMOVALS
 from tests.life.story import Outcome, play
 
 _HANGS_AFTER_S = 180, 900
 
 
-def _outcome(seed: int, is_real: bool, is_redundant: bool) -> Outcome:
+def _outcome(seed: int, is_real: bool, is_redundant: bool, without: str | None) -> Outcome:
     signal.signal(signal.SIGALRM, signal.default_int_handler)
     signal.alarm(_HANGS_AFTER_S[is_real])
     try:
-        return play(seed, is_real=is_real, is_redundant=is_redundant)
+        with REMOVALS[without].applied() if without else nullcontext():
+            return play(seed, is_real=is_real, is_redundant=is_redundant)
     except (Exception, KeyboardInterrupt):
         return Outcome(seed, breach=f"crashed\n{traceback.format_exc()}")
     finally:
@@ -41,12 +44,16 @@ def main() -> int:
     # was not recorded. Turn it on after a change to the archive. See journal/life.md.
     parser.add_argument("--real", action="store_true")
     parser.add_argument("--redundant", action="store_true")
+    parser.add_argument("--without", choices=REMOVALS, metavar="RULE", help="of safeguards.py")
     arguments, totals = parser.parse_args(), Counter[str]()
     seeds = range(arguments.first, arguments.stop or arguments.first + 1)
     gc.freeze()
     gc.set_threshold(20_000)
     with ProcessPoolExecutor(min(len(os.sched_getaffinity(0)), len(seeds))) as pool:
-        for outcome in pool.map(partial(_outcome, is_real=arguments.real, is_redundant=arguments.redundant), seeds):
+        for outcome in pool.map(
+            partial(_outcome, is_real=arguments.real, is_redundant=arguments.redundant, without=arguments.without),
+            seeds,
+        ):
             if len(seeds) == 1:
                 print(*outcome.told, sep="\n")
             if outcome.breach:

@@ -31,6 +31,7 @@ from tests.life.machines import HERE, ROOM, Api, end, on
 from tests.life.rivals import LedgerOfRivals
 from tests.life.room import Room
 
+WATCHED_EVERY_S = 0.25
 _HOP_S = 0.002
 
 
@@ -99,12 +100,13 @@ class Proxy:
         return could
 
     def _note_what_it_holds(self) -> None:
-        if (
-            isinstance(ledger := self._room.ledger, LedgerOfRivals)
-            and self.is_up
-            and (it := self.meetings.current(ROOM))
-        ):
-            ledger.held_until_s[it.id] = ledger.now_s()
+        if isinstance(ledger := self._room.ledger, LedgerOfRivals) and self.is_up:
+            room = self.meetings.of(ROOM).room
+            for meeting in filter(None, map(room.view, sorted(ledger.unclosed))):
+                if meeting.state == "closed":
+                    ledger.see_closed(meeting.id, ledger.now_s() - WATCHED_EVERY_S)
+            if room.current:
+                ledger.see_held(room.current.id)
 
     async def start(self) -> None:
         async def start() -> None:

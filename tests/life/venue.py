@@ -21,10 +21,8 @@ from micmesh.devices import ledger_file
 from tests.life.disks import Connection, Key, Server
 from tests.life.ledger import TOLD_WITHIN_S, Ledger, Order
 from tests.life.machines import HERE, ROOM, SERVERS, Machines
-from tests.life.proxy import Backup, Proxy, read_archive
+from tests.life.proxy import WATCHED_EVERY_S, Backup, Proxy, read_archive
 from tests.life.room import Room
-
-_WATCH_EVERY_S = 0.25
 
 
 class Venue:
@@ -54,7 +52,7 @@ class Venue:
         """Tells the oracle when a proxy could have written to the archive, whether or not it did."""
         since_s = math.inf
         while True:
-            await asyncio.sleep(_WATCH_EVERY_S)
+            await asyncio.sleep(WATCHED_EVERY_S)
             now_s, writable = (
                 self.machines.true_s,
                 [it.is_on and not (it.is_silent or it.is_full) for it in self.servers],
