@@ -133,6 +133,6 @@ REMOVALS = {
     "an old folder switches no node on": Removal("proxy.meetings.liaison.Liaison._vouched", _vouch_at_once),
     "nodes hand their orders on": Removal("gateway.listening.ListeningAnnouncer._overhear", _always(None)),
     "a frame is stored twice": Removal("archive.union.Union.store", _store_one_copy),
-    "the disks are swept": Removal("archive.segment.Segment.redacted", lambda segment, *_: segment),
+    "the disks are swept": Removal("archive.segment.Segment.erased", lambda segment, *_: segment),
     "keepers erase": Removal("protocol.wal.WriteAheadLog.erase", _always(None)),
 }
