@@ -78,6 +78,7 @@ class Proxy:
     def __init__(self, name: str, folder: Path, room: Room, urls: list[str]) -> None:
         self.name = name
         self.backups: list[Backup] = []  # of its folder, at each change
+        self.restores = 0
         self.orders = frozenset[Order]()  # that its folder has been given, up to when the operator last left it
         self.noted_s = -math.inf  # it has had the chance to tell the archive of every order before this
         self.well_since_s = math.inf  # it has reached a gateway, and could write to the archive
@@ -134,6 +135,7 @@ class Proxy:
 
     async def restore(self, backup: Backup) -> None:
         await self.stop()
+        self.restores += 1
         shutil.rmtree(self._folder, ignore_errors=True)
         (self._folder / "orders").mkdir(parents=True)
         for path, content in backup.files.items():

@@ -5,6 +5,7 @@ import asyncio
 import io
 import math
 import time
+import zlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, redirect_stderr, redirect_stdout
 from functools import partial
@@ -44,6 +45,7 @@ class Venue:
             patch.object(RoomArchive.__init__, "__defaults__", (None, lambda: time.time(), None)),
             patch("micmesh.devices.ledger_file.in_a_thread", self._write),
             patch("micmesh.devices.ledger_file._SCHEMA", ledger_file._SCHEMA.replace("EXTRA", "OFF")),
+            patch("micmesh.proxy.meetings.room_file._stamp", self._stamp),
             patch("secrets.token_hex", lambda size: self._random.randbytes(size).hex()),
         ):
             yield
@@ -89,6 +91,11 @@ class Venue:
 
     async def read_archive(self) -> set[Key]:
         return await read_archive(self._urls, self.ledger, spans.Span(-math.inf, math.inf))
+
+    def _stamp(self, path: Path) -> list[bytes]:
+        """In place of its inode and its time of change, which no seed decides."""
+        restores = next(it.restores for it in self.proxies if it.name in path.parts)
+        return [b"%d" % restores, b"%d" % zlib.crc32(path.read_bytes())]
 
     async def _write(self, work: Callable[[], None]) -> None:
         work()
