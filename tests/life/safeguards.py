@@ -45,7 +45,7 @@ def _closes_age_by_the_date(ledger: Ledger, fact: Fact, age_s: Any = Ledger.age_
 
 
 def _clocks_age_by_the_date(ledger: Ledger, fact: Fact, age_s: Any = Ledger.age_s) -> float:
-    return time.time() - fact.at if isinstance(fact, Clock) else age_s(ledger, fact)
+    return max(time.time() - fact.at, 0) if isinstance(fact, Clock) else age_s(ledger, fact)
 
 
 def _cut_at_the_floor(recorder: Recorder, order: Any, now: float, ceiling: Any = Recorder._ceiling) -> float:
@@ -72,7 +72,7 @@ def _unless(kind: str) -> Callable[..., Cover]:
     return withheld
 
 
-def _only_if_gone(union: Union, *frame: Any) -> Verdict | None:
+def _only_if_gone(union: Union, *frame: Any, **_: Any) -> Verdict | None:
     return verdict if (verdict := union.verdicts.of(*frame[:2])) and verdict.is_gone else None
 
 

@@ -76,9 +76,13 @@ class Script(Story):
         await self.wait(0)
         return status
 
-    async def say(self, *people: str) -> set[Key]:
-        """For 2 s. Returns the frames that were made of it."""
-        sounds, voice = self.venue.ledger.sounds, functools.partial(self.operator.voice, may_be_linked=False)
+    async def say(self, *people: str, taken_for: str | None = None) -> set[Key]:
+        """For 2 s. Returns the frames that were made of it. The mesh links their streams to the one `taken_for`."""
+        sounds = self.venue.ledger.sounds
+
+        def voice(person: str, plan: int) -> str | None:
+            return self.operator.voice(person, plan, may_be_linked=False) or taken_for
+
         await asyncio.sleep(0.5)
         before = {*sounds}
         self.venue.room.talk(2, [functools.partial(voice, it) for it in people or ["Ada"]])

@@ -39,7 +39,7 @@ class Operator:
     async def begin(self) -> None:
         """Or few stories would have a retention by the time that their dates go wrong."""
         if self._uses_the_archive and self._random.random() < 0.6:
-            await self._retain((DAY_S / 2, 30 * DAY_S))
+            await self.retain((DAY_S / 2, 30 * DAY_S))
 
     def choose_a_proxy(self) -> None:
         """Staff move on when theirs is down, and now and then for no reason."""
@@ -63,7 +63,7 @@ class Operator:
     async def act(self) -> None:
         choices: list[tuple[float, Callable[[], Awaitable[None]]]] = [(1, self._talk)]
         if self._uses_the_archive and self._ledger.sounds:
-            choices += [(0.5, self._delete_streams), (0.5, self._retain)]
+            choices += [(0.5, self._delete_streams), (0.5, self.retain)]
         if self._venue.proxy.is_up:
             choices += [(8, self._open)] * all(it["state"] == "closed" for it in self.listed.values())
             choices += [choice for it in self.listed.values() for choice in self._choices_for(it)]
@@ -274,7 +274,7 @@ class Operator:
         if status == 2:
             self._ledger.lapsed.add(order)
 
-    async def _retain(self, choices_s: Sequence[float] = _KEPT_S) -> None:
+    async def retain(self, choices_s: Sequence[float] = _KEPT_S) -> None:
         """Without `--yes`, so it is refused if anything would go at once."""
         seconds = self._random.choice(choices_s)
         status, refusal = await self._command("retain", "--days", str(seconds / DAY_S))
