@@ -41,6 +41,7 @@ from tests.life.nodes import Nodes, Radio
 TICK_S = 4 * FRAME_S
 _IDLE_EXCHANGE_S = _SAVE_EVERY_S = 1.0
 _READS_FOR_S = 1.5
+_RESUMED = 4  # streams
 
 
 @dataclass
@@ -162,8 +163,10 @@ class Gateway:
                         break
 
     async def read_everything(self) -> set[Key]:
-        """What a client gets that asks for the whole history."""
-        return await self._read(Cursor.resuming({"from": "", "since": "0"}), _READS_FOR_S)
+        """What two clients get. One asks for the whole history. The other resumes, and so may need no archive."""
+        starts = ",".join(f"{it}:0" for it in list(self.recent.own_streams)[-_RESUMED:])
+        cursors = map(Cursor.resuming, [{"from": "", "since": "0"}, *[{"from": starts}] * bool(starts)])
+        return set[Key]().union(*await asyncio.gather(*(self._read(it, _READS_FOR_S) for it in cursors)))
 
     async def read_the_present(self, seconds: float) -> set[Key]:
         return await self._read(None, seconds)

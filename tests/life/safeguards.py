@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 from functools import partialmethod
+from types import SimpleNamespace
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
@@ -13,6 +14,7 @@ from micmesh.archive.segment import Segment
 from micmesh.archive.union import Union
 from micmesh.gateway.api.door import Door
 from micmesh.orders.facts import Clock, Erase, Fact, Stop
+from micmesh.orders.giver import Giver
 from micmesh.orders.ledger import Ledger
 from micmesh.orders.recorder import Recorder, Span
 from micmesh.orders.takes import label_of
@@ -90,11 +92,21 @@ def _unsearched(verdicts: Verdicts, *frame: Any, of: Any = Verdicts.of) -> Verdi
 
 def _open_door(door: Door, *more: Any, init: Any = Door.__init__) -> None:
     init(door, *more)
-    door._verdicts = Verdicts(Ledger(time.monotonic))
+    door._verdicts = SimpleNamespace(ledger=door._verdicts.ledger, of=_always(None))
 
 
 def _vouch_at_once(liaison: Any, _: object) -> str:
     return live.label if (live := liaison.room.ledger.live) else ""
+
+
+def _expire_anywhere(giver: Giver, follow: Any = Giver.follow_the_ages, **_: object) -> Any:
+    return follow(giver, deletes=True)
+
+
+class _Briefed(Recorder):
+    def step(self, now: float, true_from: float) -> None:
+        self._briefed_at = now
+        super().step(now, true_from)
 
 
 async def _store_one_copy(union: Union, segment: Segment) -> None:
@@ -116,6 +128,10 @@ REMOVALS = {
     "a stop destroys only until the next order": Removal("orders.recorder.Recorder._write_take", _erase_to_the_end),
     "a stop spares what a proxy showed as listening": Removal(
         "orders.recorder.Recorder._attended_until", _always(-math.inf)
+    ),
+    "a stop destroys only what a proxy has since spoken for": Removal("gateway.orders.Recorder", _Briefed),
+    "only a proxy that has read the archive expires a meeting": Removal(
+        "orders.giver.Giver.follow_the_ages", _expire_anywhere
     ),
     "a missed stop is erased": Removal("orders.recorder.Recorder._is_against_a_stop", _always(False)),
     "a missed opening gets its sound": Removal("orders.recorder.Recorder._write", _place_only_its_own),

@@ -76,8 +76,8 @@ class Script(Story):
         await self.wait(0)
         return status
 
-    async def say(self, *people: str, taken_for: str | None = None) -> set[Key]:
-        """For 2 s. Returns the frames that were made of it. The mesh links their streams to the one `taken_for`."""
+    async def say(self, *people: str, seconds: float = 2, taken_for: str | None = None) -> set[Key]:
+        """Returns the frames that were made of it. The mesh links their streams to the one `taken_for`."""
         sounds = self.venue.ledger.sounds
 
         def voice(person: str, plan: int) -> str | None:
@@ -85,8 +85,8 @@ class Script(Story):
 
         await asyncio.sleep(0.5)
         before = {*sounds}
-        self.venue.room.talk(2, [functools.partial(voice, it) for it in people or ["Ada"]])
-        await self.wait(3)
+        self.venue.room.talk(seconds, [functools.partial(voice, it) for it in people or ["Ada"]])
+        await self.wait(seconds + 1)
         return sounds.keys() - before
 
     async def hold(self, days: float = 3650) -> tuple[str, set[Key]]:

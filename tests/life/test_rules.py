@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tests.life.disks import Key
-from tests.life.machines import DAY_S, EVERY, YEAR_S
+from tests.life.machines import DAY_S, EVERY, HOUR_S, YEAR_S
 from tests.life.script import ARCHIVE, GATEWAYS, Script, scripted
 
 
@@ -44,14 +44,16 @@ async def test_if_that_gateway_dies_a_deletion_only_withholds_what_followed_the_
 @scripted
 async def test_a_talker_who_speaks_after_their_erasure_is_kept_though_no_gateway_placed_the_order(it: Script) -> None:
     await it.open()
-    before = await it.say()
+    talking = asyncio.create_task(it.say(seconds=10))
+    await asyncio.sleep(3)
     async with it.without(GATEWAYS, ARCHIVE):
+        erased_s = it.venue.machines.true_s
         assert await it.order("erase") == 503
-        await it.wait(3)
-        after = await it.say()
+        said, sounds = await talking, it.venue.ledger.sounds
         await it.cut_the_power(wipes=True)
     await it.wait(10)
-    assert it.is_gone(before) and it.is_whole(after)
+    assert it.is_gone({key for key in said if sounds[key].at_s < erased_s})
+    assert it.is_whole({key for key in said if sounds[key].at_s > erased_s + 1})
 
 
 @scripted
@@ -63,16 +65,18 @@ async def test_a_stream_that_only_the_mesh_took_for_an_erased_talkers_is_withhel
 
 
 @scripted
-async def test_a_gateway_that_has_just_lost_an_erasure_is_told_before_it_serves_a_client(it: Script) -> None:
+async def test_a_gateway_that_has_missed_an_erasure_is_told_before_it_serves_a_client(it: Script) -> None:
     _, said = await it.hold()
-    async with it.without(ARCHIVE):
+    it.cut(ARCHIVE)
+    async with it.without(GATEWAYS):
         assert await it.order("erase") == 503
-        await it.replace_the_gateway()
-        assert said.isdisjoint(await it.venue.proxy.read_live())
+    assert said.isdisjoint(await it.venue.proxy.read_live())
 
 
+@pytest.mark.parametrize("ahead_s", [0, DAY_S])
 @scripted
-async def test_the_archive_gives_nobody_what_is_withheld(it: Script) -> None:
+async def test_nobody_gets_what_a_dead_gateway_recorded_after_a_close(it: Script, ahead_s: float) -> None:
+    it.faults.misdate("proxy", ahead_s)
     _, _, between, _ = await _miss_a_close_and_an_opening(it, gateway_dies=True)
     assert await it.is_withheld(between)
 
@@ -88,10 +92,49 @@ async def test_a_saved_frame_outlasts_any_one_disk(it: Script, server: int) -> N
 
 
 @scripted
-async def test_a_rooms_retention_destroys_nothing_when_every_clock_leaps(it: Script) -> None:
+async def test_no_retention_destroys_anything_when_every_clock_leaps(it: Script) -> None:
     await it.operator.retain([DAY_S])
-    _, said = await it.hold()
+    _, said = await it.hold(days=30)
     it.faults.misdate(EVERY, YEAR_S)
     await it.cut_the_power()
     await it.wait(60)
     assert await it.is_withheld(said)
+
+
+@scripted
+async def test_a_gateway_that_finds_a_mute_in_the_archive_spares_what_followed_an_unmute(it: Script) -> None:
+    """The unmute has reached nobody yet."""
+    await it.open()
+    async with it.without(GATEWAYS):
+        async with it.without(ARCHIVE, of=GATEWAYS):
+            await it.order("mute")
+            muted = await it.say()
+            await it.wait(30)
+            it.cut(ARCHIVE)
+            await it.order("unmute")
+            wanted = await it.say()
+        await it.wait(10)
+    await it.wait(5)
+    assert it.is_gone(muted) and await it.is_served(wanted)
+
+
+@scripted
+async def test_a_meeting_does_not_expire_at_a_gateway_that_may_have_missed_the_next_opening(it: Script) -> None:
+    await it.open(days=10 / DAY_S, hours=30 / HOUR_S)
+    async with it.without(GATEWAYS, ARCHIVE):
+        await it.order("close")
+        await it.open()
+        later = await it.say()
+        await it.wait(50)
+    await it.wait(15)
+    assert await it.is_served(later)
+
+
+@scripted
+async def test_nodes_tell_a_new_gateway_by_which_order_they_listen(it: Script) -> None:
+    meeting = await it.open()
+    async with it.without(GATEWAYS), it.without(ARCHIVE, of=GATEWAYS):
+        await it.replace_the_gateway()
+        said = await it.say()
+    await it.wait(3)
+    assert said and await it.venue.proxy.read_export(meeting) == said
