@@ -31,6 +31,7 @@ from tests.life.machines import HERE, ROOM, Api, end, on
 from tests.life.rivals import LedgerOfRivals
 from tests.life.room import Room
 
+WATCHED_EVERY_S = 0.25
 _HOP_S = 0.002
 
 
@@ -77,6 +78,7 @@ class Proxy:
     def __init__(self, name: str, folder: Path, room: Room, urls: list[str]) -> None:
         self.name = name
         self.backups: list[Backup] = []  # of its folder, at each change
+        self.restores = 0
         self.orders = frozenset[Order]()  # that its folder has been given, up to when the operator last left it
         self.noted_s = -math.inf  # it has had the chance to tell the archive of every order before this
         self.well_since_s = math.inf  # it has reached a gateway, and could write to the archive
@@ -99,12 +101,13 @@ class Proxy:
         return could
 
     def _note_what_it_holds(self) -> None:
-        if (
-            isinstance(ledger := self._room.ledger, LedgerOfRivals)
-            and self.is_up
-            and (it := self.meetings.current(ROOM))
-        ):
-            ledger.held_until_s[it.id] = ledger.now_s()
+        if isinstance(ledger := self._room.ledger, LedgerOfRivals) and self.is_up:
+            room = self.meetings.of(ROOM).room
+            for meeting in filter(None, map(room.view, sorted(ledger.unclosed))):
+                if meeting.state == "closed":
+                    ledger.see_closed(meeting.id, ledger.now_s() - WATCHED_EVERY_S)
+            if room.current:
+                ledger.see_held(room.current.id)
 
     async def start(self) -> None:
         async def start() -> None:
@@ -132,6 +135,7 @@ class Proxy:
 
     async def restore(self, backup: Backup) -> None:
         await self.stop()
+        self.restores += 1
         shutil.rmtree(self._folder, ignore_errors=True)
         (self._folder / "orders").mkdir(parents=True)
         for path, content in backup.files.items():

@@ -5,6 +5,7 @@ import asyncio
 import io
 import math
 import time
+import zlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, redirect_stderr, redirect_stdout
 from functools import partial
@@ -21,10 +22,8 @@ from micmesh.devices import ledger_file
 from tests.life.disks import Connection, Key, Server
 from tests.life.ledger import TOLD_WITHIN_S, Ledger, Order
 from tests.life.machines import HERE, ROOM, SERVERS, Machines
-from tests.life.proxy import Backup, Proxy, read_archive
+from tests.life.proxy import WATCHED_EVERY_S, Backup, Proxy, read_archive
 from tests.life.room import Room
-
-_WATCH_EVERY_S = 0.25
 
 
 class Venue:
@@ -46,6 +45,7 @@ class Venue:
             patch.object(RoomArchive.__init__, "__defaults__", (None, lambda: time.time(), None)),
             patch("micmesh.devices.ledger_file.in_a_thread", self._write),
             patch("micmesh.devices.ledger_file._SCHEMA", ledger_file._SCHEMA.replace("EXTRA", "OFF")),
+            patch("micmesh.proxy.meetings.room_file._stamp", self._stamp),
             patch("secrets.token_hex", lambda size: self._random.randbytes(size).hex()),
         ):
             yield
@@ -54,7 +54,7 @@ class Venue:
         """Tells the oracle when a proxy could have written to the archive, whether or not it did."""
         since_s = math.inf
         while True:
-            await asyncio.sleep(_WATCH_EVERY_S)
+            await asyncio.sleep(WATCHED_EVERY_S)
             now_s, writable = (
                 self.machines.true_s,
                 [it.is_on and not (it.is_silent or it.is_full) for it in self.servers],
@@ -91,6 +91,11 @@ class Venue:
 
     async def read_archive(self) -> set[Key]:
         return await read_archive(self._urls, self.ledger, spans.Span(-math.inf, math.inf))
+
+    def _stamp(self, path: Path) -> list[bytes]:
+        """In place of its inode and its time of change, which no seed decides."""
+        restores = next(it.restores for it in self.proxies if it.name in path.parts)
+        return [b"%d" % restores, b"%d" % zlib.crc32(path.read_bytes())]
 
     async def _write(self, work: Callable[[], None]) -> None:
         work()
