@@ -351,7 +351,9 @@ def test_a_meeting_that_only_a_silent_server_has_is_not_taken_for_silence(
             with suppress(InputError):
                 await Client(access.url).request("DELETE", *MEETINGS, "b0a2d", "talkers", "2")
         await servers.restart(2)
-        bobs = [it for it in await stored(servers.urls) if isinstance(it, Frame) and it.captured_at < past.now]
+        (reader := Archivist(servers.urls, TOKEN, patience_s=30)).sight = "all"
+        kept = [it async for page in reader.pages("fir") for it in page.events]
+        bobs = [it for it in kept if isinstance(it, Frame) and it.captured_at < past.now]
         assert len(bobs) > 60, "Bob spoke alone for half of the meeting"
 
     past = ScriptedRoom("fir", began := time.time() - 3600)

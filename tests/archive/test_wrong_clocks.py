@@ -401,6 +401,7 @@ def test_time_that_one_gateway_has_counted_does_not_age_what_another_has_just_st
     room = kept_for_a_day()
     away = cared_for(room)
     room.now += 2 * DAY_S
+    room.uptime_s[0] += 2 * DAY_S
     client = room.archive.connect("fir")
     assert all(client.exchange(request)[1].stored for request in said_by_a_new_term(room.now - 20).requests)
     at_once(Expiry(away).remove())

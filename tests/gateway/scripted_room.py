@@ -159,6 +159,10 @@ class ScriptedRoom:
         if earlier:
             self.regroup()
 
+    @property
+    def has_heard_a_proxy(self) -> bool:
+        return self.recent._proxies_ahead[0] < math.inf
+
     def _scripts_time(self) -> float:
         return self.now
 

@@ -13,10 +13,6 @@ from tests.stored.venue import ASPEN, Venue
 MEETINGS = json.loads((STORED / "manifest.json").read_text("utf-8"))["meetings"]
 
 
-def found(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 @pytest.fixture
 def venue(tmp_path):
     with tarfile.open(STORED / "venue.tar.xz") as packed:
@@ -34,7 +30,6 @@ def room_of(venue):
     return Rooms(venue.folder / "proxy", [ASPEN], venue._environment["MICMESH_TOKEN"])[ASPEN]
 
 
-@found("the register does not say that a meeting is muted, and the upgrade reads no other stop")
 @pytest.mark.parametrize("folder", ["lost", "from before the mute"])
 def test_a_muted_room_stays_muted(venue, folder):
     state = venue.folder / "proxy"
@@ -50,7 +45,6 @@ def test_a_muted_room_stays_muted(venue, folder):
     assert room_of(venue).ledger.live is None
 
 
-@found("the second run finds the note that the room is whole, and removes the meetings' files unread")
 def test_a_first_run_with_the_wrong_folder_loses_no_title(venue):
     upgrade(venue, venue.folder)
     if upgrade(venue, venue.folder / "proxy"):

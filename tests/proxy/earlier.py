@@ -16,7 +16,7 @@ __all__ = ["Meeting", "Talker", "kept_on_disk", "room_of", "view_of"]
 def room_of(meeting):
     """In memory."""
     room = Room(meeting.room, Path("/nowhere/room.sqlite"), Seals(key_from(None)))
-    write_meetings(room, [_part(meeting)])
+    write_meetings(room, [_part(meeting)], stops_the_room=False)
     return room
 
 
@@ -31,5 +31,5 @@ def _part(meeting):
 def kept_on_disk(state, *meetings, secret=None):
     for name, room in Rooms(state, {it.room for it in meetings}, secret).items():
         its = [it for it in meetings if it.room == name]
-        write_meetings(room, [*map(_part, its)])
+        write_meetings(room, [*map(_part, its)], stops_the_room=False)
         room.file.save_now()

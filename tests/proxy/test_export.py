@@ -45,7 +45,7 @@ def two_meetings(state: Path) -> ScriptedRoom:
         room.advance(48)
         room.end(stream)
     room.close()
-    kept_on_disk(state, board)
+    kept_on_disk(state, board, Meeting("1a7e5", "aspen", "Later", board.closed_at, 30, closed_at=room.now))
     return room
 
 

@@ -4,18 +4,11 @@ import asyncio
 import shutil
 from unittest.mock import patch
 
-import pytest
-
 from micmesh.proxy.meetings.notes import key_from
 from tests.proxy.two_proxies import SecondProxy
 from tests.proxy.virtual_venue import DAY_S, VirtualVenue
 
 
-def found(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@found("the running proxy writes its own uptime beside the other's rows, which then seem that much older")
 def test_another_proxys_folder_that_is_copied_in_expires_nothing(tmp_path):
     venue = VirtualVenue(tmp_path)
 
@@ -34,7 +27,6 @@ def test_another_proxys_folder_that_is_copied_in_expires_nothing(tmp_path):
     assert venue.play(story) == {"1"}
 
 
-@found("only the folder's notes are sealed anew, and the former key is then overwritten")
 def test_a_new_secret_keeps_the_titles_that_the_folder_lacked(tmp_path):
     venue = VirtualVenue(tmp_path)
 

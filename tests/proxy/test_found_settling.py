@@ -2,16 +2,9 @@
 
 import asyncio
 
-import pytest
-
 from tests.proxy.virtual_venue import DAY_S, VirtualVenue
 
 
-def found(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@found("the erasure is of the doubt's whole plan id, in every take")
 def test_erasing_one_doubt_spares_another_that_was_kept(tmp_path):
     """After the unmute somebody else speaks from the same seat, so the two streams have one plan id."""
     venue = VirtualVenue(tmp_path)
@@ -38,7 +31,6 @@ def test_erasing_one_doubt_spares_another_that_was_kept(tmp_path):
     assert venue.play(story) == {"2-later"}
 
 
-@found("it is released from the expiry too, and its meeting is no longer listed")
 def test_sound_that_is_kept_after_its_meeting_has_expired_is_not_served_unlisted(tmp_path):
     venue = VirtualVenue(tmp_path)
 

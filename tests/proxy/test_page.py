@@ -122,7 +122,7 @@ def test_a_technician_can_watch_listen_name_and_strike(monkeypatch: pytest.Monke
         room, inner, outer, struck = ScriptedRoom(), free_access("sesame"), free_access("sesame"), list[object]()
         sounding = asyncio.create_task(sound(room))
         async with (
-            room.serving(inner),
+            room.on_the_wall_clock().serving(inner),
             lab(struck) as lab_url,
             proxy({"aspen": inner.url, "birch": "http://127.0.0.1:1"}, outer, lab_url=lab_url),
             browser() as page,

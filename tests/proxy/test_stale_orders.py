@@ -127,7 +127,6 @@ def test_a_mute_at_a_proxy_that_knows_only_the_last_meeting(venue, old):
     assert venue.play(story) == (503, False, set())
 
 
-@found("the gateway gives all that no proxy vouched for to the stale order's meeting")
 @pytest.mark.parametrize("order", ["open", "unmute"])
 def test_deleting_a_stale_orders_meeting_spares_the_one_that_was_held(venue, order):
     """The first proxy loses the gateway in mid-meeting, and has it again when the meeting has been closed."""
@@ -164,7 +163,6 @@ def test_deleting_a_stale_orders_meeting_spares_the_one_that_was_held(venue, ord
     assert venue.play(story) == {"1", "2"}
 
 
-@found("it has a lower rank than the archive's old meetings, so it is closed as superseded")
 @pytest.mark.parametrize("folder", ["lost", "restored"])
 def test_a_meeting_of_a_replaced_machine_goes_on_when_the_archive_is_back(venue, folder):
     async def story():

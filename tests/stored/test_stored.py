@@ -176,6 +176,8 @@ class Inspection:
                 found["is_in_doubt"] = False
             if what == "open" and time.time() > stored["opened_at"] + 365 * _DAY_S:  # its hours are over
                 found |= {"state": "muted", "closed_at": None} if found["state"] == "closed" else {}
+            if found["retention_days"] == pytest.approx(stored["retention_days"], abs=1e-11):  # it is kept in seconds
+                found["retention_days"] = stored["retention_days"]
             self._expect_equal(f"the meeting {stored['title']!r}", found, stored)
             self._check_the_export(stored, is_withheld=what == "doubt" or (what == "overdue" and self._is_overdue))
 

@@ -17,6 +17,8 @@ from micmesh.commands.connecting import archive_urls
 from micmesh.common import InputError
 from micmesh.upgrade.rooms import Upgrade
 
+_A_PROXYS = "meetings", "orders", "tokens.json", "access.jsonl", "uptime.json"
+
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("rooms", nargs="*", metavar="ROOM", help="only these (default: all)")
@@ -27,6 +29,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     if not arguments.state.is_dir():
         raise InputError(f"there is no folder {arguments.state}; give the proxy's, or an empty one if it has none")
+    held = {it.name for it in arguments.state.iterdir()} - {"lost+found"}
+    if held and held.isdisjoint(_A_PROXYS):
+        raise InputError(f"{arguments.state} is no proxy's folder; give what `micmesh door` has as --state")
     if len(urls := set(archive_urls(arguments.archive))) < REPLICAS:
         raise InputError(f"name all {REPLICAS} of the archive's servers, since each may know of a deletion")
     token, secret = (os.environ.get(it) or None for it in ("MICMESH_ARCHIVE_TOKEN", "MICMESH_TOKEN"))

@@ -15,6 +15,7 @@ from micmesh.orders.ledger import Document, Ledger
 T = TypeVar("T")
 
 _COUNT_EVERY_S = 20.0  # so much of each age is lost in a crash, unless another holder has counted it
+_UPTIME = "SELECT coalesce(max(seconds), 0) FROM uptime"
 _SCHEMA = """
     PRAGMA secure_delete = ON;
     PRAGMA synchronous = EXTRA;
@@ -37,7 +38,8 @@ class LedgerFile:
             raise InputError(f"cannot read {path} ({error}); remove it, and the other holders fill it again") from None
         ledger.unsaved = unsaved
         self._counted_at_s = ledger.steady_s()
-        self._started_at_s = self._counted_at_s - uptime_s
+        self._started_at_s, self._written_s = self._counted_at_s - uptime_s, uptime_s
+        self._is_whole = True  # the file has had every document
 
     async def save(self) -> None:
         """Returns when the disk has all that the ledger had at the call. Raises OSError."""
@@ -49,7 +51,9 @@ class LedgerFile:
 
     async def _save(self) -> None:
         async with self._writing:
-            if self._ledger.unsaved or self._ledger.steady_s() > self._counted_at_s + _COUNT_EVERY_S:
+            is_due = self._ledger.unsaved or self._ledger.steady_s() > self._counted_at_s + _COUNT_EVERY_S
+            while is_due or not self._is_whole:
+                is_due = False
                 uptime_s, documents = self._changes()
                 try:
                     await in_a_thread(lambda: self._write(uptime_s, documents))
@@ -59,13 +63,14 @@ class LedgerFile:
 
     def _changes(self) -> tuple[float, list[Document]]:
         ledger = self._ledger
-        ids, ledger.unsaved, self._counted_at_s = ledger.unsaved, set(), ledger.steady_s()
+        ids = ledger.unsaved if self._is_whole else ledger.changed
+        ledger.unsaved, self._counted_at_s, self._is_whole = set(), ledger.steady_s(), True
         return self._counted_at_s - self._started_at_s, [ledger.export(it) for it in ledger.changed if it in ids]
 
     def _load(self) -> float:
         with closing(sqlite3.connect(self._path)) as database:
             database.executescript(_SCHEMA)
-            uptime_s: float = database.execute("SELECT coalesce(max(seconds), 0) FROM uptime").fetchone()[0]
+            uptime_s: float = database.execute(_UPTIME).fetchone()[0]
             for then_s, packed in database.execute("SELECT uptime_s, packed FROM documents ORDER BY uptime_s"):
                 stored = msgspec.msgpack.decode(packed, type=Document)
                 ages = {id: age_s + max(uptime_s - then_s, 0) for id, age_s in stored.ages.items()}
@@ -79,10 +84,14 @@ class LedgerFile:
         try:
             with closing(sqlite3.connect(self._path)) as database, database:
                 database.executescript(_SCHEMA)
+                if database.execute(_UPTIME).fetchone()[0] != self._written_s:  # another's ages go by another uptime
+                    database.execute("DELETE FROM documents")
+                    self._is_whole = False
                 database.executemany("REPLACE INTO documents VALUES (?, ?, ?)", rows)
                 database.execute("REPLACE INTO uptime VALUES (0, ?)", (uptime_s,))
         except sqlite3.Error as error:
             raise OSError(f"{self._path}: {error}") from None
+        self._written_s = uptime_s
 
 
 async def in_a_thread(work: Callable[[], T]) -> T:

@@ -24,6 +24,7 @@ Count: TypeAlias = Annotated[int, Meta(ge=0, lt=2**62)]
 Seconds: TypeAlias = Annotated[float, Meta(ge=0, le=2**40)]
 Place: TypeAlias = Annotated[float, Meta(ge=-(2**40), le=2**40)]  # on one term's clock
 Spans: TypeAlias = tuple[tuple[Place, Place], ...]
+Within: TypeAlias = tuple[Name, Place, Place]  # a span of one take
 Why: TypeAlias = Literal["deleted", "expired"]
 
 FIRST, LAST = -(2.0**40), 2.0**40  # places before and after all sound
@@ -88,6 +89,7 @@ class Forget(_Order, frozen=True, tag=3):
 
     plans: tuple[Count, ...]  # the plan ids of their streams
     moment_of: Name = ""  # an earlier `Forget`, if it reaches only as far as that
+    within: Within | None = None  # if it settles a doubt
 
 
 class Delete(_Order, frozen=True, tag=4):

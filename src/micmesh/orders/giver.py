@@ -7,7 +7,21 @@ from functools import partial
 from typing import TypeVar
 
 from micmesh.orders.doubts import kept_sound
-from micmesh.orders.facts import LAST, ROOM, Clock, Delete, Floor, Forget, Listen, Order, Placement, Stop, Why, bounded
+from micmesh.orders.facts import (
+    LAST,
+    ROOM,
+    Clock,
+    Delete,
+    Floor,
+    Forget,
+    Listen,
+    Order,
+    Placement,
+    Stop,
+    Why,
+    Within,
+    bounded,
+)
 from micmesh.orders.ledger import DRIFT, Ledger
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.takes import new_label
@@ -36,6 +50,7 @@ class Giver:
         self._unreconciled: set[str] = set()  # meetings
         self._given: dict[str, list[Order]] = {}  # by each document whose clocks may need their floors
         self._wishes: dict[Listen | Stop, set[str]] = {}  # a person's last orders, each with the ids then known
+        self._to_listen: tuple[Listen, set[str]] | None = None  # the very last, if it is such
         self._contest = "", 0.0  # the id of the last order that was contested, and since when
         self._in_effect = ROOM  # the latest meeting, when it was last in step with a gateway
         self._ageing: dict[str, None] = {}  # in turn: the meetings that time alone can change
@@ -63,8 +78,10 @@ class Giver:
     def presume(self, meeting: Meeting, *, closes: bool, date: float | None = None) -> Stop:
         return self._give(Stop(*self._head(meeting.id, date), closes, is_presumed=True))
 
-    def forget(self, meeting: Meeting, plans: Iterable[int], moment_of: str = "") -> Forget:
-        return self._give(Forget(*self._head(meeting.id), tuple(sorted(plans)), moment_of))
+    def forget(
+        self, meeting: Meeting, plans: Iterable[int], moment_of: str = "", within: Within | None = None
+    ) -> Forget:
+        return self._give(Forget(*self._head(meeting.id), tuple(sorted(plans)), moment_of, within))
 
     def delete(self, meeting: Meeting, why: Why = "deleted") -> Delete:
         if not all(map(meeting.closes_of, meeting.listens)):
@@ -119,7 +136,9 @@ class Giver:
         """Call it when the ledger is in step with another holder's, which may have had orders that this one lacked."""
         ledger = self._ledger
         for wish, known in [*self._wishes.items()]:
-            self._review(wish, known)
+            self._stop_the_others(wish, self._missed_by(wish, known)[1])
+        if self._to_listen:
+            self._review(*self._to_listen)
         if not self._settle_a_contest():
             return
         if with_a_gateway and ledger.latest and not ledger.is_contested:
@@ -177,33 +196,34 @@ class Giver:
         return []
 
     def _wish(self, order: Listen | Stop, known: set[str]) -> None:
-        """Any later order ends a wish to listen. A stop stands, since the room may have been listening for another."""
-        stops = [it for it in self._wishes.items() if isinstance(it[0], Stop)]
-        self._wishes = dict([*stops[-_WISHES:], (order, known)])
+        self._wishes = dict([*[*self._wishes.items()][-_WISHES:], (order, known)])
+        self._to_listen = (order, known) if isinstance(order, Listen) else None
 
-    def _review(self, wish: Listen | Stop, known: set[str]) -> None:
-        """A person's order may have been given from an old folder, and so about the wrong meeting or under a low rank.
+    def _missed_by(self, wish: Listen | Stop, known: set[str]) -> tuple[set[Listen | Stop], set[Listen | Stop]]:
+        """An order may be given from an old folder. Returns what it did not know of, and the surely older of those."""
+        ledger = self._ledger
+        orders = {it for id in (wish.meeting, *self._last_meetings(_REVIEWED)) for it in ledger.meeting(id).orders}
+        unknown = (it for it in orders if not (self.has_given(it) or it.id in known))
+        missed = {
+            it for it in unknown if isinstance(it, Stop) or (isinstance(it, Listen) and it.meeting != wish.meeting)
+        }
+        return missed, {it for it in missed if ledger.has_passed(ledger.age_s(wish) * (1 + DRIFT), it)}
 
-        It is given again if all that it missed is surely older. An order to listen that may have been overtaken stops.
-        """
+    def _review(self, wish: Listen, known: set[str]) -> None:
+        """It is given again if all that it missed is surely older. One that may have been overtaken on its way stops."""
         ledger, own = self._ledger, self._ledger.meeting(wish.meeting)
-        orders = {it for id in (own.id, *self._last_meetings(_REVIEWED)) for it in ledger.meeting(id).orders}
-        missed = [it for it in orders if isinstance(it, Listen | Stop) and not (self.has_given(it) or it.id in known)]
-        missed = [it for it in missed if not (isinstance(it, Listen) and it.meeting == own.id)]
-        older = {it for it in missed if ledger.has_passed(ledger.age_s(wish) * (1 + DRIFT), it)}
-        if isinstance(wish, Stop):
-            self._stop_the_others(wish, older)
-        elif ledger.is_contested and ledger.latest == wish:
-            pass
-        elif any((it.listen, it.stop) == (wish.label, LAST) for it in own.all(Placement)) or own.state == "closed":
-            del self._wishes[wish]
-        elif missed and older == {*missed} and ledger.live != wish:
+        missed, older = self._missed_by(wish, known)
+        later = {it for it in missed - older if not (isinstance(it, Stop) and it.is_presumed and it.meeting != own.id)}
+        is_obeyed = any((it.listen, it.stop) == (wish.label, LAST) for it in own.all(Placement))
+        if own.state == "closed":
+            self._to_listen = None
+        elif older and not later and ledger.live != wish and not (ledger.is_contested and ledger.latest == wish):
             self.unmute(own)
-        elif older != {*missed} and ledger.live == wish:
+        elif later and ledger.live == wish and not is_obeyed:
             self.presume(own, closes=False)
         self._follow_the_clocks_of(wish, older)
 
-    def _stop_the_others(self, wish: Stop, older: set[Listen | Stop]) -> None:
+    def _stop_the_others(self, wish: Listen | Stop, older: set[Listen | Stop]) -> None:
         """If the room was then listening for another meeting, that is withheld from the same moment."""
         ledger = self._ledger
         last = next((it for it in reversed(ledger.ranked) if it in older or it.meeting == wish.meeting), None)
@@ -218,8 +238,8 @@ class Giver:
                 ledger.add(stop, *(Floor(id, stop.id, *it) for it in floors), age_s=ledger.age_s(wish))
             del self._wishes[wish]
 
-    def _follow_the_clocks_of(self, wish: Listen | Stop, older: set[Listen | Stop]) -> None:
-        for id in {it.meeting for it in older} if isinstance(wish, Listen) else ():
+    def _follow_the_clocks_of(self, wish: Listen, older: set[Listen | Stop]) -> None:
+        for id in {it.meeting for it in older}:
             if wish not in self._given.setdefault(id, []):
                 self._given[id].append(wish)
                 self._place(wish, self._ledger.meeting(id).all(Clock))

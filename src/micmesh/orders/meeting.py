@@ -12,7 +12,7 @@ from micmesh.orders.facts import Ceiling, Delete, Fact, Floor, Forget, Listen, O
 F = TypeVar("F", bound=Fact)
 
 NAME = "name/"
-BY_DATE = "date"  # as the cause of a `Release`: the meeting's dates were wrong
+BY_DATE = "date"  # as the cause of a `Release`: the meeting's dates were wrong, and count from its span's
 
 
 class Meeting:
@@ -55,6 +55,12 @@ class Meeting:
         return bool(self.all(Delete))
 
     @property
+    def is_kept_despite_its_deletion(self) -> bool:
+        """A person has said since that some of its sound is to stay."""
+        deletes = [it.id for it in self.orders if isinstance(it, Delete)]
+        return any(it.cause in deletes[-1:] for it in self.all(Release))
+
+    @property
     def state(self) -> Literal["open", "muted", "closed"]:
         if self.closes or self.is_deleted or not self.listens:
             return "closed"
@@ -79,10 +85,11 @@ class Meeting:
 
     def overdue_after(self, listen: Listen) -> float:
         """The date. If several holders have each closed it, the latest, since one's clock may be behind."""
-        if self.is_deleted or any(it.cause == BY_DATE for it in self.all(Release)):
-            return math.inf
         closes = self.closes_of(listen)
-        return max((it.date for it in closes if not any(map(it.has_seen, closes))), default=math.inf) + self.retention_s
+        if self.is_deleted or not closes:
+            return math.inf
+        kept_at = (date for it in self.all(Release) if it.cause == BY_DATE for date, _ in it.spans)
+        return max([*(it.date for it in closes if not any(map(it.has_seen, closes))), *kept_at]) + self.retention_s
 
     def moment_of(self, forget: Forget) -> Forget:
         return next((it for it in self.all(Forget) if it.id == forget.moment_of), forget)

@@ -128,8 +128,11 @@ class Recorder:
                 resumes = max(later.start if stop < math.inf else self._learnt_at[later.listen.id], start)
                 if self._attended_until(listen, resumes) > resumes:  # the two were given apart, by two proxies
                     resumes = max(min(self._attended_until(listen, resumes), self._learnt_at[later.listen.id]), resumes)
+                if is_stale := later.start < start:  # it was held up on its way, and had no part in this one's time
+                    resumes = max(resumes, self._learnt_at[later.listen.id])
+                    later = later._replace(stop=max(resumes, later.stop))
                 spans[-1] = later._replace(start=min(resumes, later.stop))
-                stop = min(stop, resumes) if self._is_a_pause(listen, spans[-1]) else resumes
+                stop = min(stop, resumes) if is_stale or self._is_a_pause(listen, spans[-1]) else resumes
                 if stop < now - self._horizon_s:
                     break
             spans.append(Span(listen, min(start, stop), stop))

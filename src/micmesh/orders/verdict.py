@@ -139,6 +139,8 @@ class Piece:
             until = min(until, floor(self.successor))
         mutes = (it for it in self.meeting.enders(self.listen) if not it.is_presumed) if self.listen else ()
         until = max(until, min(map(floor, mutes), default=until))
+        presumed = (it for it in self.meeting.enders(self.listen) if it.is_presumed) if self.listen else ()
+        until = min([until, *map(floor, presumed)])  # the room may have been listening for another since
         is_a_sliver = self.placement and until < self.placement.stop < until + SLIVER_S
         return self.placement.stop if self.placement and is_a_sliver else until
 
@@ -146,7 +148,9 @@ class Piece:
         for forget in self.meeting.all(Forget):
             if not listen.has_seen(moment := self.meeting.moment_of(forget)):
                 past = -math.inf, self._ledger.ceiling(moment, self.term)
-                yield self._withheld("searched", past, forget.id)
+                take, start, stop = forget.within or (self.take, *past)
+                if take == self.take:
+                    yield self._withheld("searched", (start, min(stop, past[1])), forget.id)
                 for suspect in (it for it in self.meeting.all(Suspect) if it.order == forget.id):
                     yield self._withheld("suspected", past, suspect.id, every_stream_of(suspect.plan))
 

@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from typing import TypeVar
 
+from micmesh.common import InputError
 from micmesh.events import plan_id_of
 from micmesh.orders.facts import (
     FIRST,
@@ -33,7 +34,7 @@ from micmesh.orders.takes import UNLABELLED
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.view import CHANNEL, CODE, CONFIRMED, DAY_S, FIRST_USE, SAVED, TITLE
 from micmesh.upgrade.format_2 import Erasure, Meeting, Tombstone
-from micmesh.upgrade.history import Part
+from micmesh.upgrade.history import UNLISTED, Part
 
 T = TypeVar("T", bound=Order)
 
@@ -41,12 +42,24 @@ _GIVER, _TERM = "upgrade", 0
 _APART_S = 1e-3
 
 
-def write_meetings(room: Room, parts: list[Part]) -> None:
+def write_meetings(room: Room, parts: list[Part], *, stops_the_room: bool = True) -> None:
+    """The folder may be a backup from before a mute or a new code, so an open meeting gets both."""
     ranks = defaultdict[str, list[tuple[int, Part]]](list)
     for rank, part in enumerate(parts, 1):
         ranks[part.meeting.id].append((rank, part))
     for its in ranks.values():
-        _Conversion(room, its[0][1].meeting).write(its)
+        _Conversion(room, its[0][1].meeting).write(its, stops_the_room)
+
+
+def write_late_meetings(room: Room, meetings: Iterable[Meeting]) -> None:
+    """For a folder that an earlier run was not given. Raises InputError if that run found no such meeting."""
+    for old in meetings:
+        if (known := room.view(old.id)) is None and not old.deleted:
+            raise InputError(
+                f"{room.name} was upgraded without its meeting {old.id}; move that file away, and run this again"
+            )
+        if known and known.title == UNLISTED:
+            _Conversion(room, old).add_to_what_the_archive_knew()
 
 
 def write_tombstones(room: Room, tombstones: Iterable[Tombstone], parts: list[Part]) -> None:
@@ -67,16 +80,25 @@ class _Conversion:
         self._room, self._ledger, self._old, self._id = room, room.ledger, old, old.id
         self._count = 0
 
-    def write(self, parts: list[tuple[int, Part]]) -> None:
+    def write(self, parts: list[tuple[int, Part]], stops_the_room: bool) -> None:
         old, label = self._old, ""
         for rank, part in parts:
             label = self._listen(rank, part)
         self._talkers()
         self._pending()
-        self._stops(parts[-1][1].stop)
+        self._stops(parts[-1][1].stop, stops_the_room)
         self._notes(label)
+        if old.closed_at is None and stops_the_room:
+            self._room.replace_code(self._id)
         if old.deleted:
             self._give(Delete(*self._head(), "expired" if old.expired else "deleted"))
+
+    def add_to_what_the_archive_knew(self) -> None:
+        self._count = max((it.number for it in self._ledger.meeting(self._id).orders), default=0)
+        self._old.code = ""
+        self._talkers()
+        self._pending()
+        self._notes(self._ledger.meeting(self._id).listens[-1].label)
 
     def _listen(self, rank: int, part: Part) -> str:
         old, label = self._old, "l" + hashlib.blake2b(f"{self._id} {rank}".encode(), digest_size=4).hexdigest()
@@ -87,13 +109,15 @@ class _Conversion:
         self._ledger.add(Placement(self._id, UNLABELLED, label, part.start, bounded(part.stop), LAST))
         return label
 
-    def _stops(self, until: float) -> None:
+    def _stops(self, until: float, stops_the_room: bool) -> None:
         """A deleted meeting's close has no floor. So its deletion destroys no more than its tombstones name."""
         old = self._old
         if old.listening.stop is not None and old.listening.stop < (old.closed_at or LAST) and not old.deleted:
             self._give(Stop(*self._head(old.listening.stop), closes=False), old.listening.stop)
         if old.closed_at is None:
             self._ledger.add(Clock(self._id, _TERM, until, FIRST))
+            if stops_the_room and (old.listening.stop is None or old.title == UNLISTED):
+                self._give(Stop(*self._head(time.time()), old.title == UNLISTED, is_presumed=True), until)
         else:
             date = old.closing.by_proxy if old.closing else old.closed_at
             self._give(Stop(*self._head(date), closes=True), None if old.deleted else old.closed_at)

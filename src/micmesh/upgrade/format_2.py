@@ -109,6 +109,11 @@ class Entry(Struct, array_like=True, frozen=True):
     is_gone: bool = False
     codes: int = 0
     erased: tuple[tuple[str, float], ...] = ()
+    deferred: tuple[tuple[float, float], ...] = ()  # pauses whose erasure had to wait
+    closing: tuple[float, float] = 0.0, 0.0
+    is_misdated: bool = False
+    has_expired: bool = False
+    missed_from: float = 0.0  # its last stop, if a gateway may have missed that
 
 
 class Rules(Struct):

@@ -2,6 +2,7 @@
 
 import hashlib
 import math
+import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from itertools import pairwise
@@ -15,7 +16,7 @@ Heard: TypeAlias = Callable[[float, float], Awaitable[dict[str, Moment]]]
 
 _EDGE_S = 1.0  # sound that reaches no further beyond a meeting is of its edge
 _LATE_S = 60.0  # keepers may yet hand over so much, after the newest frame
-_UNLISTED = "A meeting that the proxy's folder lacked"
+UNLISTED = "A meeting that the proxy's folder lacked"
 _OUTSIDE = "Sound outside every meeting"
 _SHARED = "Sound of two meetings that have the same time"
 
@@ -30,13 +31,16 @@ def with_the_register(room: str, held: Iterable[Meeting], entries: Iterable[Entr
     """The folder may be a backup. So the register adds its meetings, their closes, deletions and erasures."""
     meetings = {it.id: it for it in held}
     for entry in sorted(entries, key=lambda it: it.revision):
-        unlisted = Meeting(entry.meeting, room, _UNLISTED, entry.opened_at, entry.retention_days)
+        unlisted = Meeting(entry.meeting, room, UNLISTED, entry.opened_at, entry.retention_days)
         meeting = meetings.setdefault(entry.meeting, unlisted)
-        if entry.closed_at and (meeting.closed_at is None or meeting.title == _UNLISTED):
+        if entry.closed_at and (meeting.closed_at is None or meeting.title == UNLISTED):
             meeting.closed_at = entry.closed_at
         meeting.deleted |= entry.deleted_until >= (meeting.closed_at or math.inf)
         for stream, until in entry.erased:
             _recall(meeting, stream, until)
+        if meeting.title == UNLISTED or (entry.missed_from and meeting.listening.stop is None):
+            missed = [(entry.missed_from, entry.closed_at or time.time())] * bool(entry.missed_from)
+            meeting.watched += [Erasure(*it) for it in (*entry.deferred, *missed) if it[0] < it[1]]
     ordered = sorted(meetings.values(), key=lambda it: it.opened_at)
     for meeting, following in pairwise(ordered):
         meeting.closed_at = meeting.closed_at or following.opened_at

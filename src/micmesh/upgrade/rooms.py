@@ -32,7 +32,7 @@ from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.rooms import key_file_of, path_of
 from micmesh.proxy.token_book import ISSUED, REVOKED
 from micmesh.upgrade import format_2
-from micmesh.upgrade.conversion import write_meetings, write_tombstones
+from micmesh.upgrade.conversion import write_late_meetings, write_meetings, write_tombstones
 from micmesh.upgrade.history import parts_of, with_the_register
 
 _WHOLE = "upgraded"  # the key of that note
@@ -90,6 +90,7 @@ class Upgrade:
             if not any(it.key == _WHOLE for it in room.ledger.meeting(ROOM).all(Note)) and (is_old or meetings):
                 say(f"{name}: reading {len(meetings)} meetings, and the archive ...")
                 await self._convert(room, archive, meetings)
+            write_late_meetings(room, meetings)
             self._copy_the_tokens(room, states)
             room.file.save_now()
             for replica, view in zip(archive.replicas, views, strict=True):

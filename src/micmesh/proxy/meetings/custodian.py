@@ -149,7 +149,7 @@ class Custodian:
             await asyncio.sleep(_POLL_S)
 
     def keep_despite_the_dates(self, meeting: MeetingView) -> None:
-        self.room.ledger.add(Release(meeting.id, BY_DATE, UNLABELLED, ()))
+        self.room.ledger.add(Release(meeting.id, BY_DATE, UNLABELLED, ((date := max(self.room.dates), date),)))
 
     def _follow_the_ages(self) -> None:
         room = self.room
@@ -212,7 +212,10 @@ class Custodian:
         """A meeting is looked at when its facts change, and again while a keeper may yet hand over withheld sound."""
         ledger, again_at_s, due = self.room.ledger, -math.inf, dict[str, None]()
         while True:
-            due |= dict.fromkeys(it for it in ledger.changed_since(self._noticed_at) if ledger.meeting(it).listens)
+            changed = map(ledger.meeting, ledger.changed_since(self._noticed_at))
+            for meeting in (it for it in changed if it.listens):
+                sharing = (id for take in self.room.verdicts.takes_of(meeting) if take.id for id in take.by_meeting)
+                due |= dict.fromkeys([meeting.id, *(it for it in sharing if it != ROOM)])
             self._noticed_at = ledger.version
             if time.monotonic() > again_at_s:
                 again_at_s, due = time.monotonic() + _AGAIN_S, due | dict.fromkeys([*self._watched][:_IN_A_TURN])

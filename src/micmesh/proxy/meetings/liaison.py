@@ -160,7 +160,7 @@ class Liaison:
 
     async def _keep_telling(self, at: int) -> None:
         while True:
-            is_settled = await self._tell(at) and self._each[at] is self._leader
+            is_settled = await self._tell(at)
             await asyncio.sleep(_TELL_EVERY_S if is_settled and self.report and self.report.leads else _TELL_AGAIN_S)
 
     async def _tell_a_standby(self) -> bool:

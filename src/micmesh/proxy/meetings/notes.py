@@ -23,7 +23,7 @@ def key_from(secret: str | None) -> bytes:
 class Seals:
     def __init__(self, key: bytes, former_key: bytes | None = None) -> None:
         """It also reads what was sealed with the `former_key`, from before the venue's secret was changed."""
-        self._key = key
+        self._key, self.has_a_former_key = key, former_key is not None
         self._ciphers = [AESSIV(it) for it in (key, former_key) if it]
         self.read = lru_cache(2**16)(self._read)
 
@@ -81,9 +81,9 @@ class Notes:
             if (own := next(held, None)) and own.version <= note.version:
                 self.write(note.meeting, note.key, self._seals.read(own) or "", above=note.version)
 
-    def seal_anew(self) -> None:
-        """Under the present key."""
-        for note in [it for id in self.ledger.changed for it in self.ledger.meeting(id).all(Note)]:
+    def seal_anew(self, documents: list[str]) -> None:
+        """Under the present key, if there is a former."""
+        for note in [it for id in documents * self._seals.has_a_former_key for it in self.ledger.meeting(id).all(Note)]:
             text = self._seals.read(note)
             if text is not None and note != self._seals.note(note.meeting, note.key, note.version, text):
                 (self.write if note.version else self.keep)(note.meeting, note.key, text)

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
+from micmesh.archive.moments import AFTER_S, BEFORE_S
 from micmesh.events import plan_id_of
 from micmesh.orders import doubts
 from micmesh.orders.facts import ROOM, Delete, Erase, Forget, Link, Release, Stop, Suspect, Why, Withhold
@@ -47,6 +48,7 @@ class Room:
         ledger, is_erasing = self.ledger, False
         self.giver.place()
         self.notes.outbid_the_forged()
+        self.notes.seal_anew(ledger.changed_since(self._followed_at))
         for meeting in map(ledger.meeting, ledger.changed_since(self._followed_at)):
             ledger.add(*renumbered(meeting))
             erasing = sum(isinstance(it, Forget | Delete | Erase | Withhold | Suspect) for it in meeting.facts)
@@ -159,7 +161,8 @@ class Room:
         elif suspects and not facts.is_deleted:
             for suspect in suspects:
                 order = next(it for it in facts.all(Forget) if it.id == suspect.order)
-                self.giver.forget(self.ledger.meeting(facts.id), [suspect.plan], facts.moment_of(order).id)
+                within = doubt.take, doubt.places[0] - BEFORE_S, doubt.places[1] + AFTER_S
+                self.giver.forget(self.ledger.meeting(facts.id), [suspect.plan], facts.moment_of(order).id, within)
         else:
             self.ledger.add(doubts.erasing(doubt))
         self.follow()

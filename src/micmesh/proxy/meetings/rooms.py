@@ -52,7 +52,6 @@ class Rooms(Mapping[str, Room]):
         """Titles and names outlast a change of the venue's secret, if one proxy has kept its folder."""
         try:
             for room in self._rooms.values():
-                room.notes.seal_anew()
                 if room.ledger.unsaved:
                     room.file.save_now()
             durable.replace_file(file, key)

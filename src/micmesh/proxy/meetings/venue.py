@@ -54,8 +54,8 @@ class Meetings:
         """Whether its folder has been held against the other holders. A backup needs the archive's word."""
         has_read = any(it.liaison.has_read_the_archive for it in self)
         has_heard = any(it.liaison.has_heard for it in self) and not any(it.room.file.may_be_old for it in self)
-        has_waited = has_read or any(it.custodian.is_tried for it in self) or not self._is_starting
-        return (has_read or has_heard) and has_waited and all(it.liaison.is_tried for it in self)
+        has_waited = has_read or all(it.custodian.is_tried for it in self) or not self._is_starting
+        return (has_read or has_heard or not self.rooms) and has_waited and all(it.liaison.is_tried for it in self)
 
     @property
     def _is_starting(self) -> bool:
@@ -88,4 +88,5 @@ class Meetings:
         return meeting
 
     def is_listed(self, meeting: MeetingView) -> bool:
-        return not meeting.facts.is_deleted or meeting.id in self.rooms[meeting.room].custodian.doubts
+        is_in_doubt = meeting.id in self.rooms[meeting.room].custodian.doubts
+        return not meeting.facts.is_deleted or is_in_doubt or meeting.facts.is_kept_despite_its_deletion
