@@ -4,6 +4,7 @@ import asyncio
 import sqlite3
 from collections.abc import Callable
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -56,7 +57,7 @@ class LedgerFile:
                 is_due = False
                 uptime_s, documents = self._changes()
                 try:
-                    await in_a_thread(lambda: self._write(uptime_s, documents))
+                    await in_a_thread(partial(self._write, uptime_s, documents))
                 except OSError:
                     self._ledger.unsaved.update(it.meeting for it in documents)
                     raise

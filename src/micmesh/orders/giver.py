@@ -210,7 +210,7 @@ class Giver:
         return missed, {it for it in missed if ledger.has_passed(ledger.age_s(wish) * (1 + DRIFT), it)}
 
     def _review(self, wish: Listen, known: set[str]) -> None:
-        """It is given again if all that it missed is surely older. One that may have been overtaken on its way stops."""
+        """It is given again if all that it missed is surely older. One that may have been overtaken stops."""
         ledger, own = self._ledger, self._ledger.meeting(wish.meeting)
         missed, older = self._missed_by(wish, known)
         later = {it for it in missed - older if not (isinstance(it, Stop) and it.is_presumed and it.meeting != own.id)}

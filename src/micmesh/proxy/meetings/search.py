@@ -12,9 +12,9 @@ from micmesh.events import plan_id_of
 from micmesh.orders import talkers
 from micmesh.orders.facts import Erase, Fact, Forget, Link, Release, Suspect, Voice, Withhold
 from micmesh.orders.meeting import Meeting
-from micmesh.orders.spans import Moments
+from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import take_of
-from micmesh.orders.verdict import FRAME_S, Piece, Take, every_stream_of, touched_by
+from micmesh.orders.verdict import FRAME_S, Piece, Take, every_stream_of, frames_touching, touched_by
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.meetings.room import Room
 
@@ -87,18 +87,24 @@ def _facts(
     room: Room, forget: Forget, part: Unsearched, spoken: Moments, moments: Moments, doubtful: Moments
 ) -> Iterator[Fact]:
     """Only what was surely said before the order is destroyed, and only where one clock shows that they spoke."""
-    id, take, region = forget.meeting, part.take.id, Moments(map(touched_by, part.places))
+    id, take, region = forget.meeting, part.take.id, part.places
+    spoken, moments, doubtful = (Moments(map(frames_touching, it)) for it in (spoken, moments, doubtful))
     sure = region & [(-math.inf, _surely_before(room, forget, part.piece))]
-    if spans := tuple(spoken & sure):
-        yield Erase(id, take, spans, speech_of=forget.id)
-    if spans := tuple((moments - spoken) & sure):
-        yield Erase(id, take, spans)
+    if places := spoken & sure:
+        yield Erase(id, take, _spans(places), speech_of=forget.id)
+    if places := (moments - spoken) & sure:
+        yield Erase(id, take, _spans(places))
     for plan in forget.plans:
-        yield from [Erase(id, take, tuple(sure), every_stream_of(plan))] if sure else ()
-        yield from [Withhold(id, take, tuple(region - sure), "voice", every_stream_of(plan))] if region - sure else ()
-    if spans := tuple((spoken & (region - sure)) | (doubtful & region)):
-        yield Withhold(id, take, spans, "voice")
+        yield from [Erase(id, take, _spans(sure), every_stream_of(plan))] if sure else ()
+        yield from [Withhold(id, take, _spans(region - sure), "voice", every_stream_of(plan))] if region - sure else ()
+    if places := (spoken & (region - sure)) | (doubtful & region):
+        yield Withhold(id, take, _spans(places), "voice")
     yield Release(id, forget.id, take, tuple(part.places))
+
+
+def _spans(places: Moments) -> tuple[Moment, ...]:
+    """One that is narrower than a frame runs backwards, so no set of moments could hold it."""
+    return tuple(map(touched_by, places))
 
 
 def _surely_before(room: Room, forget: Forget, piece: Piece) -> float:
