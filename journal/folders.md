@@ -36,3 +36,5 @@ One device was cut at a slip of 6 ms that it did not have.
   from the stated end onwards, which in 4 GB of silence had not ended after 3 minutes. As a pipe, 8.3 GB takes 30 s.
 - **That music would have to be told from speech.** A voice that the speaker net does not take for speech is written as `not-speech-N.wav`. But in both rooms with real music it now gets no stream at all,
   and we did not find which change did that. So the rule is tested only with a stand-in.
+- **That the rehearsal may start as soon as two devices have.** In four rooms of `benchmarks/separate.py --apart` (seeds 2100 to 2103, one run each), the call then gained 12.9, 12.1, 10.5 and 10.4 dB,
+  against 15.5, 12.0, 10.2 and 11.6 before this work. Waiting for those that start within seconds brought the first to 15.1. The last stayed at 10.4, and we do not know why. The other two were not run again.

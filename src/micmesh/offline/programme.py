@@ -149,11 +149,12 @@ def _rehearsal(programme: Programme) -> range:
     seconds = min(_REHEARSAL // RATE_HZ, len(programme.attendance))
     totals = np.append(0, np.cumsum(programme.attendance))
     first = int((totals[seconds:] - totals[: len(totals) - seconds]).argmax())
-    fullest = first + np.flatnonzero(programme.attendance[first : first + seconds] > 1)
-    if not len(fullest):
-        return range(0)
-    start = programme.span.start
-    return range(start + RATE_HZ * int(fullest[0]), start + RATE_HZ * int(fullest[-1] + 1), BLOCK)
+    start, stop = (programme.span.start + RATE_HZ * it for it in (first, first + seconds))
+    # Devices are started and stopped by hand, within seconds of each other.
+    spans = [span for its in programme.spans for span in its]
+    margin = (stop - start) // 6
+    begins = max([start, *(span.start for span in spans if span.start < start + margin)])
+    return range(begins, min([stop, *(span.stop for span in spans if span.stop > stop - margin)]), BLOCK)
 
 
 def onset(voice: Voice) -> int:
