@@ -11,8 +11,9 @@ from random import Random
 import numpy as np
 
 from micmesh.dsp.primitives.units import SLOT_S, Floats
-from micmesh.lab.emulation.channel import Channel, Conditions, Partition
+from micmesh.lab.emulation.channel import Channel, Conditions, Partition, Reception
 from micmesh.lab.emulation.clocks import Clock
+from micmesh.lab.emulation.wifi import WifiChannel
 from micmesh.lab.scenario import Radio, Room, Scenario
 from micmesh.protocol.link import Link
 from micmesh.protocol.plan import GATEWAY_ID
@@ -52,6 +53,8 @@ class ClockRoom:
         self._radio = radio or Radio()
         self._lateness_s = lateness_s
         self._channel = Channel(self._radio, self._random)
+        if self._radio.wifi:
+            self._channel = WifiChannel(self._radio, self._radio.wifi, self._random, self._at)
         self._clock = partial(Clock, Scenario(seed=seed), Room(wander_ppm=wander_ppm))
         self._agenda: list[tuple[float, int, Callable[[], None]]] = []
         self._order = itertools.count()
@@ -125,7 +128,7 @@ class ClockRoom:
             life.inbox.append((self.now_s, self.now_s, datagram))
 
     def _crowd(self, size: int) -> None:
-        self._channel.transmit(_NOBODY, _NOBODY, size, self.now_s)
+        self._offer(_NOBODY, _NOBODY, bytes(size))
 
     def _step(self, station: int, life: Life) -> None:
         if self.lives.get(station) is not life:
@@ -150,6 +153,12 @@ class ClockRoom:
 
     def _transmit(self, station: int, send: Send) -> None:
         self.sent.append((self.now_s, station, send.datagram))
-        for receiver, at_s, stamp_s, _ in self._channel.transmit(station, send.topic, len(send.datagram), self.now_s):
+        self._offer(station, send.topic, send.datagram)
+
+    def _offer(self, station: int, topic: int, datagram: bytes) -> None:
+        def deliver(reception: Reception) -> None:
+            receiver, at_s, stamp_s, _ = reception
             if receiver in self.lives:
-                self.lives[receiver].inbox.append((at_s, stamp_s, send.datagram))
+                self.lives[receiver].inbox.append((at_s, stamp_s, datagram))
+
+        self._channel.send(station, topic, len(datagram), self.now_s, deliver)

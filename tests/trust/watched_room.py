@@ -4,15 +4,16 @@ from micmesh.events import Event, Frame
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import Recent
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.lab.scenario import Wifi
 from micmesh.node.node import Node
 from micmesh.protocol.plan import Plan
 from micmesh.web.status import RoomStatus
 
 
 class WatchedRoom(StubbedRoom):
-    def __init__(self, nodes: int = 6, talkers: int = 1) -> None:
+    def __init__(self, nodes: int = 6, talkers: int = 1, wifi: Wifi | None = None) -> None:
         self._monitor: Monitor | None = None
-        super().__init__(nodes, talkers)
+        super().__init__(nodes, talkers, wifi=wifi)
         self.watch()
 
     def watch(self) -> None:

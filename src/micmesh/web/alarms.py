@@ -16,6 +16,7 @@ class Alarm(StrEnum):
     MESH_SILENT = auto()
     FRAMES_LOST = auto()
     FRAMES_UNSAVED = auto()
+    POWER_SAVING = auto()
     FRAMES_LATE = auto()
     FRAMES_DEGRADED = auto()
     INSEPARABLE = auto()

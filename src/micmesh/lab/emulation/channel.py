@@ -5,7 +5,7 @@ It does no I/O and reads no clock, so the relay and the virtual-time run share i
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from random import Random
 from typing import TypeAlias
 
@@ -67,9 +67,7 @@ class Channel:
         """Queues a datagram of `size` bytes, and says at once who will get it and when."""
         radio, partitions = self._conditions.radio, self._conditions.partitions
         cost = size + HEADER_BYTES
-        period = math.floor(at_s / METER_S)
-        self._offered[period] += cost
-        self._datagrams[period] += 1
+        period = self._meter(cost, at_s)
         if size > MAX_DATAGRAM_BYTES or self._free_at_s - at_s > BACKLOG_S:
             self._dropped[period] += cost
             return []
@@ -92,6 +90,11 @@ class Channel:
                 receptions.append((receiver, arrives_s, arrives_s + noise_s, urgent))
         return receptions
 
+    def send(self, sender: int, topic: int, size: int, at_s: float, deliver: Callable[[Reception], None]) -> None:
+        """As `transmit`, for a caller on virtual time, whose channel may know the receptions only later."""
+        for reception in self.transmit(sender, topic, size, at_s):
+            deliver(reception)
+
     def read_meter(self, before_s: float = math.inf) -> list[tuple[float, int, int, int]]:
         """(start, bytes offered, bytes dropped, datagrams offered) for each unread period that ended by then."""
         periods = sorted(period for period in self._offered if (period + 1) * METER_S <= before_s)
@@ -99,6 +102,13 @@ class Channel:
             (period * METER_S, self._offered.pop(period), self._dropped.pop(period, 0), self._datagrams.pop(period))
             for period in periods
         ]
+
+    def _meter(self, cost: int, at_s: float) -> int:
+        """Counts an offered datagram, and returns its period."""
+        period = math.floor(at_s / METER_S)
+        self._offered[period] += cost
+        self._datagrams[period] += 1
+        return period
 
     def _audience(self, topic: int) -> list[tuple[int, bool]]:
         if topic not in self._audiences:

@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from typing import Any, Literal, Protocol, TypeAlias
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from micmesh.common import InputError
 from micmesh.lab.emulation.channel import Conditions, Partition
@@ -136,7 +135,7 @@ class ActiveFaults:
             self.revive(victim)
         radio, partitions = self._radio, []
         for each in self._in_force:
-            radio = replace(radio, **each.fault.radio_changes)
+            radio = radio.changed(each.fault.radio_changes)
             if each.fault.do == "partition":
                 partitions.append(Partition(frozenset(each.victims), each.fault.one_way))
         self._stage.impose(Conditions(radio, tuple(partitions)))

@@ -9,7 +9,7 @@ from micmesh.gateway.core import Gateway
 from micmesh.lab.emulation.equipment import Boot
 from micmesh.lab.emulation.faults import InjectedFault
 from micmesh.lab.fuzz.stubs import ScriptedTalker, ZigzagMicrophone, stubbed_sound
-from micmesh.lab.scenario import Fault, Radio, Room, Scenario
+from micmesh.lab.scenario import Fault, Radio, Room, Scenario, Wifi
 from micmesh.lab.simulator.room import VirtualRoom
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.node import Node
@@ -27,12 +27,13 @@ class StubbedRoom(ExitStack):
         # `standby_gateway` is off, as in a scenario, whose comment says what it gains and when (journal/live-path.md).
         standby_gateway: bool = False,
         loss: float = 0.02,
+        wifi: Wifi | None = None,
     ) -> None:
         super().__init__()
         self.frames: list[tuple[Frame, float]] = []
         self.notices: list[tuple[Event, float]] = []
         room = Room(name="stubbed", nodes=nodes, standby_gateway=standby_gateway)
-        scenario = Scenario(seed=seed, duration_s=10**6, radio=Radio(loss=loss), room_tables=(room,))
+        scenario = Scenario(seed=seed, duration_s=10**6, radio=Radio(loss=loss, wifi=wifi), room_tables=(room,))
         self._room = VirtualRoom(scenario, room, _make_node, ZigzagMicrophone, self._receive)
         self.world, self._name = self._room.world, room.name
         self.cast = [ScriptedTalker(-math.inf, math.inf, math.inf)] * talkers

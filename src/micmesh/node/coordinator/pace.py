@@ -3,6 +3,7 @@
 import math
 from statistics import median_low
 
+from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.node.coordinator.membership import Membership
 from micmesh.protocol.send_schedule import BATCH_SLOTS, STARVED_BATCHES
 from micmesh.protocol.starvation import LATE_S, MOST_SLACK_S, RecentWorst, slack_for
@@ -18,6 +19,7 @@ class Pace:
     def __init__(self) -> None:
         self.is_starved = False  # most nodes are woken late
         self.slack_s = 0.0  # see `Starvation`
+        self.hold_s = 0.0  # for which the access point holds multicast back
         self.rests_until_s = -math.inf  # the tracker
         self._starved_until_s = -math.inf
         self._refreshes = RecentWorst()
@@ -26,7 +28,8 @@ class Pace:
     @property
     def lag_slots(self) -> int:
         """After which a slot's sketches have come."""
-        return BATCH_SLOTS * STARVED_BATCHES + 1 if self.is_starved else BATCH_SLOTS
+        batched_slots = BATCH_SLOTS * STARVED_BATCHES + 1 if self.is_starved else BATCH_SLOTS
+        return batched_slots + math.ceil(self.hold_s / SLOT_S)
 
     def refresh_begins(self, now_s: float) -> None:
         self._began_s = now_s
@@ -51,4 +54,4 @@ class Pace:
         self._refreshes.forget_old(now_s)
         overrun_s = max(self._refreshes.worst_s - _HARMLESS_REFRESH_S, 0.0)
         slack_s = max(slack_for(late_s), _SLACK_STEP_S) * self.is_starved + _SLACK_PER_REFRESH * overrun_s
-        self.slack_s = min(math.ceil(slack_s / _SLACK_STEP_S) * _SLACK_STEP_S, MOST_SLACK_S)
+        self.slack_s = min(math.ceil((slack_s + self.hold_s) / _SLACK_STEP_S) * _SLACK_STEP_S, MOST_SLACK_S)

@@ -159,6 +159,8 @@ class Emitter:
 
     def _may_send(self, group: Group, slot: int, decision: GuardDecision) -> bool:
         """A smeared or stretched signal is unlike its microphone, so the gateway must find a better one."""
+        if self._time.hold_s:  # the gateway would take none
+            return False
         plain, own = decision.samples is not None and not decision.filtered, group.reference == self._link.me
         may_be_fragile = any(fragile_ends(decision)) or (plain and not self._guards[group.track].knows_the_floor)
         if own and not self._time.steady and may_be_fragile:

@@ -11,10 +11,12 @@ from micmesh.protocol.messages.wire import Wire
 from micmesh.protocol.plan import Serial
 
 MOST_CRYSTAL_PPM = 2000
+MOST_HOLD_MS = 700  # after any longer silence a master is replaced
 
 CountSeconds: TypeAlias = Annotated[float, Meta(ge=0, le=1e10)]
 Microseconds: TypeAlias = Annotated[int, Meta(ge=0, le=10**6)]
 CrystalPpm: TypeAlias = Annotated[int, Meta(ge=-MOST_CRYSTAL_PPM, le=MOST_CRYSTAL_PPM)]
+HoldMs: TypeAlias = Annotated[int, Meta(ge=0, le=MOST_HOLD_MS)]
 
 
 class RateCorrection(Struct, array_like=True, frozen=True):
@@ -34,6 +36,12 @@ class Beacon(Wire, frozen=True, tag=0):
     correction: RateCorrection | None = None
 
 
+class HeldBeacon(Beacon, frozen=True, tag=8):
+    """While followers report that the access point holds multicast back. See `timesync.hold`."""
+
+    hold_ms: HoldMs = 0
+
+
 class Echo(Wire, frozen=True, tag=1):
     """The quickest recent beacon, sent back with the time for which it was held added: a round trip."""
 
@@ -48,6 +56,12 @@ class CoastingEcho(Echo, frozen=True, tag=6):
     ahead_us: Microseconds = 0  # of its own count, over the echoed one
 
 
+class HeldEcho(Echo, frozen=True, tag=7):
+    """From a follower whose beacons come in clumps."""
+
+    hold_ms: HoldMs = 0  # from one to the next
+
+
 class TimeRequest(Wire, frozen=True, tag=2):
     """Any beacon may be a recording, so a station takes up a time base only from an answer to this."""
 
@@ -57,7 +71,7 @@ class TimeRequest(Wire, frozen=True, tag=2):
 class TimeReply(Wire, frozen=True, tag=3):
     challenge: Serial
     arrived_s: CountSeconds  # of the question
-    beacon: Beacon
+    beacon: Beacon | HeldBeacon
 
 
 class DateRequest(Wire, frozen=True, tag=4):

@@ -68,7 +68,7 @@ class MinDelayKalman:
         self._offset_s, self._drift, self._trend = offset_s, 0.0, 0.0
         self._covariance = _Covariance(_SEARCH_STD_S**2, _FIRST_DRIFT_STD**2, _FIRST_TREND_STD**2)
         self._offset_std_s = _SEARCH_STD_S
-        self._noise_s = _LEAST_NOISE_S
+        self._noise_s = self._least_noise_s = _LEAST_NOISE_S
         self._misses = self._near_misses = 0
         self._surprises = 0.0
 
@@ -93,6 +93,10 @@ class MinDelayKalman:
         self._covariance.offset += offset_std_s**2
         self._covariance.drift += min(drift_std, _FIRST_DRIFT_STD) ** 2
         self._covariance.trend += _FIRST_TREND_STD**2
+
+    def expect_noise(self, noise_s: float = _LEAST_NOISE_S) -> None:
+        """Readings from now on have at least so much."""
+        self._noise_s = self._least_noise_s = noise_s
 
     def add(self, at_s: float, offset_s: float) -> None:
         under_s = self.offset_s(at_s) - offset_s
@@ -124,7 +128,7 @@ class MinDelayKalman:
 
     def _learn_noise(self, overshoot: float) -> None:
         growth = _NOISE_GAIN * (min(overshoot, _SURPRISE) - _MEAN_OVERSHOOT) if overshoot > 0 else -_NOISE_DECAY
-        self._noise_s = min(max(self._noise_s * (1 + growth), _LEAST_NOISE_S), _SEARCH_STD_S)
+        self._noise_s = min(max(self._noise_s * (1 + growth), self._least_noise_s), _SEARCH_STD_S)
 
     def _window_s(self) -> float:
         return max(_WINDOW_NOISE_STDS * self._noise_s, _WINDOW_STDS * self._offset_std_s)
@@ -146,7 +150,7 @@ class MinDelayKalman:
     def _search_from(self, at_s: float, offset_s: float) -> None:
         self._advance(at_s)
         if abs(offset_s - self._offset_s) > _SEARCH_STD_S:  # another envelope altogether
-            self._noise_s = _LEAST_NOISE_S
+            self._noise_s = self._least_noise_s
         self.moved_at_s = at_s
         self._offset_s, self._offset_std_s = offset_s, _SEARCH_STD_S
         self._covariance.offset_drift = self._covariance.offset_trend = 0

@@ -3,14 +3,16 @@
 import math
 from collections import deque
 from itertools import islice
+from random import Random
 
 from msgspec import Struct
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.protocol.link import Link
-from micmesh.protocol.messages import Beacon, CoastingEcho, Echo, RateCorrection, Topic
+from micmesh.protocol.messages import Beacon, CoastingEcho, Echo, HeldBeacon, HeldEcho, RateCorrection, Topic
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.timesync.clock import CountClock
+from micmesh.protocol.timesync.hold import Hold
 from micmesh.protocol.timesync.rate_correction import DriftPoll, corrected_s
 
 _QUIET_FROM_S = 0.029  # signals fill the channel for the first part of each slot
@@ -24,6 +26,8 @@ FULL_QUEUE_S = 0.045  # a queue that overflows has one length, but no radio that
 _LONGEST_QUEUE_S = 25.0
 _EARLY_S = 3e-3  # by which an echo must come before it was sent, to show that a clock has stood still
 _FEWEST_EARLY, _EARLY_SHARE = 2, 1 / 3  # of the followers. One alone may lie, or have had its own clock set ahead
+_FEWEST_HELD = 2  # followers. One alone may have a driver that holds what it receives
+_HELD_DELAY_S = 0.5e-3  # of a hop over Wi-Fi, which no round trip can show while multicast is held
 
 
 class Claim(Struct, frozen=True, order=True):
@@ -37,10 +41,12 @@ class Claim(Struct, frozen=True, order=True):
     def of(cls, sender: int, beacon: Beacon) -> "Claim":
         return cls(beacon.rate_std_ppb, sender, beacon.time_base)
 
-    def beacon(self, count_s: float, delay_s: float | None, correction: RateCorrection | None) -> Beacon:
-        return Beacon(
-            count_s, self.time_base, self.rate_std_ppb, None if delay_s is None else round(delay_s * 1e6), correction
-        )
+    def beacon(
+        self, count_s: float, delay_s: float | None, correction: RateCorrection | None, hold_s: float = 0
+    ) -> Beacon:
+        delay_us = None if delay_s is None else round(delay_s * 1e6)
+        fields = count_s, self.time_base, self.rate_std_ppb, delay_us, correction
+        return HeldBeacon(*fields, round(1000 * hold_s)) if hold_s else Beacon(*fields)
 
 
 class TimeMaster:
@@ -49,6 +55,9 @@ class TimeMaster:
     ) -> None:
         self.claim = claim
         self.correction = correction
+        self.hold = Hold()
+        self._held_at_s: dict[int, float] = {}  # by follower: when it last told of a hold
+        self._dither = Random(link.boot)
         self._poll = DriftPoll()
         self._link = link
         self.delay_s = delay_s
@@ -73,10 +82,18 @@ class TimeMaster:
         ahead_s = echo.ahead_us * 1e-6 if isinstance(echo, CoastingEcho) else 0.0
         if trip_s - ahead_s < -_EARLY_S:
             self._early_at_s[sender] = at_s
-        if sender != GATEWAY_ID:
+        if isinstance(echo, HeldEcho):
+            self._note_hold(sender, echo.hold_ms / 1000, at_s)
+        elif sender != GATEWAY_ID:
             self._poll.note(sender, echo.drift_ppm, clock.count_s(at_s))
         if echo.unsure:
             self.hurry(at_s)
+
+    def _note_hold(self, sender: int, hold_s: float, at_s: float) -> None:
+        self._held_at_s[sender] = at_s
+        followers = sum(it > at_s - _TRIPS_FOR_S for node, it in self._echoed_at_s.items() if node != GATEWAY_ID)
+        if sum(it > at_s - _TRIPS_FOR_S for it in self._held_at_s.values()) >= min(_FEWEST_HELD, followers):
+            self.hold.note(hold_s, at_s)
 
     def has_stood_still(self, now_s: float) -> bool:
         """Followers cannot tell that from a queue. But by their clocks, their echoes come before they were sent."""
@@ -88,9 +105,12 @@ class TimeMaster:
     def step(self, now_s: float, clock: CountClock, is_starved: bool = False) -> float:
         if now_s < self._due_s:
             return self._due_s
+        if hold_s := self.hold.at(now_s):
+            self.delay_s, self._poll = min(self.delay_s or math.inf, _HELD_DELAY_S), DriftPoll()
+            self._trips.clear()
         self.correction = correction = self.correction or self._poll.result(clock.count_s(now_s))
         self._link.send_stamped(
-            self._topic, lambda at_s: self.claim.beacon(clock.count_s(at_s), self.delay_s, correction), now_s
+            self._topic, lambda at_s: self.claim.beacon(clock.count_s(at_s), self.delay_s, correction, hold_s), now_s
         )
         if now_s >= self._delay_due_s:
             self._delay_due_s = now_s + 2 * SLOT_S
@@ -109,6 +129,10 @@ class TimeMaster:
         is_dense = now_s < self._dense_until_s and not self._is_jammed
         dense, sparse = _WHEN_STARVED if is_starved else (_DENSE, _SPARSE)
         count = _RIVALLED if now_s < self._rivalled_until_s else dense if is_dense else sparse
+        if self.hold.at(now_s) and count != _RIVALLED:  # some must leave just before a clump does, and some just after
+            self._due_s = now_s + self._dither.uniform(0, 2 * SLOT_S / dense)
+            self._topic = Topic.TIME if self._dither.random() < sparse / dense else Topic.DENSE_TIME
+            return
         gap_s = (SLOT_S - _QUIET_FROM_S) / count
         turn = max(0, math.floor((into_slot_s - _QUIET_FROM_S) / gap_s + 0.25) + 1)
         self._due_s = now_s + _QUIET_FROM_S + (turn * gap_s if turn < count else SLOT_S) - into_slot_s
