@@ -11,7 +11,6 @@ _EDGE = 128  # samples
 # In simulated cuts, 99 in 100 of the frames that were spoiled had an end this far above the noise.
 _PLAIN_LOUD, _FILTERED_LOUD = 10 ** (15 / 10), 10 ** (24 / 10)
 _ROUNDING_RMS = 2.0**-15 / 12**0.5  # of a stream's 16 bits: -101 dBFS
-_ERROR_PER_PLAIN = 10 ** (-60 / 10)  # in power: what resampling and a degraded neighbour's ringing add to a passthrough
 _NOISE_PER_ERROR = 2.8**2  # in power, at which that error takes half of the 1 dB
 
 
@@ -35,8 +34,7 @@ def fragile_ends(decision: GuardDecision) -> tuple[bool, bool]:
 
 def is_faint(decision: GuardDecision, floor_rms: float, step: float = 0.0) -> bool:
     """Whether its microphone has so little noise that coding at that step, and rounding, add a good part to it."""
-    if decision.samples is None:
+    least_power = _NOISE_PER_ERROR * (_ROUNDING_RMS**2 + step**2 / 12)
+    if decision.samples is None or floor_rms**2 > least_power:
         return False
-    plain_power = 0 if decision.filtered else np.dot(decision.samples, decision.samples) / len(decision.samples)
-    least_power = _NOISE_PER_ERROR * (_ROUNDING_RMS**2 + step**2 / 12 + _ERROR_PER_PLAIN * plain_power)
-    return bool(floor_rms**2 <= least_power and (not decision.filtered or decision.noise_power < least_power))
+    return not decision.filtered or decision.noise_power < least_power
