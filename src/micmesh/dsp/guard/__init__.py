@@ -96,8 +96,7 @@ class Guard:
         if option == SILENCE or (estimate.is_anothers and not elsewhere):
             return GuardDecision(None)
         if option == PASSTHROUGH:
-            may_be_the_talker = self._policy.is_in_doubt or self._policy.is_closing
-            noise_power = min(noise_power, self._floor.rms**2) if may_be_the_talker else noise_power
+            noise_power = min(noise_power, self._floor.rms**2) if self._policy.is_in_doubt else noise_power
             plain_step = PLAIN_STEP_PER_FLOOR * self._floor.rms * min(self._blocks / _FLOOR_FOUND_BLOCKS, 1)
             return GuardDecision(reference, min(step, plain_step), noise_power=noise_power)
         return GuardDecision(self._faded(estimate.voice, reference, before, errors[option]), step, True, noise_power)
