@@ -361,3 +361,20 @@ def test_under_loudspeakers_a_deaf_head_keeps_its_rest_for_half_a_second_however
 ) -> None:
     guard, loud = after_a_turn(others_are_amplified), replace(another_voice(0.5, 0.1), outlook=None, active=0.5)
     assert [guard.decide(loud).samples is None for _ in range(12)] == [n < muted_frames for n in range(12)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O240: a filtered frame's error rings into the next")
+def test_a_very_clean_passthrough_keeps_its_1_db_after_a_filtered_frame() -> None:
+    vowel = 0.1 * np.cos(2 * np.pi * 140 * np.arange(3 * BLOCK) / RATE_HZ, dtype=np.float32).reshape(3, BLOCK)
+    noise = 2e-4 * np.random.default_rng(0).standard_normal((3, BLOCK), np.float32)
+    guard, sent = Guard(1), []
+    for image, heard, risk in zip(vowel, vowel + noise, [1e-9, 1e-9, 0.5], strict=True):
+        outlook = outlook_of([0.02, 1, 0.1], [risk, 0.99])
+        estimate = Estimate(0.85 * image, heard, ((1, 0), (2, 0)), 1.0, float(image @ image), outlook)
+        sent.append(guard.decide(estimate))
+    if [it.filtered for it in sent] != [True, True, False]:
+        pytest.fail("the guard did not switch")
+    band = signal.butter(4, (100, 7000), "bandpass", fs=RATE_HZ, output="sos")
+    errors = np.concatenate([it.samples for it in sent]) - vowel.ravel(), noise.ravel()
+    ours, microphones = np.square(signal.sosfiltfilt(band, errors)[:, 2 * BLOCK :]).sum(1)
+    assert is_faint(sent[-1], 2e-4) or ours < 1.26 * microphones
