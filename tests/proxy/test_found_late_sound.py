@@ -2,12 +2,9 @@
 
 import asyncio
 
-import pytest
-
 from tests.proxy.virtual_venue import ROOM, VirtualVenue
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each take is erased only up to its own newest frame")
 def test_a_dead_gateways_unsaved_sound_stays_deleted(tmp_path):
     venue = VirtualVenue(tmp_path)
 
