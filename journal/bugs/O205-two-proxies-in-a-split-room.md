@@ -1,6 +1,6 @@
 # O205: In a split room, a proxy erases a meeting that a spare proxy holds on the other side
 
-State: open
+State: fixed
 
 Found by: its developer, while mending N351, on virtual time.
 
@@ -8,8 +8,8 @@ Found by: its developer, while mending N351, on virtual time.
 
 **Cause.** [N351](N351-four-mutes-push-out-the-trace.md)'s rule takes a leader that has led all along for proof. In a split, both gateways lead. Until it heals, nothing tells the other proxy's meeting from more of the deleted one.
 
-**Fix.** A real attempt failed. While a gateway was away, tombstones named the streams that the archive had, and the rest was watched for. That spared the meeting. But with one proxy, a deleted meeting's late sound was then stored until the proxy next looked, whenever a standby was away. That needs far fewer faults, so the attempt was not kept.
+**Fix.** [Orders as facts](../orders.md). A deletion destroys only the takes of the orders to listen that it has seen. A first attempt, which named the streams that the archive had, made a commoner fault worse.
 
-**Test.** The expected failure is `tests/proxy/test_replaced_proxies.py::test_a_deletion_in_a_split_room_spares_a_meeting_that_another_proxy_held_beyond_it`. The attempt broke the test after it.
+**Test.** `tests/life/test_two_proxies.py::test_a_deletion_in_a_split_room_spares_a_meeting_that_another_proxy_held_beyond_it`.
 
-**Cost.** None.
+**Cost.** Format 3.

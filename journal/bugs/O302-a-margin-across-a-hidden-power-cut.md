@@ -1,6 +1,6 @@
 # O302: An erasure's margin took three frames from after a power cut
 
-State: open
+State: fixed
 
 Found by: [the seeded stories of whole meetings](../life.md), played by a developer
 
@@ -8,8 +8,8 @@ Found by: [the seeded stories of whole meetings](../life.md), played by a develo
 
 **Cause.** By reading the story: an erasure takes everyone's sound for a moment after its talker's speech. The wrong date made the first moment after the power cut the next one in the room's time.
 
-**Fix.** None has been tried. By the room's clock the two are under a second apart, as after a takeover, where the margin must take both. A fix is left to try: end a margin where room time began anew.
+**Fix.** [Orders as facts](../orders.md). A talker's moments are destroyed only in takes whose clocks are in step with the one that shows them. In any other, that time is in doubt.
 
-**Test.** The expected failure is `tests/life/test_life.py::test_an_erasures_margin_takes_nothing_from_after_a_power_cut_that_a_wrong_date_hides`.
+**Test.** `tests/life/test_wrong_dates.py::test_an_erasures_margin_takes_nothing_from_after_a_power_cut_that_a_wrong_date_hides`.
 
-**Cost.** None so far.
+**Cost.** Format 3.

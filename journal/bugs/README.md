@@ -3,8 +3,9 @@
 One file for each bug that was known at 0b20f5c or has been found since: how it showed, its cause, its fix, its test and what the fix cost.
 A bug that was found twice has two ids. Letters A to L are of the review of 0b20f5c, and later letters came of mending those. N is for what testers found with real processes.
 What is open or partly fixed is in the README's [known issues](../../README.md#known-issues), worst first.
+A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 14
+## Open: 12
 
 | Id | What happened |
 |---|---|
@@ -14,8 +15,6 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [N520](N520-a-plan-went-back-at-a-second-resume.md) | A client without `epoch=` got an older plan at its second resume |
 | [O101](O101-a-jump-in-a-calm-room.md) | A stream jumped once in a room with no fault |
 | [O142](O142-a-noise-gate-degraded-most-frames.md) | Behind noise gates most frames were degraded |
-| [O205](O205-two-proxies-in-a-split-room.md) | In a split room, a proxy erases a meeting that a spare proxy holds on the other side |
-| [O302](O302-a-margin-across-a-hidden-power-cut.md) | An erasure's margin took three frames from after a power cut |
 | [O303](O303-a-starved-venue-ends-unsaved.md) | A starved venue of 1,020 nodes ended with frames unsaved |
 | [O311](O311-more-talkers-than-nodes.md) | A talker for whom no node is left has no stream |
 | [O312](O312-a-talker-found-again-after-a-jam.md) | A talker who is found anew after a jam may have the jam's speech twice |
@@ -23,7 +22,7 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [X2](X2-the-plans-before-the-first-frame.md) | A client that asks for the whole history without `epoch=` misses the first plans |
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 
-## Partly fixed: 53
+## Partly fixed: 48
 
 | Id | What happened |
 |---|---|
@@ -56,15 +55,10 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [N62, N66](N62-a-tombstone-on-a-silent-server.md) | A deleted meeting was served while the only server with its tombstone was off |
 | [N134](N134-a-dropout-lowers-the-floor.md) | One microphone that was faint for a second took away the gain of all talkers |
 | [N161](N161-withdrawn-in-an-outage-and-restored.md) | A code that was replaced while the archive was away came back with a restore |
-| [N441](N441-a-retired-rooms-open-meeting.md) | A meeting that is open when its room is retired never expires |
-| [O42, N103](O42-new-sound-under-an-old-deletion.md) | New sound with an old date falls under an old deletion |
 | [O72](O72-an-end-before-its-stream.md) | An `end` that was dated before its stream hid that stream's frames from a reading of the whole archive |
 | [O143](O143-one-of-two-talkers-lost-in-an-outage.md) | Of two people who spoke at once in an outage, one was often not captioned |
-| [O207](O207-nodes-erase-a-blind-span.md) | Nodes erased another meeting's unfetched speech for a tombstone that named a stream |
 | [O221](O221-a-run-that-ends-just-after-a-long-outage.md) | A run of the lab that ends just after a long outage lacks that outage's sound |
 | [O240](O240-a-click-between-plain-frames.md) | A faint click between two plain frames cost a very clean microphone its 1 dB |
-| [O263](O263-a-slow-reader-got-erased-sound.md) | A slow reader of history got sound that had been erased, or had expired |
-| [O281](O281-a-forgotten-mute-comes-as-lost-frames.md) | A mute that the proxy's folder lacks comes out as `lost` frames |
 | [O313](O313-a-gateway-that-is-back-long-after-the-nodes.md) | The sound before a power cut was misdated if the gateway came back long after the nodes |
 | [S2](S2-a-flood-from-the-operators-address.md) | A mute waits behind TLS greetings from the operator's own address |
 | [T10](T10-two-clocks-at-a-plain-link.md) | Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ |
@@ -81,10 +75,17 @@ What is open or partly fixed is in the README's [known issues](../../README.md#k
 | [Y10](Y10-erased-sound-was-fetched.md) | Sound that was erased while the gateway was away reached live clients |
 | [Y12](Y12-a-second-takeover-in-a-split.md) | A split made a second takeover while the archive was away |
 
-## Fixed: 396
+## Fixed: 403
 
 | Id | What happened |
 |---|---|
+| [O205](O205-two-proxies-in-a-split-room.md) | In a split room, a proxy erases a meeting that a spare proxy holds on the other side |
+| [O302](O302-a-margin-across-a-hidden-power-cut.md) | An erasure's margin took three frames from after a power cut |
+| [N441](N441-a-retired-rooms-open-meeting.md) | A meeting that is open when its room is retired never expires |
+| [O42, N103](O42-new-sound-under-an-old-deletion.md) | New sound with an old date falls under an old deletion |
+| [O207](O207-nodes-erase-a-blind-span.md) | Nodes erased another meeting's unfetched speech for a tombstone that named a stream |
+| [O263](O263-a-slow-reader-got-erased-sound.md) | A slow reader of history got sound that had been erased, or had expired |
+| [O281](O281-a-forgotten-mute-comes-as-lost-frames.md) | A mute that the proxy's folder lacks comes out as `lost` frames |
 | [A1](A1-every-node-reboots-in-an-outage.md) | Speech was lost when every node rebooted while the gateway was away |
 | [A2](A2-a-mute-in-an-outage.md) | A mute while the gateway was away lost the speech from before it |
 | [A8](A8-gaps-and-repeats-at-plain-links.md) | Plain links hid gaps and repeats |
