@@ -8,13 +8,14 @@ from typing import Any
 import pytest
 
 import micmesh
-from micmesh.archive import history, segment, union
+from micmesh.archive import history, orders, segment
 from micmesh.commands.cli import main
 from micmesh.gateway.api import cursor, feed
 from tests.lab.tiny_runs import log, write_scenario
 
-PACKAGES = ("node", "protocol", "dsp")
-SOURCES = [path for part in PACKAGES for path in (Path(micmesh.__file__).parent / part).rglob("*.py")]
+PACKAGES = ("node", "protocol", "dsp", "orders.spans", "orders.takes", "terms")
+PATHS = [Path(micmesh.__file__).parent.joinpath(*part.split(".")) for part in PACKAGES]
+SOURCES = [path for it in PATHS for path in (it.rglob("*.py") if it.is_dir() else [it.with_suffix(".py")])]
 PURE_MODULES = {
     *("bisect", "collections", "contextlib", "dataclasses", "enum", "functools", "hashlib", "heapq", "itertools"),
     *("math", "operator", "random", "re", "statistics", "struct", "typing", "zlib"),
@@ -51,7 +52,7 @@ def test_the_sound_is_the_same_whatever_the_hosts_clock_reads(
     # A successor reads the archive by pages of Unix time. Their number sets when it sends, and so which datagrams the
     # radio loses. Pages that divide the shift keep the gateway in step, while no round period is in step for a node.
     later_s, page_s = 12_345_679, 37
-    for reader in (segment, union, history, cursor, feed):
+    for reader in (segment, orders, history, cursor, feed):
         monkeypatch.setattr(reader, "PAGE_S", page_s)
     scenario = write_scenario(tmp_path, f"duration_s = 8\n{fault}")
     frames, sounds = [], []

@@ -13,6 +13,7 @@ from micmesh.archive.segment import Segment
 from micmesh.archive.union import Union
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Event, Frame, SameTalker, Saved
+from micmesh.gateway import terms
 from micmesh.gateway.failover import standby
 from micmesh.gateway.failover.closed_streams import ClosedStreams
 from micmesh.gateway.failover.lease import Lease
@@ -92,7 +93,7 @@ SABOTAGE = {
     "silence about a stream that is taken over": Sabotage(
         ClosedStreams, "publish", _ending_what_it_takes_over, "gets an end"
     ),
-    "stream ids from the term": Sabotage(Names, "_suffix", "same", "two contents"),
+    "stream ids from the term": Sabotage(terms, "take_for", lambda _, label: f"same-{label}", "two contents"),
     "the author in a plan's epoch": Sabotage(
         coordinator, "next_serial", lambda old, *_: old + 1, "two groups", likely_seed=11
     ),

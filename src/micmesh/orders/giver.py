@@ -6,6 +6,8 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import TypeVar
 
+import numpy as np
+
 from micmesh.orders.doubts import kept_sound
 from micmesh.orders.facts import (
     LAST,
@@ -24,7 +26,6 @@ from micmesh.orders.facts import (
 )
 from micmesh.orders.ledger import DRIFT, Ledger
 from micmesh.orders.meeting import Meeting
-from micmesh.orders.takes import new_label
 from micmesh.orders.verdict import Verdicts
 
 T = TypeVar("T", bound=Order)
@@ -292,6 +293,10 @@ class Giver:
                 at = min(at, max((it for term, it in floors.items() if term < clock.term), default=at))
             if at > floors.get(clock.term, -math.inf) + _WORTH_S:
                 ledger.add(Floor(order.meeting, order.id, clock.term, bounded(at)))
+
+
+def new_label() -> str:
+    return "l" + np.base_repr(int(secrets.token_hex(4), 16), 36).lower()
 
 
 def _as_float(seconds: float | None) -> float | None:

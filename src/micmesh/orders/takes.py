@@ -6,7 +6,6 @@ so a place means the same to everybody, however wrong it is as a date.
 """
 
 import re
-import secrets
 from functools import lru_cache
 
 import numpy as np
@@ -16,10 +15,6 @@ from micmesh.terms import term_of
 UNORDERED = "x"  # the label of nodes that listen from their boot, as the lab's do
 UNLABELLED = ""  # the label and the take of all that format 2 stored
 _LABELLED = re.compile(r"[0-9]+-([a-z0-9]+-[a-z][a-z0-9]*)(-[0-9]+)?")
-
-
-def new_label() -> str:
-    return "l" + np.base_repr(int(secrets.token_hex(4), 16), 36).lower()
 
 
 def take_for(term: int, label: str) -> str:
@@ -37,3 +32,8 @@ def label_of(take: str) -> str:
 
 def term_of_take(take: str) -> int:
     return term_of(f"-{take}")
+
+
+def is_named(stream: str, only: str) -> bool:
+    """`only` is a stream's id, or a plan id and `-*`, or empty for every stream."""
+    return only in ("", stream, f"{stream.partition('-')[0]}-*")

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from functools import cached_property, partial
 from typing import Literal, NamedTuple, TypeAlias
 
-from micmesh.events import RATE_HZ, plan_id_of
+from micmesh.events import RATE_HZ
 from micmesh.orders.facts import (
     LAST,
     ROOM,
@@ -35,7 +35,7 @@ from micmesh.orders.facts import (
 from micmesh.orders.ledger import Ledger
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import ALWAYS, Moment, Moments
-from micmesh.orders.takes import UNLABELLED, UNORDERED, label_of, take_of, term_of_take
+from micmesh.orders.takes import UNLABELLED, UNORDERED, is_named, label_of, take_of, term_of_take
 
 FRAME_S = 1024 / RATE_HZ
 SLIVER_S = 1.0  # an order's floor and ceiling are so close unless something has failed
@@ -75,7 +75,7 @@ class Cover:
     cause: str = ""  # what a `Release` must name
 
     def is_for(self, stream: str) -> bool:
-        return self.only in ("", stream, every_stream_of(plan_id_of(stream)))
+        return is_named(stream, self.only)
 
 
 class Piece:
