@@ -6,8 +6,8 @@ forgotten the last one. A term's epochs count on in ticks, far slower than time 
 
 from collections.abc import Iterable
 
-from micmesh.orders.takes import UNORDERED, take_for
-from micmesh.terms import TICK, TICKS_PER_S, term_of
+from micmesh.orders.takes import UNORDERED, label_of, take_for, take_of
+from micmesh.terms import TICK, TICKS_PER_S
 
 _EPOCHS_UNHEARD_OF = 1024  # far more than a gateway can use after its last announcement
 _REMEMBERED = 1024  # planned streams
@@ -47,7 +47,8 @@ class Names:
         return self._streams.get(plan_id) or f"{plan_id}-{take_for(self.term, self._label)}"
 
     def is_own(self, stream: str) -> bool:
-        return term_of(stream) == self.term
+        take = take_of(stream)
+        return bool(take) and take == take_for(self.term, label_of(take))
 
     def open(self, plan_id: int, label: str) -> str:
         """The id of a new live stream for that group. If the group had another, the plans get new epochs."""
