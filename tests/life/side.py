@@ -14,7 +14,7 @@ from micmesh.orders.takes import label_of, take_of
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Progress, Takeover
 from micmesh.protocol.plan import GATEWAY_ID
-from tests.life.gateway import Gateway, Stream
+from tests.life.gateway import TICK_S, Gateway, Stream
 from tests.life.machines import ROOM, end, on
 from tests.life.nodes import EVERY_NODE
 
@@ -230,7 +230,7 @@ class Side:
 
     def _spool_the_talk(self) -> None:
         true_s = self._machines.true_s
-        self._spooled_s = max(self._spooled_s, self._framed_s, true_s - 4 * FRAME_S)
+        self._spooled_s = max(self._spooled_s, self._framed_s, true_s - 2 * TICK_S)
         while self._spooled_s + FRAME_S <= true_s:
             if self.listens and true_s < self._talks_until_s:
                 since_s = self._nodes.among(self.numbers)[-1].gate.listens_since_s

@@ -70,7 +70,8 @@ class Operator:
         await self._random.choices([it for _, it in choices], [weight for weight, _ in choices])[0]()
 
     async def settle_all(self) -> None:
-        for proxy in self._venue.proxies:
+        """A meeting shows a doubt of its date only once its others are settled."""
+        for proxy in [*self._venue.proxies] * 2:
             self._venue.move_to(proxy)
             await self.look()
             for meeting in [it for it in self.listed.values() if it["doubt"]]:
