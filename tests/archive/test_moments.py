@@ -1,12 +1,12 @@
 """The moments that go with an erased talker."""
 
 from micmesh.archive.moments import Speech, SpeechFinder
-from micmesh.events import RATE_HZ, Frame, SameTalker
+from micmesh.events import RATE_HZ, End, Frame, SameTalker
 
 WHOLE = "." * 20
 
 
-def speech(other: str, *own: str) -> Speech:
+def speech(other: str, *own: str, ends: End | None = None) -> Speech:
     """A character is a frame of a second: # is speech, . is rest, _ is not saved, and a space is no frame at all."""
     finder, streams = SpeechFinder(), {"2": other} | {f"1-{term}": seconds for term, seconds in enumerate(own)}
     for stream, seconds in streams.items():
@@ -14,6 +14,8 @@ def speech(other: str, *own: str) -> Speech:
             if what != "_":
                 labels = stream, seq, 1, (0,), (), 0, False, False, RATE_HZ, ""
                 finder.receive(Frame("aspen", *labels, at, at, active=float(what == "#")))
+    if ends:
+        finder.end(ends)
     lengths = [len(seconds.strip()) for seconds in own[:-1]]
     takeovers = [SameTalker("aspen", f"1-{term + 1}", f"1-{term}", True, it) for term, it in enumerate(lengths)]
     return finder.speech_of(list(streams)[1:], 0, 20, takeovers)
@@ -27,6 +29,12 @@ def test_a_talkers_turns_go_with_a_margin_and_the_others_speech_in_them_is_count
 def test_whatever_is_not_saved_yet_may_be_the_talkers_speech() -> None:
     assert speech("." * 14, "....__......").moments == [(4, 6), (12, 20)]
     assert speech("." * 14).moments == [(14, 20)]
+
+
+def test_what_others_say_after_the_end_of_the_talkers_stream_is_kept() -> None:
+    assert speech("." * 14, "." * 12, ends=End("aspen", "1-0", 11)).moments == [(14, 20)]
+    assert speech("." * 14, "." * 12 + "_", ends=End("aspen", "1-0", 12)).moments == [(12, 20)]
+    assert speech("." * 14, "." * 12, " " * 12 + "__", ends=End("aspen", "1-0", 11)).moments == [(12, 20)]
 
 
 def test_a_word_of_another_between_two_holes_is_no_speech_of_the_talkers() -> None:

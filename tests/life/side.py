@@ -54,8 +54,9 @@ class Side:
 
     @property
     def meeting(self) -> str:
-        """The one that the nodes were last told of."""
-        return self._nodes.among(self.numbers)[-1].gate.meeting or ""
+        """The last that its gateway or its nodes were told of."""
+        told = self.gateway.listening.state.meeting if self.gateway else ""
+        return told or self._nodes.among(self.numbers)[-1].gate.meeting or ""
 
     @property
     def listens(self) -> bool:

@@ -179,3 +179,18 @@ async def test_the_gateways_disks_alone_keep_the_orders_through_a_power_cut(it: 
         await it.venue.restore(it.venue.proxies[1], LOST)
         await it.cut_the_power(folder=LOST)
         assert it.operator.listed[meeting]["state"] == "closed" and it.operator.listed[meeting]["title"] == "Meeting 0"
+
+
+@scripted_with_two_proxies
+async def test_a_talkers_erasure_spares_what_the_other_side_of_a_split_heard_after_their_stream(it: Script) -> None:
+    meeting = await it.open()
+    await it.faults.split()
+    talking = asyncio.create_task(it.say(seconds=5))
+    await asyncio.sleep(2.5)
+    await it.faults.heal_all()
+    said, sounds = await talking, it.venue.ledger.sounds
+    ends_s = {stream: max(sounds[key].at_s for key in said if key[0] == stream) for stream, _ in said}
+    ended = min(ends_s, key=ends_s.get)
+    number = next(n for n, one in it.operator.listed[meeting]["talkers"].items() if ended in one["streams"])
+    await it.operator.erase(it.operator.listed[meeting], number)
+    assert it.is_whole({key for key in said if sounds[key].at_s > ends_s[ended] + 0.7})

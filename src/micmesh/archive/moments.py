@@ -8,7 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from micmesh.archive.summary import FRAME_S
-from micmesh.events import RATE_HZ, Frame, SameTalker, Talkers, plan_id_of
+from micmesh.events import RATE_HZ, End, Frame, SameTalker, Talkers, plan_id_of
 from micmesh.orders.spans import Moment, Moments
 from micmesh.protocol.plan import GATEWAY_ID, author_of
 
@@ -37,6 +37,7 @@ class Speech(Struct):
 class SpeechFinder:
     def __init__(self) -> None:
         self._frames = defaultdict[str, list[tuple[int, float, float, float]]](list)  # seq, start, stop and `active`
+        self._last_seqs: dict[str, int] = {}  # of the streams that have ended
 
     @property
     def streams(self) -> list[str]:
@@ -45,6 +46,9 @@ class SpeechFinder:
     def receive(self, frame: Frame) -> None:
         stop = frame.captured_at + frame.samples / RATE_HZ
         self._frames[frame.stream].append((frame.seq, frame.captured_at, stop, frame.active))
+
+    def end(self, end: End) -> None:
+        self._last_seqs[end.stream] = end.seq
 
     def speech_of_talker(
         self, streams: Collection[str], start: float, stop: float, talkers: Talkers, erased: Iterable[Moment]
@@ -72,23 +76,27 @@ class SpeechFinder:
 
         After a fault, frames reach the archive late and in any order. So a moment also counts if nothing of it is saved
         yet, or if it is missing from among the talker's own frames. A takeover shows how long a stream was,
-        even if none of it was saved. But where their frames have been `erased` before, their absence shows nothing.
+        even if none of it was saved. But where their frames have been `erased` before, or after their stream's end,
+        their absence shows nothing.
         """
         links = {link.stream: link for link in takeovers}
         saved = Moments((it[1:3] for frames in self._frames.values() for it in frames), _SAME_TIME_S).spans
         unsaved = Moments((one[1], other[0]) for one, other in pairwise([(start, start), *saved, (stop, stop)]))
         spoken, found, tracks = list[Moment](), list(unsaved.spans), defaultdict[int, list[Moment]](list)
+        whole_until, succeeded = set[float](), {it.earlier for it in links.values()}
         for stream in self._frames.keys() & set(streams):
             frames = self._frames[stream]
             spoken += [(first - BEFORE_S, last + AFTER_S) for _, first, last, active in frames if active >= _MAY_SPEAK]
             seq, first, last, _ = min(frames)
             found.append((first - (seq + self._unsaved_before(stream, links)) * (last - first), first))
+            if stream not in succeeded:
+                whole_until.update(it[2] for it in frames if it[0] == self._last_seqs.get(stream))
             tracks[plan_id_of(stream)] += [it[1:3] for it in frames]
         for track in (Moments(times, _SAME_TIME_S).spans for times in tracks.values()):
             found += [(one[1], other[0]) for one, other in pairwise(track)]
             last = track[-1][1]
             saving_stops = min((first for first, until in unsaved.spans if until > last), default=stop)
-            found += [(last, saving_stops)] if saving_stops < last + _SAVING_LAGS_S else []
+            found += [(last, saving_stops)] if saving_stops < last + _SAVING_LAGS_S and last not in whole_until else []
         # Others' sound between two holes is no pause in their speech.
         spoken = (Moments(spoken, _JOINED_WITHIN_S) & [(start, stop)]).spans
         found = [*(Moments(found) - ((first - FRAME_S, last + FRAME_S) for first, last in erased)), *spoken]

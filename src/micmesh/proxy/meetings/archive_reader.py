@@ -102,9 +102,11 @@ async def find_speech(
     def is_wanted(stream: str) -> bool:
         return family in (None, verdicts.ledger.family(term_of_take(take_of(stream))))
 
-    async for frame, _ in spans.frames_to_search(servers, room, span):
-        if is_wanted(frame.stream):
-            finder.receive(frame)
+    async for event in spans.events_to_search(servers, room, span):
+        if not isinstance(event, Frame):
+            finder.end(event)
+        elif is_wanted(event.stream):
+            finder.receive(event)
     erased = [touched_by(it[:2]) for stream in filter(is_wanted, streams) for it in verdicts.gone(stream)]
     return finder.speech_of_talker(streams, span.start, span.stop, await spans.talkers_of(servers, room, span), erased)
 
