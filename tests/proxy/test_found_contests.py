@@ -8,7 +8,6 @@ from tests.proxy.two_proxies import SecondProxy, labelled, listens
 from tests.proxy.virtual_venue import VirtualVenue
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it stops the stale meeting, and the other goes on")
 @pytest.mark.parametrize("order", ["mute", "close"])
 @pytest.mark.parametrize("stale", ["open", "unmute"])
 def test_a_stop_just_after_a_stale_order_has_turned_up(tmp_path, stale, order):

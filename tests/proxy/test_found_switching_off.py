@@ -2,13 +2,10 @@
 
 import asyncio
 
-import pytest
-
 from micmesh.dsp.primitives.units import SLOT_S
 from tests.proxy.virtual_venue import DAY_S, VirtualVenue
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the close's floor is before the last of the saved sound")
 def test_its_last_words_are_in_no_doubt(tmp_path):
     venue = VirtualVenue(tmp_path)
 

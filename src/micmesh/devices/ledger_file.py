@@ -15,7 +15,7 @@ from micmesh.orders.ledger import Document, Ledger
 
 T = TypeVar("T")
 
-_COUNT_EVERY_S = 20.0  # so much of each age is lost in a crash, unless another holder has counted it
+COUNT_EVERY_S = 20.0
 _UPTIME = "SELECT coalesce(max(seconds), 0) FROM uptime"
 _SCHEMA = """
     PRAGMA secure_delete = ON;
@@ -31,6 +31,7 @@ class LedgerFile:
     def __init__(self, path: Path, ledger: Ledger) -> None:
         """Merges what the file has. Raises InputError if it is damaged."""
         self._path, self._ledger = path, ledger
+        self.counts_every_s = COUNT_EVERY_S  # so much of each age is lost in a crash, unless another holder counts it
         self._writing = asyncio.Lock()
         unsaved = set(ledger.unsaved)
         try:
@@ -52,7 +53,7 @@ class LedgerFile:
 
     async def _save(self) -> None:
         async with self._writing:
-            is_due = self._ledger.unsaved or self._ledger.steady_s() > self._counted_at_s + _COUNT_EVERY_S
+            is_due = self._ledger.unsaved or self._ledger.steady_s() > self._counted_at_s + self.counts_every_s
             while is_due or not self._is_whole:
                 is_due = False
                 uptime_s, documents = self._changes()

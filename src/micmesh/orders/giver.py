@@ -53,7 +53,7 @@ class Giver:
         self._wishes: dict[Listen | Stop, set[str]] = {}  # a person's last orders, each with the ids then known
         self._to_listen: tuple[Listen, set[str]] | None = None  # the very last, if it is such
         self._contest = "", 0.0  # the id of the last order that was contested, and since when
-        self._in_effect = ROOM  # the latest meeting, when it was last in step with a gateway
+        self.in_effect = ROOM  # the latest meeting, when it was last in step with a gateway
         self._ageing: dict[str, None] = {}  # in turn: the meetings that time alone can change
 
     def open(
@@ -68,6 +68,8 @@ class Giver:
 
     def stop(self, meeting: Meeting, *, closes: bool, date: float | None = None) -> Stop:
         """For a person."""
+        if (latest := self._ledger.latest) and self._ledger.is_contested and latest.meeting != meeting.id:
+            self.presume(self._ledger.meeting(latest.meeting), closes=False)
         self._wish(stop := self._give(Stop(*self._head(meeting.id, date), closes)), self._known())
         return stop
 
@@ -143,7 +145,7 @@ class Giver:
         if not self._settle_a_contest():
             return
         if with_a_gateway and ledger.latest and not ledger.is_contested:
-            self._in_effect = ledger.latest.meeting
+            self.in_effect = ledger.latest.meeting
         self._unreconciled.update(ledger.changed_since(self._reconciled_at_version))
         self._reconciled_at_version = ledger.version
         for meeting in map(ledger.meeting, sorted(self._unreconciled)):
@@ -169,9 +171,9 @@ class Giver:
         if self.has_given(latest) and is_younger:
             self._go_on(own)
         elif waited_s > _CONTEST_S:
-            if own.state == "open" and own.id != self._in_effect:
+            if own.state == "open" and own.id != self.in_effect:
                 self.presume(own, closes=False)
-            self._go_on(ledger.meeting(self._in_effect))
+            self._go_on(ledger.meeting(self.in_effect))
         return not ledger.is_contested or waited_s > 3 * _CONTEST_S
 
     def _go_on(self, meeting: Meeting) -> None:

@@ -14,6 +14,7 @@ from typing import TypeVar
 from msgspec import Struct
 
 from micmesh.orders.facts import (
+    LAST,
     ROOM,
     TOKENS,
     Clock,
@@ -26,12 +27,13 @@ from micmesh.orders.facts import (
     Note,
     OfATake,
     Order,
+    Placement,
     Seconds,
     Voice,
     as_it_travels,
 )
 from micmesh.orders.meeting import NAME, Meeting
-from micmesh.orders.takes import label_of
+from micmesh.orders.takes import label_of, term_of_take
 
 F = TypeVar("F", bound=OfATake)
 
@@ -150,10 +152,16 @@ class Ledger:
         """Surely, though the fastest holder's clock has done the counting."""
         return self.age_s(since) * (1 - DRIFT) > seconds
 
-    def next_meetings(self, listen: Listen) -> Listen | None:
-        """The first order to listen that outranks this one, and is of another meeting."""
+    def next_meetings(self, listen: Listen, term: int) -> Listen | None:
+        """Another meeting's first order to listen that outranks this one, unless it was obeyed before that term."""
+
+        def is_earlier(other: Listen) -> bool:
+            placed = self.meeting(other.meeting).all(Placement)
+            return any(it.listen == other.label and it.stop < LAST and term_of_take(it.take) < term for it in placed)
+
         later = islice(self.ranked, bisect_right(self.ranked, (listen.rank, listen.label), key=_rank), None)
-        return next((it for it in later if it.meeting != listen.meeting), None) if listen.rank else None
+        others = (it for it in later if it.meeting != listen.meeting and not is_earlier(it))
+        return next(others, None) if listen.rank else None
 
     def add(self, *facts: Fact, age_s: float = 0.0) -> None:
         """This holder's own. They must be true, since nothing takes them back."""

@@ -97,7 +97,7 @@ class Piece:
     def successor(self) -> Listen | None:
         """The next meeting's order, into which the take may have run on, unless its gateway has said where it ends."""
         has_ended = self.placement is not None and self.placement.stop < LAST
-        return self._ledger.next_meetings(self.listen) if self.listen and not has_ended else None
+        return self._ledger.next_meetings(self.listen, self.term) if self.listen and not has_ended else None
 
     @cached_property
     def successor_from(self) -> float:

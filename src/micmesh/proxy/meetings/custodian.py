@@ -12,6 +12,7 @@ from micmesh import vital
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
 from micmesh.common import InputError
+from micmesh.devices.ledger_file import COUNT_EVERY_S
 from micmesh.events import plan_id_of
 from micmesh.orders.doubts import Doubt, candidates
 from micmesh.orders.facts import ROOM, Delete, Extent, Forget, Release
@@ -29,6 +30,7 @@ _STEP_S = 1.0
 _LOOK_EVERY_S = 2.0, 10.0  # while a meeting is open or no gateway answers, and otherwise
 _AGAIN_S = 10.0  # for a server that a sweep did not reach, and for sound that may yet turn up
 _SWEPT_WITHIN_S = 5.0  # after that, the answer to an erasure says that it is still under way
+_OPEN_COUNT_S = 1.5  # or a close just after a restart would have its floor before the meeting's last sound
 _POLL_S = 0.04
 _PATIENCE_S = 300.0  # an erasure or an expiry that is held up for longer raises an alarm
 _LOST_AFTER_S = 8.0  # sound whose order no holder has shown by then gets a meeting of its own
@@ -93,6 +95,7 @@ class Custodian:
         async with vital.alongside(self._keep_sharing(), self._keep_sweeping(), self._keep_watching()):
             while True:
                 self._follow_the_ages()
+                self.room.file.counts_every_s = _OPEN_COUNT_S if self.room.current else COUNT_EVERY_S
                 await self.save()
                 await asyncio.sleep(_STEP_S)
 

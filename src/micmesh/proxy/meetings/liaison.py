@@ -32,6 +32,7 @@ _CHECK_WITHIN_S = 30.0  # after that, an open meeting goes on without the archiv
 _SAVED_WITHIN_S = 5.0
 _CREDIT, _CREDIT_PER_S = 500_000, 20.0  # new facts from a room's gateways: a stolen one must not fill the memory
 _HOURS_SLACK_S = 60.0
+_UNCOUNTED_S = 3.0  # before it last stopped. It waits so long, or a close's floor would lie within the meeting.
 
 
 @dataclass
@@ -53,6 +54,7 @@ class Liaison:
         places = len(gateways.terms(room.name)) if room.name in gateways else 0
         self._each = [_Gateway(Peer(room.ledger)) for _ in range(places)]
         self._started_at_s = self._credited_at_s = time.monotonic()
+        self._is_overdue = False  # the open meeting is about to be closed
         self._credit = float(_CREDIT)
         self._saved_until_s = -math.inf  # on the steady clock
         self._first_code = room.current.code if room.current else None
@@ -229,12 +231,13 @@ class Liaison:
 
     def close_if_overdue(self, room_date: float | None = None) -> None:
         """Its hours may have passed while every holder was off. Dates only stop the room, and must all agree."""
-        room, meeting = self.room, self.room.current
+        room, meeting, self._is_overdue = self.room, self.room.current, False
         if meeting is None or (last := meeting.facts.listens[-1]).for_s is None or room.giver.has_given(last):
             return
         placed = [it.start for it in meeting.facts.all(Placement) if it.listen == last.label]
         passed_s = [time.time() - last.date, *([room_date - min(placed)] if room_date and placed else ())]
-        if min(passed_s) > last.for_s * (1 + 2 * DRIFT) + _HOURS_SLACK_S:
+        self._is_overdue = min(passed_s) > last.for_s * (1 + 2 * DRIFT) + _HOURS_SLACK_S
+        if self._is_overdue and time.monotonic() > self._started_at_s + _UNCOUNTED_S:
             room.giver.presume(meeting.facts, closes=True, date=last.date + last.for_s)
 
     def _follow_saving(self, report: ListeningReport) -> None:
@@ -256,7 +259,7 @@ class Liaison:
     def _vouched(self, gateway: _Gateway) -> str:
         """An order that it did not give itself may have been ended, for all but the archive knows."""
         live = self.room.ledger.live
-        if live is None or gateway.report is None or not self.room.seals.is_genuine(live):
+        if live is None or gateway.report is None or self._is_overdue or not self.room.seals.is_genuine(live):
             return ""
         is_checked = self.has_read_the_archive or time.monotonic() > self._started_at_s + _CHECK_WITHIN_S
         is_followed = gateway.told_at >= 0

@@ -73,6 +73,9 @@ class Room:
 
     @property
     def latest(self) -> MeetingView | None:
+        """A contested order does not displace the meeting that is under way."""
+        if self.ledger.is_contested and (going_on := self.view(self.giver.in_effect)) and going_on.state != "closed":
+            return going_on
         return self.view(self.ledger.latest.meeting) if self.ledger.latest else None
 
     @property
