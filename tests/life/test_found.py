@@ -1,0 +1,82 @@
+"""What drawn stories have found in the orders, each in its shortest form. journal/life.md lists them."""
+
+import asyncio
+
+import pytest
+
+from tests.life.machines import DAY_S, EVERY, HOUR_S, YEAR_S
+from tests.life.proxy import LOST
+from tests.life.script import ARCHIVE, GATEWAYS, Script, scripted
+
+
+@pytest.mark.parametrize("deleted", ["the blind meeting", "the earlier one", "the earlier one, once settled"])
+@scripted
+async def test_a_meeting_that_is_held_blindly_does_not_become_the_one_that_the_room_listened_for(
+    it: Script, deleted: str
+) -> None:
+    await it.hold()  # so the earlier one has the higher rank
+    earlier, own = await it.open(), await it.say()
+    async with it.without(GATEWAYS, ARCHIVE):
+        await it.restart(LOST)
+        await it.open()
+        blind = await it.say()
+        await it.order("close")
+        await (it.order("delete") if "blind" in deleted else asyncio.sleep(0))
+    await it.wait(10)
+    assert await it.is_served(own)
+    if "earlier" in deleted:
+        await (it.order("settle", earlier) if "settled" in deleted else asyncio.sleep(0))
+        await it.order("close", earlier)
+        await it.order("delete", earlier)
+        assert it.is_whole(blind) and it.is_gone(own)
+
+
+@scripted
+async def test_a_close_from_an_old_folder_still_counts_after_the_next_opening(it: Script) -> None:
+    first, backup = await it.open(), await it.back_up()
+    await it.order("close")
+    await it.open()
+    async with it.without(GATEWAYS, ARCHIVE):
+        await it.restart(backup)
+        await it.order("close", first)
+        between = await it.say()
+        await it.open()
+    await it.wait(10)
+    assert it.is_gone(between) or await it.is_withheld(between)
+
+
+@scripted
+async def test_sound_that_a_person_has_kept_does_not_go_with_the_next_meeting(it: Script) -> None:
+    """The old folder's floors on the dead gateway's clock are too early, and lie within that sound."""
+    first, backup = await it.open(), await it.back_up()
+    async with it.archive_away():
+        said = await it.say(seconds=14)
+        await it.cut_the_power(DAY_S, backup, wipes=True)
+        await it.open()
+    await it.wait(5)
+    await it.order("settle", first)
+    await it.order("close")
+    await it.wait(3)
+    await it.order("settle")
+    await it.order("delete")
+    assert it.is_whole(said)
+
+
+@scripted
+async def test_a_meeting_that_was_kept_despite_a_wrong_date_is_withheld_when_it_has_truly_expired(it: Script) -> None:
+    meeting, said = await it.hold(days=1)
+    it.faults.misdate(EVERY, 2 * DAY_S)
+    await it.cut_the_power()
+    assert await it.order("settle") == 200
+    await it.faults.heal_all()
+    await it.cut_the_power(YEAR_S)
+    assert await it.is_withheld(said) and meeting in it.troubles
+
+
+@scripted
+async def test_a_brief_meeting_whose_close_was_dated_early_is_in_doubt_while_it_is_withheld(it: Script) -> None:
+    it.faults.misdate("proxy", -HOUR_S)
+    meeting, said = await it.hold(days=200 / DAY_S)
+    await it.faults.heal_all()
+    await it.wait(5)
+    assert await it.is_served(said) or meeting in it.troubles
