@@ -1,4 +1,4 @@
-*Current.*
+*Current for streams and pages. Orders no longer go by dates: see [orders.md](orders.md).*
 
 # One clock for a room
 

@@ -1,4 +1,4 @@
-*Current, but for leaving a talker out, which [erasure.md](erasure.md) replaces.*
+*Current, but for leaving a talker out, which [erasure.md](erasure.md) replaces, and for who holds the orders, which [orders.md](orders.md) does.*
 
 # Meetings, mute and access
 

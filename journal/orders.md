@@ -1,6 +1,8 @@
+*Current.*
+
 # Orders as facts
 
-Current. It replaces the parts of [meetings.md](meetings.md), [calendar.md](calendar.md) and [erasure.md](erasure.md) that name sound by its date.
+It replaces the parts of [meetings.md](meetings.md) and [calendar.md](calendar.md) that name sound by its date.
 [docs/orders.md](../docs/orders.md) has the rules. The design that it replaces is in 419c8d74.
 
 ## The problem

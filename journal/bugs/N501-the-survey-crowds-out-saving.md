@@ -1,6 +1,6 @@
 # N501: On a narrow link, a new gateway's survey crowds out saving
 
-State: open
+State: fixed
 
 Found by: a tester of N470's fix, with real processes
 
@@ -8,8 +8,8 @@ Found by: a tester of N470's fix, with real processes
 
 **Cause.** By reading: a new term's survey reads every copy of the last 20 pages at the link's full rate, and the answers to writes queue behind it.
 
-**Fix.** None has been tried. A fix is left to try: pace the survey while saving is behind. Part of a rescue waits for the survey, and would then wait longer.
+**Fix.** After a step of the survey that took over 0.1 s, the gateway rests for as long again. On a modelled link of 1.5 Mbit/s, saving then has half of the time. It was not measured again with real processes.
 
-**Test.** The expected failure is `tests/archive/test_narrow_links.py::test_a_survey_leaves_half_of_a_narrow_link_to_saving`.
+**Test.** `tests/archive/test_narrow_links.py::test_a_survey_leaves_half_of_a_narrow_link_to_saving`.
 
-**Cost.** None so far.
+**Cost.** On such a link the survey takes twice as long, and part of a rescue waits for it.

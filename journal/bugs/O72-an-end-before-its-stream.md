@@ -11,8 +11,10 @@ The stories' gateway is a model; whether a real one dates an `end` so was not pl
 
 **Fix.** Frames that follow such a gap are given. A gateway files an `end` or a takeover no earlier than the last frame of the stream that it closes, so that there is no such gap.
 
-**Test.** `tests/archive/test_wrong_clocks.py::test_an_end_that_is_dated_before_its_stream_hides_none_of_its_frames`, and the two after it. The first of those is an expected failure.
+**Test.** `tests/archive/test_wrong_clocks.py::test_an_end_that_is_dated_before_its_stream_hides_none_of_its_frames`, and the two after it. One case of the first of those is an expected failure.
 
-**What remains.** An `end` that an older version filed so still gives that gap, and then the frames. No fix is possible in a reading that goes forward: it cannot know that they will follow.
+A reader that meets such an `end`, as 0.3 may have filed it, looks its stream up in the newest summary, and tells the `end` after the frames.
+
+**What remains.** A summary has only the last 256 streams. For an older one the gap still comes, and then the frames. Filing the `end` anew at the upgrade would mean reading and rewriting every page, where it now rewrites none.
 
 **Cost.** None.

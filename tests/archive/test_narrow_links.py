@@ -64,7 +64,6 @@ def test_the_kernel_counts_a_connections_bytes() -> None:
     asyncio.run(story())
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="N501: a new gateway reads the last pages as fast as the link allows")
 def test_a_survey_leaves_half_of_a_narrow_link_to_saving() -> None:
     room = ScriptedRoom()
     room.begin("1")

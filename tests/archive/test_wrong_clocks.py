@@ -344,10 +344,15 @@ def test_keepers_are_told_what_has_expired_whatever_follows(then: str) -> None:
     assert frames_on_disk(room) == 0 and are_gone(cared_for(room), frames_of(room))
 
 
-def ended_a_year_before_its_frames() -> list[Event]:
+def ended_a_year_before_its_frames(later_streams: int = 0) -> list[Event]:
     """By a successor whose date was behind, and which knew nothing of the archive."""
     room = meeting("fir")
     last = next(it for it in reversed(room.history) if isinstance(it, Frame))
+    for stream in map(str, range(10, 10 + later_streams)):
+        room.begin(stream)
+        room.advance(2)
+        room.end(stream)
+    room.store()
     (segment,) = cut([(room.now - YEAR_S, End("fir", last.stream, last.seq))], None, room.now)
     at_once(room.archive.open("fir").store(segment))
     return [it for page in room.archive.history("fir") for it in page.events]
@@ -357,9 +362,17 @@ def test_an_end_that_is_dated_before_its_stream_hides_none_of_its_frames() -> No
     assert sum(isinstance(it, Frame) for it in ended_a_year_before_its_frames()) == 300
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O72: a reader cannot know that the frames will follow")
-def test_an_end_that_is_dated_before_its_stream_makes_no_gap() -> None:
-    assert not any(isinstance(it, Gap) for it in ended_a_year_before_its_frames())
+_FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O72: no summary still has that stream")
+
+
+@pytest.mark.parametrize("later_streams", [0, pytest.param(400, marks=_FORGOTTEN)])
+def test_an_end_that_is_dated_before_its_stream_makes_no_gap(later_streams: int) -> None:
+    events = [
+        it
+        for it in ended_a_year_before_its_frames(later_streams)
+        if isinstance(it, Frame | Gap | End) and it.stream == "1"
+    ]
+    assert [type(it) for it in events] == [Frame] * 200 + [End]
 
 
 @pytest.mark.parametrize("is_taken_over", [False, True])
