@@ -21,7 +21,7 @@ def test_each_seconds_work_does_not_grow_with_the_meetings_that_are_over(tmp_pat
         async def story() -> int:
             await venue.start_the_proxy()
             await venue.open()
-            await asyncio.sleep(20)  # it looks at each once after its start
+            await asyncio.sleep(140)  # it looks at each once after its start
             with cProfile.Profile() as profile:
                 await asyncio.sleep(10)
             return sum(it.callcount for it in profile.getstats())
@@ -29,7 +29,7 @@ def test_each_seconds_work_does_not_grow_with_the_meetings_that_are_over(tmp_pat
         fill(venue := VirtualVenue(tmp_path / str(count)), count)
         return venue.play(story)
 
-    assert calls(2000) < 1.1 * calls(500)
+    assert calls(2000) < 1.1 * calls(200)
 
 
 @pytest.mark.parametrize("ends_by", ["deletion", "expiry"])

@@ -66,7 +66,8 @@ class StoredOrders:
     def has(self, replica: Replica, view: View, versions: Mapping[str, int]) -> bool:
         """Whether that server has each document as it was at that version of the ledger, or later."""
         copy = self._copy(replica, view)
-        return all(copy.given.get(id, 0) >= version or not self._lacks(copy, id) for id, version in versions.items())
+        due = (id for id in copy.due if id in versions)
+        return all(copy.given.get(id, 0) >= versions[id] or not self._lacks(copy, id) for id in due)
 
     def unswept(self, replica: Replica, view: View) -> dict[str, tuple[bytes, Moments]]:
         """The documents for which that disk may still have sound that is gone."""
