@@ -38,3 +38,31 @@ def test_a_stop_just_after_a_stale_order_has_turned_up(tmp_path, stale, order):
             return listens(venue)
 
     assert not venue.play(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stop never reaches the meeting that listens")
+@pytest.mark.parametrize("before", ["opens", "restarts"])
+def test_a_cut_off_proxys_stop_ends_a_meeting_that_it_knew_nothing_of(tmp_path, before):
+    """It has itself been asked to open one, or it restarts before it is back."""
+    venue = VirtualVenue(tmp_path)
+
+    async def story():
+        await venue.start_the_proxy()
+        async with SecondProxy(venue) as second:
+            second.cut_off()
+            if before == "opens":
+                with labelled("lz"):
+                    await second.open()
+            await asyncio.sleep(10)
+            with labelled("lm"):
+                await venue.open()
+            await asyncio.sleep(60)
+            await second.switch("mute")
+            await asyncio.sleep(10)
+            if before == "restarts":
+                await second.start_the_proxy()
+            second.reconnect()
+            await asyncio.sleep(20)
+            return listens(venue)
+
+    assert not venue.play(story)
