@@ -4,9 +4,10 @@ import asyncio
 
 import pytest
 
-from tests.life.machines import DAY_S, EVERY, HOUR_S, YEAR_S
+from micmesh.events import plan_id_of
+from tests.life.machines import DAY_S, EVERY, HOUR_S, ROOM, YEAR_S
 from tests.life.proxy import LOST
-from tests.life.script import ARCHIVE, GATEWAYS, Script, scripted
+from tests.life.script import ARCHIVE, GATEWAYS, Script, scripted, scripted_with_two_proxies
 
 
 @pytest.mark.parametrize("deleted", ["the blind meeting", "the earlier one", "the earlier one, once settled"])
@@ -80,3 +81,20 @@ async def test_a_brief_meeting_whose_close_was_dated_early_is_in_doubt_while_it_
     await it.faults.heal_all()
     await it.wait(5)
     assert await it.is_served(said) or meeting in it.troubles
+
+
+@scripted_with_two_proxies
+async def test_a_verdict_on_a_voice_takes_its_moments_from_both_sides_of_a_split(it: Script) -> None:
+    meeting, adas = await it.open(), await it.say("Ada")
+    await it.faults.split()
+    await it.wait(2)
+    both = await it.say("Ben", taken_for=min(adas)[0])
+    await it.faults.heal_all()
+    await it.order("close")
+    await it.operator.erase(it.operator.listed[meeting], "1")
+    await it.operator.look()
+    doubt = next(id for id, why in it.operator.listed[meeting]["doubts"].items() if min(both)[0] in why)
+    await it.venue.proxy.ask("POST", f"/v1/rooms/{ROOM}/meetings/{meeting}/settle", {"erase": True, "doubts": [doubt]})
+    it.venue.ledger.erase("the verdict", meeting, {plan_id_of(min(both)[0])})
+    await it.wait(5)
+    assert it.is_gone(both)

@@ -3,10 +3,7 @@
 import asyncio
 from unittest.mock import patch
 
-import pytest
-
 from micmesh.lab.emulation.memory_archive import MemoryReplica
-from micmesh.web.access import RefusalError
 from tests.proxy.virtual_venue import DAY_S, VirtualVenue
 
 
@@ -20,7 +17,6 @@ def full(venue):
     return patch.object(MemoryReplica, "put_orders", put_if_there_is_room)
 
 
-@pytest.mark.xfail(strict=True, raises=RefusalError, reason="a reader first needs every meeting's orders stored")
 def test_an_earlier_meeting_can_be_exported(tmp_path):
     venue = VirtualVenue(tmp_path)
 
@@ -34,7 +30,6 @@ def test_an_earlier_meeting_can_be_exported(tmp_path):
     assert venue.play(story) == "closed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a proxy expires only after it has stored all its orders")
 def test_an_earlier_meeting_expires(tmp_path):
     venue = VirtualVenue(tmp_path)
 

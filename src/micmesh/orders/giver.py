@@ -75,8 +75,7 @@ class Giver:
 
     def stop_whatever_listens(self) -> None:
         """For a person, while no meeting is known to be open and no gateway can say that none is."""
-        latest = self._ledger.latest
-        self.stop(self._ledger.meeting(latest.meeting if latest else secrets.token_hex(4)), closes=False)
+        self.stop(self._ledger.meeting(secrets.token_hex(4)), closes=False)
 
     def presume(self, meeting: Meeting, *, closes: bool, date: float | None = None) -> Stop:
         return self._give(Stop(*self._head(meeting.id, date), closes, is_presumed=True))
@@ -100,6 +99,9 @@ class Giver:
 
     def recall(self) -> None:
         """After a restart: takes up a person's last stops, if no gateway had them. Call it before any exchange."""
+        for meeting in map(self._ledger.meeting, list(self._ledger.changed)[-4 * _WISHES :]):
+            for stop in () if meeting.listens else meeting.all(Stop):
+                self._wish(stop, self._known())
         for listen in self._ledger.ranked[-_WISHES:]:
             meeting = self._ledger.meeting(listen.meeting)
             if not any(it.listen == listen.label and it.stop < LAST for it in meeting.all(Placement)):
@@ -229,7 +231,7 @@ class Giver:
     def _stop_the_others(self, wish: Listen | Stop, older: set[Listen | Stop]) -> None:
         """If the room was then listening for another meeting, that is withheld from the same moment."""
         ledger = self._ledger
-        last = next((it for it in reversed(ledger.ranked) if it in older or it.meeting == wish.meeting), None)
+        last = next((it for it in reversed(ledger.ranked) if it in older or it == wish), None)
         if last and last.meeting != wish.meeting and older.isdisjoint(ledger.meeting(last.meeting).enders(last)):
             id, name, number, _, date = self._head(last.meeting, wish.date)
             seen = Meeting(id, [last]).seen

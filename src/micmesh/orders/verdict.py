@@ -149,7 +149,7 @@ class Piece:
             if not listen.has_seen(moment := self.meeting.moment_of(forget)):
                 past = -math.inf, self._ledger.ceiling(moment, self.term)
                 take, start, stop = forget.within or (self.take, *past)
-                if take == self.take:
+                if self._ledger.family(term_of_take(take)) == self._ledger.family(self.term):
                     yield self._withheld("searched", (start, min(stop, past[1])), forget.id)
                 for suspect in (it for it in self.meeting.all(Suspect) if it.order == forget.id):
                     yield self._withheld("suspected", past, suspect.id, every_stream_of(suspect.plan))

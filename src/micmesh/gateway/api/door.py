@@ -16,6 +16,7 @@ from micmesh.orders.verdict import Verdict
 from micmesh.web.access import DropError
 
 _JUST_NOW_S = YOUNG_S + 1  # a client that lacks no older frame has joined a young stream, or met a takeover
+_FETCHED_S = 1.0
 _MOST_UNSENT = 4096  # frames: more than a socket's buffers hold
 
 
@@ -56,6 +57,12 @@ class Door:
                 version, rest = self._verdicts.ledger.version, deque(self._judged(rest, wants_history))
             if rest:
                 yield rest.popleft()
+
+    def awaits_a_search(self, run: Iterable[Event]) -> bool:
+        """Whether some frame that was fetched late would be an `unsure` gap, which a live client never gets back."""
+        late = (it for it in run if isinstance(it, Frame) and it.emitted_at > it.captured_at + _FETCHED_S)
+        gaps = (self._gap_for(it) for it in late if it.emitted_at > self._came_at - _JUST_NOW_S)
+        return any(it and it.unsure for it in gaps)
 
     def write(self, frame: Frame) -> Frame:
         """Call it with no wait between this and the socket. Raises DropError if an order has overtaken the frame."""

@@ -123,7 +123,7 @@ class MeetingApi:
         """A reader follows the archive's copy of the orders, and is refused what it could give only in part."""
         room, _, custodian = self._meetings.of(meeting.room)
         try:
-            await custodian.share()
+            await custodian.share_only({meeting.id})
             await custodian.carry_out(meeting.id)
             await custodian.find_doubts(meeting.id)
         except InputError as error:

@@ -108,18 +108,25 @@ class Custodian:
     async def share(self) -> None:
         """Gives the archive all the orders, and takes all of its. Raises InputError."""
         version = self.room.ledger.version
+        await self.share_only(set())
+        await self._archive.share(self.room.name)
+        self.room.follow()
+        self._shared_at = max(self._shared_at, version)
+
+    async def share_only(self, documents: set[str]) -> None:
+        """As `share`, but it needs no room on full servers if they have those documents. Raises InputError."""
         try:
-            await self._archive.share(self.room.name)
+            await self._archive.share(self.room.name, documents)
         finally:
             self.is_tried = True
             self.room.follow()
-        self._shared_at, self._liaison.has_read_the_archive = max(self._shared_at, version), True
-        self.room.file.may_be_old, self._read_at_s = False, time.monotonic()
+        self._liaison.has_read_the_archive, self._read_at_s = True, time.monotonic()
+        self.room.file.may_be_old = False
 
     async def carry_out(self, id: str) -> None:
         """Searches for the meeting's erased talkers, and shares the result. Raises InputError."""
         async with self._searching[id]:
-            if not self.is_shared:
+            if any(self._unsearched(id)) and not self.is_shared:
                 await self.share()
             for forget in self._unsearched(id):
                 await self._require_saved(id, forget)
