@@ -11,7 +11,8 @@ from micmesh.lab.emulation.clocks import Clock
 
 # Samples converted at a time. The clock's rate is steady over so few, and the result never depends on how it is read.
 _PAGE = 8192
-_READ_AHEAD = 16 * _PAGE  # opening the file costs more than converting a page
+_READ_AHEAD_PAGES = 16  # opening the file costs more than converting a page
+_READ_AHEAD = _READ_AHEAD_PAGES * _PAGE
 
 
 class Sound(Protocol):
@@ -49,6 +50,7 @@ class LabMicrophone:
         start, stop = ((time_s - self._clock.capture_delay_s) * RATE_HZ for time_s in taken_s)
         first, last = math.floor(start) - REACH, math.ceil(stop) + REACH
         if first < self._sound_from or last > self._sound_from + self._sound.shape[1]:
-            self._sound, self._sound_from = self._source.recorded(self._node, first, last + _READ_AHEAD), first
+            ahead = _READ_AHEAD if self._sound.size else _PAGE * (self._node % _READ_AHEAD_PAGES)  # not all at once
+            self._sound, self._sound_from = self._source.recorded(self._node, first, last + ahead), first
         # Not rounded: the files have been already, and to round a quiet recording again would add to its noise.
         return read_at(self._sound, start - self._sound_from, (stop - start) / _PAGE, _PAGE).clip(-1, 1)

@@ -1,9 +1,12 @@
 """Strikes a scenario's faults on time. A room's home machine aims them; its other machines follow what it reports."""
 
 import asyncio
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import aclosing, asynccontextmanager, suppress
 from functools import partial
+from operator import itemgetter
+from pathlib import Path
 from typing import Any
 
 import aiohttp
@@ -16,6 +19,7 @@ from micmesh.lab.emulation.faults import OLD_DISK_S, InjectedFault, fault_schedu
 from micmesh.lab.realtime.peers import Peers
 from micmesh.lab.realtime.programs import Site
 from micmesh.lab.realtime.stages import ProcessStage
+from micmesh.lab.runs.run_folder import ungathered
 from micmesh.lab.scenario import Fault
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.proxy.gateways import Gateways
@@ -37,7 +41,7 @@ class FaultInjector:
         self._stages = {stage.room: stage for stage in stages}
         self._peers = peers
         self._on_strike = on_strike
-        self._plans_read = 0
+        self._plans_read = Counter[Path]()  # bytes
         self._group = asyncio.TaskGroup()
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -98,8 +102,8 @@ class FaultInjector:
             self._strike(stage, fault)
 
     def _strike(self, stage: ProcessStage, fault: Fault) -> InjectedFault:
-        self._read_plans()
         if stage.room is not None:
+            self._read_plans(stage, stage.room)
             stage.faults.observer.gateway = GATEWAY_ID + self._gateways.leader(stage.room)
         injected = stage.faults.aim(fault, self._site.time.now_s())
         landing_s = self._carry_out(injected) - injected.at_s
@@ -152,15 +156,18 @@ class FaultInjector:
         await self.sleep_until(strikes_at_s + _COPY_KEPT_S)
         await asyncio.to_thread(stage.discard, copy)
 
-    def _read_plans(self) -> None:
-        with (self._site.job.folder / "plans.jsonl").open("rb") as log:
-            log.seek(self._plans_read)
-            whole_lines, _, _ = log.read().rpartition(b"\n")
-        self._plans_read += len(whole_lines)
-        for line in whole_lines.splitlines():
-            with suppress(msgspec.DecodeError):
-                entry = msgspec.json.decode(line)
-                self._stages[entry["room"]].faults.observer.see_plan(entry["node"], entry)
+    def _read_plans(self, stage: ProcessStage, room: str) -> None:
+        entries = []
+        for path in ungathered(self._site.job.folder, "plans", room):
+            with path.open("rb") as log:
+                log.seek(self._plans_read[path])
+                whole_lines, _, _ = log.read().rpartition(b"\n")
+            self._plans_read[path] += len(whole_lines)
+            for line in whole_lines.splitlines():
+                with suppress(msgspec.DecodeError):
+                    entries.append(msgspec.json.decode(line))
+        for entry in sorted(entries, key=itemgetter("at")):
+            stage.faults.observer.see_plan(entry["node"], entry)
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
         task = self._group.create_task(work)

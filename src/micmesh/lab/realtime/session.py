@@ -19,7 +19,7 @@ from micmesh.lab.realtime.peers import Peers
 from micmesh.lab.realtime.programs import Site, run_proxy, run_recorder
 from micmesh.lab.realtime.stages import ArchiveStage, ProcessStage, RoomStage
 from micmesh.lab.realtime.supervisor import Role, Supervisor
-from micmesh.lab.runs.run_folder import Crash, Manifest
+from micmesh.lab.runs.run_folder import Crash, Manifest, gather_logs
 
 _TEND_EVERY_S = 0.25
 _SET_CLOCK_EVERY_S = 3.0
@@ -70,6 +70,7 @@ class Session:
 
     def close(self) -> None:
         self._supervisor.dismiss("node", "gateway", "radio", "door", "recorder")
+        gather_logs(self._site.job.folder)
 
     async def _measure(self) -> None:
         """CPU counts only while the rooms sound, so that idle seconds before and after do not flatter it."""

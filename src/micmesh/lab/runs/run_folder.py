@@ -4,9 +4,10 @@ import heapq
 import json
 import os
 import shutil
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +19,7 @@ from micmesh.lab.scenario import Scenario
 from micmesh.node.settings import NodeSettings
 
 _LOGS = ("events", "clear", "plans", "clocks", "syncs", "air", "notes", "offsets", "footprints")
+_UNGATHERED = "logs-by-process"
 _TREES = ("streams", "clear", "archive", "logs")
 
 
@@ -83,6 +85,29 @@ def create(folder: Path) -> None:
         raise InputError(f"cannot write to {folder}: {error.strerror}") from error
 
 
+def own_logs(folder: Path, room: str) -> Path:
+    """A folder for this process's logs, until `gather_logs`.
+
+    Processes must not share a log. A write locks its file, so a starved writer would hold up all the others.
+    """
+    (own := folder / _UNGATHERED / room / str(os.getpid())).mkdir(parents=True, exist_ok=True)
+    return own
+
+
+def ungathered(folder: Path, log: str, room: str = "*") -> list[Path]:
+    return sorted((folder / _UNGATHERED).glob(f"{room}/*/{log}.jsonl"))
+
+
+def gather_logs(folder: Path) -> None:
+    """Once the processes have ended."""
+    for log in _LOGS:
+        if ungathered(folder, log):
+            draft = folder / f"{log}.jsonl.new"
+            draft.write_bytes(b"".join(line for _, _, line in _all_entries(folder, log)))
+            draft.replace(folder / f"{log}.jsonl")
+    shutil.rmtree(folder / _UNGATHERED, ignore_errors=True)
+
+
 def merge(parts: Sequence[Path], folder: Path) -> Manifest:
     """Leaves the parts as they are."""
     manifests = [Manifest.load(part) for part in parts]
@@ -99,7 +124,7 @@ def merge(parts: Sequence[Path], folder: Path) -> Manifest:
     whole.faults.sort(key=lambda fault: fault["at"])
     create(folder)
     for log in _LOGS:
-        entries = heapq.merge(*(_entries(part / f"{log}.jsonl") for part in parts))
+        entries = heapq.merge(*(_all_entries(part, log) for part in parts))
         with (folder / f"{log}.jsonl").open("wb") as file:
             file.writelines(line for _, _, line in entries)
     for tree in (part / name for part in parts for name in _TREES):
@@ -115,6 +140,12 @@ def merge(parts: Sequence[Path], folder: Path) -> Manifest:
 class _Stamped(Struct):
     at: float = 0
     received_at: float = 0
+
+
+def _all_entries(folder: Path, log: str) -> Iterable[tuple[float, int, bytes]]:
+    """With those that are not gathered, as a machine that has failed leaves them."""
+    gathered, others = _entries(folder / f"{log}.jsonl"), ungathered(folder, log)
+    return sorted(chain(gathered, *map(_entries, others))) if others else gathered
 
 
 def _entries(path: Path) -> Iterator[tuple[float, int, bytes]]:
