@@ -8,10 +8,11 @@ import pytest
 
 from micmesh.events import plan_id_of
 from micmesh.gateway.clock_witnesses import ClockWitnesses
-from micmesh.gateway.context import GatewayContext, Punctuality
+from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.gateway.playout.backfill import Backfill
 from micmesh.gateway.playout.frame_requests import FrameRequester
+from micmesh.gateway.punctuality import Punctuality
 from micmesh.gateway.receive_buffer import ReceiveBuffer
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.lab.fuzz import stubs

@@ -1,10 +1,12 @@
 """While a fault lasts, the status says so."""
 
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from micmesh.lab.fuzz import stubs
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import Beacon, Sketches, TimeReply, Topic, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID
@@ -12,6 +14,7 @@ from micmesh.protocol.station import Arrival, Send
 from micmesh.proxy.metrics import exposition
 from micmesh.tombstones import Tombstone
 from micmesh.web.alarms import Alarm
+from tests.node.test_starvation import stall
 from tests.protocol.bare_link import keys_of
 from tests.trust.watched_room import WatchedRoom
 
@@ -111,3 +114,14 @@ def test_a_twin_of_the_time_master_is_told_the_time_and_so_comes_to_light() -> N
     master.send(inbox_topic(3), TimeReply(1, 0.0, Beacon(0.0, 0, 0, None)))
     (send,) = master.flush()
     assert isinstance(send, Send) and twin.open(Arrival(send.datagram, 0))
+
+
+def test_a_starved_room_says_that_it_lacks_processor_time_and_does_not_blame_the_radio(monkeypatch) -> None:
+    monkeypatch.setattr(stubs._ScriptedHead, "overload", Mock(), raising=False)
+    stall(monkeypatch, seed=1, span_s=(2, 12))
+    with WatchedRoom() as room:
+        room.run(11)
+        assert room.status.alarms[0] == "processors_short"
+        assert "channel_crowded" not in room.status.alarms
+        room.run(20)
+        assert room.status.alarms == []

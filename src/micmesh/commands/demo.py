@@ -28,6 +28,7 @@ from micmesh.lab.realtime.placement import LOOPBACK, is_free, on_one_machine, re
 from micmesh.lab.rooms import render
 from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.runs.run_folder import Job
+from micmesh.lab.runs.shortage import shortage_warning
 from micmesh.lab.scenario import Scenario
 from micmesh.node.settings import NodeSettings
 from micmesh.orphans import die_with_parent
@@ -92,6 +93,8 @@ def _report(folder: Path) -> None:
     print(f"\nHear the best microphone and our stream, side by side:\n{(folder / 'report.html').resolve().as_uri()}\n")
     print("\n".join(f"{value:>10}  {meaning}" for value, meaning in headlines(report)))
     print(f"\n{verdict(report)} The report has the details.", flush=True)
+    if warning := shortage_warning(folder):
+        print(warning, flush=True)
 
 
 def sized_for(cores: int, seconds: float) -> Scenario:

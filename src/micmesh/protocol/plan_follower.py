@@ -80,7 +80,7 @@ class PlanFollower:
         self.following, self.congestion_level, self.doubts = beat.following, beat.congestion_level, beat.doubts
         self._most_following[beat.plan.epoch] = max(beat.following, self._most_following.get(beat.plan.epoch, 0))
         self.heard_at_s, self.blind_from = max(self.heard_at_s, at_s), beat.blind_from
-        self.starvation.hear(beat.is_starved, beat.slack_ms / 1000, at_s)
+        self.starvation.hear(beat.shortage, beat.slack_ms / 1000, at_s)
 
     def adopt(self, plan: Plan) -> None:
         """Takes a plan known from elsewhere, so that no lower epoch is followed again."""

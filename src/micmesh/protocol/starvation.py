@@ -9,13 +9,14 @@ import math
 from collections import deque
 from collections.abc import Sequence
 
-from micmesh.protocol.messages.groups import MOST_SLACK_MS
+from micmesh.protocol.messages.groups import MOST_SLACK_MS, Shortage
 from micmesh.protocol.station import Input, Overslept
 
 LATE_S = 0.012  # a station that is woken so late, again and again, is starved
 MOST_SLACK_S = MOST_SLACK_MS / 1000
 _MEMORY_S = 3.0
 _WORD_HOLDS_S = 2 * MOST_SLACK_S  # a coordinator's, by when there is another
+_NO_WORD = Shortage.NONE, 0.0
 _SLACK_PER_LATENESS = 30  # a tracker's refresh must queue for a processor about so many times
 
 
@@ -46,20 +47,24 @@ class RecentWorst:
 class Starvation:
     def __init__(self) -> None:
         self.is_starved = False  # this station or most nodes
-        self.is_room_starved = False  # most nodes, as the coordinator says
+        self.shortage = Shortage.NONE  # of most nodes, as the coordinator says
         self.slack_s = 0.0  # to be added to every wait for another station
         self.oversleeps = RecentWorst(rank=2)
-        self._told = False, 0.0  # what the coordinator last said
+        self._told = _NO_WORD  # what the coordinator last said
         self._told_at_s = -math.inf
+
+    @property
+    def is_room_starved(self) -> bool:
+        return bool(self.shortage)
 
     @property
     def is_late(self) -> bool:
         """This station itself."""
         return self.oversleeps.worst_s > LATE_S
 
-    def hear(self, is_starved: bool, slack_s: float, at_s: float) -> None:
+    def hear(self, shortage: Shortage, slack_s: float, at_s: float) -> None:
         """Takes the coordinator's word."""
-        self._told, self._told_at_s = (is_starved, slack_s), at_s
+        self._told, self._told_at_s = (shortage, slack_s), at_s
         self._update(at_s)
 
     def step(self, now_s: float, inputs: Sequence[Input]) -> None:
@@ -70,8 +75,8 @@ class Starvation:
 
     def _update(self, now_s: float) -> None:
         self.oversleeps.forget_old(now_s)
-        self.is_room_starved, self.slack_s = self._told if now_s < self._told_at_s + _WORD_HOLDS_S else (False, 0.0)
-        self.is_starved = self.is_room_starved or self.is_late
+        self.shortage, self.slack_s = self._told if now_s < self._told_at_s + _WORD_HOLDS_S else _NO_WORD
+        self.is_starved = bool(self.shortage) or self.is_late
         if self.is_late:
             self.slack_s = max(self.slack_s, slack_for(self.oversleeps.worst_s))
 

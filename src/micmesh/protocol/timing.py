@@ -23,16 +23,17 @@ DEADLINE_S = 0.25  # the age at which the client must have the frame
 RTT_S = 0.012  # over a clear channel of 4 Mbps; stations measure the real one, and move within the bounds below
 TIMEOUT_RTTS = 1.4  # an answer comes within this, unless it is lost or queues behind a slot's signals
 FILTER_S = 0.018  # a head's usual work on a slot
-_CLIENT_S = 0.004  # from the gateway to a client
+CLIENT_S = 0.004  # from the gateway to a client
 _TIMEOUT_S = TIMEOUT_RTTS * RTT_S
 
 RECORDED_AGE_S = 2 * SLOT_S - FRAME_OFFSET / RATE_HZ
 NEXT_RECORDED_AGE_S = RECORDED_AGE_S + SLOT_S
-EMIT_BY_S = DEADLINE_S - _CLIENT_S  # a head's frame that is not published by then is replaced by a degraded one
+EMIT_BY_S = DEADLINE_S - CLIENT_S  # a head's frame that is not published by then is replaced by a degraded one
 CLEAR_DUE_S = DEADLINE_S - 0.025  # then the promised frame stands in for a clear one that has not come
 LIVE_AGE_S = DEADLINE_S + 0.05  # an older frame is late whatever is done, so nothing hurries for it
 
-FALLBACK_AGE_S = EMIT_BY_S - 2 * _CLIENT_S  # the gateway stops waiting for a head: late is worse than degraded
+FALLBACK_AGE_S = EMIT_BY_S - 2 * CLIENT_S  # the gateway stops waiting for a head: late is worse than degraded
+EARLIEST_FALLBACK_AGE_S = 0.216  # however slow the way to a client is: a punctual head's frame has come by then
 LATEST_FRAME_AGE_S = EMIT_BY_S - 0.002  # with no fallback at hand, a head's frame is still taken
 HEADLESS_AGE_S = NEXT_RECORDED_AGE_S + 2.5 * RTT_S  # the gateway stops waiting for a head that has fallen silent
 LATEST_NACK_AGE_S = FALLBACK_AGE_S - _TIMEOUT_S - RTT_S  # for the first NACK, so that a second fits
@@ -56,6 +57,7 @@ _IN_ORDER_S = (
     SPLICE_NACK_AGE_S,
     RECORDED_AGE_S + HEAD_BUDGET_S,
     LATEST_NACK_AGE_S,
+    EARLIEST_FALLBACK_AGE_S,
     SPLICE_GIVE_UP_AGE_S,
     RECORDED_AGE_S + HEAD_STALE_S,
     FALLBACK_AGE_S,

@@ -17,6 +17,7 @@ class Alarm(StrEnum):
     FRAMES_LOST = auto()
     FRAMES_UNSAVED = auto()
     POWER_SAVING = auto()
+    PROCESSORS_SHORT = auto()
     FRAMES_LATE = auto()
     FRAMES_DEGRADED = auto()
     INSEPARABLE = auto()

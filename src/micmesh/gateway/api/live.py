@@ -21,6 +21,7 @@ from micmesh.gateway.api.late_frames import LateFrames
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.clear import ClearFrames
+from micmesh.gateway.punctuality import Punctuality
 from micmesh.gateway.versions import as_sent
 from micmesh.terms import term_of
 from micmesh.web.access import HISTORY_FROM, HISTORY_OF, LINGER_S, TOO_SLOW, DropError, RefusalError
@@ -46,11 +47,13 @@ class LiveApi:
         past: Past,
         unix_s: Callable[[], float],
         clear: ClearFrames,
+        punctuality: Punctuality | None = None,
     ) -> None:
         self._room = room
         self._recent = recent
         self._monitor = monitor
         self._clear = clear
+        self._punctuality = punctuality or Punctuality()
         self._past = past
         self._unix_s = unix_s
 
@@ -146,7 +149,7 @@ class LiveApi:
         if (transport := request.transport) is None:
             return socket
         limit_buffers(transport)
-        catch_up = CatchUp(socket)
+        catch_up = CatchUp(socket, lambda trip_s: self._punctuality.note_round_trip(socket, trip_s, self._unix_s()))
         pump = asyncio.create_task(self._pump(socket, messages, catch_up, transport))
         self._monitor.clients += 1
         try:
@@ -159,6 +162,7 @@ class LiveApi:
             await asyncio.wait([pump], timeout=CLOSING_S)  # it may be the one that is closing the socket
         finally:
             self._monitor.clients -= 1
+            self._punctuality.forget(socket)
             pump.cancel()
         return socket
 

@@ -22,9 +22,11 @@ from micmesh.protocol.messages import (
     Topic,
     signal_topic,
 )
+from micmesh.protocol.messages.groups import Shortage
 from micmesh.protocol.plan import GATEWAY_ID, Plan
 from micmesh.protocol.rate_control import BITRATE_PROFILES
 from micmesh.protocol.security.roster import Member
+from micmesh.protocol.starvation import MOST_SLACK_S
 from micmesh.web.alarms import Alarm, Alarms
 from micmesh.web.status import NodeStatus, RoomStatus, StreamStatus, Totals
 
@@ -38,6 +40,7 @@ _STALLED_S = 4.5
 _LATE_MS = 350
 _BACKFILL_FRAMES = 48  # a stream may open with 3 s of degraded frames, which is no trouble
 _TAP_BLOCKS = 32
+_PROCESSORS_SHORT = "the nodes lack processor time, so little or nothing is filtered: stop other programs, or add cores"
 
 
 class Monitor:
@@ -66,6 +69,7 @@ class Monitor:
         self._recent = recent
         self._plan: Plan | None = None
         self._plan_heard_at = self._tracked_at = -math.inf
+        self._shortage = Shortage.NONE
         self._health: dict[int, NodeHealth] = {}
         self._sketched_at: dict[int, float] = {}
         self._captured_at: dict[str, float] = {}  # of each open stream's newest frame
@@ -84,11 +88,12 @@ class Monitor:
                 for queue, node in self._taps.items():
                     if node == heard.sender and not queue.full():
                         queue.put_nowait(signal)
-            case Heartbeat(plan=plan, congestion_level=level):
+            case Heartbeat(plan=plan, congestion_level=level, shortage=shortage):
                 if not self._plan or plan.epoch >= self._plan.epoch or self._is_silent(heard.at_s):
-                    if BITRATE_PROFILES[level].sketches or self._is_silent(heard.at_s):
+                    # A starved room cannot tell what is wrong with its channel, if anything is.
+                    if BITRATE_PROFILES[level].sketches or self._is_silent(heard.at_s) or shortage:
                         self._tracked_at = heard.at_s
-                    self._plan, self._plan_heard_at = plan, heard.at_s
+                    self._plan, self._plan_heard_at, self._shortage = plan, heard.at_s, shortage
             case NodeStatusReport() as census if self._plan and heard.sender == self._plan.coordinator:
                 self._air_kbps = census.nodes_kbps
                 self._health |= {health.node: health for health in census.nodes}
@@ -147,6 +152,9 @@ class Monitor:
         if not self._recent.closed:
             found = dict([*self._stream_troubles(status, frames, now), *self._node_troubles(status.nodes, now)])
             found |= self.alarms.current(now)
+            is_harmed = self._shortage is Shortage.SEVERE or found.keys() & {Alarm.FRAMES_LATE, Alarm.FRAMES_DEGRADED}
+            if self._shortage and is_harmed and not self._is_silent(now):
+                found[Alarm.PROCESSORS_SHORT] = _PROCESSORS_SHORT
             status.alarms = [alarm.value for alarm in Alarm if alarm in found]
             status.troubles = [found[alarm] for alarm in Alarm if alarm in found]
         return status
@@ -203,7 +211,7 @@ class Monitor:
             yield Alarm.FORGERY, f"someone with the room key poses as {'a gateway' if name == GATEWAY_ID else 'a node'}"
 
     def _is_silent(self, now: float) -> bool:
-        return now - self._plan_heard_at > _MESH_SILENT_S
+        return now - self._plan_heard_at > _MESH_SILENT_S + MOST_SLACK_S * bool(self._shortage)
 
     def _tune(self) -> None:
         self._link.listen(self, lazy=[Topic.REPORTS, Topic.HEARTBEATS, *map(signal_topic, self._taps.values())])

@@ -17,7 +17,7 @@ from micmesh.protocol.timesync.rate_correction import DriftPoll, corrected_s
 
 _QUIET_FROM_S = 0.029  # signals fill the channel for the first part of each slot
 _DENSE, _SPARSE, _RIVALLED = 14, 4, 1  # beacons a slot
-_WHEN_STARVED = 3, 1  # dense and sparse. Opening beacons is a third of the work of most nodes
+_WHEN_STARVED = 2, 1  # dense and sparse. Opening beacons is a third of the work of most nodes
 _DENSE_FOR_S = 4.0
 _TRIPS_FOR_S = 4.0
 _DELAY_SLACK_S = 200e-6

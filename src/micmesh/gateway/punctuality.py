@@ -1,0 +1,62 @@
+"""When a gateway must act for its frames to be on time at a client, and how seldom a starved one may."""
+
+import math
+
+from micmesh.dsp.codec.framing import frame_start_s
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.protocol.timing import CLIENT_S
+
+_MOST_OVERSLEEP_S, _MOST_DELIVERY_S, _MEMORY_S = 0.014, 0.018, 4.0
+STARVED_FALLBACK_AGE_S = 0.224
+# Just after the references' signals make a fallback, twice for the heads' frames, and in time to give those up.
+_STARVED_AGES_S = (0.176, 0.192, 0.21, STARVED_FALLBACK_AGE_S + 0.001)
+
+
+class FadingWorst:
+    """The longest of some delays, each of which counts for less as it ages."""
+
+    def __init__(self, most_s: float) -> None:
+        self.worst_s, self._at_s = 0.0, -math.inf
+        self._most_s = most_s
+
+    def note(self, delay_s: float, now_s: float) -> None:
+        kept = math.exp(min(self._at_s - now_s, 0) / _MEMORY_S)
+        self.worst_s, self._at_s = max(min(delay_s, self._most_s), kept * self.worst_s), now_s
+
+
+class Punctuality:
+    """A fallback is chosen sooner by as much as the gateway is woken late, and as frames take to reach a client."""
+
+    def __init__(self) -> None:
+        self._oversleeps = FadingWorst(_MOST_OVERSLEEP_S)
+        self._deliveries: dict[object, FadingWorst] = {}  # by client
+        self._delivery_s = 0.0
+
+    @property
+    def oversleep_s(self) -> float:
+        return self._oversleeps.worst_s
+
+    @property
+    def margin_s(self) -> float:
+        return self.oversleep_s + self._delivery_s
+
+    def note(self, due_s: float, now_s: float) -> None:
+        self._oversleeps.note(now_s - due_s if math.isfinite(due_s) else 0.0, now_s)
+
+    def note_round_trip(self, client: object, round_trip_s: float, now_s: float) -> None:
+        """Only the nearest client counts, so that a slow one cannot degrade the frames of the others."""
+        delivery = self._deliveries.setdefault(client, FadingWorst(_MOST_DELIVERY_S))
+        delivery.note(max(round_trip_s / 2 - CLIENT_S, 0.0), now_s)
+        self._review()
+
+    def forget(self, client: object) -> None:
+        self._deliveries.pop(client, None)
+        self._review()
+
+    def _review(self) -> None:
+        self._delivery_s = min((it.worst_s for it in self._deliveries.values()), default=0.0)
+
+
+def starved_rest_s(room_s: float) -> float:
+    """Until the next of four steps a slot. A step costs more than what it handles, and all streams keep one beat."""
+    return min((frame_start_s(0) + age_s - room_s - 0.002) % SLOT_S for age_s in _STARVED_AGES_S) + 0.002

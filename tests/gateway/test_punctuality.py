@@ -1,0 +1,61 @@
+"""A fallback leaves soon enough to be on time at the client, and a starved gateway steps seldom."""
+
+import asyncio
+from unittest.mock import AsyncMock
+
+import pytest
+
+from micmesh.dsp.codec.framing import frame_start_s
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.gateway.api.catch_up import CatchUp
+from micmesh.gateway.punctuality import STARVED_FALLBACK_AGE_S, Punctuality, starved_rest_s
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.protocol.messages import Frame
+from micmesh.protocol.timing import DEADLINE_S
+from tests.gateway.test_catch_up import ON_TIME
+
+
+@pytest.mark.parametrize("way_s", [0.002, 0.021])
+def test_the_fallback_for_a_single_lost_frame_is_on_time_at_a_client_that_is_so_far_away(way_s):
+    with StubbedRoom(nodes=6, talkers=1, loss=0) as room:
+        room.run(3)
+        room.gateway.link.passes_over = lambda message, _: isinstance(message, Frame) and message.slot % 8 == 0
+        room.gateway.punctuality.note_round_trip("client", 2 * way_s, room.now)
+        since = room.now
+        room.run(3)
+    ages_s = [it.emitted_at - it.captured_at for it, _ in room.frames if it.degraded and it.captured_at > since]
+    assert len(ages_s) >= 4
+    assert all(DEADLINE_S - 0.02 < age_s + way_s < DEADLINE_S for age_s in ages_s)
+
+
+def test_a_far_client_does_not_degrade_the_frames_of_a_near_one():
+    punctuality = Punctuality()
+    punctuality.note_round_trip("far", 0.04, 0)
+    assert punctuality.margin_s == pytest.approx(0.016)
+    punctuality.note_round_trip("near", 0.002, 0)
+    assert punctuality.margin_s == 0
+    punctuality.forget("near")
+    assert punctuality.margin_s == pytest.approx(0.016)
+
+
+def test_the_way_to_a_client_is_timed_with_one_ping_at_a_time(monkeypatch):
+    async def story():
+        catch_up = CatchUp(socket := AsyncMock(), trips_s.append)
+        for clock[0] in (1.0, 1.02):
+            await catch_up.before(ON_TIME)
+        (ping,) = socket.ping.call_args_list
+        catch_up.on_pong(*ping.args)
+
+    clock, trips_s = [0.0], []
+    monkeypatch.setattr("micmesh.gateway.api.catch_up.time", type("Clock", (), {"monotonic": lambda: clock[0]}))
+    asyncio.run(story())
+    assert trips_s == [pytest.approx(0.02)]
+
+
+def test_a_starved_gateway_steps_four_times_a_slot_and_once_just_as_a_fallback_is_due():
+    steps_s = [1000 * SLOT_S]
+    while steps_s[-1] < 1010 * SLOT_S:
+        steps_s.append(steps_s[-1] + starved_rest_s(steps_s[-1]))
+    assert len(steps_s) == pytest.approx(41, abs=1)
+    due_s = frame_start_s(1001) + STARVED_FALLBACK_AGE_S
+    assert any(0 < at_s - due_s < 0.002 for at_s in steps_s)

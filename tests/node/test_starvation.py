@@ -1,0 +1,119 @@
+"""A room whose machine stalls, on virtual time: the stall costs gain, and ends when it ends."""
+
+from collections import Counter
+from functools import cache
+from random import Random
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from micmesh.events import Frame, Saved
+from micmesh.lab.emulation.equipment import SoundCard
+from micmesh.lab.emulation.microphone import LabMicrophone
+from micmesh.lab.scenario import parse
+from micmesh.lab.simulator.process import SimulatedProcess
+from micmesh.lab.simulator.room import VirtualRoom
+from micmesh.lab.simulator.world import STARTED_AT, World
+from micmesh.node.coordinator.coordinator import Coordinator
+from micmesh.node.node import Node
+from micmesh.node.settings import NodeSettings
+from micmesh.protocol.station import Append, Note, Overslept
+from tests.node.toy_room import ToyRoom
+
+STALL_S = 12, 20
+DURATION_S = 34
+QUEUE_S, REFRESH_S = 0.08, 1.2  # in the stall: the mean wait for a processor, and what the tracker's work then takes
+
+
+class Sound:
+    def __init__(self):
+        room = ToyRoom(20)
+        room.talk(0, 20, (1, 1))
+        self._sound = room.sound[np.argsort(-room.sound.std(axis=1))[:10]].astype(np.float32)
+
+    def recorded(self, node, start, stop):
+        return self._sound[node : node + 1].take(np.arange(start, stop), axis=1, mode="wrap")
+
+
+def stall(patch, seed, span_s=STALL_S):
+    """Each node waits for a processor whenever it is due. As the driver does, the lab says when one has overslept."""
+    random, step, refresh, gather = Random(seed), World._step, Coordinator._refresh, SimulatedProcess.gather
+    due_s, refreshed = {}, []
+
+    def queue_and_step(world, me):
+        process, is_stalled = world.processes[me], span_s[0] <= world.now_s < span_s[1]
+        if is_stalled and isinstance(process.station, Node) and process not in due_s:
+            due_s[process] = world.now_s
+            process.busy_until_s = world.now_s + random.expovariate(1 / QUEUE_S) * (process not in running)
+            process.wake(process.busy_until_s)
+            return
+        refreshed.clear()
+        step(world, me)
+        running.discard(process)
+        if process._due_s < world.now_s + 0.001:  # it has not slept, so it still has its processor
+            running.add(process)
+        if is_stalled and refreshed:
+            process.busy_until_s, process._due_s = world.now_s + REFRESH_S, np.inf
+            process.wake(process.busy_until_s)
+
+    def gather_late(process):
+        now_s, inputs = gather(process)
+        late_s = process._timeline.now_s - due_s.pop(process, np.inf)
+        return now_s, [*inputs, *[Overslept(late_s)] * (late_s > 0.003)]
+
+    running = set()
+    patch.setattr(World, "_step", queue_and_step)
+    patch.setattr(SimulatedProcess, "gather", gather_late)
+    patch.setattr(Coordinator, "_refresh", lambda *its: refreshed.append(refresh(*its)))
+
+
+@cache
+def stalled_room(seed):
+    scenario = parse({"seed": seed, "room": [{"nodes": 10, "talkers": 1}], "duration_s": DURATION_S})
+    sound, seen = Sound(), SimpleNamespace(frames=[], saved=0, notes=[], files=Counter())
+
+    def receive(event, at):
+        seen.saved += isinstance(event, Saved)
+        if isinstance(event, Frame):
+            seen.frames.append((event.captured_at - STARTED_AT, at - event.captured_at, event))
+
+    def watch(_, effect):
+        if isinstance(effect, Note) and room.world.now_s > 0:
+            seen.notes.append(effect)
+        elif isinstance(effect, Append):
+            seen.files[effect.file.partition("-")[0]] += room.world.now_s > STALL_S[0]
+
+    with pytest.MonkeyPatch.context() as patch:
+        stall(patch, seed)
+        room = VirtualRoom(
+            scenario,
+            scenario.rooms[0],
+            lambda boot: Node(boot.me, boot.key, boot.random, NodeSettings(), boot.files),
+            lambda node, clock: SoundCard(LabMicrophone(sound, node, clock, DURATION_S)),
+            receive,
+        )
+        room.world.before_effect.append(watch)
+        room.run()
+    return seen
+
+
+def logged(seen, kind, field):
+    return [note.fields[field] for note in seen.notes if note.kind == kind]
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_stall_costs_gain_and_nothing_else(seed):
+    seen = stalled_room(seed)
+    assert len(set(logged(seen, "plan", "coordinator"))) == 1, "a late coordinator was taken for dead"
+    assert max(logged(seen, "congestion", "congestion_level"), default=0) < 4, "late senders were taken for a jam"
+    assert not seen.files["audio"], "the nodes spooled"
+    assert len({frame.stream for *_, frame in seen.frames}) == 1
+    assert seen.saved == len(seen.frames)
+    assert max(delay_s for at_s, delay_s, _ in seen.frames if at_s > STALL_S[0]) < 2
+
+    after = [delay_s for at_s, delay_s, _ in seen.frames if at_s > STALL_S[1] + 1]
+    assert len(after) > 190 and np.mean(np.array(after) > 0.25) < 0.02
+    assert np.mean([frame.degraded for at_s, _, frame in seen.frames if at_s > DURATION_S - 3]) < 0.2
+    shortages = logged(seen, "processors", "shortage")
+    assert "severe" in shortages and shortages[-1] == "none"
