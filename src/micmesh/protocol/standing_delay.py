@@ -2,7 +2,6 @@
 
 A queue that never drains is full and drops signals, or else it wanders. A delay that does neither is the senders' own.
 A radio drops signals too, so loss does not count while round trips, which no clock can spoil, show that nothing queues.
-Nor does a moderate loss, if a full room's signals have come with this same delay: it has not answered to the load.
 """
 
 import math
@@ -11,7 +10,6 @@ from collections import deque
 _STANDS_FOR_S = 12.0
 _WANDERS_S = 0.01
 _DROPPING_SHARE, _MEMORY_SIGNALS = 0.1, 128
-_WIDE_DROPPING_SHARE, _WIDE_SIGNALS = 0.25, 34  # of 48 in two slots, which no queue passes that fewer would fill
 _LONGEST_LOSS_SLOTS = 48  # a longer gap is an absence
 _CLEAR_FOR_S = 5.0  # after a quick round trip
 _LEEWAY = 1.5  # the allowance falls with the delay, but not with its jitter
@@ -25,7 +23,6 @@ class StandingDelay:
         self._delays_s = deque[float](maxlen=3)
         self._stands_at_s, self._since_s = math.inf, math.inf
         self._clear_until_s = -math.inf
-        self._wide_at_s = math.inf  # the delay with which so many signals came, for as long as it stays
 
     def hear(self, missed: int) -> None:
         """A signal has come, after so many of its sender's that did not."""
@@ -40,16 +37,11 @@ class StandingDelay:
     def forget(self) -> None:
         self._allowance_s, self._stands_at_s = 0.0, math.inf
 
-    def allowance_s(self, queue_s: float, transit_s: float, now_s: float, signals: float = 0) -> float:
-        """How much of what seems a queue is none. `transit_s` is the rest of the delay of two slots' `signals`."""
+    def allowance_s(self, queue_s: float, transit_s: float, now_s: float) -> float:
+        """How much of what seems a queue is none. `transit_s` is the rest of the signals' delay."""
         self._delays_s.append(queue_s + transit_s)
         delay_s = min(self._delays_s)
-        if signals >= _WIDE_SIGNALS:
-            self._wide_at_s = self._delays_s[-1]
-        elif all(abs(it - self._wide_at_s) > 2 * _WANDERS_S for it in self._delays_s):
-            self._wide_at_s = math.inf
-        most_share = _DROPPING_SHARE if self._wide_at_s == math.inf else _WIDE_DROPPING_SHARE
-        is_dropping = self._dropped_share > most_share and now_s > self._clear_until_s
+        is_dropping = self._dropped_share > _DROPPING_SHARE and now_s > self._clear_until_s
         if is_dropping or delay_s - transit_s - self._allowance_s < self._least_s:
             self._stands_at_s = math.inf
         elif abs(delay_s - self._stands_at_s) > _WANDERS_S:
