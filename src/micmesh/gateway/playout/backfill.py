@@ -20,7 +20,7 @@ _SPARE_ANSWERS_S = 0.3
 _SETTLE_S = 0.15  # once hearing is back, the best nodes get this long to show that they are there
 _DROWNED_S = 2.0
 _TRIES_A_NODE, _TRIES_IN_A_JAM = 4, 32
-_SHORT_JAM_S = 1.0
+_SHORT_JAM_S = 6.0
 _MOST_PASSED_OVER = 5
 
 
