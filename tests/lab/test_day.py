@@ -9,9 +9,10 @@ from msgspec.structs import replace
 
 from micmesh.commands import day as day_command
 from micmesh.commands.cli import main
-from micmesh.lab.day import draw, results, tables
+from micmesh.lab.day import draw, results, running, tables
 from micmesh.lab.day.results import Conditions, RoomResult
 from micmesh.lab.day.running import Day, DrawnRoom
+from micmesh.node.settings import NodeSettings
 
 TIDY = Conditions(real=False, speech=None, noises=None, words=False, caution=1)
 TINY_ROOM = "duration_s = 14\n[[room]]\nsize_m = [8, 6, 3]\nrt60_s = 0.3\nnodes = 6\ntalkers = 1\n"
@@ -74,6 +75,16 @@ def test_a_day_runs_resumes_and_plays_its_worst_moment(
     assert (tmp_path / "day.html").read_text().count("data:audio/mpeg") == 2
     assert main([*command, "--real"]) == 2
     assert "holds another day" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(("breach", "is_kept"), [("order_jump", True), ("never_worse", False)])
+def test_a_run_that_breaks_a_promise_is_kept(tmp_path, monkeypatch, breach, is_kept):
+    monkeypatch.setattr(running, "render", lambda *_, **__: {})
+    monkeypatch.setattr(running, "_run_mesh", lambda *_: {"gain_db": 1.0, "crashes": 0, "broken": {breach: 1}})
+    monkeypatch.setattr(running.os, "environ", dict(running.os.environ))
+    day, room = Day(tmp_path, False, None, None, False, NodeSettings()), DrawnRoom("panel", 1, TINY_ROOM)
+    running._run_room(day, room, [running.MESH])
+    assert (tmp_path / "runs" / room.name / "scenario.toml").exists() == is_kept
 
 
 def test_parts_are_joined_and_compared_room_by_room(tmp_path: Path, capsys: pytest.CaptureFixture[str]) -> None:

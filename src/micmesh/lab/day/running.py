@@ -128,7 +128,7 @@ def _run_room(day: Day, room: DrawnRoom, methods: list[str]) -> str:
     os.environ["MICMESH_JOBS"] = "1"
     if not day.use_cache:
         os.environ["MICMESH_CACHE"] = str(folder / "cache")
-    rendering_s, briefs, crashed = dict[str, float](), [], False
+    rendering_s, briefs, crashed, breached = dict[str, float](), [], False, False
     with (folder / "logs" / "progress.log").open("w") as log, redirect_stderr(log):
         with _timed(rendering_s, "render"):
             scenes = render(room.scenario, day.speech, noises=day.noises)
@@ -137,13 +137,15 @@ def _run_room(day: Day, room: DrawnRoom, methods: list[str]) -> str:
             if method == MESH:
                 figures = _run_mesh(day, room, scenes, folder, cpu_s)
                 crashed = figures["crashes"] > 0
+                # Most rooms miss 1 dB somewhere, and the day's page has their worst moments.
+                breached = bool(figures["broken"].keys() - {"never_worse"})
             else:
                 with _timed(cpu_s, "run"):
                     figures = try_peer(PEERS[method], room.scenario, *scenes.values(), words=day.words)
             result = RoomResult(room.kind, room.seed, day.conditions, room.toml, figures, cpu_s)
             result.save(folder_of(day.folder, method))
             briefs.append(_brief(method, result))
-    if not day.keep_runs:
+    if not (day.keep_runs or breached):
         shutil.rmtree(folder / "cache" if crashed else folder, ignore_errors=True)
     return "; ".join(briefs)
 
