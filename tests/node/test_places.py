@@ -1,7 +1,7 @@
 """The tracker finds talkers and only talkers, and knows them again."""
 
 import pickle
-from itertools import count
+from itertools import count, pairwise
 
 import numpy as np
 import pytest
@@ -154,10 +154,7 @@ def test_a_pure_vowel_is_not_taken_for_clipping() -> None:
     assert not tracker.faulty
 
 
-_A_FEW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="E1: a few that clip are taken for broken")
-
-
-@pytest.mark.parametrize(("nodes", "limit"), [(20, 9.0), (4, 9.0), (20, 0.08), pytest.param(4, 0.08, marks=_A_FEW)])
+@pytest.mark.parametrize(("nodes", "limit"), [(20, 9.0), (4, 9.0), (20, 0.08), (4, 0.08)])
 def test_an_alarm_breaks_no_microphone_that_it_reaches(nodes: int, limit: float) -> None:
     """It reaches the whole room, or a few nodes, or clips the whole room, or a few nodes."""
     room, tracker = ToyRoom(24), new_tracker()
@@ -168,6 +165,19 @@ def test_an_alarm_breaks_no_microphone_that_it_reaches(nodes: int, limit: float)
     room.sound[:, 5 * RATE_HZ : 9 * RATE_HZ] = room.sound[:, 5 * RATE_HZ : 9 * RATE_HZ].clip(-limit, limit)
     room.feed(tracker, 0, 24)
     assert not tracker.faulty
+
+
+def test_a_node_that_clips_again_after_it_was_taken_back_is_left_out_for_longer() -> None:
+    room, tracker = ToyRoom(44), new_tracker()
+    for start_s in (0.5, 17):
+        room.talk(start_s, start_s + 4, LEFT)
+    limit = room.sound[6, : 4 * RATE_HZ].std() / 2
+    room.sound[6] = room.sound[6].clip(-limit, limit)
+    verdicts = []
+    for from_s, to_s in pairwise((0, 5, 16, 22, 44)):
+        room.feed(tracker, from_s, to_s)
+        verdicts.append(6 in tracker.faulty)
+    assert verdicts == [True, False, True, True]
 
 
 def test_a_node_that_passes_its_supposed_ceiling_is_trusted_again() -> None:
