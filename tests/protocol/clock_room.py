@@ -3,6 +3,7 @@
 import heapq
 import itertools
 import math
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -17,7 +18,7 @@ from micmesh.lab.emulation.wifi import WifiChannel
 from micmesh.lab.scenario import Radio, Room, Scenario
 from micmesh.protocol.link import Link
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.protocol.station import HEADER_BYTES, Arrival, Send, Tune
+from micmesh.protocol.station import HEADER_BYTES, Append, Arrival, Remove, Send, Tune
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from tests.protocol.bare_link import keys_of
 
@@ -48,6 +49,7 @@ class ClockRoom:
     ) -> None:
         self.now_s = BOOT_S
         self.lives: dict[int, Life] = {}
+        self.disks = defaultdict[int, dict[str, bytes]](dict)
         self.sent: list[tuple[float, int, bytes]] = []  # when, by whom, what
         self._random = Random(seed)
         self._radio = radio or Radio()
@@ -72,7 +74,7 @@ class ClockRoom:
     def boot(self, station: int) -> None:
         clock, random = self._clock(station, next(self._order)), Random(self._random.random())
         link = Link(station, keys_of(station), random)
-        life = self.lives[station] = Life(clock, link, Timekeeper(link, random))
+        life = self.lives[station] = Life(clock, link, Timekeeper(link, random, self.disks[station]))
         self._at(self.now_s + random.uniform(0, 0.02), partial(self._step, station, life))
 
     def impose(self, radio: Radio | None = None, *partitions: Partition) -> None:
@@ -147,6 +149,10 @@ class ClockRoom:
         for effect in life.link.flush():
             if isinstance(effect, Tune):
                 self._channel.tune(station, effect)
+            elif isinstance(effect, Append):
+                self.disks[station][effect.file] = self.disks[station].get(effect.file, b"") + effect.data
+            elif isinstance(effect, Remove):
+                del self.disks[station][effect.file]
             elif isinstance(effect, Send):
                 self._at(self.now_s + late_s, partial(self._transmit, station, effect))
         self._at(self.now_s + min(wake_at_s - local_s, 0.256) + 1e-5, partial(self._step, station, life))

@@ -545,11 +545,37 @@ def test_clocks_stay_together_while_the_master_dies_again_and_again() -> None:
     assert all(after_masters_died_every_five_seconds(seed)[1] < 2e-3 for seed in (2, 1, 0))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="G11: a stand-in that has just booted is unsure of the rate"
-)
+@pytest.mark.slow
 def test_clocks_stay_together_in_every_such_storm() -> None:
     assert all(after_masters_died_every_five_seconds(seed)[1] < 2e-3 for seed in range(4, 12))
+
+
+def rebooted_with_the_disk_of(owner: int) -> ClockRoom:
+    room = settled_room(seed=1)
+    room.disks[3] = dict(room.disks[owner])
+    room.boot(3)
+    return room
+
+
+def test_a_node_that_reboots_knows_its_rate_at_once() -> None:
+    room = rebooted_with_the_disk_of(3)
+    room.run_to(20.5)
+    assert abs(room.lives[3].keeper._follower.kalman.drift(room.lives[3].local_s(20.5)) - true_drift(room, 3)) < 8e-6
+    assert room.lives[3].keeper._follower.kalman.drift_std < 8e-6
+
+
+def true_drift(room: ClockRoom, node: int) -> float:
+    return 1e-6 * (room.lives[0].clock.rate_ppm(room.now_s) - room.lives[node].clock.rate_ppm(room.now_s))
+
+
+def test_a_stored_rate_of_another_crystal_is_given_up_before_it_does_harm() -> None:
+    """As when a sound card has been changed."""
+    room = settled_room(seed=1)
+    other = max(NODES[1:], key=lambda node: abs(true_drift(room, node) - true_drift(room, 3)))
+    assert abs(true_drift(room, other) - true_drift(room, 3)) > 80e-6
+    room = rebooted_with_the_disk_of(other)
+    room.run_to(50)
+    assert np.abs(room.errors_s(23, 50)).max() < 250e-6
 
 
 def test_nodes_that_are_upgraded_one_by_one_do_not_keep_an_older_versions_young_time_base() -> None:

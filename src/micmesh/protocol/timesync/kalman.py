@@ -19,6 +19,7 @@ _FIRST_TREND_STD = 0.025e-6  # drift itself changes, as a crystal warms and cool
 _WANDER = 2e-17  # the variance that this trend gains in a second
 _FIRST_DRIFT_STD = 100e-6
 _PROVEN_DRIFT_STD = 5e-6
+_TELLING_DRIFT_STD = 20e-6  # a younger filter is worse than it believes
 _SEARCH_STD_S = 3e-3
 _WINDOW_NOISE_STDS = 40.0
 _WINDOW_STDS = 8.0
@@ -71,6 +72,7 @@ class MinDelayKalman:
         self._noise_s = self._least_noise_s = _LEAST_NOISE_S
         self._misses = self._near_misses = 0
         self._surprises = 0.0
+        self._unprimed: MinDelayKalman | None = None
 
     def offset_s(self, at_s: float) -> float:
         span_s = at_s - self._at_s
@@ -89,16 +91,26 @@ class MinDelayKalman:
 
     def loosen(self, at_s: float, offset_std_s: float, drift_std: float) -> None:
         """Allows for the envelope, its drift and its trend having changed by about so much."""
+        if self._unprimed:
+            self._unprimed.loosen(at_s, offset_std_s, drift_std)
         self.moved_at_s = self._born_s = at_s
         self._covariance.offset += offset_std_s**2
         self._covariance.drift += min(drift_std, _FIRST_DRIFT_STD) ** 2
         self._covariance.trend += _FIRST_TREND_STD**2
+
+    def assume_drift(self, drift: float, drift_std: float) -> None:
+        """Before any beacon is added. A second filter, which assumes nothing, may yet show it to be wrong."""
+        self._unprimed = MinDelayKalman(self._at_s, self._offset_s)
+        self._drift, self._covariance.drift = drift, drift_std**2
 
     def expect_noise(self, noise_s: float = _LEAST_NOISE_S) -> None:
         """Readings from now on have at least so much."""
         self._noise_s = self._least_noise_s = noise_s
 
     def add(self, at_s: float, offset_s: float) -> None:
+        if self._unprimed:
+            self._unprimed.add(at_s, offset_s)
+            self._check_against(self._unprimed)
         under_s = self.offset_s(at_s) - offset_s
         if under_s > self._window_s():
             self._miss(at_s, offset_s)
@@ -117,6 +129,15 @@ class MinDelayKalman:
         height = (under_s - self._offset_std_s**2 / window_s) / spread_s
         hazard = math.sqrt(2 / math.pi) * math.exp(-(height**2) / 2) / math.erfc(-height / math.sqrt(2))
         self._correct(hazard / spread_s - 1 / window_s, hazard * (hazard + height) / spread_s**2)
+
+    def _check_against(self, unprimed: "MinDelayKalman") -> None:
+        if unprimed.drift_std > _TELLING_DRIFT_STD:
+            return
+        if abs(unprimed._drift - self._drift) > _SURPRISE * unprimed.drift_std + _PROVEN_DRIFT_STD:
+            self._at_s, self._offset_s, self._drift = unprimed._at_s, unprimed._offset_s, unprimed._drift
+            self._covariance, self._trend, self._unprimed = unprimed._covariance, unprimed._trend, None
+        elif unprimed.drift_std < _PROVEN_DRIFT_STD / 2:
+            self._unprimed = None
 
     def _miss(self, at_s: float, offset_s: float) -> None:
         self._misses += 1
