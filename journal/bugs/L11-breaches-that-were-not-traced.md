@@ -1,6 +1,6 @@
 # L11: Breaches with no known cause
 
-State: partly fixed
+State: closed, not reproduced
 
 Found by: the review of 0b20f5c, as a lead; which part of it was not recorded.
 
@@ -20,7 +20,7 @@ matched by under 10 dB, and one by under 12. (6) That one, at 10.6 dB, was the s
 **Fix.** For (2), a match must stand out from its neighbouring lags too ([changed-checks.md](../changed-checks.md)). For (6), a spooled frame is coded finely enough for the frame before it.
 Note that `micmesh check` looks for a lone coded frame within 4 ms only, so where clocks are further apart it says `order_degraded` for what is a jump.
 
-**Open:** (3) and (5). Nothing shows that a fix reached them, and no test can show them until they come again. (2) was reproduced by planting a knock, and not in its own room.
+**Never reproduced:** (3) and (5). Nothing shows that a fix reached them, and no test can show them until they come again, so they are off the list of open bugs. `micmesh day` now keeps a run with such a breach. (2) was reproduced by planting a knock, and not in its own room.
 
 **Test.** `tests/check/test_beside_a_knock.py::test_a_streams_only_sound_is_not_placed_at_a_knock_300_ms_later`,
 `tests/node/test_member.py::test_spooled_sound_that_is_cut_anew_just_before_an_onset_is_still_its_microphones`.

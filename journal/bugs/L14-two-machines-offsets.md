@@ -1,6 +1,6 @@
 # L14: The assertion on two machines' offsets failed once
 
-State: partly fixed
+State: closed, not reproduced
 
 Found by: CI, before the review of 0b20f5c, which listed it as a lead.
 
@@ -10,7 +10,7 @@ Found by: CI, before the review of 0b20f5c, which listed it as a lead.
 
 **Fix.** 231ba90 and cbbb218 had removed the first two, and E8's longer run removes the third. The assertion now prints its figures, and its limit is unchanged.
 
-**Open:** the failure itself was never reproduced, so nothing shows that it had one of those causes, and no test can show it. If it comes again, its figures will tell.
+**Never reproduced:** nothing shows that the failure had one of those causes, and no test can show it, so it is off the list of open bugs. If it comes again, its figures will tell.
 
 **Test.** `tests/lab/test_lab_time.py::test_no_stall_makes_a_clock_more_wrong_than_it_says`, `tests/lab/test_lab_time.py::test_a_process_that_is_stopped_between_two_clocks_still_compares_them_rightly`, `tests/lab/test_machines.py::test_a_split_room_goes_on_when_a_machine_dies_and_rejoins`
 

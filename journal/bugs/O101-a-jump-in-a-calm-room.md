@@ -1,6 +1,6 @@
 # O101: A stream jumped once in a room with no fault
 
-State: open
+State: closed, not reproduced
 
 Found by: the real day of the release, played by a developer.
 
@@ -11,8 +11,8 @@ Two muted misses fit the one at 11 s. So the jump is in talker 2's filtered spee
 
 **Fix.** None. An attempt to reproduce it failed. The guess was that the filter lags a microphone that is moved, and that a fallback then shows the lag. Eight rooms of a minute (seeds 9000 to 9003, and 9010 to 9013)
 had 10 to 30 moves a minute, many interjections and 10 to 15% loss. None had a jump. The largest step between neighbouring frames of one reference was 2.4 samples, and the limit is about 4.
-A fix is left to try only once a room of another seed shows it: `micmesh day --keep` keeps the run.
+With no record and no second case, it is off the list of open bugs, which does not say that it is mended. `micmesh day` now keeps every run that breaks a promise other than that of 1 dB, so the next can be traced.
 
-**Test.** None, for the same reason.
+**Test.** None of the jump. `tests/lab/test_day.py::test_a_run_that_breaks_a_promise_is_kept`
 
 **Cost.** None so far.

@@ -14,6 +14,17 @@ Before that fix they had come 3 to 8 s late at worst. (2) A reference that sent 
 **Open:** in those first 6 s a late frame is still withheld for a better microphone. A wait of 1 or 2 s was tried. In a jam of 400 kbps for 6 s, frames were then at most 2.5 to 4.7 s late, and not 6 s,
 but up to 17% of fallbacks were over 6 dB down, and not 2%. Those are saved for good, so the longer wait was kept.
 
+A wait of 1 s was tried again after the cuts below (commit 6c6f9075, reverted), and so was none. These are stubbed rooms of 10 nodes and 3 talkers in a jam of 6 s, with seeds 1 to 3.
+Each cell has the worst delay, and the share of fallbacks that were over 6 dB down.
+
+| Channel, kbps | Wait 6 s, as shipped | 1 s | None |
+|--:|--:|--:|--:|
+| 500 | 2.2 to 5.3 s; 0% | 1.3 to 1.8 s; 21 to 25% | 1.1 to 1.3 s; 17 to 22% |
+| 400 | 5.6 to 6.3 s; 0% | 1.0 to 2.7 s; 19 to 29% | 1.1 to 3.7 s; 19 to 28% |
+| 250 | 6.2 to 6.5 s; 0 to 1% | 4.9 to 6.3 s; 2 to 9% | 5.6 to 6.4 s; 2 to 5% |
+
+Even with no wait, no room came under 1 s, so frames stay late, and the expected failure asks for 0.5 s. A shorter wait buys about 2 to 4 s in a middling jam, and pays with a quarter of that time saved from a far microphone.
+
 Less else is now sent in a jam. A queue made every node unsure of its time, so the time master sent dense beacons, 145 kbps of them, though none could tell the time. It now sends 41 kbps while its last four round trips have all met a full queue.
 These are the worst delays in a jam of 6 s, with seeds 1 and 2. The stubbed heads were made to send no frames at the last congestion level, as real ones do. At most 1% of fallbacks were over 6 dB down in any of them.
 
