@@ -16,8 +16,13 @@ from micmesh.lab.simulator.process import SimulatedProcess
 from micmesh.lab.simulator.room import VirtualRoom
 from micmesh.lab.simulator.world import STARTED_AT, World
 from micmesh.node.coordinator.coordinator import Coordinator
+from micmesh.node.coordinator.membership import Membership
+from micmesh.node.coordinator.pace import Pace
 from micmesh.node.node import Node
 from micmesh.node.settings import NodeSettings
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import Sketches
+from micmesh.protocol.starvation import Starvation
 from micmesh.protocol.station import Append, Note, Overslept
 from tests.node.toy_room import ToyRoom
 
@@ -117,3 +122,13 @@ def test_a_stall_costs_gain_and_nothing_else(seed):
     assert np.mean([frame.degraded for at_s, _, frame in seen.frames if at_s > DURATION_S - 3]) < 0.2
     shortages = logged(seen, "processors", "shortage")
     assert "severe" in shortages and shortages[-1] == "none"
+
+
+def test_a_room_that_is_starved_again_whenever_it_stops_saving_work_tries_ever_less_often():
+    pace, members, tries_s = Pace(Starvation(), 0), Membership(0), []
+    for now_s in np.arange(0, 200, 0.25):
+        late_ms = 5 if pace.is_starved else 20
+        members.note(Heard(1, Sketches(0, (b"",), 0, 0, 0, late_ms=late_ms), now_s))
+        pace.review(members, now_s)
+        tries_s += [now_s] * (not pace.is_starved)
+    assert np.diff([0, *tries_s])[:5] == pytest.approx([5, 10, 20, 40, 40], abs=0.5)

@@ -10,13 +10,31 @@ from micmesh.protocol.messages.groups import Shortage
 from micmesh.protocol.send_schedule import BATCH_SLOTS, STARVED_BATCHES
 from micmesh.protocol.starvation import LATE_S, MOST_SLACK_S, RecentWorst, Starvation, slack_for
 
-_STARVED_FOR_S = 5.0  # or the work that it leaves out would end the lateness, come back, and cause it again
 _SEVERELY_LATE_S = 0.035  # no head could be on time
-_LONGEST_SEVERE_S, _RELAPSE_S = 40.0, 20.0
+_SHORTEST_HOLD_S, _LONGEST_HOLD_S, _RELAPSE_S = 5.0, 40.0, 10.0
 _HARMLESS_REFRESH_S = 0.25  # no follower misses a heartbeat that is so late
 _SLACK_PER_REFRESH = 3
 _SLACK_STEP_S = 0.5  # every node must check the signature of a heartbeat that differs from the last
 _LONGEST_REST_S = 0.3
+
+
+class _Spell:
+    """A shortage outlasts its signs, or the work that it leaves out would come back and cause it again.
+
+    Each time that this happens all the same, the next is held twice as long.
+    """
+
+    def __init__(self, has_begun: bool, now_s: float) -> None:
+        self._hold_s = _SHORTEST_HOLD_S
+        self._until_s = now_s + self._hold_s if has_begun else -math.inf
+
+    def lasts(self, shows: bool, now_s: float) -> bool:
+        if shows and now_s > self._until_s:
+            has_relapsed = now_s < self._until_s + _RELAPSE_S
+            self._hold_s = min(2 * self._hold_s, _LONGEST_HOLD_S) if has_relapsed else _SHORTEST_HOLD_S
+        if shows:
+            self._until_s = now_s + self._hold_s
+        return now_s < self._until_s
 
 
 class Pace:
@@ -26,9 +44,8 @@ class Pace:
         self._own = starvation.oversleeps
         self.hold_s = 0.0  # for which the access point holds multicast back
         self.rests_until_s = -math.inf  # the tracker
-        self._starved_until_s = now_s + _STARVED_FOR_S if self.shortage else -math.inf
-        self._severe_until_s = now_s + _STARVED_FOR_S if self.shortage is Shortage.SEVERE else -math.inf
-        self._severe_for_s = _STARVED_FOR_S
+        self._starved = _Spell(self.shortage >= Shortage.STARVED, now_s)
+        self._severe = _Spell(self.shortage >= Shortage.SEVERE, now_s)
         self._refreshes = RecentWorst()
         self.began_s: float | None = None  # the refresh of the last step
 
@@ -63,19 +80,9 @@ class Pace:
         """Before each heartbeat. No other is sent during a refresh, so followers are told to wait that out."""
         reports = [members.reports[node] for node in members.alive(now_s) & members.reports.keys()]
         late_s = median_low([report.late_ms / 1000 for report in reports] or [self._own.worst_s])
-        self._judge(late_s, now_s)
+        is_severe = self._severe.lasts(late_s > _SEVERELY_LATE_S, now_s)
+        self.shortage = Shortage(self._starved.lasts(late_s > LATE_S or is_severe, now_s) + is_severe)
         self._refreshes.forget_old(now_s)
         overrun_s = max(self._refreshes.worst_s - _HARMLESS_REFRESH_S, 0.0)
         slack_s = max(slack_for(late_s), _SLACK_STEP_S) * self.is_starved + _SLACK_PER_REFRESH * overrun_s
         self.slack_s = min(math.ceil((slack_s + self.hold_s) / _SLACK_STEP_S) * _SLACK_STEP_S, MOST_SLACK_S)
-
-    def _judge(self, late_s: float, now_s: float) -> None:
-        """A severe shortage that comes back as soon as the heads do is held for twice as long."""
-        if late_s > _SEVERELY_LATE_S:
-            if now_s > self._severe_until_s:
-                has_relapsed = now_s < self._severe_until_s + _RELAPSE_S
-                self._severe_for_s = min(2 * self._severe_for_s, _LONGEST_SEVERE_S) if has_relapsed else _STARVED_FOR_S
-            self._severe_until_s = now_s + self._severe_for_s
-        if late_s > LATE_S:
-            self._starved_until_s = max(now_s + _STARVED_FOR_S, self._severe_until_s)
-        self.shortage = Shortage((now_s < self._starved_until_s) + (now_s < self._severe_until_s))
