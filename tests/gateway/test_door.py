@@ -59,6 +59,10 @@ def test_a_listener_gets_an_unsure_gap_for_late_frames_that_are_searched_and_his
             frames.append(replace(first, seq=11, captured_at=room.now - 0.2, emitted_at=room.now))
             room._publish([*frames])
             await drain()
+            assert bool(got) != archive_is_up
+            room.now += 15 * archive_is_up  # a search that does not end
+            await asyncio.sleep(0.2)
+            await drain()
             room._publish([Saved(room.name, stream, it.seq, it.digest, (1, 2)) for it in frames])
         got = [from_message(to_message(it)) for it in got]
         assert got[0] == Gap("aspen", stream, 1, 10, "deleted", unsure=True)

@@ -20,6 +20,7 @@ from micmesh.gateway.api.feed import Feed, Past
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.clear import ClearFrames
+from micmesh.gateway.punctuality import Punctuality
 from micmesh.gateway.versions import as_sent
 from micmesh.terms import term_of
 from micmesh.web.access import HISTORY_FROM, HISTORY_OF, LINGER_S, TOO_SLOW, DropError, RefusalError
@@ -47,11 +48,13 @@ class LiveApi:
         past: Past,
         unix_s: Callable[[], float],
         clear: ClearFrames,
+        punctuality: Punctuality | None = None,
     ) -> None:
         self._room = room
         self._recent = recent
         self._monitor = monitor
         self._clear = clear
+        self._punctuality = punctuality or Punctuality()
         self._past = past
         self._unix_s = unix_s
         self._doors: list[tuple[Door, Unsent]] = []
@@ -158,7 +161,7 @@ class LiveApi:
             return socket
         limit_buffers(transport)
         self._doors = [*(it for it in self._doors if it[1].is_open), (door, Unsent(transport))]
-        catch_up = CatchUp(socket)
+        catch_up = CatchUp(socket, lambda trip_s: self._punctuality.note_round_trip(socket, trip_s, self._unix_s()))
         pump = asyncio.create_task(self._pump(socket, messages, catch_up, door, transport))
         self._monitor.clients += 1
         try:
@@ -171,6 +174,7 @@ class LiveApi:
             await asyncio.wait([pump], timeout=CLOSING_S)  # it may be the one that is closing the socket
         finally:
             self._monitor.clients -= 1
+            self._punctuality.forget(socket)
             pump.cancel()
         return socket
 
