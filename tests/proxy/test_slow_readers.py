@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import ssl
+import time
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -50,7 +51,12 @@ def test_an_erasure_takes_back_a_slow_readers_backlog_and_leaves_a_live_listener
     tmp_path: Path, has_tls: bool
 ) -> None:
     async def story() -> None:
-        room, inner, outer, trusting = ScriptedRoom().on_the_wall_clock(), free_access(), free_access(), None
+        room, inner, outer, trusting = (
+            ScriptedRoom(now=time.time() - 60).on_the_wall_clock(),
+            free_access(),
+            free_access(),
+            None,
+        )
         if has_tls:
             outer = replace(outer, tls_cert=(pem := self_signed(tmp_path / "venue.pem")))
             trusting = ssl.create_default_context(cafile=pem)
@@ -65,6 +71,8 @@ def test_an_erasure_takes_back_a_slow_readers_backlog_and_leaves_a_live_listener
             with await asyncio.to_thread(_stalled_reader, outer.port, trusting) as reader:
                 await session.delete(f"{_ROOM}/meetings/current/talkers/1")
                 assert await asyncio.to_thread(_read, reader, 65_536) <= 4 * _OWN_BUFFER_BYTES
+            room.end("1")
+            room.now = time.time() + 0.3
             room.begin("2")
             room.advance(20)
             while not isinstance(event := from_message((await listener.receive(60)).data), Frame):
@@ -79,7 +87,7 @@ def test_an_erasure_takes_back_a_clip_that_is_being_downloaded(monkeypatch: pyte
         return web.Response(body=bytes(1_900_000), content_type="audio/wav")
 
     async def story() -> None:
-        room, inner, outer = ScriptedRoom().on_the_wall_clock(), free_access(), free_access()
+        room, inner, outer = ScriptedRoom(now=time.time() - 60).on_the_wall_clock(), free_access(), free_access()
         room.begin("1")
         room.advance(100)
         request = f"GET {_ROOM}/meetings/current/talkers/1/audio HTTP/1.1\r\nHost: localhost\r\n\r\n".encode()
