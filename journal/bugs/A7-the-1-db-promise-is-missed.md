@@ -32,7 +32,10 @@ Seed 880001's storm was judged by `micmesh check`, and none of its three worst s
 To escape that, a rest would have to stay shut at every doubtful onset, or stay open once it had opened. The first misses real onsets, and the second makes the stream the neighbour's in earnest. The checks are as they were, and these misses count.
 Panel 6136's 45 are alike: a new stream's backfill has the amplified presenter, and is 57% of its sound.
 
-**Open:** the first half second after a change of seats; doubles behind loudspeakers, for which no doubt is listed; an onset in a head's spell of loss; a head that has just taken over under overload, and loses its talker for a second (13 misses in seed 880001, not reproduced); and the risks that the guard takes.
+**A better guard** was then built for the longest runs, in which another voice had outweighed a stream's own talker. [purity.md](../purity.md) has it.
+It does not help a talker who has two streams, of which the filter feeds one, nor a stream whose backfill is mostly a neighbour with no loudspeakers.
+
+**Open:** those two; the first half second after a change of seats; doubles behind loudspeakers, for which no doubt is listed; an onset in a head's spell of loss; a head that has just taken over under overload, and loses its talker for a second (13 misses in seed 880001, not reproduced); and the risks that the guard takes.
 Two attempts on the doubles failed ([the figures](../fixes.md#the-fifth-batch)). The association net was trained further on rooms with loudspeakers or few nodes: in 11 others it had 31 doubles for 37, but lost 0.3 dB.
 That was with 21 rooms, where its first training had some 400. And the worst run in a replay of 21 rooms, 51 of their 109 misses, was a double that was born of half a second behind a roving microphone, and so had too short a voiceprint to doubt anything.
 Letting such a voiceprint doubt saved no miss. At shorter odds it saved 22, all in that stream, for 15% more intrusion over all rooms. The risks have a price: in a replay of 19 rooms, `--caution 2.25` saved 9 misses of 89 for 0.3 dB.

@@ -13,6 +13,10 @@ The same for every rest that opens was tried in a replay of those rooms. It woul
 That would only move frames out of the promise, so it was left out. A frame that names one node may not be faded. A filtered frame may, but an attempt to open and close a rest through one failed in a replay of 14 rooms.
 It names every node, so it is held to the best of them all. The guard foretold 27 misses for such frames at the 630 ends of open rests, where the passthroughs had none.
 
+Marking them was then tried in the whole mesh (dc5cd724), in seven pairs of real-day rooms. No room had such a miss on either side. In the four without loudspeakers, degraded frames
+went from 173 to 228, leak rose by 0 to 6.7 dB and gain fell by 0.3 to 4.1 dB, which is within what chance does to a room. The frame after a marked end is one more of the bare microphone. In the three with them, rests seldom open, and degraded frames went from 115 to 116.
+In 28 rooms with [the present guard](../purity.md) or an early form of it, 3 passthroughs missed in 67,208 checked frames, two of them at rest, and up to 312 ends would have been marked. So it was taken back.
+
 **Test.** `tests/dsp/test_guard.py::test_a_loud_passthrough_has_fragile_ends_though_the_head_takes_its_talker_for_another`. The rest is
 `tests/dsp/test_guard.py::test_a_loud_rest_that_opens_on_its_risk_alone_has_fragile_ends` (an expected failure).
 

@@ -8,14 +8,22 @@ Found by: tracing the misses that [N293](N293-the-codec-spoils-a-very-clean-micr
 
 **Cause.** A head takes the rumble out of each frame by that frame's own two blocks. Two such estimates differ where they meet, and the step is 55 to 75 dB under a voice.
 
-**Fix.** Each frame's estimate starts where the last one ended, and settles in 16 ms. Those rooms now miss 4 of the same 921 frames, with the same gain and degraded frames, and no ghost.
+**Fix.** The rumble is taken out by one FIR filter of 1,025 taps, which reaches exactly to the ends of the head's two blocks. It is the same for every frame, so no step is left,
+and its error on a deep voice is under -71 dB. It replaced an earlier fix, which bent each frame's estimate to meet the last, and had taken those rooms to 4 misses.
+It was a wrong guess that an exact filter needs sound that has not yet been recorded. A degraded frame keeps the old estimate, since stored frames must decode as they did.
 
-**Open:** those four, whose microphones had 46 to 59 dB of SNR, miss by up to 1.8 dB. At 55 dB under a voice, several small errors count: what is left of this one, the resampler's at the top of the band,
-which stood out in three of them, and the ringing of a degraded neighbour. No one cause was found.
-An attempt failed: fading the two blocks out at their ends, in place of mirroring them,
-took the frames with a harmful error from 25 to 6 at one microphone, and from 2 to 25 at another. An exact estimate of the rumble needs sound that has not yet been recorded.
+**Open:** the exact filter did not lower the misses, so the rumble is no longer their cause. Five rooms of 8 nodes and 30 s, with `snr_db` of 46 to 52, on virtual time:
 
-**Test.** `tests/dsp/test_separator.py::test_a_passthrough_of_a_deep_voice_has_no_click_between_its_frames`.
-The expected failure is `tests/dsp/test_separator.py::test_a_passthrough_of_a_deep_voice_is_exact_enough_for_any_microphone`.
+| | Misses | `snr_checked` | Degraded, mean % |
+|---|--:|--:|--:|
+| 419c8d74 | 7 | 1,471 | 12.0 |
+| The FIR filter | 8 | 1,472 | 11.9 |
+| And a passthrough is degraded from about 51 dB above the floor (11403372) | 4 | 921 | 38.7 |
 
-**Cost.** None that was measured.
+Marking took 37% of the frames out of the promise, and the rest still missed 1 in 230, against 1 in 184. So it was taken back.
+Of the eight misses, three follow a filtered frame whose error is 30 dB greater and rings into them, and two follow silence. Three lie among other passthroughs, and were not traced. They miss by up to 6 dB more than the promise allows.
+
+**Test.** `tests/dsp/test_separator.py::test_a_passthrough_of_a_deep_voice_has_no_click_between_its_frames`, and the one after it.
+The expected failure is `tests/dsp/test_guard.py::test_a_very_clean_passthrough_keeps_its_1_db_after_a_filtered_frame`.
+
+**Cost.** The filter lets more of 30 to 50 Hz through: it is 17 dB down at 40 Hz. No figure changed for that.
