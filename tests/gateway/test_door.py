@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncGenerator
 from contextlib import nullcontext
+from pathlib import Path
 from unittest.mock import patch
 
 import aiohttp
@@ -22,6 +23,7 @@ from micmesh.web.access import DropError
 from tests.gateway.scripted_room import ScriptedRoom, free_access
 from tests.gateway.staff import ScriptedStaff
 from tests.gateway.test_resuming import connected, drain, live, of_kind, seqs
+from tests.proxy.virtual_venue import VirtualVenue
 
 
 def in_a_meeting(slots: int) -> tuple[ScriptedRoom, ScriptedStaff, str]:
@@ -75,6 +77,33 @@ def test_a_listener_gets_an_unsure_gap_for_late_frames_that_are_searched_and_his
         assert of_kind(got, Gap) == [Gap("aspen", stream, 4, 5, "deleted")]
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R90: a listener does not wait for the search")
+def test_a_listener_gets_every_late_frame_that_an_erasure_spares_and_no_other(tmp_path: Path) -> None:
+    """The archive is up, and the search takes 4 s. It finds the erased voice in frames 4 and 5 of the ten."""
+
+    async def story() -> list[Event]:
+        room, staff, stream = in_a_meeting(1)
+        first, began_at = of_kind(room.history, Frame)[0], room.now
+        async with connected(room, None) as got:
+            got.clear()
+            room.now += 10
+            forget = staff.forget(9)
+            room.now += 1
+            late = [replace(first, seq=it, captured_at=began_at + it * SLOT_S) for it in range(1, 11)]
+            frames = [replace(it, emitted_at=room.now) for it in late]
+            frames.append(replace(first, seq=11, captured_at=room.now - 0.2, emitted_at=room.now))
+            room._publish([*frames, *(Saved(room.name, stream, it.seq, it.digest, (1, 2)) for it in frames)])
+            await asyncio.sleep(4)
+            room.now += 4
+            end_the_search(room, forget, stream, (began_at + 4.5 * SLOT_S, began_at + 5.5 * SLOT_S))
+            await asyncio.sleep(1)
+        return got
+
+    got = VirtualVenue(tmp_path).play(story)
+    assert [it.seq for it in of_kind(got, Frame)] == [1, 2, 3, *range(6, 12)] == [it.seq for it in of_kind(got, Saved)]
+    assert [(it.first, it.last, it.unsure) for it in of_kind(got, Gap)] == [(4, 5, False)]
 
 
 def test_a_listener_gets_the_saved_of_frames_that_it_had_before_a_search_began() -> None:

@@ -95,7 +95,7 @@ class Judge:
         _refuse("kept by a keeper", by_a_keeper)
         for proxy in venue.proxies:
             _refuse("readable by a client in the end", ledger.demanded(await proxy.read_live()))
-        if lost := ledger.uncovered(self.saved - self.gone - await venue.read_archive()):
+        if lost := ledger.uncovered(self.saved - await venue.read_archive()):
             raise BreachError(f"unreadable in the end: {_words(lost)}")
 
 

@@ -38,9 +38,9 @@ async def test_a_closed_meeting_that_went_on_from_a_backup_is_deleted_with_that_
         said = await it.say()
     await it.wait(5)
     await it.restart({"it restarts": None, "it is restored again": while_muted}.get(then, once_closed))
-    assert (
-        not it.listens and await it.order("delete") in (200, 409) and (it.is_gone(said) or await it.is_withheld(said))
-    )
+    assert not it.listens
+    status = await it.order("delete")
+    assert (status == 200 and it.is_gone(said)) or (status == 409 and await it.is_withheld(said))
     await it.order("settle")
     assert it.is_gone(said)
 

@@ -135,7 +135,7 @@ async def test_a_meeting_takes_none_of_the_last_ones_sound_that_an_unseen_step_h
     await it.order("close")
     await it.wait(20)
     assert it.is_whole(said) and it.meeting not in it.operator.listed
-    assert (await it.order("delete", first) == 200) == it.is_gone(said)
+    assert (await it.order("delete", first), it.is_gone(said)) in [(200, True), (409, False)]
 
 
 @pytest.mark.parametrize("step_s", [0, DAY_S])
@@ -150,7 +150,8 @@ async def test_a_deletion_is_not_called_done_while_the_gateway_whose_clock_has_s
         said = await it.say()
         await it.order("close")
         await (it.restart() if proxy_restarts else asyncio.sleep(0))
-        assert await it.order("delete") != 200 or it.is_gone(said)
+        status = await it.order("delete")
+        assert status in (409, 503) or (status == 200 and it.is_gone(said))
 
 
 @scripted

@@ -13,6 +13,7 @@ from micmesh.events import Frame
 from micmesh.lab.emulation.memory_archive import MemoryServers
 from micmesh.orders.facts import Erase
 from micmesh.protocol.plan import GATEWAY_ID, next_serial
+from micmesh.upgrade.format_2 import Erasure
 from micmesh.web.access import RefusalError
 from tests.proxy.earlier import Meeting, kept_on_disk
 from tests.proxy.virtual_venue import DAY_S, HOUR_S, ROOM, YEAR_S, VirtualVenue
@@ -89,7 +90,9 @@ def test_a_meeting_that_only_its_sound_bears_witness_to_is_withheld_until_a_pers
         await venue.start_the_proxy(backup)
         await venue.switch("close")
         assert await venue.delete(monday) == 200
-        await asyncio.sleep(70)
+        await asyncio.sleep(3)
+        assert "702" in venue.whole & venue.withheld
+        await asyncio.sleep(67)
         assert "702" in venue.whole & venue.withheld and "701" not in venue.on_disk and venue.troubles
         assert [await venue.settle(it, erase=erase) for it in venue.listed] in ([200], [200, 200])
         await asyncio.sleep(3)
@@ -1160,5 +1163,28 @@ def test_a_search_of_a_time_with_no_sound_waits_for_no_server_that_the_others_vo
         for _ in range(2):
             await asyncio.sleep(40)
             assert await venue.erase(meeting, "1") == 200
+
+    venue.play(story)
+
+
+def test_what_an_earlier_version_had_only_noted_is_carried_out_after_an_upgrade(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        meetings = []
+        for stream, days in (("701", MINUTES_10), ("702", 30), ("703", 30)):
+            at = venue.room.now = venue.clock("gateway")
+            erasures = [Erasure(at - 0.5, at + 3)] * (stream == "702")
+            meetings.append(Meeting(stream, ROOM, stream, at - 0.5, days, closed_at=at + 3, erasures=erasures))
+            meetings[-1].deleted = bool(erasures)
+            venue.room.begin(stream)
+            venue.room.advance(16)
+            venue.room.end(stream)
+            venue.room.store()
+            await asyncio.sleep(4)
+        await venue.switch_off_for(2 * DAY_S)
+        kept_on_disk(venue.folder, *meetings)
+        await venue.start_the_proxy()
+        assert venue.on_disk == {"701", "703"} and "701" in venue.withheld
+        await asyncio.sleep(600)
+        assert venue.on_disk == venue.whole == {"703"} and not venue.troubles
 
     venue.play(story)

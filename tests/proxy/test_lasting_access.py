@@ -170,7 +170,7 @@ def test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mute
                     assert all(it in str(owners) and it not in str(rooms) for it in ("Board", "Byron"))
                     for request in {*MAY, "GET rooms/aspen/meetings/current"} - {"GET rooms/aspen/mute"}:
                         assert await status(access.url, request.replace("aspen", "fir"), link["token"]) == 503, request
-                    assert await seated(access.url, code) in (401, 503)
+                    assert await seated(access.url, code) == 401, "a restored folder replaces it"
                     assert await status(access.url, "POST rooms/fir/meetings/current/mute", link["token"]) == 200
 
     asyncio.run(story())

@@ -196,7 +196,7 @@ def test_no_caption_of_a_missed_mute_is_shown_while_the_archive_is_away(venue: V
     assert b"for the minutes" in shown and b"between ourselves" not in shown
 
 
-def test_a_mute_that_comes_just_after_its_end_destroys_nothing_that_was_said_since(venue: VirtualVenue) -> None:
+def test_a_mute_that_comes_just_after_its_end_hides_later_speech_only_for_seconds(venue: VirtualVenue) -> None:
     async def story() -> set[str]:
         await venue.start_the_proxy()
         meeting, venue.request_s = await venue.open(), 2
@@ -208,8 +208,7 @@ def test_a_mute_that_comes_just_after_its_end_destroys_nothing_that_was_said_sin
         venue.request_s = 0.002
         await asyncio.sleep(5)
         venue.room.store()
-        if venue.doubts(meeting):
-            await venue.settle(meeting, erase=False)
+        assert not venue.doubts(meeting)
         return venue.served
 
     assert venue.play(story) == venue.whole == {"702"}

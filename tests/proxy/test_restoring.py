@@ -5,12 +5,15 @@ import shutil
 import time
 from functools import partial
 from pathlib import Path
+from random import Random
 from unittest.mock import patch
 
 import pytest
 
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.client import Client
+from micmesh.events import Frame
+from micmesh.lab.emulation.memory_archive import MemoryArchive
 from micmesh.proxy import tokens
 from micmesh.proxy.meetings.rooms import Rooms
 from tests.archive.fir import MEETINGS, door, frames_in, store, this_machines_clock, true_clock
@@ -87,7 +90,7 @@ def test_a_meeting_that_was_open_in_the_backup_is_deleted_alone(servers: Servers
     asyncio.run(asyncio.wait_for(story(), 90))
 
 
-@pytest.mark.parametrize("known_to", ["the archive", "the gateway"])
+@pytest.mark.parametrize("known_to", ["the archive", "the gateway", "nobody"])
 @pytest.mark.parametrize("closed_s_ago", [3600 * 24, 50], ids=["yesterday", "just now"])
 def test_a_meeting_that_was_open_in_the_backup_opens_no_later_one_to_an_audio_token(
     servers: Servers, tmp_path: Path, closed_s_ago: float, known_to: str
@@ -103,10 +106,14 @@ def test_a_meeting_that_was_open_in_the_backup_opens_no_later_one_to_an_audio_to
         if known_to == "the archive":
             (archivist := Archivist(servers.urls, TOKEN, 30)).hold("fir", staff.ledger)
             await archivist.share("fir")
+        if known_to != "the gateway":
+            room.archive = MemoryArchive(Random(0), lambda: room.now)
+            room.restart(forgets=True)
+            room.begin(next(it.stream for it in room.history if isinstance(it, Frame)) + "-2")
+            room.advance(16)
         room.close()
-        return await replayed_to_a_desk(
-            room, tmp_path, servers.urls if known_to != "the gateway" else ["nats://127.0.0.1:1"]
-        )
+        urls = servers.urls if known_to == "the archive" else ["nats://127.0.0.1:1"]
+        return await replayed_to_a_desk(room, tmp_path, urls)
 
     assert not asyncio.run(asyncio.wait_for(story(), 90))
 
