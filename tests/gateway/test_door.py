@@ -79,7 +79,6 @@ def test_a_listener_gets_an_unsure_gap_for_late_frames_that_are_searched_and_his
     asyncio.run(story())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R90: a listener does not wait for the search")
 def test_a_listener_gets_every_late_frame_that_an_erasure_spares_and_no_other(tmp_path: Path) -> None:
     """The archive is up, and the search takes 4 s. It finds the erased voice in frames 4 and 5 of the ten."""
 
