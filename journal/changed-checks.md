@@ -411,3 +411,27 @@ The four tests that were called weaker above are as they were, and someone who d
 | Stand-ins for a search and for the archive's reader, and refitted planted bugs | As strict | They follow the code that they stand in for. |
 
 **The planted bugs.** All 157 were planted at f99bc487, with the likeliest test first. Three survived, each hidden by a second safeguard, and now have tests of their own. One is caught only by a timeout.
+
+## The orders as facts
+Someone who wrote none of it compared each older test and judge with its form at 419c8d74, and ran the old form where that could be done. Of the tests of pages, sound cards and files, only the assertions were compared.
+
+| Change | Verdict | Why |
+|---|---|---|
+| The stories' oracle, `audit/` and `micmesh check` | As strict, or stricter | The first two are unchanged. The last has a fifth promise. |
+| With two proxies, `rivals.py` lets sound of two meetings at once go with either, and a proxy has 3 s to hear of an order | Justified | Stories with one proxy use neither. With two, no story shows that such sound must go with a deletion. |
+| The stories' last check left out frames that had gone earlier | Weaker, and undone | An order that covered them then must still do so. |
+| Most tests of old folders, replaced proxies and stepped clocks became stories | As strict, or stricter | Many now demand that sound is served, or gone, where it was only withheld. |
+| Three stories took a deletion's answer without regard to its outcome | Weaker, and undone | 200 means that the sound is gone. |
+| The stories' operator has the proxy catch up before most orders; nine seeds were dropped; a rule's removal is shown by a scripted story | Narrower | `test_stale_orders.py` has orders from a stale list. No test shows that drawn stories notice a removed rule. |
+| A listener got an `unsure` gap, and not the late frames that an erasure spares | Weaker, and undone | The system was mended: [R90](bugs/R90-a-listener-did-not-wait-for-a-search.md). |
+| Nothing checked that an erased name or an expired title leaves the proxy's disk | Weaker, and undone | The tests look for the sealed bytes. |
+| A restored meeting's token was tried only with a gateway that knew the later meeting | Weaker, and undone | In two of three cases it now knows nothing. |
+| An earlier version's erasures that had only been noted | Dropped, and put back | They are carried out after an upgrade. |
+| An unlisted meeting was looked at only after 70 s; a restored code could get 401 or 503 | Weaker, and undone | It is withheld at 3 s. The code gets 401, since a restore replaces it. |
+| A mute that comes after its own unmute hid nothing, and now could need a person | **Still weaker** | The test again demands that no person is needed. That speech is withheld for up to 5 s. |
+| What a gateway records after a stop that it never learns of is withheld, and no longer erased; a mute before a power cut of months is fetched and withheld | **Weaker, by design** | Only the gateway that made a take erases it for a stop. No reader gets that sound, and a person can erase it. |
+| O263's expected failure has a reader with a small buffer | Narrower, and justified | With the old reader 127 frames still came. What has reached a client's machine cannot be taken back. |
+| A gateway's false mute | **Dropped** | A stolen gateway can now erase its room's sound through a proxy too. [orders.md](../docs/orders.md#limits) says so. |
+| A report of thousands of streams was taken in small parts; a retention left no segment; a proxy's work was level from its start | Slightly weaker | Now the work is linear and capped, one summary may stay, and the work is level after 140 s. |
+| Tests of the register, blind spans, overheard revisions, `deleted-until`, clocks that were set on, and NATS's `max_age` | Rightly gone | Their code is gone. Stories assert the outcomes, and 0.3 already took any `max_age` away. |
+| Tests of the pages, sound cards and folders; expected failures of E1, G11, N62, N441, N501, O42, O72, O205, O207, O240, O281 and O302 that pass, wholly or in part | As strict, or stricter | The guide's simulated cards no longer drift against each other. |
