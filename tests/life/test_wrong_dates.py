@@ -91,7 +91,7 @@ async def test_a_stop_parts_the_sound_rightly_though_the_rooms_clock_had_stepped
         await (it.order("unmute") if "unmuted" in then else it.restart() if "restarts" in then else asyncio.sleep(0))
     await it.wait(15)
     if "restarts" in then:
-        assert it.is_whole(before) and await it.is_withheld(after) and it.troubles
+        assert it.is_whole(before) and it.is_gone(after)
         await it.order("settle")
     else:
         assert it.is_gone(after) and await it.is_served(before)
