@@ -1,7 +1,7 @@
 """Plays a recording to `Talkers`, and scores its answers much as the checker would. Backfill is left out."""
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from itertools import combinations, count
 from typing import NamedTuple
 
@@ -9,6 +9,7 @@ import numpy as np
 from scipy.optimize import linear_sum_assignment
 
 from benchmarks.identity.recording import Recording
+from micmesh.dsp.identity.doubts import NO_TRACK
 from micmesh.dsp.identity.talkers import Talkers
 from micmesh.dsp.mwf.network import FILTERED, PASSTHROUGH, SILENCE
 from micmesh.dsp.primitives.units import SLOT_S, Floats
@@ -16,7 +17,9 @@ from micmesh.dsp.tracking.places import TrackNews
 
 _ONE_DB = 10**0.1
 _PIECE_FRAMES, _DOUBLE_FRAMES, _FOUND_FRAMES = 4, round(2 / SLOT_S), round(5 / SLOT_S)
-_NO_TRACK = -1
+_NO_ROW = -1
+_DOUBT_FRAMES = 6  # as the guard's
+_LATE_FRAMES = 5  # by which a mesh acts later than the offline stages, as sketches come in batches
 
 
 class Score(NamedTuple):
@@ -24,18 +27,22 @@ class Score(NamedTuple):
     wrong_percent: float  # of speech, under another talker
     intrusion_s: float
     ghosts: float
+    changes: float  # of stream
     unlinked: float
     wrong_links: float
     unfound: float  # talkers
+    snr_db: float  # the mean of the talkers'
+    leak_db: float
 
 
 class _Stream:
     """Arrays are (talker, frame)."""
 
-    def __init__(self, recording: Recording, rows: np.ndarray, is_doubted: np.ndarray) -> None:
+    def __init__(self, recording: Recording, rows: np.ndarray, is_doubted: np.ndarray, is_waiting: np.ndarray) -> None:
         frames = np.arange(len(rows))
-        self.rows, self.is_live = rows, (rows != _NO_TRACK) & np.isfinite(recording.active[rows, frames])
-        options = np.where(self.is_live, recording.options[rows, frames], SILENCE)
+        self.rows, self.is_live = rows, (rows != _NO_ROW) & np.isfinite(recording.active[rows, frames])
+        self.is_waiting = is_waiting
+        options = np.where(self.is_live & ~is_waiting, recording.options[rows, frames], SILENCE)
         is_opened = is_doubted & self.is_live & ((options == SILENCE) | (recording.active[rows, frames] < 0.5))
         self.options = options = np.where(is_opened, PASSTHROUGH, options)
         self.energies, self.products = (
@@ -50,20 +57,26 @@ class _Stream:
 def play(recording: Recording, talkers: Talkers) -> tuple[dict[int, _Stream], set[tuple[int, int]]]:
     """The streams and the links."""
     frames, links = recording.in_turn.shape[1], set[tuple[int, int]]()
-    rows = defaultdict[int, np.ndarray](lambda: np.full(frames, _NO_TRACK))
-    is_doubted = defaultdict[int, np.ndarray](lambda: np.zeros(frames, bool))
+    rows = defaultdict[int, np.ndarray](lambda: np.full(frames, _NO_ROW))
+    is_doubted, is_waiting = (defaultdict[int, np.ndarray](lambda: np.zeros(frames, bool)) for _ in range(2))
     stops = [frame for frame, _ in recording.told[1:]] + [frames]
     for (frame, told), stop in zip(recording.told, stops, strict=True):
         if isinstance(told, TrackNews):  # the tracker forgets the tracks that this replay forgets
             talkers.follow(told._replace(tracks=told.tracks & {*talkers.seats, *told.heard}))
         else:
             talkers.hear(*told)
-        span, links = slice(frame + 1, stop + 1), links | {*talkers.links}
+        span, links = slice(frame + _LATE_FRAMES, stop + _LATE_FRAMES), links | {*talkers.links}
         for track, talker in talkers.speakers.items():
-            rows[talker.last_stream][span] = recording.rows.get(track, _NO_TRACK)
-        for stream, track in (doubt for doubt in talkers.doubts if doubt[1] in recording.rows):
-            is_doubted[stream][span] |= recording.active[recording.rows[track], span] > 0.1
-    return {stream: _Stream(recording, its, is_doubted[stream]) for stream, its in rows.items()}, links
+            rows[talker.last_stream][span] = recording.rows.get(track, _NO_ROW)
+        for stream, track in talkers.waiting.items():
+            rows[stream][span], is_waiting[stream][span] = recording.rows.get(track, _NO_ROW), True
+        for stream, track in talkers.doubts:
+            if track == NO_TRACK:
+                is_doubted[stream][span] = True
+            elif track in recording.rows:
+                is_doubted[stream][span] |= recording.active[recording.rows[track], span] > 0.1
+    held = {stream: np.convolve(is_doubted[stream], np.ones(_DOUBT_FRAMES))[:frames] > 0 for stream in rows}
+    return {stream: _Stream(recording, its, held[stream], is_waiting[stream]) for stream, its in rows.items()}, links
 
 
 def replay(recording: Recording, settings: Mapping[str, float]) -> Score:
@@ -82,10 +95,30 @@ def replay(recording: Recording, settings: Mapping[str, float]) -> Score:
         sum(_misses(recording, stream) for stream in streams.values()),
         *_confusion(recording, streams, names),
         doubles + sum(stream.talker is None for stream in streams.values()),
+        sum(len(keys) - 1 for keys in theirs if keys),
         sum(len({names[key] for key in keys}) - 1 for keys in theirs if keys),
         sum(len({streams[key].talker for key in link} - {None}) > 1 for link in links),
         sum(not keys and its.sum() > _FOUND_FRAMES for keys, its in zip(theirs, recording.in_turn, strict=True)),
+        *np.nanmean([_levels_db(recording, it, [*map(streams.get, keys)]) for it, keys in enumerate(theirs)], axis=0),
     )
+
+
+def _levels_db(recording: Recording, talker: int, streams: Sequence[_Stream]) -> tuple[float, float]:
+    """A talker's SNR after their first 5 s, and the leak of other talk into their streams."""
+    in_turn, (product, energy), image = (
+        recording.in_turn[talker],
+        np.zeros((2, recording.in_turn.shape[1])),
+        recording.images[:, talker].max(axis=0),
+    )
+    for it in streams:
+        product[it.is_live], energy[it.is_live] = it.products[talker, it.is_live], it.energies[it.is_live]
+        image[it.is_live] = it.images[talker, it.is_live]
+    if (scored := in_turn & (in_turn.cumsum() > _FOUND_FRAMES)).sum() < _FOUND_FRAMES:
+        return np.nan, np.nan
+    share = float(_share(product[scored].sum(), image[scored].sum(), energy[scored].sum()))
+    is_others = recording.in_turn.any(axis=0) & (np.convolve(in_turn, np.ones(9))[: len(in_turn)] == 0)
+    leak = energy[is_others].mean() / (energy[in_turn].mean() + 1e-20)
+    return 10 * np.log10(max(share / (1 - share), 0.1)), 10 * np.log10(max(leak, 1e-6))
 
 
 def _share(products: Floats, images: Floats, energies: Floats) -> Floats:
@@ -103,9 +136,9 @@ def _misses(recording: Recording, stream: _Stream) -> int:
     is_other = (stream.options == FILTERED) & is_worse & (_share(product, image, stream.energies) < 0.5)
     shares = _share(recording.products[FILTERED, :, talker], recording.images[:, talker], recording.energies[FILTERED])
     is_carried = (shares > 0.5) & (recording.active > 0.5)
-    is_carried[at] = False
+    is_carried[at] &= stream.is_waiting
     is_elsewhere = np.convolve(is_carried.any(axis=0), np.ones(5), "same") > 0
-    is_muted = is_silent & is_elsewhere & (image > _ONE_DB * mic_error)
+    is_muted = is_silent & (is_elsewhere | ~(recording.active[at] > 0.1)) & (image > _ONE_DB * mic_error)
     return int(np.sum((is_muted | is_other) & stream.is_live & recording.is_audible[:, talker][at]))
 
 

@@ -6,10 +6,16 @@ from itertools import count
 import numpy as np
 import pytest
 
+from micmesh.dsp.identity.beliefs import Beliefs, Talker
+from micmesh.dsp.identity.doubts import NO_TRACK
+from micmesh.dsp.identity.evidence import Odds
+from micmesh.dsp.identity.hypotheses import Hypotheses
+from micmesh.dsp.identity.seating import Thresholds, seat_everyone
+from micmesh.dsp.identity.seats import Seat
 from micmesh.dsp.identity.segments import Segment, Segmenter
 from micmesh.dsp.identity.snapshot import Snapshot
 from micmesh.dsp.identity.talkers import MOST_FILTERED, Talkers
-from micmesh.dsp.primitives.units import BLOCK
+from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.dsp.speaker.embedding import DIMENSIONS, trained_net
 from micmesh.dsp.speaker.scoring import Voiceprint
 from micmesh.dsp.tracking.places import TrackNews
@@ -32,9 +38,9 @@ class Room:
     def streams(self) -> dict[int, int]:
         return {track: stream for track, stream in self.talkers.streams.items() if stream}
 
-    def talk(self, voices: Mapping[int, int], seconds: float = 6, reported: bool = True) -> None:
-        """One turn of a voice at each track, after a pause."""
-        self.slot += 24
+    def talk(self, voices: Mapping[int, int], seconds: float = 6, reported: bool = True, pauses: bool = True) -> None:
+        """One turn of a voice at each track, after a pause or not."""
+        self.slot += 24 * pauses
         for step in range(round(2 * seconds)):
             for _ in range(2):
                 self.slot += 4
@@ -47,7 +53,7 @@ class Room:
                 vector = np.eye(1, DIMENSIONS, voice)[0] + self._random.normal(0, 0.04, DIMENSIONS)
                 vector[ANN] += self.like_ann * (voice != ANN)
                 unit = (vector / np.linalg.norm(vector)).astype(np.float32)
-                segment = Segment(self.slot - 7, self.slot, 8, step == 0, -6 if voice == NOISE else 6, unit)
+                segment = Segment(self.slot - 7, self.slot, 8, pauses and step == 0, -6 if voice == NOISE else 6, unit)
                 for _ in range(2):
                     self.talkers.hear(track, segment)
 
@@ -125,9 +131,21 @@ def test_a_leak_changes_nothing(room: Room) -> None:
     assert room.streams == {1: FIRST, 2: SECOND}
 
 
-def test_a_newcomer_in_a_leavers_seat_gets_another_stream_and_the_leaver_is_linked_on_their_return(room: Room) -> None:
+def test_a_newcomer_in_a_leavers_seat_gets_another_stream_and_the_leavers_waits_for_their_return(room: Room) -> None:
+    room.slot += 300
     room.talk({1: CAT})
-    assert room.streams == {1: THIRD, 2: SECOND}
+    room.talk({2: BOB})
+    assert (room.streams, room.talkers.waiting, room.talkers.doubts) == ({1: THIRD, 2: SECOND}, {FIRST: 1}, ())
+    room.talk({3: ANN})
+    assert (room.streams, room.talkers.waiting) == ({1: THIRD, 2: SECOND, 3: FIRST}, {})
+    assert not room.talkers.links
+
+
+def test_a_stream_waits_for_five_minutes_and_its_talker_is_linked_if_they_return_later(room: Room) -> None:
+    room.talk({1: CAT})
+    room.slot += round(300 / SLOT_S)
+    room.talk({2: BOB})
+    assert (room.streams, room.talkers.waiting) == ({1: THIRD, 2: SECOND}, {})
     room.talk({3: ANN})
     assert list(room.talkers.links) == [(room.streams[3], FIRST)]
 
@@ -326,7 +344,6 @@ def test_only_tracks_with_whole_voiceprints_that_differ_are_two_people(room: Roo
     assert (len(room.streams), room.talkers.two_people()) == (3, {frozenset({1, 2})})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L1: a track feeds one stream, and the other's ends")
 def test_two_neighbours_whom_the_tracker_hears_as_one_place_each_keep_their_stream() -> None:
     room, streams = Room(), set[int]()
     for voice in [ANN, BOB] * 3:
@@ -334,6 +351,60 @@ def test_two_neighbours_whom_the_tracker_hears_as_one_place_each_keep_their_stre
         room.talk({1: voice}, 12)
         streams |= {*room.streams.values()}
     assert len(streams) == 2
+
+
+@pytest.mark.parametrize(("carried_s", "waits"), [(1.0, False), (3.0, True)])
+def test_a_likely_double_waits_only_if_it_has_said_enough_to_be_linked_some_day(carried_s: float, waits: bool) -> None:
+    double, other = Talker(1, FIRST, FIRST, is_live=True), Talker(1, SECOND, SECOND, is_live=True)
+    beliefs = Beliefs(Hypotheses(), [], [double, other], Odds())
+    beliefs.is_real, beliefs.carried_s = dict.fromkeys([double, other], 1.0), {double: carried_s, other: 9.0}
+    beliefs.voiceprints = dict.fromkeys([double, other], Voiceprint.of(np.eye(1, DIMENSIONS)[0], carried_s))
+    beliefs.is_same = {double: {other: 0.9}, other: {double: 0.9}}
+    seating = seat_everyone({1: Seat(1, 0)}, [other, double], beliefs, Thresholds(), 0)
+    assert seating == ({1: other}, [double] * waits)
+
+
+def test_one_who_shares_a_place_is_doubted_there_between_turns_and_not_while_the_other_is_heard(room: Room) -> None:
+    for voice in CAT, ANN, CAT:
+        room.talk({1: voice})
+    assert (room.talkers.waiting, room.talkers.doubts) == ({FIRST: 1}, ())
+    room.talk({2: BOB}, 2)
+    assert room.talkers.doubts == ((FIRST, 1),)
+
+
+def test_a_turn_is_cut_where_another_voice_takes_over_without_a_pause(room: Room) -> None:
+    room.talk({1: CAT})
+    room.talk({1: ANN}, 3)
+    room.talk({1: CAT}, 1, pauses=False)
+    assert room.streams[1] == THIRD
+
+
+@pytest.mark.parametrize(("log_odds", "doubts"), [(-2, ((FIRST, NO_TRACK),)), (-6, ())])
+def test_a_talker_who_may_have_walked_is_doubted_before_their_new_place_is_confirmed(
+    room: Room, log_odds: float, doubts: tuple[tuple[int, int], ...]
+) -> None:
+    room.talkers.follow(TrackNews(room.slot + 40, frozenset({1, 2}), strays={1: log_odds, 2: -9}))
+    assert room.talkers.doubts == doubts
+
+
+def test_one_word_at_a_new_place_makes_no_newcomer_of_a_talker_who_may_have_walked_there(room: Room) -> None:
+    room.kin = {(3, 1): -4}
+    room.like_ann = 0.35
+    room.talk({3: CAT}, 0.5)  # as a filter that has hardly learned gives her
+    room.talk({3: ANN}, 1.5, reported=False, pauses=False)
+    room.talk({3: ANN}, 3, pauses=False)
+    assert (room.streams, list(room.talkers.links)) == ({3: FIRST, 2: SECOND}, [])
+
+
+def test_a_successor_opens_no_stream_to_a_turn_that_is_a_little_like_its_talker_and_more_like_another() -> None:
+    """It does not know who has spoken at once with whom, which settles this for the first coordinator."""
+    room = Room()
+    for track, stream, voice in (1, 11, ANN), (2, 12, BOB):
+        room.talkers.adopt(track, stream, 0)
+        room.talkers.recall(Snapshot(stream, stream, track, Voiceprint.of(np.eye(1, DIMENSIONS, voice)[0], 15)))
+    room.like_ann = 0.85
+    room.talk({2: BOB}, 3)
+    assert (room.streams, room.talkers.doubts) == ({1: 11, 2: 12}, ())
 
 
 def test_noise_that_is_taken_for_speech_in_a_long_silence_does_not_make_a_room_inseparable(room: Room) -> None:

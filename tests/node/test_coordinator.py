@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from micmesh.commands.stations import log_note
 from micmesh.common import JsonLines
 from micmesh.dsp.identity.segments import Segment
-from micmesh.dsp.identity.talkers import MOST_FILTERED
+from micmesh.dsp.identity.talkers import MOST_FILTERED, MOST_WAITING
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S
 from micmesh.dsp.speaker.embedding import DIMENSIONS
 from micmesh.dsp.tracking.sketch import SKETCH_BYTES, sketch
@@ -133,6 +133,7 @@ def test_a_talkers_nearest_microphone_is_in_their_group_whoever_coordinates(seat
 def test_the_heartbeat_of_the_fullest_room_fits_a_datagram() -> None:
     link, serial = Link(ME, keys_of(ME), Random(0)), 2**52
     groups = tuple(Group(serial + n, 2**35, (n,), n, n, 255, 255, serial) for n in range(MOST_FILTERED))
+    groups = (*groups[MOST_WAITING:], *(replace(it, waits_at=serial) for it in groups[:MOST_WAITING]))
     plan = Plan(serial, 2**35, ME, groups, (serial,) * 12, ((serial, serial),) * 8)
     link.send(Topic.NEWS, Heartbeat(plan, 1000, 5, ((serial, serial),) * 8))
     assert link.sent_bytes

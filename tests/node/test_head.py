@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from scipy.signal import butter, sosfilt
 
 from micmesh.dsp import codec
+from micmesh.dsp.identity.doubts import NO_TRACK
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S, Floats
 from micmesh.node.head.head import Head
 from micmesh.node.settings import NodeSettings
@@ -136,6 +137,31 @@ def test_a_head_asks_for_detail_and_marks_a_passthrough_of_another_nodes_coarse_
     said = link.said()
     assert {frame.coarse for _, frame in said if isinstance(frame, Frame) and frame.coded} == {not fine}
     assert (inbox_topic(0), DetailRequest()) in said
+
+
+@pytest.mark.parametrize("doubts", [(), ((200, 11),), ((200, NO_TRACK),)])
+def test_a_waiting_stream_is_silent_unless_it_is_doubted_and_then_is_its_microphone(
+    doubts: tuple[tuple[int, int], ...], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(TrueTime, "steady", True)
+    link, mics = BareLink(0), room(TALKERS, NODES).mics
+    plans = PlanFollower(link)
+    groups = [Group(100 + it, 0, tuple(range(it, NODES - 1, TALKERS)), 0, track=10 + it) for it in range(TALKERS)]
+    plans.adopt(Plan(1, 0, 1, (*groups, Group(200, 0, (NODES - 1,), 0, track=20, waits_at=11))))
+    plans.doubts = doubts
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(), codec.NoiseFloor())
+    for slot in range(75):  # talker 1 speaks from slot 42
+        now_s = (slot + 1) * SLOT_S + 0.01
+        for node in range(1, NODES):
+            head.receive(Heard(node, Signal(slot, codec.encode(mics[node, slot], 2e-4)), now_s))
+        head.hear(slot, mics[:1, slot])
+        while (now_s := head.step(now_s)) < math.inf:
+            pass
+    frames = [it for _, it in link.said() if isinstance(it, Frame) and it.stream == 200 and 60 < it.slot < 70]
+    assert [(it.nodes, it.borrowed, it.active_percent) for it in frames] == [((NODES - 1,), (), 0)] * 9
+    expected = frames_of(mics[NODES - 1])[61:70]
+    errors = np.array([codec.decode(it.coded) for it in frames]) - expected * bool(doubts)
+    assert np.square(errors).sum() < 0.02 * np.square(expected).sum()
 
 
 @pytest.mark.parametrize(("doubts", "is_moving"), [((), False), (((100, 1),), False), (((100, 0),), True)])

@@ -24,6 +24,7 @@ _MOST_HEADS = 12  # standby heads included. Each models every talker, so in a cr
 _UNRANKED_DB = -100.0
 _UNSTEADY_DB = 10.0  # off the bid of a node whose clock still slews: no filter can use it, nor any frame be its signal
 _RELIEVED_DB = 30.0  # likewise, while processors are short: only a sender can be a head, so others must get a seat
+_WAITING_DB = 200.0  # off the bids of a waiting stream, which so takes one node that is nobody's reference
 
 
 class Limits(NamedTuple):
@@ -107,9 +108,13 @@ def improve(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
     """Shares all the senders evenly among the talkers, however few they are: every head filters with all of them."""
     seats = _references(groups, situation)
     seats.keep_heads()
-    for size in range(2, math.ceil(situation.limits.senders / max(len(groups), 1)) + 1):
+    for size in range(2, math.ceil(situation.limits.senders / max(sum(not it.is_waiting for it in groups), 1)) + 1):
         seats.fill(size, _MEMBER_MARGIN_DB, [group.nodes[:size] for group in groups])
-    return _appoint_heads([replace(g, nodes=tuple(n)) for g, n in zip(groups, seats.nodes, strict=True)], situation)
+    staffed = [replace(group, nodes=tuple(nodes)) for group, nodes in zip(groups, seats.nodes, strict=True)]
+    led = {it.stream: it for it in _appoint_heads([it for it in staffed if not it.is_waiting], situation)}
+    # A waiting stream goes to the head that knows best when its place sounds.
+    heads = {it.track: it.head for it in led.values()}
+    return tuple(led.get(it.stream) or replace(it, head=heads.get(it.place) if it.nodes else None) for it in staffed)
 
 
 class _Seating:
@@ -123,12 +128,15 @@ class _Seating:
         """Brings every group up to `size`, best bid first. A bid is relative, so a quiet talker is not outbid."""
         bids, are_seats_few = [], size > 1 and self._situation.limits.senders < SENDERS
         for index, group in enumerate(self._groups):
+            if group.is_waiting and size > 1:
+                continue
             scores_db = self._situation.scores_db.get(group.stream, {})
             best_db = max(scores_db.values(), default=0)
             for node in self._free:
                 bonus_db = margin_db * (node in incumbents[index]) + margin_db / 2 * (size > 1 and node in group.nodes)
                 bonus_db -= _UNSTEADY_DB * (node in self._situation.unsteady)
                 bonus_db -= _RELIEVED_DB * (are_seats_few and node in self._situation.relieved)
+                bonus_db -= _WAITING_DB * group.is_waiting
                 bids.append((best_db - scores_db.get(node, _UNRANKED_DB) - bonus_db, index, node))
         for _, index, node in sorted(bids):
             taken = len(self._situation.usable) - len(self._free) + self._situation.empty_seats

@@ -45,6 +45,16 @@ class Group(Struct, array_like=True, frozen=True):
     lead_slots: Annotated[int, Meta(ge=0, le=255)] = 0  # how long before `born_slot` its talker began to speak
     track: Serial = 0  # the place, by which the heads know its source
     has_desk: bool = False  # its first node is plugged into the mixing desk, since its talker holds the microphone
+    waits_at: Serial = 0  # its talker's place, if another's stream has that. `track` then only names the group.
+
+    @property
+    def is_waiting(self) -> bool:
+        return bool(self.waits_at)
+
+    @property
+    def place(self) -> int:
+        """The track at which its talker is, as far as is known."""
+        return self.waits_at or self.track
 
     @property
     def is_candidate(self) -> bool:

@@ -46,6 +46,7 @@ class Odds(NamedTuple):
 
     # These are too rare in the lab to be fitted.
     at_once: float = -3.0  # for each second in which one person would be speaking at two places
+    sharer: float = 3.0  # that somebody who lost this very seat to another is still there
     deserted: float = -1.5  # that there is a turn at all at a seat that was left, but for a swap
     leak: float = -4.0  # that a seat's sound is that of another, who is speaking at the time
     twin: float = -1.0  # that a new place's is, if the tracker takes the two for one
@@ -63,6 +64,7 @@ class _Seating(NamedTuple):
     is_homeless: Mask
     is_swapping: Mask
     has_sat: Mask
+    is_sharing: Mask
     silence_s: Floats  # before the turn began; below 0 if they were speaking then
 
     @classmethod
@@ -81,6 +83,7 @@ class _Seating(NamedTuple):
             homes == 0,
             is_left & (homes == 0) & (places == places[among.rows[:, None], occupant]),
             (np.arange(places.shape[1]) == occupant) | (places == turn.track),
+            (places == turn.track) & (homes == 0),
             SLOT_S * (turn.first_slot - np.minimum(among.persons["spoke_slot"], turn.last_slot)),
         )
 
@@ -118,7 +121,7 @@ def _prior_logits(turn: Turn, among: Hypotheses, seating: _Seating, odds: Odds) 
     returners = odds.returner + np.where(np.isnan(kin), odds.unplaced, odds.kin * kin)
     known = np.where(seating.is_taken, movers, returners)
     known += odds.homeless * seating.is_homeless + odds.swap * seating.is_swapping + odds.back * seating.has_sat
-    known += odds.at_once * (-seating.silence_s - _AT_ONCE_S).clip(0, 2)
+    known += odds.at_once * (-seating.silence_s - _AT_ONCE_S).clip(0, 2) + odds.sharer * seating.is_sharing
     known -= np.log(np.maximum(np.count_nonzero(among.persons["turns"], axis=1, keepdims=True) / _USUAL_PERSONS, 1))
     nobody = _nobody(turn, odds) + odds.nobody_taken * seating.is_taken
     return np.hstack([known * ~seating.is_sitting, nobody, change * seating.is_taken + odds.left * seating.is_left])

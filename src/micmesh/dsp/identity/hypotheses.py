@@ -79,6 +79,12 @@ class Hypotheses:
             return Voiceprint(), 0
         return Voiceprint(self.persons["voice"][0, owner].astype(float)), int(self.homes()[0, owner])
 
+    def spoke(self, talker: Hashable, turn: Turn) -> bool:
+        """Whether the likeliest hypothesis has given them that turn, which was the last to be finished."""
+        owner = self.owners(talker)[0]
+        person = self.persons[0, owner]
+        return bool(owner != VACANT and (person["home"], person["spoke_slot"]) == (turn.track, turn.last_slot))
+
     def purity(self, talker: Hashable) -> float:
         """The share of a talker's streams that has been their owner's, in the likeliest hypothesis."""
         carried_s = self.carried_s.get(talker, np.zeros((1, 1)))[0]

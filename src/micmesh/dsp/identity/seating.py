@@ -1,20 +1,13 @@
 """Whose stream each track feeds just now. It follows from the beliefs, so it changes back when they do."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
-import numpy as np
-from scipy.special import expit
-
 from micmesh.dsp.identity.beliefs import Beliefs, Talker
-from micmesh.dsp.identity.hypotheses import LEAST_MATCHED_S
 from micmesh.dsp.identity.seats import Seat, Turn
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.dsp.speaker.scoring import Voiceprint
 
 _UNREPORTED_HEARINGS = 8  # after which a candidate is believed, though no head has reported on it
-_ONE_VOICE = -4.0  # log odds that another track has a talker's voice, before it is heard
-_MOST_DOUBTS = 8  # so that a heartbeat fits its datagram
 
 
 class Thresholds(NamedTuple):
@@ -25,22 +18,39 @@ class Thresholds(NamedTuple):
     stay: float = 0.3  # and stays there
     revive: float = 0.95  # a talker whose stream has ended gets a linked one, at another place
     newcomer: float = 0.9  # a candidate gets a stream
+    sure_newcomer: float = 0.99  # or this, on its first segment. That is short, and its filter has hardly learned.
     wait_s: float = 1.6  # from the start of its turn. Later, backfill would not reach its first words.
     late_newcomer: float = 0.5  # so from then on this is enough
-    stranger: float = 0.7  # a stranger gets a stream at a talker's seat, and the talker's ends
+    known_s: float = 1.3  # of speech. With less, it goes on waiting while a doubt has opened another stream to it,
+    longest_wait_s: float = 3.0  # but no longer than this
+    stranger: float = 0.7  # a stranger gets a stream at a talker's seat
     stranger_s: float = 0.3  # of their speech, at least
+    other_voice: float = 3.0  # a segment begins a turn if it is another's by this log-likelihood ratio
+    waiting_s: float = 300.0  # a talker who has no track keeps their stream for so long after their last words
     real: float = 0.1  # a stream that is less likely to be anybody's ends
     unheard_s: float = 3.0  # so does one whose voice no head has reported, after this long a silence
-    double: float = 0.7  # and so does one that is this likely to be the same person's as another
-    link: float = 0.98  # and then the two are linked
+    double: float = 0.7  # one that is this likely to be the same person's as another gets no track
+    link: float = 0.98  # and then it ends, and the two are linked
     purity: float = 0.7  # the share of an ended stream that must be one person's, or nothing is linked to it
     link_s: float = 2.0  # if each has carried this much of that person
+
+    # Doubts where the hypotheses cannot know yet.
+    stray: float = 0.05  # that speech at a new place is a silent talker's, by the tracker alone
+    sharing: float = 0.3  # that a talker last spoke at a shared place
+    sharing_s: float = 120.0  # and no longer ago than this
+    vouched: float = (
+        12.0  # the log-likelihood ratio by which the last segment there must be its holder's, and not theirs
+    )
+    vouched_s: float = 1.0  # and the most that it may be old
 
 
 def seat_everyone(
     seats: Mapping[int, Seat], talkers: Sequence[Talker], beliefs: Beliefs, limits: Thresholds, slot: int
-) -> dict[int, Talker]:
-    """The first of `seats` and of `talkers` have the first choice. A newcomer is given as a `Talker` with no stream."""
+) -> tuple[dict[int, Talker], list[Talker]]:
+    """Who has each track, and who keeps a stream with none.
+
+    The first of `seats` and of `talkers` have the first choice. A newcomer is given as a `Talker` with no stream.
+    """
     speakers: dict[int, Talker] = {}
     for track, seat in seats.items():
         if seat.turn and (
@@ -51,7 +61,7 @@ def seat_everyone(
             speakers[track] = Talker(track)
 
     def offer(talker: Talker, track: int) -> None:
-        is_seated = any(beliefs.is_same[talker].get(it, 0) > limits.double or it is talker for it in speakers.values())
+        is_seated = _is_among(talker, speakers.values(), beliefs, limits.double)
         if track in seats and track not in speakers and not is_seated:
             speakers[track] = talker
 
@@ -71,44 +81,32 @@ def seat_everyone(
         for _ in speakers:  # to the seat of whoever has taken theirs
             track = speakers[track].track if track in speakers else track
         offer(talker, track)
-    return speakers
+    return speakers, _waiting(silent, speakers.values(), beliefs, limits, slot)
 
 
-def doubts(
-    seats: Mapping[int, Seat], speakers: Mapping[int, Talker], beliefs: Beliefs, least: float
-) -> tuple[tuple[int, int], ...]:
-    """Each is a stream, and another track where its talker may be speaking, or may speak next.
-
-    Few hypotheses are kept, and all may have one person as two. So a voice that matches is enough, whatever they say.
-    """
-    found = []
-    for (own, talker), by_voice in zip(speakers.items(), _chances_by_voice(seats, speakers, beliefs), strict=True):
-        for (track, seat), sounds in zip(seats.items(), by_voice, strict=True):
-            sits = beliefs.sits_at.get(track, {}).get(talker, 0)
-            chance = max(beliefs.speaks_at.get(track, {}).get(talker, sits), sounds * (own not in seat.rivals))
-            if track != own and chance > least:
-                found.append((chance, talker.last_stream, track))
-    return tuple(sorted(doubt[1:] for doubt in sorted(found)[-_MOST_DOUBTS:]))
+def _waiting(
+    silent: Sequence[Talker], seated: Collection[Talker], beliefs: Beliefs, limits: Thresholds, slot: int
+) -> list[Talker]:
+    """They may not have left: the tracker hears two who are close, or in line with most nodes, as one place."""
+    waiting: list[Talker] = []
+    for talker in silent:
+        is_expected = SLOT_S * (slot - beliefs.spoke_slots[talker]) < limits.waiting_s
+        may_be_linked = beliefs.carried_s[talker] >= limits.link_s  # or it would stay a likely double for good
+        is_served = _is_among(talker, [*seated, *waiting], beliefs, limits.link if may_be_linked else limits.double)
+        if is_expected and beliefs.voiceprints[talker].seconds and not is_served:
+            waiting.append(talker)
+    return waiting
 
 
-def _chances_by_voice(seats: Mapping[int, Seat], speakers: Mapping[int, Talker], beliefs: Beliefs) -> list[list[float]]:
-    """(speaker, seat): that the voice at the seat is theirs. It is its turn's or, until that is long, its talker's."""
-    if not speakers:
-        return []
-    wholes = {track: beliefs.voiceprints.get(talker, Voiceprint()) for track, talker in speakers.items()}
-    turns = {track: seat.turn.voiceprint if seat.turn else Voiceprint() for track, seat in seats.items()}
-    voices = [it if it.seconds >= LEAST_MATCHED_S else wholes.get(track, it) for track, it in turns.items()]
-    theirs = Voiceprint(np.array([[it.sums] for it in wholes.values()]))
-    there = Voiceprint(np.array([it.sums for it in voices]))
-    is_heard = np.minimum(theirs.seconds, there.seconds) >= LEAST_MATCHED_S
-    chances: list[list[float]] = (is_heard * expit(_ONE_VOICE + theirs.log_likelihood_ratio(there))).tolist()
-    return chances
+def _is_among(talker: Talker, others: Collection[Talker], beliefs: Beliefs, chance: float) -> bool:
+    return any(it is talker or beliefs.is_same[talker].get(it, 0) > chance for it in others)
 
 
 def _speaker(turn: Turn, talkers: Sequence[Talker], beliefs: Beliefs, limits: Thresholds) -> Talker | None:
     def claim(talker: Talker) -> float:
         here, elsewhere = (limits.stay, limits.follow) if talker.is_live else (limits.follow, limits.revive)
-        return beliefs.speaks_at[turn.track][talker] / (here if talker.track == turn.track else elsewhere)
+        is_here = talker.track == turn.track and not talker.is_waiting
+        return beliefs.speaks_at[turn.track][talker] / (here if is_here else elsewhere)
 
     return max((talker for talker in talkers if claim(talker) > 1), key=claim, default=None)
 
@@ -118,9 +116,11 @@ def _is_newcomer(turn: Turn, talkers: Sequence[Talker], beliefs: Beliefs, limits
     if any(talker.is_live and talker.track == turn.track for talker in talkers):
         is_heard = turn.hearings >= turn.segments and float(turn.voiceprint.seconds) > limits.stranger_s
         return is_heard and chance > limits.stranger
-    if SLOT_S * (turn.last_slot - turn.first_slot) <= limits.wait_s:
-        return turn.speech_log_odds > 0 and chance > limits.newcomer
+    if (waited_s := SLOT_S * (turn.last_slot - turn.first_slot)) <= limits.wait_s:
+        return turn.speech_log_odds > 0 and chance > (limits.newcomer if turn.segments > 1 else limits.sure_newcomer)
     # Speech must not go unpublished for want of a name. If it proves to be a known talker's, it is linked later.
-    chance += sum(theirs.values()) - max((theirs[talker] for talker in talkers if talker.is_live), default=0)
+    known = max((theirs[talker] for talker in talkers if talker.is_live), default=0)
+    chance += sum(theirs.values()) - known
     is_speech = turn.speech_log_odds > 0 if turn.segments else turn.hearings >= _UNREPORTED_HEARINGS
-    return is_speech and chance > limits.late_newcomer
+    is_early = turn.segments and turn.voiceprint.seconds < limits.known_s and waited_s < limits.longest_wait_s
+    return is_speech and chance > limits.late_newcomer and not (is_early and known > limits.doubt)

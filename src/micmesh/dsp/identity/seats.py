@@ -12,6 +12,8 @@ _PAUSE_SLOTS = 20  # a longer silence ends a turn
 _MOST_SEGMENTS = 12  # a longer turn is cut, since the place may have changed hands without a pause
 _MOST_SLOTS = 200  # and so is one on which no head reports
 _LEAST_FED_S = 0.1
+_CHANGEOVER_SLOTS = 80  # in under 5 s, nobody leaves a seat and another takes it
+_SPOKEN_S = 1.2  # a shorter turn is too often given to the wrong person
 _TOGETHER_HEARINGS = 8  # a walker's two tracks are both heard for fewer
 _VOICE_KEPT = 0.99  # of a seat's, at each segment
 
@@ -41,8 +43,12 @@ class Seat:
         self.heard_slot = slot  # by the tracker
         self.turn_slot = slot  # when the last turn began
         self.reported_slot = -1  # the end of the last segment
+        self.latest = Voiceprint()  # of that segment, if it was speech
         self.voiceprint = Voiceprint()  # of whoever has spoken here lately
         self.rivals: set[int] = set()  # tracks that have sounded at once with it, and so are other people's
+        self.is_shared = False  # two people speak from here, whom the tracker cannot tell apart
+        self._speakers = deque[Hashable](maxlen=4)  # the last to have spoken here, without repeats in a row
+        self._spoke_slot = 0  # when the last of them did
         self._together = Counter[int]()
         self._ended_slot = -math.inf
         self._heard_slots = deque[int](maxlen=4)
@@ -87,7 +93,18 @@ class Seat:
             if talker:
                 turn.fed_s[talker] = turn.fed_s.get(talker, 0) + float(segment.voiceprint.seconds)
         self.reported_slot = segment.last_slot
+        self.latest = segment.voiceprint if segment.speech_log_odds > 0 else Voiceprint()
         return ended
+
+    def note_speaker(self, talker: Hashable, turn: Turn) -> None:
+        """A finished turn has proved to be theirs. Two share a place if one comes back, or they take turns promptly."""
+        if turn.voiceprint.seconds < _SPOKEN_S:
+            return
+        if talker not in [*self._speakers][-1:]:
+            is_prompt = bool(self._speakers) and turn.first_slot - self._spoke_slot < _CHANGEOVER_SLOTS
+            self.is_shared |= is_prompt or talker in self._speakers
+            self._speakers.append(talker)
+        self._spoke_slot = turn.last_slot
 
     def open_stream(self, talker: Hashable) -> None:
         """A newcomer's stream has the turn so far as backfill. It is theirs even if no head has reported on it."""

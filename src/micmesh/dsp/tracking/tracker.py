@@ -50,6 +50,7 @@ class Thresholds(NamedTuple):
 
     detection: float = 0.0  # the log odds of speech below which a detection is dropped
     birth: float = 1.0  # and below which it starts no track
+    stray: float = 4.0  # the evidence at which a track that is not confirmed yet is told of
     assignment: float = 4.0  # the log odds at which a detection joins a track
     confirmation: float = 7.0  # the evidence at which a track is worth filtering
     doubt: float = 0.1  # the chance from which a new track may be the one beside it
@@ -69,6 +70,7 @@ class Tracker:
         self.moved: set[int] = set()  # the tracks that the last update found somewhere else
         self.merged: dict[int, int] = {}  # those that it joined to others, and to which
         self.kin: dict[int, dict[int, float]] = {}  # those that it heard: the log odds that each is another's talker
+        self.strays: dict[int, float] = {}  # by track: the log odds that speech at no known place was its talker's
         self.thresholds = Thresholds()
         self.two_people: Collection[frozenset[int]] = ()  # pairs of tracks whose voices differ
         self._new_serial = new_serial
@@ -114,6 +116,8 @@ class Tracker:
             for track, row in rows.items()
             if track.serial is not None
         }
+        strays = [row for it, row in rows.items() if it.serial is None and it.evidence > self.thresholds.stray]
+        self.strays = {serial: max(row[it] for row in strays) for serial, it in self.confirmed.items() if strays}
         stayed = {serial: track for serial, track in self.confirmed.items() if serial in before}
         self.moved = {serial for serial, track in stayed.items() if self._has_jumped(before[serial], track)}
 

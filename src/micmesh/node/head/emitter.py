@@ -6,6 +6,7 @@ from dataclasses import replace
 from micmesh.dsp import codec
 from micmesh.dsp.guard import PLAIN_STEP_PER_FLOOR, Guard
 from micmesh.dsp.guard.decision import GuardDecision, fragile_ends, is_faint
+from micmesh.dsp.identity.doubts import NO_TRACK
 from micmesh.dsp.mwf.estimate import Estimate
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.node.head.assignment import Assignment
@@ -65,7 +66,8 @@ class Emitter:
 
     def deliver(self, plan: Plan, slot: int, estimates: dict[int, Estimate], on_probation: bool) -> None:
         """A standby head's guard judges too, so that it knows the talker by the time that it matters."""
-        are_few = sum(it.head != it.reference for it in plan.groups if it.nodes) <= _FEW_REMOTE_REFERENCES
+        remote = [it for it in plan.groups if it.nodes and it.head != it.reference and not it.is_waiting]
+        are_few = len(remote) <= _FEW_REMOTE_REFERENCES
         for group in self._assignment.groups:
             estimate, emits = estimates[group.track], group.head == self._link.me
             if plan.inseparable and not group.is_candidate:  # the stream is everybody's
@@ -153,8 +155,10 @@ class Emitter:
     def _may_be_elsewhere(self, group: Group) -> bool:
         """Doubts go with the newest plan, which may already have sent the stream to another track."""
         coming = self._plans.newest.groups if self._plans.newest else ()
-        places = [*self._plans.doubts, *((it.stream, it.track) for it in coming)]
+        places = [*self._plans.doubts, *((it.stream, it.track) for it in coming if not it.is_waiting)]
         tracks = {track for stream, track in places if stream == group.stream} - {group.track}
+        if self._separator.speaking_chance(group.track) > 0.5 and not group.is_waiting:
+            tracks.discard(NO_TRACK)  # the tracker has only not yet matched that speech with this place
         return any(self._separator.speaking_chance(track) > _MAYBE_SPEAKING for track in tracks)
 
     def _may_send(self, group: Group, slot: int, decision: GuardDecision) -> bool:

@@ -19,6 +19,7 @@ from micmesh.node.head.group_fusion import GroupFuser
 from micmesh.node.head.jitter_buffer import JitterBuffer, channel_of
 from micmesh.node.head.overload import OverloadDetector
 from micmesh.node.head.voice_reporter import VoiceReporter
+from micmesh.node.head.waiting import WaitingStreams
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import (
@@ -64,6 +65,7 @@ class Head:
         self._separator = Separator(Network(trained_weights(self._danse)))
         self._fuser = GroupFuser(link, plans, self._jitter_buffer, self._separator)
         self._feed = DeskFeed(self._separator)
+        self._waiting = WaitingStreams()
         self._emitter = Emitter(link, plans, time, settings, self._jitter_buffer, self._separator, floor)
         self._clear = ClearEmitter(link, self._separator)
         self._voices = VoiceReporter()
@@ -184,10 +186,12 @@ class Head:
             self._arrange(plan, microphones=len(own))
         if self._pushed_slot is not None and slot > self._pushed_slot + 1:
             self._feed.skip(slot - self._pushed_slot - 1)
+            self._waiting.skip()
         self._pushed_slot = slot
 
         blocks = self._blocks(slot) | {(self._link.me, microphone): block for microphone, block in enumerate(own)}
-        estimates = self._feed.push(blocks, self._blocks(slot - 1))
+        repaired = self._blocks(slot - 1)
+        estimates = self._feed.push(blocks, repaired) | self._waiting.push(blocks, repaired)
         self._jitter_buffer.move_on(slot, BITRATE_PROFILES[self._plans.congestion_level].repairs)
         self._emitter.move_on(slot)
         if self._danse:
@@ -213,10 +217,11 @@ class Head:
         self._plan, self._assignment, self._tuned_epoch = plan, assignment_of(me, plan, self._light, self._danse), -1
         self._emitter.arrange(plan, self._assignment)
         self._feed.arrange(*plan.feed)
-        if wanted := [group.track for group in self._assignment.groups]:
+        self._waiting.arrange(self._assignment.groups)
+        if wanted := [group.place for group in self._assignment.groups]:
             channels = [*((me, mic) for mic in range(microphones)), *map(channel_of, self._assignment.nodes)]
             fused = {node for node, microphone in channels if microphone == GROUP_MIC}
-            references = {group.track: group.room_reference for group in plan.groups if group.nodes}
+            references = {it.track: it.room_reference for it in plan.groups if it.nodes and not it.is_waiting}
             talkers = {track: (node, GROUP_MIC * (node in fused)) for track, node in references.items()}
             self._separator.arrange([it for it in channels if it[0] != plan.feed[0]], talkers, wanted)
             self._aim()
