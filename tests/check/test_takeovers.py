@@ -227,4 +227,5 @@ def test_a_resting_talkers_successor_may_fall_back_only_to_their_own_microphone(
     faults, links = [fault(seam * 0.064 + 0.2, 1, "kill", "gateway")], [link("1", "0", seam * 0.064 + 0.2)]
     report = MadeUpRun(scene, frames, faults, other_events=links, ends=False).report(tmp_path)
     assert report["snr_violations_by_all_sound"] > 0
+    assert (report["wrong_same_talker"], report["wrong_same_talker_by_chain"]) == (1, 0 if is_their_own else 1)
     assert report["snr_violations"] == (0 if is_their_own else report["snr_violations_by_all_sound"])

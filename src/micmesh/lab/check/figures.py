@@ -134,6 +134,7 @@ def _quality(outcomes: Sequence[Outcome], violations: int) -> Figures:
         "stream_changes": sum(len(talker.streams[1:]) for talker in talkers),
         "unlinked_stream_changes": counts["unlinked_changes"],
         "wrong_same_talker": counts["wrong_links"],
+        "wrong_same_talker_by_chain": counts["wrong_links_by_chain"],
         "mixed_streams": counts["mixed"],
         "loudly_mixed_streams": counts["loudly_mixed"],
         "der": _share_of_time("diarization_errors", "diarized", counts),

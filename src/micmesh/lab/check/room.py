@@ -1,6 +1,7 @@
 """Checks one room, and keeps what the figures need."""
 
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import pairwise
 from pathlib import Path
@@ -120,7 +121,7 @@ def judge(evidence: Evidence, findings: Findings) -> Outcome:
     ]
     check_nobody_left_out(talkers, truth, damage, findings)
     counts.update(clear_counts(run, name, [(sound, speech_frames(sound, truth)) for sound in sounds]))
-    counts.update(_link_counts(history, sounds, talkers))
+    counts.update(_link_counts(evidence, talkers))
     counts.update(identity_counts(sounds, truth, presence, history.identity))
     ghosts = {sound.stream.id for sound in sounds if sound.talker is None}.union(*(t.doubles for t in talkers))
     return Outcome(
@@ -168,13 +169,18 @@ def _frame_counts(sound: Sound, truth: Truth) -> dict[str, int]:
     return whole | {name: int(tally.sum()) for name, tally in tallies.items()}
 
 
-def _link_counts(history: History, sounds: list[Sound], talkers: list[Talker]) -> dict[str, int]:
+def _link_counts(evidence: Evidence, talkers: list[Talker]) -> dict[str, int]:
     """How well `same_talker` events mend the changes of stream."""
-    owners = {sound.stream.id: sound.talker for sound in sounds if sound.talker is not None}
-    links = [pair for pair in history.links if owners.keys() >= set(pair)]
+    history = evidence.history
+
+    def wrong_links(sounds: Iterable[Sound]) -> int:
+        owners = {sound.stream.id: sound.talker for sound in sounds if sound.talker is not None}
+        return sum(len({owners[it] for it in pair}) > 1 for pair in history.links if owners.keys() >= set(pair))
+
     changes = [pair for talker in talkers for pair in pairwise(map(history.identity, talker.streams))]
     return {
-        "wrong_links": sum(owners[stream] != owners[earlier] for stream, earlier in links),
+        "wrong_links": wrong_links(evidence.sounds),
+        "wrong_links_by_chain": wrong_links(its[0] for its in evidence.answerable.values()),
         "unlinked_changes": sum(before != after for before, after in changes),
     }
 

@@ -45,6 +45,7 @@ SECTIONS = {
         "stream_changes": "changes of stream",
         "unlinked_stream_changes": "of those, with no same_talker event",
         "wrong_same_talker": "same_talker events that join two talkers",
+        "wrong_same_talker_by_chain": "likewise, leaving out a takeover's rightful fallbacks",
         "mixed_streams": "streams with a second talker",
         "loudly_mixed_streams": "of those, near their usual level",
         "amplified_in_one_stream_share": "turns on loudspeakers that are in exactly one stream",
