@@ -33,17 +33,12 @@ class Embedding(NamedTuple):
     statistics: Samples  # from which both were read
 
 
-def unpacked(arrays: Mapping[str, NDArray[np.generic]]) -> dict[str, Samples]:
-    """A matrix `NAME.weight` is (input, output). It is kept as bytes, with a `NAME.step` for each output."""
-    weights = {name: np.asarray(arrays[name], np.float32) for name in arrays if "." in name}
-    for name in [name.removesuffix(".step") for name in weights if name.endswith(".step")]:
-        weights[f"{name}.weight"] *= weights.pop(f"{name}.step")
-    return weights
-
-
 class SpeakerNet:
-    def __init__(self, arrays: Mapping[str, NDArray[np.generic]]) -> None:
-        self._weights = unpacked(arrays)
+    def __init__(self, weights: Mapping[str, NDArray[np.generic]]) -> None:
+        """A matrix `NAME.weight` is (input, output). It is kept as bytes, with a `NAME.step` for each output."""
+        self._weights = {name: np.asarray(weights[name], np.float32) for name in weights if "." in name}
+        for name in [name.removesuffix(".step") for name in self._weights if name.endswith(".step")]:
+            self._weights[f"{name}.weight"] *= self._weights.pop(f"{name}.step")
 
     def embed(self, sound: Samples) -> Embedding:
         """From a third of a second to two seconds of sound, at any level."""

@@ -1,6 +1,5 @@
-"""What a room and a stream do to a sound: echoes, a microphone's response, other talkers, noise, a filter, a codec."""
+"""What a room and a stream do to a sound: echoes, a microphone's response, other talkers, noise, and a filter."""
 
-from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
@@ -11,7 +10,6 @@ from numpy.typing import NDArray
 from scipy import fft
 
 from micmesh.common import RATE_HZ, InputError, Samples
-from micmesh.dsp.primitives.units import BLOCK
 
 _ECHO_SAMPLES = RATE_HZ // 4
 _MASK_SAMPLES = 1024
@@ -27,7 +25,8 @@ def read_noises(folder: Path) -> list[list[Samples]]:
 
 
 class Degrader:
-    def __init__(self, talkers: Sequence[Samples], noises: list[list[Samples]], random: Generator) -> None:
+    def __init__(self, talkers: NDArray[np.floating], noises: list[list[Samples]], random: Generator) -> None:
+        """`talkers` is (voice, sample)."""
         self._talkers = talkers
         self._noises = noises
         self._random = random
@@ -35,11 +34,11 @@ class Degrader:
     def speech(self, voice: NDArray[np.floating], samples: int) -> Samples:
         """A random excerpt of the voice, as a stream might carry it."""
         random, drawn = self._random, samples + _ECHO_SAMPLES
-        target = self._in_room(self.excerpt(voice, drawn), random.uniform(-7, 15))
+        target = self._in_room(self._excerpt(voice, drawn), random.uniform(-7, 15))
         rest = self._hiss(samples) * self._gain(-40, -14)
         for share in (0.65, 0.25):
             if random.random() < share:
-                other = self.excerpt(self._talkers[int(random.integers(len(self._talkers)))], drawn)
+                other = self._excerpt(self._talkers[random.integers(len(self._talkers))], drawn)
                 rest += self._in_room(other, random.uniform(-15, 3)) * self._gain(-22, -3)
         if random.random() < 0.3:
             rest += self._in_room(self._noise(drawn), random.uniform(-10, 10)) * self._gain(-22, -2)
@@ -50,15 +49,13 @@ class Degrader:
         target = self._in_room(self._noise(drawn), random.uniform(-10, 15))
         rest = self._hiss(samples) * self._gain(-40, -8)
         if random.random() < 0.5:
-            other = self.excerpt(self._talkers[int(random.integers(len(self._talkers)))], drawn)
+            other = self._excerpt(self._talkers[random.integers(len(self._talkers))], drawn)
             rest += self._in_room(other, random.uniform(-15, 0)) * self._gain(-30, -10)
         return self._streamed(target, rest)
 
     def _streamed(self, target: Samples, rest: Samples) -> Samples:
         random = self._random
         sound = _masked(target, rest, random) if random.random() < 0.5 else target + rest
-        if random.random() < 0.35:
-            sound = _coded(sound, self._gain(-26, -4) * float(sound.std()))
         if random.random() < 0.2:
             sound[(start := random.integers(len(sound))) : start + 1024 * random.integers(1, 4)] = 0
         return sound
@@ -66,7 +63,7 @@ class Degrader:
     def _gain(self, least_db: float, most_db: float) -> float:
         return float(10 ** (self._random.uniform(least_db, most_db) / 20))
 
-    def excerpt(self, sound: NDArray[np.floating], samples: int) -> Samples:
+    def _excerpt(self, sound: NDArray[np.floating], samples: int) -> Samples:
         start = self._random.integers(len(sound) - samples + 1)
         return np.asarray(sound[start : start + samples], np.float32)
 
@@ -113,12 +110,6 @@ def _masked(target: Samples, rest: Samples, random: Generator) -> Samples:
     gains = (powers[0] / (powers.sum(axis=0) + 1e-9)) ** random.uniform(0.3, 1)
     frames = fft.irfft(spectra.sum(axis=0) * gains) * _MASK_WINDOW
     return np.asarray((frames[:-1, hop:] + frames[1:, :hop]).ravel()[: len(target)], np.float32)
-
-
-def _coded(sound: Samples, step: float) -> Samples:
-    """Whole blocks, as `dsp/codec` quantises them."""
-    spectra = fft.dct(sound.reshape(-1, BLOCK), norm="ortho")
-    return np.asarray(fft.idct(np.round(spectra / (step + 1e-9)) * step, norm="ortho").ravel(), np.float32)
 
 
 def _unit(sound: Samples) -> Samples:

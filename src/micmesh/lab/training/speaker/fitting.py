@@ -59,7 +59,7 @@ def fitted(arrays: Arrays, readers: Sequence[Reader], noises: list[list[Samples]
 
 def _statistics(arrays: Arrays, noises: list[list[Samples]], readers: Sequence[Reader], random: Generator) -> Floats:
     """(speech or not, reader, segment, statistic)."""
-    net, voices = SpeakerNet(arrays), [_running_speech(reader, random) for reader in readers]
+    net, voices = SpeakerNet(arrays), np.array([_running_speech(reader, random) for reader in readers])
     degrader = Degrader(voices, noises, random)
     speech = [[net.embed(degrader.speech(voice, length)).statistics for length in _LENGTHS] for voice in voices]
     other = [[net.embed(degrader.non_speech(length)).statistics for length in _LENGTHS] for _ in voices]
