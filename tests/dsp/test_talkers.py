@@ -387,15 +387,6 @@ def test_a_talker_who_may_have_walked_is_doubted_before_their_new_place_is_confi
     assert room.talkers.doubts == doubts
 
 
-def test_one_word_at_a_new_place_makes_no_newcomer_of_a_talker_who_may_have_walked_there(room: Room) -> None:
-    room.kin = {(3, 1): -4}
-    room.like_ann = 0.35
-    room.talk({3: CAT}, 0.5)  # as a filter that has hardly learned gives her
-    room.talk({3: ANN}, 1.5, reported=False, pauses=False)
-    room.talk({3: ANN}, 3, pauses=False)
-    assert (room.streams, list(room.talkers.links)) == ({3: FIRST, 2: SECOND}, [])
-
-
 def test_a_successor_opens_no_stream_to_a_turn_that_is_a_little_like_its_talker_and_more_like_another() -> None:
     """It does not know who has spoken at once with whom, which settles this for the first coordinator."""
     room = Room()

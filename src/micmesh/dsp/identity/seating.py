@@ -18,11 +18,8 @@ class Thresholds(NamedTuple):
     stay: float = 0.3  # and stays there
     revive: float = 0.95  # a talker whose stream has ended gets a linked one, at another place
     newcomer: float = 0.9  # a candidate gets a stream
-    sure_newcomer: float = 0.99  # or this, on its first segment. That is short, and its filter has hardly learned.
     wait_s: float = 1.6  # from the start of its turn. Later, backfill would not reach its first words.
     late_newcomer: float = 0.5  # so from then on this is enough
-    known_s: float = 1.3  # of speech. With less, it goes on waiting while a doubt has opened another stream to it,
-    longest_wait_s: float = 3.0  # but no longer than this
     stranger: float = 0.7  # a stranger gets a stream at a talker's seat
     stranger_s: float = 0.3  # of their speech, at least
     other_voice: float = 3.0  # a segment begins a turn if it is another's by this log-likelihood ratio
@@ -38,9 +35,7 @@ class Thresholds(NamedTuple):
     stray: float = 0.05  # that speech at a new place is a silent talker's, by the tracker alone
     sharing: float = 0.3  # that a talker last spoke at a shared place
     sharing_s: float = 120.0  # and no longer ago than this
-    vouched: float = (
-        12.0  # the log-likelihood ratio by which the last segment there must be its holder's, and not theirs
-    )
+    vouched: float = 3.0  # the log-likelihood ratio by which the last segment there must be its holder's
     vouched_s: float = 1.0  # and the most that it may be old
 
 
@@ -116,11 +111,9 @@ def _is_newcomer(turn: Turn, talkers: Sequence[Talker], beliefs: Beliefs, limits
     if any(talker.is_live and talker.track == turn.track for talker in talkers):
         is_heard = turn.hearings >= turn.segments and float(turn.voiceprint.seconds) > limits.stranger_s
         return is_heard and chance > limits.stranger
-    if (waited_s := SLOT_S * (turn.last_slot - turn.first_slot)) <= limits.wait_s:
-        return turn.speech_log_odds > 0 and chance > (limits.newcomer if turn.segments > 1 else limits.sure_newcomer)
+    if SLOT_S * (turn.last_slot - turn.first_slot) <= limits.wait_s:
+        return turn.speech_log_odds > 0 and chance > limits.newcomer
     # Speech must not go unpublished for want of a name. If it proves to be a known talker's, it is linked later.
-    known = max((theirs[talker] for talker in talkers if talker.is_live), default=0)
-    chance += sum(theirs.values()) - known
+    chance += sum(theirs.values()) - max((theirs[talker] for talker in talkers if talker.is_live), default=0)
     is_speech = turn.speech_log_odds > 0 if turn.segments else turn.hearings >= _UNREPORTED_HEARINGS
-    is_early = turn.segments and turn.voiceprint.seconds < limits.known_s and waited_s < limits.longest_wait_s
-    return is_speech and chance > limits.late_newcomer and not (is_early and known > limits.doubt)
+    return is_speech and chance > limits.late_newcomer
