@@ -1,6 +1,5 @@
 """`micmesh host` restarts whatever exits."""
 
-import argparse
 import asyncio
 import errno
 import sys
@@ -10,7 +9,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from micmesh.commands import host
+from micmesh.commands import host_parts
 
 
 @pytest.mark.parametrize("gone", ["terminal", "logs"])
@@ -19,15 +18,15 @@ def test_a_part_is_started_again_though_the_host_has_lost_its(
 ) -> None:
     (tmp_path / "logs").mkdir()
     script = f"cd {tmp_path}; echo >> lives; {'rm -r logs' * (gone == 'logs')}"
-    monkeypatch.setattr(host, "MICMESH", ("sh", "-c", script))
-    monkeypatch.setattr(host, "_RETRY_S", 0.01)
+    monkeypatch.setattr(host_parts, "MICMESH", ("sh", "-c", script))
+    monkeypatch.setattr(host_parts, "RETRY_S", 0.01)
     if gone == "terminal":
         monkeypatch.setattr(sys, "stdout", Mock(write=Mock(side_effect=OSError(errno.EIO, "no terminal"))))
-    machine = host._Host(argparse.Namespace(room="main", disk=tmp_path, interface="lo", hosts=""))
+    parts = host_parts.Parts(tmp_path / "logs")
 
     async def watch() -> None:
         (lives := tmp_path / "lives").touch()
-        running = asyncio.create_task(machine._keep_running("node-1", ["node"], {}))
+        running = asyncio.create_task(parts.keep_running("node-1", ["node"], {}))
         while lives.stat().st_size < 3 and not running.done():
             await asyncio.sleep(0.01)
         running.cancel()

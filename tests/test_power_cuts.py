@@ -123,5 +123,5 @@ def test_a_host_remembers_where_its_archive_went_before_it_removes_its_own_copie
         patch.multiple(host._Host, _archive_server=lambda *_: asyncio.sleep(9), _copy_among=AsyncMock()),
         patch.object(shutil, "rmtree", lambda _: remembered.append(platter.read(tmp_path, "hosts"))),
     ):
-        asyncio.run(host._Host(arguments)._spread_the_archive())
+        asyncio.run(host._Host(arguments)._spread_the_archive(""))
     assert remembered == [b"alder,birch,cedar"]

@@ -256,6 +256,7 @@ def test_an_erasure_that_has_not_left_the_disks_is_not_called_done(servers: Serv
     with (
         patch.object(NatsReplica, "remove", AsyncMock(return_value=False)),
         patch.object(Custodian, "await_sweep", AsyncMock()),
+        patch("micmesh.proxy.meetings.custodian._PATIENCE_S", 0),
     ):
         assert meeting_command(servers, tmp_path, "delete fir --yes") == 1
 

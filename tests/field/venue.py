@@ -1,7 +1,6 @@
 """A room as a venue would run it: only the public commands, with each node's sound piped in at its own rate."""
 
 import heapq
-import json
 import os
 import subprocess
 import sys
@@ -14,6 +13,7 @@ from random import Random
 from typing import Any, NamedTuple
 from urllib.request import Request, urlopen
 
+import msgspec
 import numpy as np
 
 from micmesh.common import RATE_HZ, Samples, to_pcm16
@@ -21,7 +21,9 @@ from micmesh.lab.emulation.clocks import Clock
 from micmesh.lab.emulation.microphone import LabMicrophone
 from micmesh.lab.scenario import Scenario
 from micmesh.lab.scene import Scene
+from micmesh.web.status import ListeningReport
 from tests.field import hosts
+from tests.gateway.staff import Staff
 
 TOKEN = "for the clients"
 
@@ -34,6 +36,20 @@ class Delivery(NamedTuple):
 
 
 _EVEN = Delivery(128, 0)
+
+
+class _RemoteStaff(Staff):
+    def __init__(self, url: str) -> None:
+        super().__init__(time.monotonic, time.time)
+        self._url = f"{url}/v1/rooms/aspen/orders"
+
+    def _gateways(self):
+        return [(self._url, time.time(), self._ask)]
+
+    def _ask(self, telling):
+        request = Request(self._url, msgspec.json.encode(telling), {"Authorization": f"Bearer {TOKEN}"}, method="PUT")
+        with urlopen(request, timeout=5) as answer:
+            return msgspec.json.decode(answer.read(), type=ListeningReport).orders
 
 
 class Venue(ExitStack):
@@ -67,13 +83,15 @@ class Venue(ExitStack):
 
     def open_meeting(self) -> None:
         """As the proxy would, it repeats the order every second."""
-        state = json.dumps({"revision": 1, "meeting": "test", "start": self.started_at}).encode()
-        url, closed = f"{self.url}/v1/rooms/aspen/listening", threading.Event()
+        staff, closed = _RemoteStaff(self.url), threading.Event()
+        staff.is_connected = False
+        staff.open()
+        staff.is_connected = True
 
         def keep_telling() -> None:
             while not closed.is_set():
                 with suppress(OSError):
-                    urlopen(Request(url, state, {"Authorization": f"Bearer {TOKEN}"}, method="PUT"), timeout=5).close()
+                    staff.tell()
                 closed.wait(1)
 
         threading.Thread(target=keep_telling).start()

@@ -296,8 +296,11 @@ def test_the_page_on_a_phone(monkeypatch: pytest.MonkeyPatch) -> None:
     size = "parseFloat(getComputedStyle(document.querySelector('#lines p')).fontSize)"
 
     async def story() -> None:
-        async with venue(ScriptedRoom(), "sesame") as access, browser() as page:
+        async with venue(room := ScriptedRoom(now=time.time()), "sesame") as access, browser() as page:
             owner = Client(access.url, "sesame")
+            for stream in ("700", "701"):
+                room.begin(stream)
+                room.advance()
             await page.set_viewport_size({"width": 390, "height": 844})
             invitation = await owner.request("GET", *CURRENT, "invitation")
             await page.add_init_script(SPY)
