@@ -88,7 +88,9 @@ class Judge:
             await asyncio.sleep(_CALM_S)
             kept = ledger.demanded(self.on_disk)
             by_a_keeper = ledger.demanded(venue.room.nodes.keeper.traces)
-            if not (kept or by_a_keeper or venue.room.has_an_alarm):
+            await operator.look()
+            has_a_doubt = any(it["doubt"] for it in operator.listed.values())
+            if not (kept or by_a_keeper or has_a_doubt or venue.room.has_an_alarm):
                 break
         self.check_what_is_gone()
         _refuse("kept on a disk", kept)

@@ -55,6 +55,7 @@ class Operator:
             machines, since_s = self._venue.machines, self._venue.proxy.well_since_s
             for id in self.listed.keys() & self._ledger.terms.keys():
                 term, closed_at = self._ledger.terms[id], self.listed[id]["closed_at"]
+                self._venue.find_a_trace_of(id)
                 self._ledger.see(id, is_closed=closed_at is not None, is_misdated=machines.are_all_ahead)
                 is_told = self._now_s > max(since_s, term.closed_s) + TOLD_WITHIN_S
                 is_dated = is_told and closed_at < machines.true_date - (self._now_s - term.closed_s) + 1
