@@ -98,3 +98,28 @@ async def test_a_verdict_on_a_voice_takes_its_moments_from_both_sides_of_a_split
     it.venue.ledger.erase("the verdict", meeting, {plan_id_of(min(both)[0])})
     await it.wait(5)
     assert it.is_gone(both)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a search reads another gateway's moments by the date")
+@scripted_with_two_proxies
+async def test_an_erased_voice_is_not_served_from_the_side_of_a_split_whose_clock_differs(it: Script) -> None:
+    it.faults.misdate("gateway", -HOUR_S)
+    await it.cut_the_power()
+    await it.faults.split()
+    await it.open()
+    await it.wait(2)
+    both = await it.say()
+    await it.faults.heal_all()
+    await it.order("close")
+    await it.order("erase")
+    assert len({stream for stream, _ in both}) == 2 and both.isdisjoint(await it.venue.read_archive())
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only the closing proxy's date says when a meeting is overdue")
+@scripted
+async def test_a_meeting_that_one_wrong_clock_closed_is_in_doubt_when_it_has_expired_in_an_outage(it: Script) -> None:
+    it.faults.misdate("proxy", YEAR_S)
+    meeting, _ = await it.hold(days=1)
+    await it.faults.heal_all()
+    await it.cut_the_power(2 * DAY_S)
+    assert meeting in it.troubles

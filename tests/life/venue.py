@@ -73,7 +73,7 @@ class Venue:
         return not self.machines.is_redundant or order in self.ledger.in_folder or order.at_s < self.spread_s
 
     def find_a_trace_of(self, meeting: str) -> None:
-        """It is listed. The oracle takes its opening for lost if the archive was not told, but a gateway may have it."""
+        """It is listed. The oracle takes an opening for lost if the archive lacks it, but a gateway may have it."""
         self.ledger._traceless.discard(next(it for it in self.ledger.orders if it.listens_for == meeting))
 
     async def restore(self, proxy: Proxy, backup: Backup) -> None:
