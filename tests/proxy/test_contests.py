@@ -1,6 +1,7 @@
 """A stop that staff give while two meetings contest the room stops the one that was listening."""
 
 import asyncio
+import shutil
 
 import pytest
 
@@ -62,6 +63,90 @@ def test_a_cut_off_proxys_stop_ends_a_meeting_that_it_knew_nothing_of(tmp_path, 
                 await second.start_the_proxy()
             second.reconnect()
             await asyncio.sleep(20)
+            return listens(venue)
+
+    assert not venue.play(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the opening presumes a stop within the older meeting")
+def test_an_opening_without_the_archive_leaves_yesterdays_meeting_in_no_doubt(tmp_path):
+    """The venue was switched off just after the close, which thus has less of an age than the opening will have."""
+    venue = VirtualVenue(tmp_path)
+
+    async def story():
+        await venue.start_the_proxy()
+        with labelled("lz"):
+            await venue.open()
+        await asyncio.sleep(100)
+        await venue.speak("1")
+        await venue.switch("close")
+        await asyncio.sleep(3)
+        await venue.stop_the_proxy()
+        venue.room.archive_is_up = False
+        await asyncio.sleep(50_000)
+        venue.room.now = venue.room.clock()
+        venue.room.restart(forgets=True)
+        shutil.rmtree(venue.folder)
+        await venue.start_the_proxy()
+        with labelled("lm"):
+            await venue.open()
+        await asyncio.sleep(60)
+        venue.room.archive_is_up = True
+        venue.room.store()
+        await asyncio.sleep(30)
+        return venue.troubles
+
+    assert venue.play(story) == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stop seems young, since its proxy was switched off")
+def test_a_mute_of_last_week_withholds_nothing_of_a_meeting_that_is_over(tmp_path):
+    """It found no meeting, and its proxy was switched off before it had reached anybody."""
+    venue = VirtualVenue(tmp_path)
+
+    async def story():
+        await venue.start_the_proxy()
+        async with SecondProxy(venue) as second:
+            second.cut_off()
+            await asyncio.sleep(5)
+            await second.switch("mute")
+            await asyncio.sleep(100)
+            await second.stop_the_proxy()
+            await venue.switch_off_for(7 * 86_400)
+            await venue.start_the_proxy()
+            await venue.open()
+            await asyncio.sleep(200)
+            await venue.speak("1")
+            await venue.switch("close")
+            await asyncio.sleep(10)
+            second.reconnect()
+            await second.start_the_proxy()
+            await asyncio.sleep(30)
+            return venue.withheld
+
+    assert venue.play(story) == set()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the opening is given again, and so seems the younger")
+def test_the_later_of_two_held_up_orders_stands(tmp_path):
+    """One cut-off proxy is asked to open a meeting, and another is later asked to mute. The first is back first."""
+    venue = VirtualVenue(tmp_path)
+
+    async def story():
+        async with SecondProxy(venue, "first") as first, SecondProxy(venue) as second:
+            first.cut_off()
+            with labelled("lm"):
+                await second.open()
+            await asyncio.sleep(30)
+            second.cut_off()
+            with labelled("lz"):
+                await first.open()
+            await asyncio.sleep(30)
+            await second.switch("mute")
+            for proxy in first, second:
+                await asyncio.sleep(30)
+                proxy.reconnect()
+            await asyncio.sleep(30)
             return listens(venue)
 
     assert not venue.play(story)
