@@ -100,7 +100,6 @@ async def test_a_verdict_on_a_voice_takes_its_moments_from_both_sides_of_a_split
     assert it.is_gone(both)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a search reads another gateway's moments by the date")
 @scripted_with_two_proxies
 async def test_an_erased_voice_is_not_served_from_the_side_of_a_split_whose_clock_differs(it: Script) -> None:
     it.faults.misdate("gateway", -HOUR_S)

@@ -68,7 +68,6 @@ def test_a_cut_off_proxys_stop_ends_a_meeting_that_it_knew_nothing_of(tmp_path, 
     assert not venue.play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the opening presumes a stop within the older meeting")
 def test_an_opening_without_the_archive_leaves_yesterdays_meeting_in_no_doubt(tmp_path):
     """The venue was switched off just after the close, which thus has less of an age than the opening will have."""
     venue = VirtualVenue(tmp_path)
@@ -99,7 +98,6 @@ def test_an_opening_without_the_archive_leaves_yesterdays_meeting_in_no_doubt(tm
     assert venue.play(story) == ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the stop seems young, since its proxy was switched off")
 def test_a_mute_of_last_week_withholds_nothing_of_a_meeting_that_is_over(tmp_path):
     """It found no meeting, and its proxy was switched off before it had reached anybody."""
     venue = VirtualVenue(tmp_path)
@@ -127,7 +125,6 @@ def test_a_mute_of_last_week_withholds_nothing_of_a_meeting_that_is_over(tmp_pat
     assert venue.play(story) == set()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the opening is given again, and so seems the younger")
 def test_the_later_of_two_held_up_orders_stands(tmp_path):
     """One cut-off proxy is asked to open a meeting, and another is later asked to mute. The first is back first."""
     venue = VirtualVenue(tmp_path)

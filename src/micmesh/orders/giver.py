@@ -34,6 +34,7 @@ _WORTH_S = 0.02  # by which a floor must rise to be written again
 _IN_A_TURN = 32  # meetings
 _WISHES = 8
 _CONTEST_S = 3.0
+_APART_S = 3600.0
 _REVIEWED = 4  # the last meetings, in which a person's order may have missed something
 
 
@@ -52,6 +53,7 @@ class Giver:
         self._given: dict[str, list[Order]] = {}  # by each document whose clocks may need their floors
         self._wishes: dict[Listen | Stop, set[str]] = {}  # a person's last orders, each with the ids then known
         self._to_listen: tuple[Listen, set[str]] | None = None  # the very last, if it is such
+        self._repeated: Listen | None = None  # that, as it was last given again
         self._contest = "", 0.0  # the id of the last order that was contested, and since when
         self.in_effect = ROOM  # the latest meeting, when it was last in step with a gateway
         self._ageing: dict[str, None] = {}  # in turn: the meetings that time alone can change
@@ -178,11 +180,13 @@ class Giver:
             self._go_on(ledger.meeting(self.in_effect))
         return not ledger.is_contested or waited_s > 3 * _CONTEST_S
 
-    def _go_on(self, meeting: Meeting) -> None:
+    def _go_on(self, meeting: Meeting, *, stays_muted: bool = True) -> None:
         """Makes it the room's latest, unless it is closed."""
         if meeting.state != "closed":
-            self.unmute(meeting)
-        if meeting.state == "muted":
+            wishes, asked = self._wishes, self._to_listen
+            self._repeated, self._wishes = self.unmute(meeting), wishes  # no person gave it, so it is no later wish
+            self._to_listen = (asked[0], self._known()) if asked and asked[0].meeting == meeting.id else None
+        if meeting.state == "muted" and stays_muted:
             self.presume(self._ledger.meeting(meeting.id), closes=False)
 
     def _due(self, meeting: Meeting) -> list[Stop | Delete]:
@@ -194,7 +198,8 @@ class Giver:
             )
             if over_s < 0:
                 return []
-            return [self._give(Stop(*self._head(meeting.id, self._date() - over_s), True, by_hours=True), over_s)]
+            date = max(it.date + it.for_s for it in meeting.listens if it.for_s is not None)
+            return [self._give(Stop(*self._head(meeting.id, date), True, by_hours=True), over_s)]
         has_passed = partial(self._ledger.has_passed, meeting.retention_s)
         if all(any(map(has_passed, meeting.closes_of(it))) for it in meeting.listens):
             return [self.delete(meeting, "expired")]
@@ -202,7 +207,7 @@ class Giver:
 
     def _wish(self, order: Listen | Stop, known: set[str]) -> None:
         self._wishes = dict([*[*self._wishes.items()][-_WISHES:], (order, known)])
-        self._to_listen = (order, known) if isinstance(order, Listen) else None
+        self._to_listen, self._repeated = (order, known) if isinstance(order, Listen) else None, None
 
     def _missed_by(self, wish: Listen | Stop, known: set[str]) -> tuple[set[Listen | Stop], set[Listen | Stop]]:
         """An order may be given from an old folder. Returns what it did not know of, and the surely older of those."""
@@ -217,13 +222,13 @@ class Giver:
     def _review(self, wish: Listen, known: set[str]) -> None:
         """It is given again if all that it missed is surely older. One that may have been overtaken stops."""
         ledger, own = self._ledger, self._ledger.meeting(wish.meeting)
-        missed, older = self._missed_by(wish, known)
+        (missed, older), wish = self._missed_by(wish, known), self._repeated or wish
         later = {it for it in missed - older if not (isinstance(it, Stop) and it.is_presumed and it.meeting != own.id)}
         is_obeyed = any((it.listen, it.stop) == (wish.label, LAST) for it in own.all(Placement))
         if own.state == "closed":
             self._to_listen = None
         elif older and not later and ledger.live != wish and not (ledger.is_contested and ledger.latest == wish):
-            self.unmute(own)
+            self._go_on(own, stays_muted=False)
         elif later and ledger.live == wish and not is_obeyed:
             self.presume(own, closes=False)
         self._follow_the_clocks_of(wish, older)
@@ -232,7 +237,7 @@ class Giver:
         """If the room was then listening for another meeting, that is withheld from the same moment."""
         ledger = self._ledger
         last = next((it for it in reversed(ledger.ranked) if it in older or it == wish), None)
-        if last and last.meeting != wish.meeting and older.isdisjoint(ledger.meeting(last.meeting).enders(last)):
+        if last and last.meeting != wish.meeting and self._may_have_listened(last, wish, older):
             id, name, number, _, date = self._head(last.meeting, wish.date)
             seen = Meeting(id, [last]).seen
             stop = Stop(id, name, number, seen, date, closes=False, is_presumed=True)
@@ -242,6 +247,14 @@ class Giver:
                 floors = ledger.meeting(wish.meeting).floors(wish).items()
                 ledger.add(stop, *(Floor(id, stop.id, *it) for it in floors), age_s=ledger.age_s(wish))
             del self._wishes[wish]
+
+    def _may_have_listened(self, listen: Listen, wish: Listen | Stop, older: set[Listen | Stop]) -> bool:
+        """Ages lose the time for which everybody was off. So dates may speak for a span that was duly ended."""
+        meeting = self._ledger.meeting(listen.meeting)
+        ended_at = min((it.date for it in meeting.enders(listen) if not it.is_presumed), default=math.inf)
+        is_placed = any(it.listen == listen.label and it.stop < LAST for it in meeting.all(Placement))
+        is_apart = ended_at < math.inf and not listen.date - _APART_S < wish.date < ended_at + _APART_S
+        return older.isdisjoint(meeting.enders(listen)) and not (is_placed and is_apart)
 
     def _follow_the_clocks_of(self, wish: Listen, older: set[Listen | Stop]) -> None:
         for id in {it.meeting for it in older}:

@@ -54,7 +54,7 @@ async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveRe
     for family, speech in speeches.items():
         spoken[family] |= speech.spoken
     for family, parts in families.items():
-        elsewhere = Moments(span for other, its in spoken.items() if other != family for span in its)
+        elsewhere = _on_this_clock(room, meeting, forget, family, spoken)
         elsewhere |= deleted
         for part in parts:
             room.ledger.add(*_facts(room, forget, part, spoken[family], Moments(speeches[family].moments), elsewhere))
@@ -113,6 +113,18 @@ def _surely_before(room: Room, forget: Forget, piece: Piece) -> float:
         return math.inf
     floor, ceiling = room.ledger.floor(moment, piece.term), room.ledger.ceiling(moment, piece.term)
     return ceiling if ceiling < floor + _SAME_PLACE_S else floor
+
+
+def _on_this_clock(room: Room, meeting: Meeting, forget: Forget, family: int, spoken: dict[int, Moments]) -> Moments:
+    """When other families' clocks show them to speak: by those dates, and as far back from the order as there."""
+    floors = {room.ledger.family(term): at for term, at in meeting.floors(meeting.moment_of(forget)).items()}
+    found = Moments()
+    for other, its in (it for it in spoken.items() if it[0] != family):
+        found |= its
+        if other in floors and family in floors:
+            by_s = floors[family] - floors[other]
+            found |= ((start + by_s, stop + by_s) for start, stop in its)
+    return found
 
 
 def _spoken_before(room: Room, meeting: Meeting, forget: Forget) -> defaultdict[int, Moments]:
