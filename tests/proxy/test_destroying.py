@@ -12,6 +12,7 @@ from micmesh.archive.moments import Speech
 from micmesh.events import Frame
 from micmesh.lab.emulation.memory_archive import MemoryServers
 from micmesh.orders.facts import Erase
+from micmesh.orders.takes import UNORDERED
 from micmesh.protocol.plan import GATEWAY_ID, next_serial
 from micmesh.upgrade.format_2 import Erasure
 from micmesh.web.access import RefusalError
@@ -611,6 +612,33 @@ def test_a_meeting_expires_by_itself_across_a_restart(tmp_path: Path, one_machin
         assert not host.on_disk and not host.troubles and not host.listed
 
     host.play(story)
+
+
+def test_the_archives_own_token_reads_what_waits_for_a_search(venue: VirtualVenue) -> None:
+    """Or its export would call that sound deleted, and itself whole."""
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701", "702")
+        venue.gateway_answers = False
+        assert await venue.erase(meeting, "701") == 503
+        venue.archive.sight = "doubted"
+        read = [it async for page in venue.archive.pages(ROOM) for it in page.events if isinstance(it, Frame)]
+        assert len(read) == 32 and not venue.frames_of("702")
+
+    venue.play(story)
+
+
+def test_a_meeting_whose_nodes_listen_from_their_boot_has_the_time_of_its_opening(venue: VirtualVenue) -> None:
+    async def story() -> None:
+        await venue.start_the_proxy()
+        venue.orders.open("Lab", None, None, UNORDERED, opened_at := venue.clock("proxy"))
+        await asyncio.sleep(2)
+        await venue.speak("701")
+        assert venue.orders.latest.opened_at == venue.orders.latest.span[0] == opened_at
+
+    venue.play(story)
 
 
 def test_an_erasure_that_is_held_up_raises_an_alarm(venue: VirtualVenue) -> None:

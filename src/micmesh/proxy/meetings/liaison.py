@@ -234,7 +234,7 @@ class Liaison:
         room, meeting, self._is_overdue = self.room, self.room.current, False
         if meeting is None or (last := meeting.facts.listens[-1]).for_s is None or room.giver.has_given(last):
             return
-        placed = [it.start for it in meeting.facts.all(Placement) if it.listen == last.label]
+        placed = [it.start for it in meeting.facts.all(Placement) if it.listen == last.label and it.start > 0]
         passed_s = [time.time() - last.date, *([room_date - min(placed)] if room_date and placed else ())]
         self._is_overdue = min(passed_s) > last.for_s * (1 + 2 * DRIFT) + _HOURS_SLACK_S
         if self._is_overdue and time.monotonic() > self._started_at_s + _UNCOUNTED_S:

@@ -7,7 +7,7 @@ from functools import cached_property
 from msgspec import Struct
 
 from micmesh.events import plan_id_of
-from micmesh.orders.facts import LAST, Erase, Extent, Forget, Order, Placement, Voice
+from micmesh.orders.facts import FIRST, LAST, Erase, Extent, Forget, Order, Placement, Voice
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import term_of_take
@@ -40,7 +40,8 @@ class MeetingView:
     @cached_property
     def opened_at(self) -> float:
         first = self.facts.listens[0]
-        placed = [(term_of_take(it.take), it.start) for it in self.facts.all(Placement) if it.listen == first.label]
+        own = (it for it in self.facts.all(Placement) if it.listen == first.label and it.start > FIRST)
+        placed = [(term_of_take(it.take), it.start) for it in own]
         return min([min(placed)[1] if placed else first.date, *(it.began_at for it in self.facts.all(Voice))])
 
     @cached_property
@@ -60,7 +61,7 @@ class MeetingView:
     def span(self) -> Moment:
         """It has all of the meeting's sound, even if a gateway's clock has gone back."""
         placements, extents = self.facts.all(Placement), self.facts.all(Extent)
-        start = min([self.opened_at, *(it.start for it in placements if it.start < it.stop)])
+        start = min([self.opened_at, *(it.start for it in placements if FIRST < it.start < it.stop)])
         unended = {it.take for it in extents} - {it.take for it in placements if it.stop < LAST}
         return start, max([self.heard_until, *(it.last for it in extents if it.take in unended)])
 
