@@ -2,12 +2,15 @@
 
 from collections import Counter
 from functools import cache
+from itertools import count
 from random import Random
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from micmesh.dsp.identity.talkers import Talkers
+from micmesh.dsp.tracking.places import TrackNews
 from micmesh.events import Frame, Saved
 from micmesh.lab.emulation.equipment import SoundCard
 from micmesh.lab.emulation.microphone import LabMicrophone
@@ -132,3 +135,14 @@ def test_a_room_that_is_starved_again_whenever_it_stops_saving_work_tries_ever_l
         pace.review(members, now_s)
         tries_s += [now_s] * (not pace.is_starved)
     assert np.diff([0, *tries_s])[:5] == pytest.approx([5, 10, 20, 40, 40], abs=0.5)
+
+
+@pytest.mark.parametrize("stride_slots", [4, 8, 12])
+def test_a_tracker_that_looks_less_often_names_a_talker_as_soon(stride_slots):
+    talkers, first_slot = Talkers(count(100).__next__), 1000
+    talkers.follow(TrackNews(first_slot))
+    for slot in count(first_slot + stride_slots, stride_slots):
+        talkers.follow(TrackNews(slot, frozenset({7}), {7: {}}))
+        if talkers.streams.get(7):
+            break
+    assert slot - first_slot <= 36

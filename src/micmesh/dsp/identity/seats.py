@@ -63,11 +63,13 @@ class Seat:
             return self.end_turn()
         return None
 
-    def hear(self, first_slot: int, slot: int, kin: Mapping[int, float], has_jumped: bool) -> Turn | None:
+    def hear(
+        self, first_slot: int, slot: int, kin: Mapping[int, float], has_jumped: bool, hearings: int = 1
+    ) -> Turn | None:
         """The tracker has heard it since `first_slot`."""
         ended = self.end_turn() if has_jumped and self.turn and self.turn.segments > 1 else None
         turn = self.turn or self._begin(first_slot)
-        turn.hearings, turn.kin, turn.has_jumped = turn.hearings + 1, kin, turn.has_jumped or has_jumped
+        turn.hearings, turn.kin, turn.has_jumped = turn.hearings + hearings, kin, turn.has_jumped or has_jumped
         self.heard_slot, turn.last_slot = slot, max(turn.last_slot, slot)
         self._heard_slots.append(slot)
         return ended
