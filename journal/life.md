@@ -6,20 +6,24 @@ a year out; the proxy's folder is restored from any earlier write, or lost; a no
 cables are cut; the gateway is replaced; the power is off for up to a year. Every fourth seed is on one machine.
 
 ```sh
-python -m tests.life 0 1000          # about two seconds of one core each
-python -m tests.life 0 30 --real     # with NATS servers
-python -m tests.life 0 30 --redundant   # with two proxies, a standby and splits
-python -m tests.life 17              # one story, step by step
+python -m tests.life 0 1000            # about three seconds of one core each
+python -m tests.life 0 30 --real       # with NATS servers
+python -m tests.life 0 30 --redundant  # with two proxies, a standby and splits; about seven seconds each
+python -m tests.life 0 30 --without "keepers erase"    # with one rule taken out
+python -m tests.life 17                # one story, step by step
 ```
 
 **The oracle** (`ledger.py`) has only what was said and ordered, by the true time. After each step it reads the disks copy by copy, and
 a saved frame that is gone must be covered by an order. What an order demands must not reach a client, an export or the archive's own token.
 Once the faults are over and the doubts settled, it must be on no disk, a keeper's included, and everything uncovered must be readable.
-Thirteen tests each take a safeguard out, and a story must then fail.
 
-**What is real:** the proxy's meetings, reconciler, eraser and endpoints; the gateway's listening routes, memory, feed, calendar, expiry, alarm and orders to erase; one keeper's log; and all
-of the archive's code. **What is not:** sockets, the router, the gateway's core with its choice of what to store, and the nodes, for which a script stands in. So there is
-no node's spool. A server's date is put into its answer. A full real server has a lower limit, and not a full disk.
+**Scripted stories** (`script.py`) run in the same venue, and the oracle judges each step of them too. They replace `test_old_folders.py`, `test_replaced_proxies.py`,
+`test_forgotten_meetings.py` and `test_stepped_clocks.py` of `tests/proxy`, which older bug pages name. Nine of those tests were dropped with the machinery that they tested.
+`safeguards.py` takes out each of 29 rules, and `test_safeguards.py` names a story that then fails.
+
+**What is real:** the proxy's ledger and file, liaison, custodian, search and endpoints; the gateway's ledger and file, recorder, announcer, routes, memory, door, feed, calendar, expiry and orders to erase;
+four nodes' listening gates and one keeper's log; and all of the archive's code. **What is not:** sockets, the router, the radio's losses, and the gateway's core, for which a script makes frames and fetches outages.
+No clock drifts, and no spool outlasts a power cut. A server's date is put into its answer. A full real server has a lower limit, and not a full disk.
 
 ## What the oracle excuses
 
@@ -35,12 +39,14 @@ no node's spool. A server's date is put into its answer. A full real server has 
 | A meeting that the folder lacks need expire only if the proxy could tell the archive of its close, by a clock that was not ahead. | Nothing else has its retention and its age. |
 | An `archive retain` that failed for want of servers covers what is older, until a later one is answered. | One server may have taken it. |
 | Ordered sound may stay if it shares a doubt with sound that no order covers, and a person spares that. | A doubt has one verdict. |
+| With two proxies (`rivals.py`): what nodes record for a meeting that one proxy still holds, after the other has opened the next, may go with either meeting, and need go with neither. | Each operator is right, and no message told them apart. The oracle alone called the deletion of one's own meeting, in a split, a loss. |
+| With two proxies: a retention runs from the first close that either held. | The other may go on showing the meeting as open, and nobody can know that. |
 
 It does not demand that sound from after a meeting's hours be erased, or that `archive delete` reach a gateway's memory before the faults end.
 
-## Every run
+## Every run before orders were facts
 
-The stories and the oracle changed up to 047defe, and again from 20a2f18 to 374d4b0. So a seed of an earlier run now tells another story, as do the four that `test_life.py` keeps from those runs. "Own" is a mistake of the test's.
+The stories and the oracle changed up to 047defe, and again from 20a2f18 to 374d4b0. So a seed of an earlier run now tells another story. "Own" is a mistake of the test's.
 
 | Source | Seeds | Broken | By |
 |---|---|---|---|
@@ -99,7 +105,7 @@ The stories with real processes (`tests/stories`) were each played once, at 5a18
 ## Two proxies, a standby and splits
 
 A redundant story has two proxies, each with its own folder, cables and date, and the operator moves between them. A standby takes over in 1.3 s.
-The room can split, and each gateway then leads half of the nodes. The oracle is the same file. It is shown the folder of the proxy in use, and a proxy
+The room can split, and each gateway then leads half of the nodes. `ledger.py` is the same file. It is shown the folder of the proxy in use, and a proxy
 must withhold for an order if it was given it, or if all was well for 3 s after it.
 
 | Code of 0.3.1, seeds 0 to 39 | Broken | Frames saved |
