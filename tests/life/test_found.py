@@ -114,7 +114,7 @@ async def test_an_erased_voice_is_not_served_from_the_side_of_a_split_whose_cloc
     assert len({stream for stream, _ in both}) == 2 and both.isdisjoint(await it.venue.read_archive())
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only the closing proxy's date says when a meeting is overdue")
+@pytest.mark.xfail(raises=AssertionError, reason="O340: only the closing proxy's date says when a meeting is overdue")
 @scripted
 async def test_a_meeting_that_one_wrong_clock_closed_is_in_doubt_when_it_has_expired_in_an_outage(it: Script) -> None:
     it.faults.misdate("proxy", YEAR_S)
@@ -122,3 +122,41 @@ async def test_a_meeting_that_one_wrong_clock_closed_is_in_doubt_when_it_has_exp
     await it.faults.heal_all()
     await it.cut_the_power(2 * DAY_S)
     assert meeting in it.troubles
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="O341: a placement's end is taken for sure, and is only a ceiling")
+@scripted
+async def test_kept_sound_of_the_next_meeting_does_not_go_with_the_one_that_a_late_gateway_took_it_for(
+    it: Script,
+) -> None:
+    """The proxy is down meanwhile, so its orders seem younger than they are, and have no floor on the new clock."""
+    first = await it.open()
+    await it.venue.room.take_a_gateway_away(wipes=True)
+    await it.order("close")
+    await it.open()
+    await it.venue.proxy.stop()
+    await it.say()
+    await it.venue.room.start_the_gateways()
+    await it.wait(4)
+    await it.restart()
+    await it.order("settle", first)
+    await it.order("delete", first)
+    assert it.is_whole({*it.venue.ledger.sounds})
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="O342: the search waits for only one gateway's saving")
+@scripted_with_two_proxies
+async def test_an_erased_voice_goes_from_the_other_side_of_a_split_though_its_own_stream_is_saved_late(
+    it: Script,
+) -> None:
+    meeting = await it.open()
+    await it.faults.split()
+    async with it.without(ARCHIVE, of="gateway"):
+        await it.wait(3)
+        both = await it.say()
+        talkers = it.operator.listed[meeting]["talkers"]
+        number = next(n for n, one in talkers.items() if (one["streams"][0], 0) not in it.judge.saved)
+        await it.operator.erase(it.operator.listed[meeting], number)
+        await it.wait(3)
+    await it.wait(10)
+    assert both.isdisjoint(await it.venue.read_archive())
