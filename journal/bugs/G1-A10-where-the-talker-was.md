@@ -1,6 +1,6 @@
 # G1, A10: Old sound was fetched from where the talker is now
 
-State: partly fixed
+State: fixed
 
 Found by: the review of 0b20f5c, in its part on time, and in its check of the promises.
 
@@ -21,14 +21,14 @@ So it keeps those moves aside, drops them as soon as any node is back, and else 
 If a split healed just as the gateway returned, the first plan that it heard could be the smaller side's, and dated from the split. In 2 rooms of 8, 30% and 91% of the sound came from that side's node.
 A plan that at most half as many followed as follow the newest no longer chooses the microphone for a past slot.
 
-**Open:** a move is not followed if under two keepers remember it. No fix is possible there, since one node's word may be false.
-Nor is it if half the nodes were away at the move, and some came back before the gateway: 59% of the sound then comes from a poor node, as it did 41 to 61% in 5 of 12 rooms that were split evenly.
-An attempt failed. Dropping those moves only when the coordinator changes left the first room as it was, and of the 12 it mended three and spoiled two.
+That left a move unfollowed if half the nodes were away and some came back before the gateway: 59% of the sound then came from a poor node, as did 41 to 61% in 5 of 12 rooms that were split evenly.
+Dropping those moves only when the coordinator changed mended three of the 12 and spoiled two.
 
-**Test.** `tests/gateway/test_old_sound.py::test_a_talker_who_moved_in_an_outage_is_fetched_from_where_they_then_were`,
-the three after it, and
-`::test_more_moves_are_remembered_than_one_datagram_holds`.
-The later causes have `::test_a_talker_who_moved_in_an_outage_is_fetched_from_there_though_nodes_have_died` and `::test_the_old_plan_of_a_split_rooms_smaller_side_does_not_choose_the_microphone`.
-The expected failure is `::test_a_talker_who_moved_while_half_the_nodes_were_off_is_fetched_from_there`.
+**Last fix.** No node judges any more which of its plans will count. Every node [logs them all](../plan-log.md), and the gateway, which can read both sides, chooses between them.
 
-**Cost.** Protocol: `EndedUnattended.stays`, which each keeper sends four times a second for about 4 s after an outage with moves. Two stolen nodes could choose the microphone for an outage's sound.
+**Limit.** A move that only one node has logged is not followed, since one node's word may be false.
+
+**Test.** `tests/gateway/test_old_sound.py`, from its first test to `::test_more_moves_are_remembered_than_one_datagram_holds`.
+`::test_a_talker_who_moved_while_half_the_nodes_were_off_is_fetched_from_there` was the expected failure. `tests/gateway/test_logged_plans.py` has the rule.
+
+**Cost.** That of the log. Two stolen nodes could choose the microphone for an outage's sound.

@@ -1,6 +1,6 @@
 # O313: The sound before a power cut was misdated if the gateway came back long after the nodes
 
-State: partly fixed
+State: fixed
 
 Found by: an attack on the fix of [R31](R31-a-seam-where-room-time-began-anew.md), as N481.
 
@@ -18,11 +18,12 @@ Now a successor rebases every frontier that ends before the time base began (`ca
 So such streams also wait for the first 0.3 s of a term. In those three rooms no frame is now over 5 ms out. This was not played with real processes.
 Explorer seeds 805000 to 805059 broke no promise, but their totals are the same as without this fix, so they say little of it.
 
-**Open:** a node that misses the announcements of those 0.3 s answers by the last term's date until it hears one, so those frames are as far out as before.
-A fix is left to try, and was not tried: a request could name its term, and a node answer only once it has that term's date. That changes the protocol.
+A node that missed the announcements of those 0.3 s still answered by the last term's date.
+
+**Third fix.** Each request for such sound says which dates its slots stand for (`SignalsRequest.date_s`), so a node keeps no date of any term. The wait of 0.3 s is gone. See [the log of the plans](../plan-log.md).
 
 **Test.** `tests/gateway/test_owed_sound.py::test_the_sound_before_a_power_cut_is_dated_truly_though_the_gateway_is_back_long_after_the_nodes`, and the test after it for the second fix.
-The expected failure follows those.
+The one after those was the expected failure.
 
 **Cost.** Of the first fix (b3971d5e): in two of three virtual rooms the first frames after the reboot were 3 to 5 ms out, against 1 to 2 ms before, and the third improved. That was not traced.
-Of the second: the sound from before a power cut is asked for up to about 0.3 s later.
+Of the third: 8 bytes in each request for sound from before a power cut, and one in every other.

@@ -120,7 +120,7 @@ def test_a_talker_who_leaves_just_after_a_blind_spell_in_which_they_began_is_fet
             room.strike(do="kill", target="coordinator")
             room.cast.append(ScriptedTalker(5, math.inf, math.inf))
             room.run(5)
-        while not leader_of(room)._streams._on_probation:
+        while len(leader_of(room)._streams._noticed_at_s) < 2:
             room.run(0.05)
         room.cast[-1] = ScriptedTalker(5, left_s := room.world.now_s + 0.3, math.inf)
         room.run(8)

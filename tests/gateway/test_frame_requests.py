@@ -38,7 +38,7 @@ def asks_ms(node: int, quiet_ms: range, budget: RepairBudget | None = None, unti
     context = GatewayContext(
         link, time, plans, ReceiveBuffer(), budget or RepairBudget(), listening, ClockWitnesses(link)
     )
-    requester = FrameRequester(7, context, Backfill(link, context.received, context.budget))
+    requester = FrameRequester(7, context, Backfill(context))
     ages_ms = []
     for age_ms in range(until_ms):
         if age_ms not in quiet_ms:

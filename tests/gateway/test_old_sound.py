@@ -8,13 +8,11 @@ import pytest
 
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Samples
 from micmesh.events import Frame
-from micmesh.gateway.stays import Stays
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker, level
 from micmesh.lab.simulator.world import STARTED_AT
-from micmesh.node.keeper import unattended
+from micmesh.node.sender import spool
 from micmesh.node.sender.capture_buffer import CaptureBuffer
-from micmesh.protocol.messages import Lifetime
 
 CAPTURED_AT_MS = 10  # audit/PROMISES.md
 
@@ -119,7 +117,6 @@ def test_a_talker_who_moved_in_an_outage_is_fetched_from_there_though_nodes_have
         assert poor_share(room, 20, 9, 29) < 0.04
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="G1: nodes that come back are taken for a split's end")
 def test_a_talker_who_moved_while_half_the_nodes_were_off_is_fetched_from_there() -> None:
     with StubbedRoom(nodes=10, talkers=1) as room:
         room.cast[0] = ScriptedTalker(-math.inf, math.inf, moves_every_s=20)
@@ -132,17 +129,20 @@ def test_a_talker_who_moved_while_half_the_nodes_were_off_is_fetched_from_there(
         assert poor_share(room, 20, 9, 29) < 0.04
 
 
-def test_one_keepers_word_does_not_choose_the_microphone() -> None:
-    stays = Stays()
-    stays.note(1, [Lifetime(7, 0, 2**30, (1,))])
-    assert not stays.nodes_at(7, 50)
-    for keeper in (2, 3):
-        stays.note(keeper, [Lifetime(7, 0, 100, (5, 6))])
-    assert (stays.nodes_at(7, 50), stays.nodes_at(7, 100)) == ((5, 6), ())
+@pytest.mark.parametrize("seed", range(1, 7))
+def test_a_talker_in_an_evenly_split_room_is_fetched_from_the_side_that_heard_them_best(seed: int) -> None:
+    with StubbedRoom(nodes=10, talkers=1, seed=seed) as room:
+        room.cast[0] = ScriptedTalker(-math.inf, math.inf, moves_every_s=20)
+        room.run(6)
+        room.strike(do="kill", target="gateway", for_s=28)
+        room.run(2)
+        room.strike(do="partition", target="any", count=5, for_s=23)
+        room.run(38)
+        assert poor_share(room, 20, 11, 30) < 0.04
 
 
 def test_more_moves_are_remembered_than_one_datagram_holds(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(unattended, "_MOST_STREAMS", 4)
+    monkeypatch.setattr(spool, "_PAGE_BYTES", 100)
     with StubbedRoom(nodes=10, talkers=1) as room:
         room.cast[0] = ScriptedTalker(-math.inf, math.inf, moves_every_s=5)
         room.run(10)

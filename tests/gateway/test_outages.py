@@ -19,7 +19,7 @@ from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.coordinator.blindness import Blindness
 from micmesh.node.sender import capture_buffer, spool
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Erase, Heartbeat, Lifetime
+from micmesh.protocol.messages import Erase, Heartbeat, LogPage, Stay
 from micmesh.protocol.plan import GATEWAY_ID, Plan
 from micmesh.protocol.station import Arrival, Effect, Note
 from tests.gateway.staff import erase_in
@@ -248,11 +248,13 @@ def test_a_node_that_rebooted_while_a_talker_spoke_unattended_does_not_cut_their
         room.run(2)
         room.strike(do="kill", target="gateway", for_s=14)
         room.run(15.5)
-        now_slot = (streams := leader_of(room)._streams).now_slot
-        whole = Lifetime(77, now_slot - 180, now_slot - 60, (0, 1))
-        short = replace(whole, ended_slot=now_slot - 120, may_go_on=True)
-        for lifetime in (short, whole) if first else (whole, short):
-            streams._make_good(lifetime, room.now)
+        now_slot = leader_of(room)._streams.now_slot
+        whole = Stay(77, now_slot - 180, now_slot - 60, (0, 1), 0, None, 0, has_ended=True)
+        short = replace(whole, stop_slot=now_slot - 150, has_ended=False)
+        accounts = [(short, (0, 1)), (whole, (2, 3))]
+        for stay, nodes in accounts if first else accounts[::-1]:
+            for node in nodes:
+                room.gateway._context.logs.add(node, LogPage(0, now_slot, (stay,), ()))
             room.run(0.3)
         room.run(3)
         assert len({round(frame.captured_at / SLOT_S) for frame, _ in room.frames}) == len(room.frames) == 120

@@ -24,7 +24,7 @@ from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import LEVEL_A_SECOND, ScriptedTalker, ZigzagMicrophone, level
 from micmesh.lab.fuzz.trial import Trial, play
 from micmesh.lab.simulator.world import STARTED_AT
-from micmesh.node.keeper import unattended
+from micmesh.node.sender import spool
 from micmesh.node.sender.erasure import Eraser
 from micmesh.node.sender.spool import AudioSpool
 from micmesh.protocol.messages import Frontier, Listening, ListeningState
@@ -340,7 +340,8 @@ def test_an_erasure_takes_its_span_and_no_more_from_the_audio_of_an_earlier_time
         room.run(1)
         time, at_s = room.node(0)._time, room.world.processes[0].clock.local_s(room.world.now_s)
         slots = {it: int(time.room_s(at_s + it - room.world.now_s) / SLOT_S) for it in (10, 12, 15, 17)}
-        assert [it for it, slot in slots.items() if room.node(0)._spool.get(slot)] == [10, 17]
+        date_s = room.gateway._context.time.date_s
+        assert [it for it, slot in slots.items() if room.node(0)._spool.get(slot, date_s=date_s)] == [10, 17]
         room.run(15)
         assert not [it for it in heard_s(room) if 12 < it < 15] and [it for it in heard_s(room) if 20 < it < 21]
 
@@ -568,7 +569,7 @@ def test_a_gateway_that_is_unheard_while_it_fetches_a_muted_rooms_sound_gets_the
 
 @pytest.mark.slow
 def test_every_stream_that_came_and_went_in_an_outage_is_fetched_though_one_datagram_cannot_name_them() -> None:
-    few = patch.object(unattended, "_MOST_STREAMS", 3), patch.object(playouts, "_ENDED_AT_ONCE", 2, create=True)
+    few = patch.object(spool, "_PAGE_BYTES", 100), patch.object(playouts, "_ENDED_AT_ONCE", 2)
     with few[0], few[1], StubbedRoom(nodes=4, talkers=0) as room:
         room.cast.extend(ScriptedTalker(7 + 3 * turn, 11 + 3 * turn, math.inf) for turn in range(8))
         room.run(4)
@@ -585,8 +586,7 @@ def test_every_stream_that_came_and_went_in_an_outage_is_fetched_though_one_data
 def test_a_restart_while_ended_streams_wait_their_turn_loses_none_and_repeats_none(
     begun: int, disk: str, no_archive_s: float
 ) -> None:
-    few = patch.object(unattended, "_TELLINGS", 3), patch.object(playouts, "_ENDED_AT_ONCE", 1)
-    with few[0], few[1], StubbedRoom(nodes=4, talkers=0) as room:
+    with patch.object(playouts, "_ENDED_AT_ONCE", 1), StubbedRoom(nodes=4, talkers=0) as room:
         room.cast.extend(ScriptedTalker(7 + 3 * turn, 11 + 3 * turn, math.inf) for turn in range(8))
         room.run(4)
         room.strike(do="kill", target="gateway", for_s=36)
@@ -822,7 +822,6 @@ def test_the_sound_before_a_power_cut_is_dated_truly_though_its_fetching_is_brok
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O313: a node answers by the last term's date")
 def test_the_sound_before_a_power_cut_is_dated_truly_though_nodes_miss_a_successors_first_announcements() -> None:
     with StubbedRoom(nodes=4, talkers=1, seed=2) as room:
         reboot_every_node_in_an_outage(room, do="kill")

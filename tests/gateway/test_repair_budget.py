@@ -34,7 +34,8 @@ def test_catching_up_fits_the_channel_in_the_second_in_which_full_rates_return()
 def test_asking_many_nodes_at_once_for_sound_that_others_lack_fits_the_channel() -> None:
     """Five nodes were off. Each of the other eleven would answer whatever it is asked."""
     link, received, budget, nodes = Mock(), ReceiveBuffer(), RepairBudget(), range(16)
-    backfill, slots = Backfill(link, received, budget), range(1000, 2000)
+    context = Mock(link=link, received=received, budget=budget, time=Mock(first_slot=0))
+    backfill, slots = Backfill(context), range(1000, 2000)
     for slot in slots:
         received.slots[slot].unrecorded.update(nodes[:5])
     for ms in range(1150):  # it first listens for 150 ms

@@ -1,12 +1,12 @@
-"""An announcement or an order is never cut short. A long one goes in parts, and counts only when whole."""
+"""An announcement, an order or a page of a log is never cut short. It goes in parts, and counts only when whole."""
 
 import msgspec
 
-from micmesh.protocol.messages import MOST_PARTS, Listening, ListeningReply, Part, ReplicaSet, TakeoverReply
+from micmesh.protocol.messages import MOST_PARTS, Listening, ListeningReply, LogPage, Part, ReplicaSet, TakeoverReply
 from micmesh.protocol.messages.wire import MALFORMED
 
 PART_BYTES = 1270  # what is left of a datagram by its header, seal and signature
-Divisible = ReplicaSet | TakeoverReply | Listening | ListeningReply
+Divisible = ReplicaSet | TakeoverReply | Listening | ListeningReply | LogPage
 _decode = msgspec.msgpack.Decoder(Divisible).decode
 
 

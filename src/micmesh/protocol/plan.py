@@ -12,9 +12,11 @@ Slot: TypeAlias = Annotated[int, Meta(ge=0, lt=2**40)]
 EARLIEST_SLOT = -(2**40)
 PastSlot: TypeAlias = Annotated[int, Meta(ge=EARLIEST_SLOT, lt=2**40)]  # below 0 if from before a power cut of a month
 Serial: TypeAlias = Annotated[int, Meta(ge=0, lt=2**53)]  # an epoch or a stream id; JavaScript holds it exactly
+ScoreDb: TypeAlias = Annotated[int, Meta(ge=-128, le=127)]
 
 NOTICE_SLOTS = 1  # from a plan's announcement to its start; a slot's frame is made two slots later still
 
+_ONSET_SLOTS = 1  # speech begins at least this far into the tracker's first window; before it, another may be talking
 _BOOT_BITS = 19
 _AUTHOR_BITS = 10
 
@@ -61,6 +63,16 @@ class Group(Struct, array_like=True, frozen=True):
         return self.stream == self.track
 
     @property
+    def is_dated(self) -> bool:
+        """As `Plan.is_dated`, for its birth."""
+        return self.born_slot > NOTICE_SLOTS
+
+    @property
+    def first_words_slot(self) -> int:
+        """The slot in which its talker began to speak."""
+        return self.born_slot - max(self.lead_slots - _ONSET_SLOTS, 0)
+
+    @property
     def reference(self) -> int:
         """The node at whose first microphone the voice is estimated."""
         return self.nodes[0]
@@ -79,6 +91,7 @@ class Plan(Struct, array_like=True, frozen=True, dict=True):
     ended: tuple[Serial, ...] = ()  # only this ends a stream: one that is merely absent may be news to the author
     links: tuple[tuple[Serial, Serial], ...] = ()  # the last few streams that go on from earlier ones, and from which
     inseparable: bool = False  # people cannot be told apart, so one stream has the whole room
+    scores_db: tuple[ScoreDb | None, ...] = ()  # for each group: how far its reference stands out, if that is known
 
     @property
     def is_dated(self) -> bool:

@@ -4,9 +4,8 @@ import math
 from collections import defaultdict
 from collections.abc import Sequence
 
-from micmesh.gateway.receive_buffer import ReceiveBuffer, ReceivedSlot
-from micmesh.gateway.repair_budget import RepairBudget
-from micmesh.protocol.link import Link
+from micmesh.gateway.context import GatewayContext
+from micmesh.gateway.receive_buffer import ReceivedSlot
 from micmesh.protocol.messages import SignalsRequest, inbox_topic
 from micmesh.protocol.messages.audio import grid_slot
 from micmesh.protocol.retransmit import NackScheduler
@@ -27,12 +26,13 @@ _MOST_PASSED_OVER = 5
 class Backfill:
     """Serves one stream. `preferred` is always its nodes, best first; after them any node will do."""
 
-    def __init__(self, link: Link, received: ReceiveBuffer, budget: RepairBudget, offset: int = 0) -> None:
-        self._link = link
+    def __init__(self, context: GatewayContext, offset: int = 0) -> None:
+        self._link = context.link
+        self._time = context.time
         self._offset = offset
-        self._received = received
-        self._budget = budget
-        self._nacks = NackScheduler[int](link)  # by slot
+        self._received = context.received
+        self._budget = context.budget
+        self._nacks = NackScheduler[int](context.link)  # by slot
 
     @property
     def slots(self) -> defaultdict[int, ReceivedSlot]:
@@ -147,7 +147,8 @@ class Backfill:
         self._nacks.forget(slot)
 
     def _request(self, slots: Sequence[int]) -> SignalsRequest:
-        return SignalsRequest(tuple(grid_slot(slot, self._offset) for slot in slots))
+        date_s = self._time.date_s if min(slots) < self._time.first_slot else None
+        return SignalsRequest(tuple(grid_slot(slot, self._offset) for slot in slots), date_s)
 
     def _rounds(self, slot: int, node: int, now_s: float) -> int:
         """How often a node has used up its tries. In a jam, and just after, they were probably only lost."""

@@ -13,10 +13,11 @@ from micmesh.orders.takes import UNORDERED, label_of, term_of_take
 from micmesh.orders.verdict import Cover, touched_by
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import Erase, ErasedSpan, Topic
-from micmesh.protocol.messages.replication import LAST_UNIX_S
+from micmesh.protocol.messages.audio import LAST_UNIX_S
 from micmesh.protocol.wal import WriteAheadLog
 
 _REPEAT_S = 2.0
+_SOON_S, _URGENT_REPEATS = 0.4, 2  # after a deletion, since a node may miss any one datagram
 _FRAMES_BYTES, _MOST_MOMENTS = 900, 16  # of one datagram
 _AT_ONCE = 16  # documents. A gateway starts with years of them.
 
@@ -35,6 +36,7 @@ class ErasureBroadcast:
         self._frames_due: list[ErasedSpan] = []
         self._sound_due: list[Moment] = []
         self._due_at_s = -math.inf
+        self._urgent_repeats = 0
 
     def note(self, take: str) -> None:
         """Of a frame that a station has offered, and that is gone."""
@@ -66,7 +68,8 @@ class ErasureBroadcast:
             count = sum(size <= _FRAMES_BYTES for size in sizes)
             self._link.send(Topic.HEARTBEATS, Erase(tuple(frames[-count:]), tuple(sound[-_MOST_MOMENTS:]), now_s))
             del frames[-count:], sound[-_MOST_MOMENTS:]
-            self._due_at_s = now_s + _REPEAT_S
+            self._due_at_s = now_s + (_SOON_S if self._urgent_repeats else _REPEAT_S)
+            self._urgent_repeats = max(self._urgent_repeats - 1, 0)
 
     def _takes_in(self, id: str) -> list[str]:
         ledger = self._orders.ledger
@@ -83,6 +86,7 @@ class ErasureBroadcast:
             self._journal.erase(news)
             if deleted := [it for it in news if spans[it] == "deleted"]:  # an expiry grows all the time
                 self._frames_due, self._due_at_s = self._frames_due + deleted, -math.inf
+                self._urgent_repeats = _URGENT_REPEATS
 
     def _place(self) -> None:
         placed = list(self._on_its_own_clock())

@@ -131,6 +131,7 @@ class _ScriptedHead:
     ) -> None:
         self._snapshots = snapshots
         self._reports: list[VoiceReport] = []
+        self._judged: list[tuple[int, int, int]] = []
         self._link = link
         self._plans = plans
         self._time = time
@@ -159,6 +160,10 @@ class _ScriptedHead:
         reports, self._reports = self._reports, []
         return reports
 
+    def take_activity(self) -> list[tuple[int, int, int]]:
+        judged, self._judged = self._judged, []
+        return judged
+
     def resign(self) -> None:
         self._due_s.clear()
 
@@ -174,6 +179,7 @@ class _ScriptedHead:
                     group.stream, slot, plan.epoch, group.reference, group.nodes, (), self._audio(group, slot)
                 )
                 self._emitted[group.stream, slot] = frame
+                self._judged.append((group.stream, slot, frame.active_percent))
                 self._link.send(Topic.FRAMES, frame)
             elif group.standby == self._link.me and slot % 16 == 0:
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))

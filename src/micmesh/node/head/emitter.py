@@ -49,6 +49,7 @@ class Emitter:
         self._moves: dict[int, int] = {}
         self._asked_slots: dict[int, int] = {}  # when each reference was last asked for detail
         self._emitted: dict[tuple[int, int], Frame] = {}  # by stream and slot
+        self.judged: list[tuple[int, int, int]] = []  # stream, slot and `active_percent`, for the node's log
 
     def arrange(self, plan: Plan, assignment: Assignment) -> None:
         """A guard lasts as long as its track is among the assignment, and stays put."""
@@ -73,6 +74,8 @@ class Emitter:
             if plan.inseparable and not group.is_candidate:  # the stream is everybody's
                 active = max(self._separator.speaking_chance(it.track) for it in plan.groups if it.nodes)
                 estimate = replace(estimate, outlook=None, active=active)
+            if emits and not (group.is_candidate or on_probation):
+                self.judged.append((group.stream, slot, round(100 * estimate.active)))
             if (decision := self._decide(group, slot, estimate)) is None:  # the gateway will send a degraded frame
                 continue
             if emits and not (on_probation or group.is_candidate) and self._may_send(group, slot, decision):

@@ -124,6 +124,11 @@ class Head:
     def take_voice_reports(self) -> list[VoiceReport]:
         return self._voices.take()
 
+    def take_activity(self) -> list[tuple[int, int, int]]:
+        """The stream, slot and `active_percent` of each frame that it has judged, even if it could not send it."""
+        judged, self._emitter.judged = self._emitter.judged, []
+        return judged
+
     def resign(self) -> None:
         self._link.listen(self)
         self._jitter_buffer.tune({})
