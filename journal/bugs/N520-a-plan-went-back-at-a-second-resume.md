@@ -8,7 +8,11 @@ Found by: the independent check of the promises, with seed 890002
 
 **Cause.** While a stream that it names is not yet rescued, it is sent only the last plan, as [T13](T13-an-older-plan-when-the-archive-returns.md) says. If it resumes after the rescue, with no frame from after those plans, its query is that of a client which has had none of them.
 
-**Fix.** None has been tried. With this query, one client would miss a plan or the other go back. A fix is left to try: send no plan while its place is in doubt. A client that gives `epoch=`, as the Python client does, is not affected.
+**Fix.** None. With this query, one client would miss a plan or the other go back. A client that gives `epoch=`, as the Python client does, is not affected.
+
+One was tried: send no plan while its place is in doubt (`PlanPacer.add` drops each from before `_unsure_until`). The expected failure then passed, and 2 of the other 186 quick tests of resuming failed.
+In both a client resumed once, naming a stream that was not yet saved, and never got the last plan before the takeover: epochs `[4]` for `[3, 4]`, and `[5, 6]` for `[4, 5, 6]`.
+A resume promises that plan, and such a client cannot show whether it has had it. The fix would cost it at every such resume, to spare a step back at a second resume with the same query. So it was not kept.
 
 **Test.** The expected failure is `tests/gateway/test_saying_what_one_has.py::test_a_client_that_got_only_the_last_plan_is_not_taken_back_when_it_resumes_again`.
 
