@@ -70,8 +70,9 @@ class Giver:
 
     def stop(self, meeting: Meeting, *, closes: bool, date: float | None = None) -> Stop:
         """For a person."""
-        if (latest := self._ledger.latest) and self._ledger.is_contested and latest.meeting != meeting.id:
-            self.presume(self._ledger.meeting(latest.meeting), closes=False)
+        for other in map(self._ledger.meeting, self._last_meetings(_REVIEWED) if self._ledger.is_contested else ()):
+            if other.id != meeting.id and other.state != "closed":
+                self.presume(other, closes=False)
         self._wish(stop := self._give(Stop(*self._head(meeting.id, date), closes)), self._known())
         return stop
 
@@ -254,7 +255,8 @@ class Giver:
         ended_at = min((it.date for it in meeting.enders(listen) if not it.is_presumed), default=math.inf)
         is_placed = any(it.listen == listen.label and it.stop < LAST for it in meeting.all(Placement))
         is_apart = ended_at < math.inf and not listen.date - _APART_S < wish.date < ended_at + _APART_S
-        return older.isdisjoint(meeting.enders(listen)) and not (is_placed and is_apart)
+        is_exact = isinstance(wish, Stop) and self.has_given(wish)
+        return older.isdisjoint(meeting.enders(listen)) and (is_exact or not (is_placed and is_apart))
 
     def _follow_the_clocks_of(self, wish: Listen, older: set[Listen | Stop]) -> None:
         for id in {it.meeting for it in older}:

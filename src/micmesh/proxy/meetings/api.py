@@ -105,6 +105,8 @@ class MeetingApi:
             room.giver.stop_whatever_listens()
             problem = f"no meeting is known to be open in room {room.name!r}, but its gateway does not answer"
             raise RefusalError(503, f"{problem}; if the room listens, it will be muted as soon as that does")
+        if is_any and room.current is None and room.ledger.is_contested:
+            room.giver.stop_whatever_listens()
         meeting = self.find(request)
         is_overtaken = not is_a_change and any(
             map(room.giver.has_given, meeting.facts.enders(meeting.facts.listens[-1]))
