@@ -1,6 +1,6 @@
 # O341: A deletion took sound of the next meeting that a person had kept
 
-State: open
+State: fixed
 
 Found by: [the seeded stories of whole meetings](../life.md)
 
@@ -8,8 +8,8 @@ Found by: [the seeded stories of whole meetings](../life.md)
 
 **Cause.** A deletion takes kept sound up to the next meeting's floor, but only in a take whose end no gateway has placed. That end is only a ceiling, and is late if ages have been lost.
 
-**Fix.** None has been tried. One is left to try: stop at the next meeting's floor in every take, and take nothing if it has none.
+**Fix.** It stops at the next meeting's floor in every take, and takes nothing if that has none. The rest is withheld anew.
 
-**Test.** The expected failure is `tests/life/test_found.py::test_kept_sound_of_the_next_meeting_does_not_go_with_the_one_that_a_late_gateway_took_it_for`.
+**Test.** `tests/life/test_found.py::test_kept_sound_of_the_next_meeting_does_not_go_with_the_one_that_a_late_gateway_took_it_for`.
 
-**Cost.** None so far.
+**Cost.** A person may have to settle that sound twice.

@@ -1,6 +1,6 @@
 # O342: An erased voice stayed in the streams of the other side of a split
 
-State: open
+State: fixed
 
 Found by: [the seeded stories of whole meetings](../life.md)
 
@@ -8,8 +8,8 @@ Found by: [the seeded stories of whole meetings](../life.md)
 
 **Cause.** The search waits only until the gateway that the proxy follows has saved. It found no frame of the talker's, and so no moment to erase.
 
-**Fix.** None has been tried. One is left to try: wait, or withhold, while a listed stream of theirs has no frame in the archive.
+**Fix.** If the archive has no frame of a listed stream of theirs, all sound from that stream's start to the order is in doubt.
 
-**Test.** The expected failure is `tests/life/test_found.py::test_an_erased_voice_goes_from_the_other_side_of_a_split_though_its_own_stream_is_saved_late`.
+**Test.** `tests/life/test_found.py::test_an_erased_voice_goes_from_the_other_side_of_a_split_though_its_own_stream_is_saved_late`.
 
-**Cost.** None so far.
+**Cost.** A person must settle it.

@@ -124,7 +124,6 @@ async def test_a_meeting_that_one_wrong_clock_closed_is_in_doubt_when_it_has_exp
     assert meeting in it.troubles
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="O341: a placement's end is taken for sure, and is only a ceiling")
 @scripted
 async def test_kept_sound_of_the_next_meeting_does_not_go_with_the_one_that_a_late_gateway_took_it_for(
     it: Script,
@@ -144,7 +143,6 @@ async def test_kept_sound_of_the_next_meeting_does_not_go_with_the_one_that_a_la
     assert it.is_whole({*it.venue.ledger.sounds})
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="O342: the search waits for only one gateway's saving")
 @scripted_with_two_proxies
 async def test_an_erased_voice_goes_from_the_other_side_of_a_split_though_its_own_stream_is_saved_late(
     it: Script,

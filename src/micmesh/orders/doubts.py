@@ -70,7 +70,7 @@ def kept_sound(verdicts: Verdicts, meeting: Meeting, why: Why) -> Iterator[Erase
     """For a deletion, which by itself goes no further than the close: what a person has kept, if it is no other's."""
     pieces, causes = verdicts.pieces_of(meeting), {it.id for it in meeting.all(Stop) if not it.is_presumed}
     for release in (it for it in meeting.all(Release) if it.cause in causes):
-        own = ((it.span[0], min(it.span[1], it.successor_from)) for take, it in pieces if take.id == release.take)
+        own = ((it.span[0], min(it.span[1], it.next_meeting_from)) for take, it in pieces if take.id == release.take)
         for span in Moments(release.spans) & own:
             yield erasing(Doubt(meeting.id, release.take, "", span, "", ()), why)
 

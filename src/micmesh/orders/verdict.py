@@ -105,6 +105,12 @@ class Piece:
         return self._ledger.floor(self.successor, self.term) if self.successor else math.inf
 
     @cached_property
+    def next_meeting_from(self) -> float:
+        """As that, also where its gateway has placed its end, since that is only a ceiling."""
+        later = self._ledger.next_meetings(self.listen, self.term) if self.listen else None
+        return self._ledger.floor(later, self.term) if later else math.inf
+
+    @cached_property
     def covers(self) -> list[Cover]:
         """What its meeting's orders withhold or destroy. An order that has no floor here may be from before all."""
         if self.listen is None:

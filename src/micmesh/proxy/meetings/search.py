@@ -10,7 +10,7 @@ from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
 from micmesh.events import plan_id_of
 from micmesh.orders import talkers
-from micmesh.orders.facts import Erase, Fact, Forget, Link, Release, Suspect, Voice, Withhold
+from micmesh.orders.facts import LAST, Erase, Fact, Forget, Link, Release, Suspect, Voice, Withhold
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import take_of
@@ -19,6 +19,7 @@ from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.meetings.room import Room
 
 _SAME_PLACE_S = 0.1
+_FIRST_S = 30.0
 
 
 class Unsearched(NamedTuple):
@@ -49,7 +50,7 @@ async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveRe
         span = Span(places[0][0], places[-1][1] + FRAME_S)
         found = await reader.speech(room.name, meeting.id, span, streams, family) if streams else Speech([], [], 0, 0)
         speeches[family] = found
-    deleted = await _deleted_by_hand(room, meeting, forget, archive)
+    deleted = await _deleted_by_hand(room, meeting, forget, archive) | await _unsaved(room, meeting, forget, archive)
     meeting, spoken = room.ledger.meeting(meeting.id), _spoken_before(room, meeting, forget)
     for family, speech in speeches.items():
         spoken[family] |= speech.spoken
@@ -133,6 +134,17 @@ def _spoken_before(room: Room, meeting: Meeting, forget: Forget) -> defaultdict[
     for erase in (it for it in meeting.all(Erase) if it.speech_of == forget.id):
         spoken[room.ledger.family(room.verdicts.take(erase.take).pieces[0].term)] |= erase.spans
     return spoken
+
+
+async def _unsaved(room: Room, meeting: Meeting, forget: Forget, archive: Servers) -> Moments:
+    """From the start of a stream of theirs of which the archive has no frame, as when its side of a split lacks it."""
+    found = Moments()
+    for voice in (it for it in meeting.all(Voice) if plan_id_of(it.stream) in forget.plans):
+        verdict = room.verdicts.of(voice.stream, voice.began_at)
+        if verdict and verdict.kind == "searched":
+            heard = await archive.heard(room.name, voice.began_at, voice.began_at + _FIRST_S)
+            found |= [(voice.began_at - BEFORE_S, LAST)] * (voice.stream not in heard)
+    return found
 
 
 async def _deleted_by_hand(room: Room, meeting: Meeting, forget: Forget, archive: Servers) -> Moments:
