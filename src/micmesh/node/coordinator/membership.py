@@ -4,12 +4,13 @@ from collections import Counter
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Signal, Sketches
+from micmesh.protocol.messages import DeadReference, Signal, Sketches
 
 _SPARE_SILENCE_S = 1.6  # six batches of sketches
 _ROLL_CALL_S = 0.55  # two batches
 _SENDER_SILENCE_S = 0.42  # six signals
 _SOUNDLESS_BATCHES = 2
+_REPORTED_DEAD_S = 12.0  # by then the tracker has judged the microphone itself
 
 
 def _has_sound(report: Sketches) -> bool:
@@ -23,6 +24,7 @@ class Membership:
         self._heard_at_s: dict[int, float] = {}
         self._signalled_at_s: dict[int, float] = {}
         self._empty_batches = Counter[int]()  # in a row, while most nodes had sound
+        self._reported_dead_at_s: dict[int, float] = {}
         self.reports: dict[int, Sketches] = {}
         self.jammed = False
         self.slack_s = 0.0  # see `Starvation`
@@ -35,6 +37,9 @@ class Membership:
         elif isinstance(message, Signal):
             self._empty_batches[heard.sender] = 0
             self._signalled_at_s[heard.sender] = heard.at_s
+        elif isinstance(message, DeadReference):
+            self._reported_dead_at_s[message.node] = heard.at_s
+            return
         else:
             return
         self._heard_at_s[heard.sender] = max(heard.at_s, self._heard_at_s.get(heard.sender, heard.at_s))
@@ -57,6 +62,10 @@ class Membership:
     def soundless(self) -> set[int]:
         """They live, but their cards have stopped, or their sound is withheld since its time is in doubt."""
         return {node for node, batches in self._empty_batches.items() if batches >= _SOUNDLESS_BATCHES}
+
+    def reported_dead(self, now_s: float) -> set[int]:
+        """The nodes whose microphones a head has lately found dead."""
+        return {node for node, at_s in self._reported_dead_at_s.items() if now_s < at_s + _REPORTED_DEAD_S}
 
     def following(self, coordinator: int, now_s: float) -> int:
         return sum(self.reports[node].follows == coordinator for node in self.alive(now_s) & self.reports.keys())

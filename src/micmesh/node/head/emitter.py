@@ -13,7 +13,16 @@ from micmesh.node.head.assignment import Assignment
 from micmesh.node.head.jitter_buffer import JitterBuffer
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Link
-from micmesh.protocol.messages import DetailRequest, Frame, FrameRequest, Ready, Signal, Topic, inbox_topic
+from micmesh.protocol.messages import (
+    DeadReference,
+    DetailRequest,
+    Frame,
+    FrameRequest,
+    Ready,
+    Signal,
+    Topic,
+    inbox_topic,
+)
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
@@ -50,6 +59,7 @@ class Emitter:
         self._asked_slots: dict[int, int] = {}  # when each reference was last asked for detail
         self._emitted: dict[tuple[int, int], Frame] = {}  # by stream and slot
         self.judged: list[tuple[int, int, int]] = []  # stream, slot and `active_percent`, for the node's log
+        self.reports: list[DeadReference] = []  # for the coordinator, until the head takes them
 
     def arrange(self, plan: Plan, assignment: Assignment) -> None:
         """A guard lasts as long as its track is among the assignment, and stays put."""
@@ -103,6 +113,8 @@ class Emitter:
         guard = self._guards[group.track]
         if estimate.reference is None:
             return GuardDecision(None) if guard.may_mute(estimate, self._may_be_elsewhere(group)) else None
+        if guard.lacks_its_reference(estimate) and group.head == self._link.me and not group.has_desk:
+            self.reports.append(DeadReference(group.reference))
         if guard.lacks_its_reference(estimate) and (living := self._substitutes(group, slot)):
             return guard.substitute(estimate, living[0], self._may_be_elsewhere(group))
         if self._is_too_thin(group, estimate):

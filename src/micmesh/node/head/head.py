@@ -24,6 +24,7 @@ from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import (
     ClearWanted,
+    DeadReference,
     FrameRequest,
     GroupSignalsRequest,
     Overloaded,
@@ -121,8 +122,9 @@ class Head:
             self._aim()
         return now_s if self._voices.work() else math.inf
 
-    def take_voice_reports(self) -> list[VoiceReport]:
-        return self._voices.take()
+    def take_voice_reports(self) -> list[VoiceReport | DeadReference]:
+        dead, self._emitter.reports = self._emitter.reports, []
+        return [*self._voices.take(), *dead]
 
     def take_activity(self) -> list[tuple[int, int, int]]:
         """The stream, slot and `active_percent` of each frame that it has judged, even if it could not send it."""
