@@ -27,6 +27,7 @@ from micmesh.protocol.messages import (
     DeadReference,
     FrameRequest,
     GroupSignalsRequest,
+    MicrophoneSnrs,
     Overloaded,
     Topic,
     VoiceReport,
@@ -122,7 +123,7 @@ class Head:
             self._aim()
         return now_s if self._voices.work() else math.inf
 
-    def take_voice_reports(self) -> list[VoiceReport | DeadReference]:
+    def take_voice_reports(self) -> list[VoiceReport | DeadReference | MicrophoneSnrs]:
         dead, self._emitter.reports = self._emitter.reports, []
         return [*self._voices.take(), *dead]
 
