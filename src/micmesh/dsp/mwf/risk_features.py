@@ -56,7 +56,6 @@ class RiskFeatures:
         self._spectrum = np.full(LOW_BINS, _TINY, np.float32)
         self._mics: list[int] = []
         self._tails: Floats | float = 0.0
-        self.snrs_db: dict[int, float] = {}  # by microphone, in this frame
         self.usual_energy = 1.0  # of a frame of the talker's speech
         self.clearer: dict[int, float] = {}  # each microphone that leads in this frame: its noise, over the reference's
 
@@ -98,7 +97,6 @@ class RiskFeatures:
         usual = covariances.levels[source] @ (self._spectrum / self._spectrum.sum())
         snrs = np.stack([own / rest, (own + high_own) / (rest + high - high_own), usual / rest, usual / (heard + high)])
         snrs = np.where(present, snrs, 0) + _TINY
-        self.snrs_db = {images.mics[row]: 10 * float(np.log10(snrs[1, row])) for row in np.flatnonzero(present)}
         leading = np.flatnonzero(snrs[1] > _CLEAR_LEAD * snrs[1, reference]).tolist()
         self.clearer = {images.mics[row]: float(rest[row] / rest[reference]) for row in leading}
         leads = np.sort(snrs / snrs[:, reference, None]).clip(0.05, 300)

@@ -216,10 +216,7 @@ class Separator:
         is_tracked = output.tracked_slots > 0 and self.rivals_chance(stream) < 0.5
         judged = active, usual_energy, outlook, missing, clearer
         plain = self._plain(stream)
-        snrs_db = {self._channels[mic]: snr_db for mic, snr_db in output.features.snrs_db.items()}
-        return Estimate(
-            samples[:BLOCK], plain, channels, *judged, is_tracked=is_tracked, is_dead=output.is_dead, snrs_db=snrs_db
-        )
+        return Estimate(samples[:BLOCK], plain, channels, *judged, is_tracked=is_tracked, is_dead=output.is_dead)
 
     def _unfiltered(self, stream: int, active: float) -> Estimate:
         plain, usual_energy = self._plain(stream), self._outputs[stream].features.usual_energy

@@ -27,7 +27,6 @@ from micmesh.protocol.messages import (
     DeadReference,
     FrameRequest,
     GroupSignalsRequest,
-    MicrophoneSnrs,
     Overloaded,
     Topic,
     VoiceReport,
@@ -123,7 +122,7 @@ class Head:
             self._aim()
         return now_s if self._voices.work() else math.inf
 
-    def take_voice_reports(self) -> list[VoiceReport | DeadReference | MicrophoneSnrs]:
+    def take_voice_reports(self) -> list[VoiceReport | DeadReference]:
         dead, self._emitter.reports = self._emitter.reports, []
         return [*self._voices.take(), *dead]
 

@@ -6,9 +6,7 @@ from micmesh.dsp.identity.segments import Segmenter
 from micmesh.dsp.mwf.estimate import Estimate
 from micmesh.dsp.speaker.embedding import trained_net
 from micmesh.node.head.assignment import Assignment
-from micmesh.protocol.messages import MicrophoneSnrs, VoiceReport
-
-_SNR_KEEP, _SNRS_EVERY_SLOTS = 0.95, 8
+from micmesh.protocol.messages import VoiceReport
 
 
 class VoiceReporter:
@@ -16,8 +14,7 @@ class VoiceReporter:
         self._net = trained_net()
         self._segmenters: dict[int, Segmenter] = {}  # by track
         self._last: dict[int, bytes] = {}
-        self._reports: list[VoiceReport | MicrophoneSnrs] = []
-        self._snrs_db: dict[int, dict[int, float]] = {}  # by track and node
+        self._reports: list[VoiceReport] = []
 
     def push(self, slot: int, assignment: Assignment, estimates: Mapping[int, Estimate]) -> None:
         tracks = [group.track for group in assignment.emits]
@@ -25,16 +22,6 @@ class VoiceReporter:
         self._last = {track: segment for track, segment in self._last.items() if track in tracks}
         for track, segmenter in self._segmenters.items():
             segmenter.push(slot, estimates[track].voice, estimates[track].active)
-        self._snrs_db = {track: self._snrs_db.get(track, {}) for track in tracks}
-        for track, means_db in self._snrs_db.items():
-            if estimates[track].active > 0.5:
-                latest_db = {
-                    node: min(max(it, -30), 40) for (node, mic), it in estimates[track].snrs_db.items() if mic == 0
-                }
-                for node, snr_db in latest_db.items():
-                    means_db[node] = snr_db + _SNR_KEEP * (means_db.get(node, snr_db) - snr_db)
-                if slot % _SNRS_EVERY_SLOTS == 0 and latest_db:
-                    self._reports.append(MicrophoneSnrs(track, {node: round(means_db[node]) for node in latest_db}))
 
     def work(self) -> bool:
         """Does a slice of two milliseconds or so. Returns whether there was any to do."""
@@ -44,6 +31,6 @@ class VoiceReporter:
             self._reports.append(VoiceReport(track, (before, self._last[track]) if before else (self._last[track],)))
         return track is not None
 
-    def take(self) -> list[VoiceReport | MicrophoneSnrs]:
+    def take(self) -> list[VoiceReport]:
         reports, self._reports = self._reports, []
         return reports
