@@ -21,7 +21,16 @@ from micmesh.dsp.tracking.sketch import SKETCH_BYTES, sketch
 from micmesh.node.coordinator.coordinator import Coordinator
 from micmesh.node.coordinator.membership import Membership
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Heartbeat, Outdated, Sketches, SnapshotRequest, Topic, VoiceReport, inbox_topic
+from micmesh.protocol.messages import (
+    DeadReference,
+    Heartbeat,
+    Outdated,
+    Sketches,
+    SnapshotRequest,
+    Topic,
+    VoiceReport,
+    inbox_topic,
+)
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.snapshots import Snapshots
@@ -178,6 +187,24 @@ def test_in_a_jam_a_node_that_gives_only_its_level_has_sound_and_one_that_gives_
     for node, report in [*((node, level) for node in range(6)), *[(2, replace(level, level_db=None))] * 2]:
         members.note(Heard(node, report, 1))
     assert members.soundless == {2}
+
+
+def test_a_reference_that_its_head_reports_dead_is_replaced_at_once(room: ToyRoom) -> None:
+    link, dead = BareLink(ME), room.nearest(SEAT)
+    plans = PlanFollower(link)
+    coordinator = Coordinator(link, plans, TrueTime(link), Snapshots(link), 0)
+    for slot in range(70):
+        hear(coordinator, room, slot)
+    assert plans.newest and plans.newest.published[0].reference == dead
+    coordinator.receive(Heard(dead, DeadReference(dead), 70 * SLOT_S))
+    hear(coordinator, room, 70)
+    assert dead not in plans.newest.published[0].nodes
+
+
+def test_a_microphone_that_was_reported_dead_is_left_to_the_tracker_after_twelve_seconds() -> None:
+    members = Membership(0)
+    members.note(Heard(1, DeadReference(2), 5))
+    assert (members.reported_dead(16.9), members.reported_dead(17.1)) == ({2}, set())
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="U52: a dead microphone is found only by its sketches")

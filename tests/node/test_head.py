@@ -14,7 +14,7 @@ from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S, Floats
 from micmesh.node.head.head import Head
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import DetailRequest, Frame, Signal, inbox_topic
+from micmesh.protocol.messages import DeadReference, DetailRequest, Frame, Signal, inbox_topic
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.timesync.timekeeper import Timekeeper
@@ -276,8 +276,13 @@ def test_a_stream_that_is_born_in_speech_in_a_faint_room_is_marked_before_it_has
     assert coded_plainly(vowel(40), born_slot=110, noise_rms=10 ** (-98 / 20))[0].coarse
 
 
-def frames_with_a_faint_reference(hiss_rms: float, slots: range, every_node: bool = False) -> dict[int, Frame]:
-    """What node 0 sends for talker 0, who speaks until slot 42 and again from 110, if it hears only hiss in those."""
+def with_a_faint_reference(
+    hiss_rms: float, slots: range, every_node: bool = False
+) -> tuple[dict[int, Frame], set[int]]:
+    """Node 0's frames, and the nodes that it reports dead, if it hears only hiss in those slots.
+
+    Its talker speaks until slot 42 and again from 110.
+    """
     link, mics = BareLink(0), room(TALKERS, NODES).mics.copy()
     faint = mics[: NODES if every_node else 1, slots.start : slots.stop]
     faint[:] = np.random.default_rng(0).normal(0, hiss_rms, faint.shape)
@@ -295,7 +300,8 @@ def frames_with_a_faint_reference(hiss_rms: float, slots: range, every_node: boo
         head.hear(slot, mics[:1, slot])
         while (now_s := head.step(now_s)) < math.inf:
             pass
-    return {frame.slot: frame for _, frame in link.said() if isinstance(frame, Frame)}
+    dead = {report.node for report in head.take_voice_reports() if isinstance(report, DeadReference)}
+    return {frame.slot: frame for _, frame in link.said() if isinstance(frame, Frame)}, dead
 
 
 @pytest.mark.parametrize("hiss_rms", [1e-5, 0])
@@ -303,7 +309,8 @@ def test_a_talker_whose_reference_dies_in_mid_speech_goes_on_from_the_next_micro
     hiss_rms: float, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(TrueTime, "steady", True)
-    frames = frames_with_a_faint_reference(hiss_rms, range(135, SLOTS))
+    frames, dead = with_a_faint_reference(hiss_rms, range(135, SLOTS))
+    assert dead == {0}
     assert frames[133].reference == 0
     assert {(frames[slot].nodes, frames[slot].coarse) for slot in range(137, 168)} == {((3,), True)}
 
@@ -313,5 +320,6 @@ def test_a_reference_that_is_gated_between_turns_or_falls_with_the_whole_room_is
     slots: range, every_node: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(TrueTime, "steady", True)
-    frames = frames_with_a_faint_reference(1e-5, slots, every_node)
+    frames, dead = with_a_faint_reference(1e-5, slots, every_node)
+    assert not dead
     assert {frames[slot].reference for slot in range(slots.start, slots.start + 30)} == {0}

@@ -123,6 +123,7 @@ class Head:
         return now_s if self._voices.work() else math.inf
 
     def take_voice_reports(self) -> list[VoiceReport | DeadReference]:
+        """For the coordinator: how its talkers sound, and which of their references have died."""
         dead, self._emitter.reports = self._emitter.reports, []
         return [*self._voices.take(), *dead]
 
