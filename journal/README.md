@@ -10,12 +10,14 @@ current, or names the page that replaced it.
 | File | What was decided |
 |---|---|
 | [time.md](time.md) | Room time comes from radio beacons alone, by a filter that follows the quickest of them. |
+| [dozing.md](dozing.md) | While multicast is held for a dozing client, nodes read the time from each clump of beacons, and nothing is filtered. |
 | [tracker.md](tracker.md) | Two small nets and a textbook tracker replace the hand-written rules for finding and following talkers. |
 | [identity.md](identity.md) | A track is a place and a talker is a person. Heads embed the voices that they filter, and one module on the coordinator maps the one to the other. |
 | [hypotheses.md](hypotheses.md) | The coordinator keeps rival accounts of who spoke where, so a mistake does not last, and heads run CAM++ itself. |
 | [wide-rooms.md](wide-rooms.md) | One wide sampler draws every training room, and the association net learns by playing the real tracker. |
 | [loudspeakers.md](loudspeakers.md) | Loudspeakers are one source, and their holder is the mouth that is heard before them. The filter needs no source for them. |
 | [holders.md](holders.md) | A rest weighs what would leak in, a mouth is found over its turn, far talkers are told apart by their paths, and a desk goes round the filter. |
+| [purity.md](purity.md) | A guard counts the other sound that its stream has sent, and prices the next leak by it. Backfill, rests and lost frames keep out a voice from loudspeakers. |
 | [first-words.md](first-words.md) | A stream opens with backfill, fetched before it is published; captions show each phrase once. |
 | [codec.md](codec.md) | One DCT and one step a block: the filter needs the waveform, and many coarse signals beat a few fine ones. |
 | [air.md](air.md) | Nodes send in turns, heads ask again for little, and a narrow channel is met with rations. |
@@ -43,6 +45,9 @@ current, or names the page that replaced it.
 | [holes.md](holes.md) | A stream steps over a moment that only a silent node can have, and a takeover in doubt has no frames. The explorer's latest runs. |
 | [resuming.md](resuming.md) | A client's place in each stream is held against all that is known of it, and plans are paced so that frames show which it has had. |
 | [calendar.md](calendar.md) | A room has one clock: successors keep their predecessor's time, and the proxy dates its orders by it. |
+| [orders.md](orders.md) | Orders are facts that every holder merges by union, and they name sound by its take and not by its date. |
+| [breaking-the-orders.md](breaking-the-orders.md) | An hour's attempt to make those destroy or leak a meeting, and what it found. |
+| [plan-log.md](plan-log.md) | Nodes log the plans and heads who spoke, so a gateway fetches what an outage owes, with its names. |
 | [explorer.md](explorer.md) | Faults that last, a liveness check, and every run of them. |
 | [life.md](life.md) | Seeded stories of whole meetings among wrong dates and restores, what their oracle excuses, and every run of them. |
 | [security.md](security.md) | Every datagram is sealed and bound to room time, which a station takes only from a fresh challenge. |
@@ -53,16 +58,20 @@ current, or names the page that replaced it.
 | File | What was decided |
 |---|---|
 | [cpu.md](cpu.md) | A node's cost is its cold calls, not a hot loop; and a starved room makes do with two heads. One machine carries 480 nodes in full. |
+| [overload.md](overload.md) | Late is neither dead nor a full radio. A starved room waits longer and wakes less, down to single microphones. |
 | [scale.md](scale.md) | 1,800 nodes on 16 machines: rooms share only the door and the archive, and what would break first at 300. |
 | [long-runs.md](long-runs.md) | Each station's own memory is counted on virtual time, and stayed flat for eight hours in a very small room. |
 | [front-door.md](front-door.md) | The front door copies bytes unread, and clients share one list of events in place of a queue each. |
 | [front-door-attack.md](front-door-attack.md) | Roles, codes, floods and mute held under two independent attacks. What they found is mended, but for two small things. |
 | [slips.md](slips.md) | Dropped blocks in a recording are found by matching each second against the room's recent pattern of paths. |
+| [folders.md](folders.md) | Every track of a folder is read by its content, and the pieces are laid on one timeline. |
 | [library.md](library.md) | `micmesh.separate` runs the mesh's stages in a plain loop, with no radio and no lab. |
 | [late-cards.md](late-cards.md) | Uneven sound was taken for a slipping clock and a congested radio. A fixed delay is found from the first seconds of sound, and still costs 2 dB. |
+| [sound-cards.md](sound-cards.md) | Cards are recorded at their own rate and known by their place, and one machine's room needs no network. |
 | [clocks.md](clocks.md) | The fixes to clocks and sound cards, checked again, and every breach in ten rooms of late cards. |
 | [gate.md](gate.md) | One gate mutes a resting stream for captions, outputs and exports, and adds no delay to the mix. |
 | [meetings.md](meetings.md) | The proxy owns the meetings, nodes listen under a lease, and a gateway's secrets open only its own room. |
+| [pages.md](pages.md) | No redraw takes a field that is being typed in, and a node can be marked as off. |
 | [audience.md](audience.md) | 500 readers and all the outputs cost a room under a millisecond, because the heavy work is in child processes. |
 | [outside-the-lab.md](outside-the-lab.md) | A multicast socket for each topic, and a sample clock fitted to the times at which sound arrives. |
 
