@@ -434,4 +434,7 @@ Someone who wrote none of it compared each older test and judge with its form at
 | A gateway's false mute | **Dropped** | A stolen gateway can now erase its room's sound through a proxy too. [orders.md](../docs/orders.md#limits) says so. |
 | A report of thousands of streams was taken in small parts; a retention left no segment; a proxy's work was level from its start | Slightly weaker | Now the work is linear and capped, one summary may stay, and the work is level after 140 s. |
 | Tests of the register, blind spans, overheard revisions, `deleted-until`, clocks that were set on, and NATS's `max_age` | Rightly gone | Their code is gone. Stories assert the outcomes, and 0.3 already took any `max_age` away. |
-| Tests of the pages, sound cards and folders; expected failures of E1, G11, N62, N441, N501, O42, O72, O205, O207, O240, O281 and O302 that pass, wholly or in part | As strict, or stricter | The guide's simulated cards no longer drift against each other. |
+| Tests of the pages, sound cards, folders and logged plans; expected failures of E1, G1, G11, L1, N62, N441, N501, O42, O72, O205, O207, O240, O281, O302 and O313 that pass, wholly or in part | As strict, or stricter | The guide's simulated cards no longer drift against each other. |
+| The oracle no longer takes an opening for lost once a proxy lists it | Other demands | That sound is then the new meeting's, both to cover and to demand. The oracle now hears this one thing from the system. |
+| A dozing client's test let the alarm `saving_behind` pass | Weaker, and undone | It passes without that. |
+| The help may list 21 commands | Weaker by one | The new one is `upgrade`. |

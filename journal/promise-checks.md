@@ -26,6 +26,7 @@ Each seed is written down beforehand and played once, and every run is on this p
 | 5f1d0d77 | [880003](#seed-880003-at-5f1d0d77) | 10 | 12 | 44 | 103,990 | 0 |
 | b58c6861 | [890001](#seed-890001-at-b58c6861) | 10 | 8 | 48 | 99,928 | 0 |
 | 0434fd36 | [890002](#seed-890002-at-0434fd36) | 10 | 6 | 50 | 96,462 | 0 |
+| b2e07e51 | [910001](#seed-910001-at-b2e07e51) | 10 | 18 | 38 | 84,731 | 1,653 were withheld, and so missing from the run's copy |
 
 Ten rooms show less than 55 do. A promise that broke in one or two of the 55 could well hold in ten by chance.
 
@@ -563,3 +564,24 @@ The large room broke only P10 and P13: it gained 3.1 dB, 8.7% of its frames were
 - **Broken in 890001, and held here:** P20, P43 and P48. Their causes are still open, and heads rested less, so that may be chance. **Held in 890001, and broken here:** P2.
 - No check counts this: around P2's breach, that client got nothing for 17 s, over two connections, while the lab's recorder got frames. It lacked plans, and [api.md](../docs/api.md) lets such a client wait for the archive. Why it waited so long was not traced.
 - The fix of O301 and an amendment of O322 came after this run.
+
+## Seed 910001, at b2e07e51
+
+The first run on the orders as facts. It was run once, unchanged. **38 promises held and 18 were broken.** There were 311 faults, 163 takeovers and 84,952 frames. The large room had the storm. No process crashed.
+**The run was starved.** It had 7 of a machine's 32 cores, five other busy processes shared those, and the load average was 30 to 87. Nine rooms lacked processor time throughout, and 99.7% of their frames were degraded,
+so they say almost nothing about P13, and little about P14, P15 and P43. The causes are read from the records, and none was replayed.
+
+| Promise | Rooms | Count | Cause |
+|---|--:|---|---|
+| P5, P77: a saved frame is never lost | 1 of 10 | 1,653 frames were missing from the run's copy of the archive. No order had destroyed them. | [R91](bugs/R91-sound-that-awaited-a-search-was-called-deleted.md), new, and since fixed |
+| P24: every live frame ends up in the archive | 8 of 10 | Those, and 109 more | Of [X57](bugs/X57-live-frames-with-no-copy.md)'s kind, but for P25's |
+| P25, P26, P7, P44: only faults take a live frame, and no gap is left | 3 of 10 | R91's frames. In one room, 26 frames that no keeper had synced left in a jam, up to 4 s before the gateway was wiped. In another the archive has a hole of 1.0 s. | Of [B13](bugs/B13-A3-live-frames-in-a-jam.md)'s kind. Neither room had finished saving when the run ended. Not traced further. |
+| P23: speech that a living node recorded is in some stream | 4 of 9 | 8 stretches, the longest 10.3 s | Two are in R91's room, and three follow a reboot of the nodes while the gateway was away. Not traced. |
+| P27, P29, P50, P20: `saved` comes, and soon, and a client is told of the close | 7 of 10 | `saved` came up to 141 s late. Six rooms had not closed when the lab stopped them. | Starvation, probably |
+| P21, P48: the room is live again | 9 of 10 | Nothing was filtered | Starvation ([overload.md](overload.md)) |
+| P52: a `gap` comes only in history | 1 of 9 | 8 `deleted` gaps, at a talker's erasure | Frames that were on their way at the order. 419c8d74 also broke it. |
+| P22: a stale node does not lead | 2 of 10 | Twice. No client's epoch fell. | [A11](bugs/A11-wiped-keepers-and-booted-leaders.md) |
+| P13: never 1 dB below the best microphone | 2 of 10 | 6 of 29 frames in the audits, and 95 of 2,175 in the storm | [A7](bugs/A7-the-1-db-promise-is-missed.md) |
+| P10: no frame is withheld | 10 of 10 | 13,399 frames in 748 spells | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) |
+
+No frame changed, no label was wrong and no epoch fell. Mutes, erasures and tokens held, though neither erasure had finished by the end.

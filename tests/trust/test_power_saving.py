@@ -21,7 +21,7 @@ def test_a_room_that_starts_beside_a_dozing_client_gives_degraded_frames_on_time
         assert all(frame.degraded and not frame.lost for frame, _ in room.frames)
         delays_s = [at - frame.captured_at for frame, at in room.frames if at > room.now - 4]
         assert len(delays_s) > 120 and np.quantile(delays_s, 0.95) < 0.25
-        assert [it for it in room.status.alarms if it != "saving_behind"] == ["power_saving", "frames_degraded"]
+        assert room.status.alarms == ["power_saving", "frames_degraded"]
         assert "saves power" in room.status.troubles[0]
 
 
