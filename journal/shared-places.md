@@ -22,7 +22,7 @@ These halls have the readers of `speech/`, since they are the ones that showed t
 | Better odds for whoever lost that very seat | 476 | 14 | 5 | 7.1 | -38.3 |
 | Doubts from the tracker alone, before a place is confirmed | 448 | 12 | 5 | 7.6 | -36.8 |
 | A newcomer waits for a second segment (not kept) | 598 | 9 | 3 | 7.0 | -38.5 |
-| All six: the first form | 329 | 4 | 0 | 10.1 | -36.7 |
+| All six: the first form (eb9cf802) | 329 | 4 | 0 | 10.1 | -36.7 |
 | **The first five, with e^3 for e^12** | **367** | **7** | **0** | **8.5** | **-36.8** |
 
 A waiting stream alone adds misses, since a stream that has ended promises nothing. Before and after, in rooms with held-out readers of `voices/`:
@@ -33,6 +33,23 @@ A waiting stream alone adds misses, since a stream that has ended promises nothi
 | 20 ordinary rooms (6400 to 6419) | 146, 145 | 4, 1 | 0, 2 | 1.2%, 1.3% | 3.8, 4.6 | 16.0, 16.1 | -46, -45 |
 
 So ordinary rooms keep their SNR and change streams less, for 0.8 s more of intrusion. They were not run as a whole mesh.
+
+## In the whole mesh
+
+12 fresh halls (8300 to 8311) of 21 by 14 m, with 54 nodes, 6 talkers and the readers of `speech/`, for 150 s on virtual time. The two forms were put on 93fe5ed4, so they also have its other changes.
+
+| | Gain, dB | Worst hall | Halls under 4 dB | Worst talker, mean | Misses | In the median hall | Changes | Wrong links | Intrusion, s | `first_word_s` | `snr_checked` | Degraded |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 419c8d74 | 5.5 | -0.9 | 2 | 0.7 | 384 | 9.5 | 8 | 1 | 26.9 | 1.5 | 24,316 | 0.9% |
+| The first form | 5.7 | 1.9 | 2 | 1.2 | 458 | 11.5 | 4 | 0 | 25.1 | 1.8 | 24,639 | 1.0% |
+| **As kept** | 6.3 | 1.9 | 2 | 2.5 | 831 | 10.5 | 3 | 0 | 20.6 | 1.5 | 24,976 | 1.0% |
+
+**The aim was half the misses and changes, and no hall under 4 dB. The misses rose, and two halls are still under 4 dB.** The paired gain is +0.8 ± 0.4 dB.
+Two halls hold 721 of the last row's misses. In each, a stream came to carry so much of a second person that the checker also holds it to their turns.
+In 8311, two alike voices end 0.2 m apart; it had 229 misses before. In 8305, a walker's first stream is never joined to their second ([F4](bugs/F4-one-voice-becomes-two-people.md)); it had 16.
+Hall 8308 gains 3.7 dB in every form, with few mistakes of identity.
+
+The last row is not a clean test: its two differences from the first form were chosen after seeing these halls, and so was the rule on likely doubles below.
 
 ## What failed
 

@@ -5,7 +5,7 @@
 **The problem.** [W70](bugs/W70-alike-voices-became-one-person.md), [F4](bugs/F4-one-voice-becomes-two-people.md), [H2](bugs/H2-A12-a-link-was-never-told.md) and [L1](bugs/L1-neighbours-lose-their-streams.md) all end at a voice that is not known surely enough.
 Only CAM++'s last layer had been fitted to sound as streams carry it.
 
-**What was tried.** Every layer was trained, starting from the shipped weights (`lab/training/speaker/adapting.py`, in COMMIT). A few hundred readers are too few to learn voices from, so the shipped net was the teacher.
+**What was tried.** Every layer was trained, starting from the shipped weights (`lab/training/speaker/adapting.py`, in 0255f63a). A few hundred readers are too few to learn voices from, so the shipped net was the teacher.
 From 0.4 s or 1 s of degraded sound, the student had to give the teacher's mean embedding of that voice's clean speech, and to name it among all. Degrading adds echoes, other talkers, noise, a Wiener mask and, in a third of cases, the codec's quantiser.
 
 The voices were the readers of `voices/` that are not held out: up to 22 s each, 2.2 hours in all, coded again with Opus, and played at three speeds. The recipe was

@@ -16,6 +16,7 @@ A first form waited for 3 s, and gave a voice with shorter turns a new stream in
 **Open:** a voice that matches itself by under e^8 at a far place keeps two streams, which doubt each other. An attempt failed: a bar of e^5 there joined two people,
 which is [W70](W70-alike-voices-became-one-person.md), as are twins. Three attempts at a better speaker net failed too: windows of 3 s, a last layer fitted on filtered sound, and one that flattens what groups of readers share.
 In a replay of 21 rooms none gave fewer ghosts or unlinked streams ([the figures](../fixes.md#the-fifth-batch)). No other net's weights were found, so none was tried.
+The whole net was then [trained on filtered and coded sound](../speaker-net.md), in a small run, and did no better.
 
 **Test.** `tests/dsp/test_talkers.py::test_one_voice_that_goes_to_and_fro_is_not_split_into_two_people`, and the three after it.
 The expected failure is `tests/dsp/test_talkers.py::test_one_voice_that_sounds_a_little_different_at_a_far_place_keeps_one_stream`.

@@ -22,6 +22,8 @@ Then such notes were tried, and failed in two ways ([the figures](../fixes.md#th
 A calibration that was fitted on coded sound made that 39, but joined two people. And built whole, with the calibration as it is, the notes took the unlinked changes of six rooms from 21 to 11, but `wrong_same_talker` from 4 to 8.
 Of the 13 new links, the four that count as wrong each joined two streams of one microphone. But a fetched stream is a bare microphone, and those were mostly a neighbour's voice: three for 1 s, and one for 27 s. It was not kept: such a link puts that sound under the wrong talker.
 
+A net that was [trained on filtered and coded sound](../speaker-net.md) was no better on filtered sound, and was not kept. It was not scored on such bare microphones.
+
 **Test.** `tests/node/test_links.py::test_a_link_is_told_though_no_group_changes_afterwards`.
 The expected failure is `tests/node/test_links.py::test_a_talker_who_began_in_an_outage_is_linked_though_the_nodes_reboot_before_it_is_over`.
 

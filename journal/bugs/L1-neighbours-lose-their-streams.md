@@ -15,10 +15,15 @@ As a whole mesh, the hall that first showed it now has no change of stream, wher
 
 A track was then split whenever a second person took it, with the true talker standing in for the voice, and the two halves were kept from merging. That failed. In four rooms with nodes at one end,
 tracks changed hands 23 times, against 26, and 26 people had 38 tracks, against 21. The tracker cannot tell which half a hearing belongs to, which is why they shared one.
-Nor can the silent neighbour simply keep a stream. The filter has one source for both, so the right stream would be muted until the voice is known, at each turn. A stream that ends and is linked misses nothing.
 In six more halls the tracker alone had no track change hands twice. In the three of those where the presenter walks twice, it found one more track for each walk, and no other.
 
-**Test.** `tests/dsp/test_tracker.py::test_two_tracks_whose_voices_differ_are_not_joined_though_they_sound_as_one_place`. The rest is
-`tests/dsp/test_talkers.py::test_two_neighbours_whom_the_tracker_hears_as_one_place_each_keep_their_stream` (an expected failure).
+Now the silent neighbour keeps their stream, which waits, and carries its microphone at each turn until the voice is known. [shared-places.md](../shared-places.md) has the figures.
 
-**Cost.** The stream of somebody who has left stays open, and silent, if another walks to their very place.
+**Open:** the filter has one source for both, so their gain is low, and one is muted while both speak. Halls with walkers miss the 1 dB promise no less than before, and some gain under 4 dB.
+A speaker net that was [trained on filtered and coded sound](../speaker-net.md) did not help.
+
+**Test.** `tests/dsp/test_tracker.py::test_two_tracks_whose_voices_differ_are_not_joined_though_they_sound_as_one_place`.
+`tests/dsp/test_talkers.py::test_two_neighbours_whom_the_tracker_hears_as_one_place_each_keep_their_stream`, and `tests/node/test_waiting.py`.
+The expected failure is `tests/dsp/test_talkers.py::test_one_who_shares_a_place_is_not_muted_while_both_speak`.
+
+**Cost.** The stream of somebody who has left stays open, and silent, if another walks to their very place, and for 5 minutes if a stranger takes their seat.

@@ -16,6 +16,7 @@ no better, so those are also the signs of one person who sways. Three more rules
 Joining persons who have taken turns only at better than even odds changed nothing. F4's fix stays, since a double is the commoner, and these are the closest pairs in 300.
 Two more attempts failed ([the figures](../fixes.md#the-fifth-batch)). Three changes to the speaker net helped no room. And tracks were never joined if each one's filter had spoken for 1.5 s while the other's was at rest.
 With two neighbours made alike in each of 15 rooms, that took wrong links from 11 to 6, but misses from 290 to 324. Two of five real doubles gave the same evidence: it shows two places, and not two people.
+The whole net was then [trained on filtered and coded sound](../speaker-net.md), in a small run, and did no better.
 
 **Test.** `tests/dsp/test_talkers.py::test_two_alike_voices_that_take_turns_in_their_own_seats_keep_their_streams`. The rest is
 `tests/dsp/test_talkers.py::test_two_neighbours_whose_voices_match_as_one_persons_may_keep_their_streams` (an expected failure).

@@ -372,6 +372,15 @@ def test_one_who_shares_a_place_is_doubted_there_between_turns_and_not_while_the
     assert room.talkers.doubts == ((FIRST, 1),)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L1: a segment of two voices passes for the louder one's")
+def test_one_who_shares_a_place_is_not_muted_while_both_speak(room: Room) -> None:
+    for voice in CAT, ANN, CAT:
+        room.talk({1: voice})
+    room.like_ann = 0.4
+    room.talk({1: CAT}, 3, pauses=False)
+    assert room.talkers.doubts == ((FIRST, 1),)
+
+
 def test_a_turn_is_cut_where_another_voice_takes_over_without_a_pause(room: Room) -> None:
     room.talk({1: CAT})
     room.talk({1: ANN}, 3)
