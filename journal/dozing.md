@@ -35,7 +35,7 @@ The furthest that any two of 6 nodes and the gateway were apart, in ms, over fiv
 | 205 ms, three wired | 0.8 to 2.5 | 0.7 to 3.6 |
 | 307 ms, no wired nodes | 1.3 to 3.4; in two, 12 and 25 until one station stepped | 1.0 to 3.8 |
 
-A stream may move by 2 ms and the sound's travel when it changes microphone, so the longer holds can still make one jump. A clock that had settled before a hold of 102 ms moved by under 0.1 ms in its 20 s.
+A stream may move by 2 ms and the sound's travel when it changes microphone, so the longer holds can still make one jump. At 307 ms, clocks were up to 25 ms apart in a room's first 12 s. A clock that had settled before a hold of 102 ms moved by under 0.1 ms in its 20 s.
 
 Whole rooms of 60 nodes, on LibriSpeech and virtual time. All frames in a hold were degraded, and all were saved.
 
@@ -48,8 +48,8 @@ Whole rooms of 60 nodes, on LibriSpeech and virtual time. All frames in a hold w
 | A hold from 15 to 30 s, three wired (302, 50 s) | 96 `never_worse` | 88% | -0.2 | 0% |
 | The same room with no hold | nothing | 100% | 13.5 | 0% |
 
-**Those 96 misses** are all of one stream, and 76 are from before the hold, where the room with no hold has the same frames and misses none.
-For 385 of its degraded frames its talker was silent, so the bare microphone had the neighbours. The checker then gives the whole stream to nobody, and holds its filtered frames and rests against a neighbour.
+**Those 96 misses** of 1 dB are all of one stream, and 76 are from before the hold, where the room with no hold has the same frames and misses none.
+For 385 of its degraded frames its talker was silent, so the bare microphone had the neighbours. That is the probable cause: the checker then gives the whole stream to nobody, and holds its filtered frames and rests against a neighbour.
 A degraded frame must be its node's signal, so the room cannot mute it. The rule was left as it is, and any long degraded spell can trip it.
 
 **Healthy rooms.** Eight stubbed rooms on the plain channel (calm, jams of 1,000 and 400 kbps, 30% loss, 30 ms of jitter, a master killed or paused, a partition) gave the same frames at the same moments before and after.

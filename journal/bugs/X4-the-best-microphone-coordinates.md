@@ -32,6 +32,16 @@ So does a head's frame that is too coarse for the promise. Two real-day panels h
 **Open:** a degraded frame stays on the stream's reference if it is there to keep a splice from a fragile end. No fix is possible: another microphone would spoil the frame beside it, which has the 1 dB promise.
 A stream's first and last frames stay there too. In 5 of the 9 the worst frame was a head's own, of one of these kinds or coarse. In three the tracker's ranking was wrong, or of another place, and in one the better nodes had just been struck.
 
+An attempt failed (4accc020, reverted): heads sent their filters' SNR at each node, averaged over the last second or so of speech, and those replaced the tracker's scores in the rankings.
+Four rooms of 14 nodes and three restless talkers (seeds 4001 to 4004, 26 s, virtual time) had a head killed every 5 s, and 6 s of 25% loss. Fallbacks were worse in all four:
+
+| Ranked by | Degraded frames in a turn | Mean below the best microphone | Over 3 dB below | Over 6 dB |
+|---|--:|--:|--:|--:|
+| The tracker | 226 | 0.5 dB | 5 | 0 |
+| The heads | 232 | 1.1 dB | 27 | 3 |
+
+`gain_db` moved by -0.8 to +0.7. No jam was tried, and the tracker's ranking was seldom wrong in these rooms. The attempt does not reach a frame that is held by a fragile end.
+
 **Test.** `tests/gateway/test_best_microphone.py`, of which the case `coarse after a fragile end` is an expected failure. `tests/node/test_coordinator.py::test_a_talkers_nearest_microphone_is_in_their_group_whoever_coordinates`,
 `::test_a_coordinator_that_sends_tracks_only_once_its_signal_has_left`, `::test_a_successor_that_knows_no_place_goes_back_to_the_inherited_reference_once_it_hears_it`.
 
