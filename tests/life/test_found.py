@@ -158,3 +158,15 @@ async def test_an_erased_voice_goes_from_the_other_side_of_a_split_though_its_ow
         await it.wait(3)
     await it.wait(10)
     assert both.isdisjoint(await it.venue.read_archive())
+
+
+@scripted
+async def test_a_gateway_that_missed_a_close_is_told_before_it_serves_a_client_of_the_next_meeting(it: Script) -> None:
+    await it.open()
+    it.cut(ARCHIVE, of=GATEWAYS)
+    async with it.without(GATEWAYS):
+        await it.order("close")
+        between = await it.say()
+        await it.open()
+        await it.wait(2)
+    assert between and between.isdisjoint(await it.venue.proxy.read_live())

@@ -144,11 +144,13 @@ class Liaison:
     async def brief(self, *, is_shared: bool) -> bool:
         """Whether a client that has connected may be served. The gateway may just have started with an empty disk.
 
-        So it is told again, unless the archive `is_shared` all that it needs and nothing recent is to be withheld.
+        So it is told again, unless it has had all that it needs, the archive `is_shared` that too, and nothing recent
+        is to be withheld.
         """
         room, latest = self.room, self.room.latest
         is_plain = latest is None or (len(latest.facts.orders) == 1 and not room.erasing_at)
-        return (is_plain and (is_shared or not room.hiding_at)) or await self.tell()
+        was_told = self._leader is not None and self._leader.told_at >= room.hiding_at
+        return (is_plain and ((is_shared and was_told) or not room.hiding_at)) or await self.tell()
 
     async def await_saving(self, meeting: MeetingView) -> None:
         """Gives the last sound of a meeting that has just stopped a moment to reach the archive."""
