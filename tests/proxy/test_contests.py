@@ -147,3 +147,30 @@ def test_the_later_of_two_held_up_orders_stands(tmp_path):
             return listens(venue)
 
     assert not venue.play(story)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the running meeting is neither current nor missed there")
+def test_a_mute_in_a_contest_at_the_proxy_that_was_away(tmp_path):
+    """It has the archive again, and so knows of both meetings, but has yet to reach the gateway."""
+    venue = VirtualVenue(tmp_path)
+
+    async def story():
+        await venue.start_the_proxy()
+        async with SecondProxy(venue) as second:
+            second.cut_off()
+            with labelled("lz"):
+                await second.open()
+            await second.switch("close")
+            await asyncio.sleep(10)
+            with labelled("lm"):
+                await venue.open()
+            await venue.start_the_proxy()
+            await asyncio.sleep(60)
+            second.archive_answers = True
+            await asyncio.sleep(1)
+            await second.switch("mute")
+            second.reconnect()
+            await asyncio.sleep(30)
+            return listens(venue)
+
+    assert not venue.play(story)

@@ -11,9 +11,7 @@ from micmesh.proxy.meetings.view import TITLE
 from tests.stored.venue import ARCHIVE_SECRET, ASPEN, SECRET, Venue
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="R1: a server drops a document, and does not overwrite it"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R201: a server does not overwrite an old document")
 def test_a_deleted_meetings_sealed_title_is_on_no_servers_disk(tmp_path):
     room = Rooms(tmp_path / "proxy", [ASPEN], SECRET)[ASPEN]
     meeting = room.open("Ada's dismissal", 30, None)

@@ -1,4 +1,4 @@
-# R1: An erased name stays, sealed, in the archive servers' files
+# R201: An erased name stays, sealed, in the archive servers' files
 
 State: open
 
