@@ -149,7 +149,6 @@ def test_the_later_of_two_held_up_orders_stands(tmp_path):
     assert not venue.play(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the running meeting is neither current nor missed there")
 def test_a_mute_in_a_contest_at_the_proxy_that_was_away(tmp_path):
     """It has the archive again, and so knows of both meetings, but has yet to reach the gateway."""
     venue = VirtualVenue(tmp_path)

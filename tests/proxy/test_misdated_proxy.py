@@ -7,10 +7,8 @@ import pytest
 from tests.proxy.two_proxies import SecondProxy
 from tests.proxy.virtual_venue import DAY_S, VirtualVenue
 
-BY_DATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its date is taken to show that it came apart")
 
-
-@pytest.mark.parametrize("ahead_s", [0, pytest.param(-DAY_S, marks=BY_DATE)])
+@pytest.mark.parametrize("ahead_s", [0, -DAY_S])
 def test_a_cut_off_mute_withholds_the_rest_of_a_meeting_that_has_since_ended(tmp_path, ahead_s):
     venue = VirtualVenue(tmp_path)
 
