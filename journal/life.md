@@ -115,3 +115,28 @@ must withhold for an order if it was given it, or if all was well for 3 s after 
 
 Two destroyed sound with no order (seeds 8 and 16), and three served it against one (1, 14 and 28). In seed 8 one proxy, cut off, mutes its meeting, while the other unmutes its own.
 When the cables are back, the first erases by date what the second's operator had asked to record. The count flatters the code: a proxy mutes the room when it finds the other's order, so far less was recorded.
+
+## The stories on orders as facts
+
+The venue was moved onto [the new design](orders.md), and `ledger.py` stayed as it was. "Two" marks redundant stories. A seed tells another story once the code answers differently, so each finding
+is kept as a scripted story, most in `test_found.py`. Two findings have none: a doubt that never showed, and a lone frame that was released.
+
+| Source | Seeds | Broken | By |
+|---|---|--:|---|
+| 75c2d978 | 0 to 29 | 4 | Own: the keeper was not synced before a power cut. |
+| | 30 to 129; two, 0 to 59 | 1; 2 | `settle --keep` gave sound to the next meeting by a floor, and its deletion destroyed that. A close that was dated early withheld sound, with no doubt. |
+| 0c65cbf3 | two, from 0 and from 60, cut short | 12 seen | The room's clock was ahead, so nothing was overdue (3). A second beside a stop stayed withheld for ever (2). An opening replaced a stop that had yet to be passed on. Two led to `rivals.py`, and four were not traced. |
+| 177f397a | 1000 to 1199 | 6 | A meeting that was held blindly became the one that the room listened for (2). A keeping by the date was for ever (2). A doubt never showed. Own: one round of settling. |
+| | two, from 2000, cut short | 4 seen | The search took others' speech after the talker's stream had ended (2), as it had in 0.3.1. A lone frame was released and not erased. Own: an opening that the oracle took for lost. |
+| 877cf28f | 3000 to 3399; two, 4000 to 4199; real, 5000 to 5014 | 4; 6; 0 | A verdict on a voice searched only one take (2, and by their words 2 more). O340, O341 and O343. A cut-off close missed the live meeting, which was not traced to its end. Own: a doubt that showed late (2). |
+| b2e07e51 | 10000 to 10149; two, 20000 to 20089; real and two, 30000 to 30014 | 2; 3; 0 | O340, O341 and O342. An erased voice was served from a side whose clock differed. Own: the same opening. |
+| e106a500 | 40000 to 40179; two, 50000 to 50080 | 1; 0 | O341 |
+
+**The aim was 2,000 stories with none broken, and it was missed.** From 877cf28f on, 1,131 were played, 30 of them with real servers. Sixteen broke, and three of those by the test's own fault.
+Three destroyed kept sound with no order ([O341](bugs/O341-kept-sound-of-the-next-meeting.md)). No run has been made since O341, [O342](bugs/O342-a-voice-beyond-a-split.md) and [O343](bugs/O343-a-client-before-the-gateway-was-told.md) were mended.
+[O340](bugs/O340-a-close-that-was-dated-ahead.md) is open, and breaks about one story in five hundred. Each run found a new kind, so more are likely.
+
+Scripted stories found three more before any seed did: a restart made a passed-on stop late, a close by the hours muted another proxy's meeting, and sound of a lost order raised no doubt for a minute.
+That a drawn story notices each missing rule was not measured. Scripted ones do.
+
+**A blind spot of the old stories.** Their only client asked for the whole history, and so got nothing while the archive was away. Taking out the rule that a search withholds showed it, since no story failed. A second client now resumes from memory.
