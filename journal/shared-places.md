@@ -36,15 +36,15 @@ So ordinary rooms keep their SNR and change streams less, for 0.8 s more of intr
 
 ## In the whole mesh
 
-12 fresh halls (8300 to 8311) of 21 by 14 m, with 54 nodes, 6 talkers and the readers of `speech/`, for 150 s on virtual time. The two forms were put on 93fe5ed4, so they also have its other changes.
+16 fresh halls (8300 to 8315) of 21 by 14 m, with 54 nodes, 6 talkers and the readers of `speech/`, for 150 s on virtual time. The two forms were put on 93fe5ed4, so they also have its other changes.
 
 | | Gain, dB | Worst hall | Halls under 4 dB | Worst talker, mean | Misses | In the median hall | Changes | Wrong links | Intrusion, s | `first_word_s` | `snr_checked` | Degraded |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| 419c8d74 | 5.5 | -0.9 | 2 | 0.7 | 384 | 9.5 | 8 | 1 | 26.9 | 1.5 | 24,316 | 0.9% |
-| The first form | 5.7 | 1.9 | 2 | 1.2 | 458 | 11.5 | 4 | 0 | 25.1 | 1.8 | 24,639 | 1.0% |
-| **As kept** | 6.3 | 1.9 | 2 | 2.5 | 831 | 10.5 | 3 | 0 | 20.6 | 1.5 | 24,976 | 1.0% |
+| 419c8d74 | 5.9 | -0.9 | 2 | 1.4 | 391 | 6 | 8 | 1 | 24.7 | 1.5 | 32,185 | 0.9% |
+| The first form | 5.8 | 1.9 | 2 | 1.5 | 474 | 7.5 | 6 | 0 | 22.8 | 1.8 | 32,488 | 0.9% |
+| **As kept** | 6.4 | 1.9 | 2 | 2.6 | 840 | 7.5 | 3 | 0 | 18.3 | 1.5 | 32,866 | 0.9% |
 
-**The aim was half the misses and changes, and no hall under 4 dB. The misses rose, and two halls are still under 4 dB.** The paired gain is +0.8 ± 0.4 dB.
+**The aim was half the misses and changes, and no hall under 4 dB. The misses rose, and two halls are still under 4 dB.** The paired gain is +0.6 ± 0.3 dB.
 Two halls hold 721 of the last row's misses. In each, a stream came to carry so much of a second person that the checker also holds it to their turns.
 In 8311, two alike voices end 0.2 m apart; it had 229 misses before. In 8305, a walker's first stream is never joined to their second ([F4](bugs/F4-one-voice-becomes-two-people.md)); it had 16.
 Hall 8308 gains 3.7 dB in every form, with few mistakes of identity.
@@ -72,3 +72,6 @@ Under `storm`, a room of 32 nodes and 8 talkers (seed 580001, on virtual time) h
   Promise 3 leaves such fallbacks out, and passed those seven. `wrong_same_talker` is unchanged, and `wrong_same_talker_by_chain` now stands beside it.
 - **Two also broke promise 3, and were the system's.** They are the two ends of one stream. A new coordinator does not know who has spoken at once with whom. A turn matched its own talker by e^10 and another by e^5, and that opened the other's stream for 1.3 s.
   Now a turn that is more like its seat's talker must also match as that talker's whole voice.
+
+**That did not end the breach.** Played again with the fix, and with other changes that alter its course, the room had 13 such links, and 8 by chain. Again all were takeovers, and two broke promise 3, now in another stream.
+One coordinator doubted two neighbours at each other's tracks; which rule made those doubts was not traced. Nor was it traced why the figure by chain counts six that promise 3 passes.
