@@ -14,6 +14,8 @@ current, or names the page that replaced it.
 | [tracker.md](tracker.md) | Two small nets and a textbook tracker replace the hand-written rules for finding and following talkers. |
 | [identity.md](identity.md) | A track is a place and a talker is a person. Heads embed the voices that they filter, and one module on the coordinator maps the one to the other. |
 | [hypotheses.md](hypotheses.md) | The coordinator keeps rival accounts of who spoke where, so a mistake does not last, and heads run CAM++ itself. |
+| [shared-places.md](shared-places.md) | A stream waits while another has its track, and turns are cut where the voice changes. |
+| [speaker-net.md](speaker-net.md) | Training the whole speaker net on filtered and coded sound, briefly and with no GPU, did not beat the shipped one. |
 | [wide-rooms.md](wide-rooms.md) | One wide sampler draws every training room, and the association net learns by playing the real tracker. |
 | [loudspeakers.md](loudspeakers.md) | Loudspeakers are one source, and their holder is the mouth that is heard before them. The filter needs no source for them. |
 | [holders.md](holders.md) | A rest weighs what would leak in, a mouth is found over its turn, far talkers are told apart by their paths, and a desk goes round the filter. |

@@ -46,6 +46,11 @@ Reading the first draft against the stories' oracle found eight holes, and runni
 | An erasure that was given twice destroyed a stream that the first had only suspected. | A stream in doubt goes only if it is named. |
 | A restored folder and a wiped gateway vouched for each other, and a revoked token worked. | A folder still tells by its files' times that it is a copy, and then waits for the archive. |
 | An unmute that waited for a gateway undid a later mute. | An order that changes the state waits for nothing. |
+| Up to 5 s of others' saved speech went with a talker whose gateway had not saved their stream's end. | That time is in doubt. |
+| Live clients lost an outage's late frames during a search, since nothing waited. | Those frames wait for up to 15 s again. |
+
+[breaking-the-orders.md](breaking-the-orders.md) has what a tester then found. Most of that was in how a proxy reviews orders that it gave while it was
+cut off (`orders/giver.py`). That part is still a set of cases more than one rule, and is where the next bug is likeliest.
 
 ## The upgrade
 

@@ -32,6 +32,7 @@ class Speech(Struct):
     others_s: float  # and everyone else, added up
     spoken: list[Moment] = []  # the part of the moments that their own frames show
     linked: list[str] = []  # other streams that were taken for theirs by the voice, which can be wrong, or are nameless
+    guessed: list[Moment] = []  # the part of the moments that follows a stream of theirs whose end is not saved
 
 
 class SpeechFinder:
@@ -92,14 +93,18 @@ class SpeechFinder:
             if stream not in succeeded:
                 whole_until.update(it[2] for it in frames if it[0] == self._last_seqs.get(stream))
             tracks[plan_id_of(stream)] += [it[1:3] for it in frames]
+        tails = list[Moment]()
         for track in (Moments(times, _SAME_TIME_S).spans for times in tracks.values()):
             found += [(one[1], other[0]) for one, other in pairwise(track)]
             last = track[-1][1]
             saving_stops = min((first for first, until in unsaved.spans if until > last), default=stop)
-            found += [(last, saving_stops)] if saving_stops < last + _SAVING_LAGS_S and last not in whole_until else []
+            tails += [(last, saving_stops)] if saving_stops < last + _SAVING_LAGS_S and last not in whole_until else []
         # Others' sound between two holes is no pause in their speech.
         spoken = (Moments(spoken, _JOINED_WITHIN_S) & [(start, stop)]).spans
-        found = [*(Moments(found) - ((first - FRAME_S, last + FRAME_S) for first, last in erased)), *spoken]
+        gone = [(first - FRAME_S, last + FRAME_S) for first, last in erased]
+        found = [*(Moments(found) - gone), *spoken]
+        guessed = ((Moments(tails) - gone - found) & [(start, stop)]).spans
+        found += guessed
         moments = Moments(((max(first, start), min(last, stop)) for first, last in found), _SAME_TIME_S)
         speech_s = {
             stream: sum(it[2] - it[1] for it in frames if it[3] >= _SPEAKS and moments.overlap(it[1], it[2]))
@@ -107,7 +112,7 @@ class SpeechFinder:
         }
         own_s = sum(seconds for stream, seconds in speech_s.items() if stream in streams)
         others_s = sum(speech_s.values()) - own_s
-        return Speech(sorted(streams), moments.spans, round(own_s, 1), round(others_s, 1), spoken)
+        return Speech(sorted(streams), moments.spans, round(own_s, 1), round(others_s, 1), spoken, guessed=guessed)
 
     def _unsaved_before(self, stream: str, links: Mapping[str, SameTalker]) -> int:
         """The frames of the streams that it took over from, back to one of which something is saved."""

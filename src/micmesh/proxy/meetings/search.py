@@ -56,9 +56,10 @@ async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveRe
         spoken[family] |= speech.spoken
     for family, parts in families.items():
         elsewhere = _on_this_clock(room, meeting, forget, family, spoken)
-        elsewhere |= deleted
+        elsewhere |= [*deleted, *speeches[family].guessed]
+        moments = Moments(speeches[family].moments) - speeches[family].guessed
         for part in parts:
-            room.ledger.add(*_facts(room, forget, part, spoken[family], Moments(speeches[family].moments), elsewhere))
+            room.ledger.add(*_facts(room, forget, part, spoken[family], moments, elsewhere))
     suspect(room, meeting.id, forget, [it for speech in speeches.values() for it in speech.linked])
 
 
