@@ -60,4 +60,15 @@ Reading format 2 in place was the other option. It would have kept both designs 
 
 ## What it cost
 
-LINES
+**The code did not shrink.** The aim was half of the lines. What this replaces had about 3,980; the same parts now have about 4,480, of which
+`orders/` has 2,020, and the upgrade has 640 more. The model had no tokens, merges, hours, search or second proxy, and those take most of the lines.
+What changed is where a rule lives: one function says whether a frame is served, and one table lists all that destroys.
+
+| | 419c8d74 | Now |
+|---|--:|--:|
+| Bytes on the air for labels, in a stubbed room of eight talkers | 0 | 11 of 1,593 kbps |
+| Drawn stories that break a promise, with two proxies ([life.md](life.md)) | 5 of 40 | 9 of 371, before the last five mends |
+| The same, with one proxy | 0 of 40 | 7 of 730 |
+
+The two columns are of different seeds, and the stories have become stricter. After those mends the 248 stories of the tests pass, and no fresh ones were drawn.
+A dead gateway's missed mute now needs a person. A mute takes 0.24 s of processor time in a meeting that has had 200.

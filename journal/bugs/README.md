@@ -5,15 +5,13 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the README's [known issues](../../README.md#known-issues), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 12
+## Open: 13
 
 | Id | What happened |
 |---|---|
 | [C10](C10-a-plan-that-was-never-told.md) | A client without `epoch=` misses a plan that was stored and never told |
 | [G10](G10-missed-card-delays.md) | The survey misses some late cards, and fits the rest only roughly |
-| [N501](N501-the-survey-crowds-out-saving.md) | On a narrow link, a new gateway's survey crowds out saving |
 | [N520](N520-a-plan-went-back-at-a-second-resume.md) | A client without `epoch=` got an older plan at its second resume |
-| [O101](O101-a-jump-in-a-calm-room.md) | A stream jumped once in a room with no fault |
 | [O142](O142-a-noise-gate-degraded-most-frames.md) | Behind noise gates most frames were degraded |
 | [O303](O303-a-starved-venue-ends-unsaved.md) | A starved venue of 1,020 nodes ended with frames unsaved |
 | [O311](O311-more-talkers-than-nodes.md) | A talker for whom no node is left has no stream |
@@ -21,8 +19,11 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
 | [X2](X2-the-plans-before-the-first-frame.md) | A client that asks for the whole history without `epoch=` misses the first plans |
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
+| [O340](O340-a-close-that-was-dated-ahead.md) | A meeting that one wrong clock closed was served past its retention |
+| [R201](R201-sealed-names-in-the-servers-files.md) | An erased name stays, sealed, in the archive servers' files |
+| [R202](R202-consecutive-files-were-laid-over-each-other.md) | `micmesh separate` laid short consecutive files over each other |
 
-## Partly fixed: 48
+## Partly fixed: 42
 
 | Id | What happened |
 |---|---|
@@ -35,23 +36,18 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [C8, A9](C8-A9-a-resting-head-keeps-its-streams.md) | A head rested for up to 72 s, and kept its streams meanwhile |
 | [D8](D8-two-crystals-confirm-room-time.md) | Stolen nodes could move the room's calendar, and stop the room for good |
 | [D11](D11-rosters-remember-removals.md) | A change to an old roster let a revoked node back in |
-| [E1](E1-a-tone-is-not-clipping.md) | A tone of 3 s turned the room's filtering off for five minutes |
 | [E7](E7-a-recording-given-twice.md) | A recording that was there twice ruined `micmesh separate` |
 | [F4](F4-one-voice-becomes-two-people.md) | One voice that went to and fro became two people |
 | [F6](F6-a-passthrough-can-miss.md) | A passthrough can miss the 1 dB promise |
-| [G1, A10](G1-A10-where-the-talker-was.md) | Old sound was fetched from where the talker is now |
 | [G2](G2-dropped-samples.md) | After a card dropped samples, 1.6 s of sound were given as another moment's |
 | [G3, A13](G3-A13-clocks-kept-their-errors.md) | A clock kept its error for ever |
 | [G8](G8-the-survey-misfires.md) | The survey took prompt cards for late ones |
-| [G11](G11-the-rate-of-room-time.md) | Room time's rate ran away while masters kept dying |
 | [H2, A12](H2-A12-a-link-was-never-told.md) | A talker was recognised, and nobody was told |
 | [I9](I9-back-to-a-lower-term.md) | Epochs fell when the proxy went back to an older leader |
 | [L1](L1-neighbours-lose-their-streams.md) | In an echoing hall, people who sit still lose their streams |
 | [L2](L2-late-senders-taken-for-a-queue.md) | A room stayed at congestion level 5 after an overload |
 | [L6](L6-strangers-at-enrolment-and-ports.md) | A stranger could be approved, take new nodes, or race for a port |
-| [L11](L11-breaches-that-were-not-traced.md) | Breaches with no known cause |
 | [L12](L12-over-4-mbps-for-a-second.md) | A room can offer over 4,000 kbps in its worst second |
-| [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
 | [N62, N66](N62-a-tombstone-on-a-silent-server.md) | A deleted meeting was served while the only server with its tombstone was off |
 | [N134](N134-a-dropout-lowers-the-floor.md) | One microphone that was faint for a second took away the gain of all talkers |
 | [N161](N161-withdrawn-in-an-outage-and-restored.md) | A code that was replaced while the archive was away came back with a restore |
@@ -59,7 +55,6 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [O143](O143-one-of-two-talkers-lost-in-an-outage.md) | Of two people who spoke at once in an outage, one was often not captioned |
 | [O221](O221-a-run-that-ends-just-after-a-long-outage.md) | A run of the lab that ends just after a long outage lacks that outage's sound |
 | [O240](O240-a-click-between-plain-frames.md) | A faint click between two plain frames cost a very clean microphone its 1 dB |
-| [O313](O313-a-gateway-that-is-back-long-after-the-nodes.md) | The sound before a power cut was misdated if the gateway came back long after the nodes |
 | [S2](S2-a-flood-from-the-operators-address.md) | A mute waits behind TLS greetings from the operator's own address |
 | [T10](T10-two-clocks-at-a-plain-link.md) | Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ |
 | [T11](T11-a-stream-goes-on-after-its-takeover.md) | In a split room, a stream goes on after its takeover |
@@ -75,10 +70,23 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Y10](Y10-erased-sound-was-fetched.md) | Sound that was erased while the gateway was away reached live clients |
 | [Y12](Y12-a-second-takeover-in-a-split.md) | A split made a second takeover while the archive was away |
 
-## Fixed: 403
+## Closed, not reproduced: 3
 
 | Id | What happened |
 |---|---|
+| [O101](O101-a-jump-in-a-calm-room.md) | A stream jumped once in a room with no fault |
+| [L11](L11-breaches-that-were-not-traced.md) | Breaches with no known cause |
+| [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
+
+## Fixed: 413
+
+| Id | What happened |
+|---|---|
+| [N501](N501-the-survey-crowds-out-saving.md) | On a narrow link, a new gateway's survey crowds out saving |
+| [E1](E1-a-tone-is-not-clipping.md) | A tone of 3 s turned the room's filtering off for five minutes |
+| [G1, A10](G1-A10-where-the-talker-was.md) | Old sound was fetched from where the talker is now |
+| [G11](G11-the-rate-of-room-time.md) | Room time's rate ran away while masters kept dying |
+| [O313](O313-a-gateway-that-is-back-long-after-the-nodes.md) | The sound before a power cut was misdated if the gateway came back long after the nodes |
 | [O205](O205-two-proxies-in-a-split-room.md) | In a split room, a proxy erases a meeting that a spare proxy holds on the other side |
 | [O302](O302-a-margin-across-a-hidden-power-cut.md) | An erasure's margin took three frames from after a power cut |
 | [N441](N441-a-retired-rooms-open-meeting.md) | A meeting that is open when its room is retired never expires |
@@ -482,3 +490,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Y71](Y71-hours-of-rescued-frames-stall-a-gateway.md) | Hours of rescued frames stall a gateway that has no keepers |
 | [Z1](Z1-a-drop-while-a-node-starts.md) | A drop in a node's first seconds misdated up to 38 s of its sound |
 | [Z40](Z40-speech-twice-after-a-reboot-and-a-cut.md) | Speech comes twice if the gateway is cut off just after every node has rebooted |
+| [O341](O341-kept-sound-of-the-next-meeting.md) | A deletion took sound of the next meeting that a person had kept |
+| [O342](O342-a-voice-beyond-a-split.md) | An erased voice stayed in the streams of the other side of a split |
+| [O343](O343-a-client-before-the-gateway-was-told.md) | A client heard what followed a missed close |
+| [R90](R90-a-listener-did-not-wait-for-a-search.md) | A listener lost others' late speech while an erased talker was searched for |
+| [R91](R91-sound-that-awaited-a-search-was-called-deleted.md) | Sound that waited for a search was called deleted, and left out of a run's copy |
