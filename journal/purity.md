@@ -23,7 +23,7 @@ products with every talker's image were kept too. A policy can then be replayed 
 misses, to within one in each room that was compared. The rig was not kept.
 
 **A replay flatters.** Nothing feeds back, and any change sends the whole mesh down another path. Room 3026 had 214 misses at 419c8d74, and 205 and 3 with two
-nearly equal guards. So the replay chose the design, and only a day of fresh rooms can judge it.
+nearly equal guards. So the replay chose the design, and only [fresh rooms](#fresh-rooms) can judge it.
 
 ## Each change by itself
 Replays of 419c8d74 in 8 rooms with a presenter (13,643 checked frames) and 7 with a roving microphone (11,142), of seeds 3000 to 3101. The prices were chosen on these rooms.
@@ -65,3 +65,28 @@ So the guard adds up the own and the other energy that it has sent, as its risk 
 | Capping backfill's energy at 60 usual frames, while another stream is active | It mended that room for 0.4% of the clean first words. At 25 another room had 52. That is one room in 13, and needs a talker's level in the plan, so it was not built. |
 
 **Wrong guess:** that backfill and rests were the whole leak. With both mended, a handful of lost and deaf frames still held it at -26 dB.
+
+## Fresh rooms
+The real day of seeds 910000 to 910099, with the readers that nothing is trained on, at 419c8d74 and at 731cd3bd. **The day was not finished**: the machine was half as fast as planned.
+The old code played 80 rooms, all but the workshops, and the new code 19 of those. Those are the ones that finished first, so they are no random sample. 731cd3bd also has the first brakes on overload, and the guard against dozing clients.
+
+```sh
+micmesh day --first-seed 910000 --real --no-words --speech SPEECH --noises NOISES --out DIR
+```
+
+| Pairs: old, new | Misses | `snr_checked` | Worst room | Gain, dB | Leak, dB | Degraded, % | Ghosts |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 3 with a presenter | 409, 432 | 5,220, 5,317 | 408, 423 | 7.0, 8.2 | -26.7, -40.9 | 1.06, 1.17 | 2, 2 |
+| 2 with a roving microphone | 149, 120 | 3,020, 3,047 | 141, 116 | 1.2, 2.6 | -12.7, -18.9 | 1.16, 1.14 | 2, 3 |
+| 7 boards | 22, 30 | 12,735, 12,715 | 9, 13 | 8.8, 9.1 | -25.4, -29.4 | 1.06, 0.98 | 1, 1 |
+| 7 receptions | 23, 35 | 62,283, 62,093 | 8, 15 | 10.5, 10.3 | -29.2, -30.0 | 0.35, 0.47 | 1, 3 |
+| **All 19** | **603, 617** | 83,258, 83,172 | 408, 423 | 8.3, 8.7 (+0.4 ± 0.3) | -25.6, -30.3 | 0.81, 0.84 | 6, 9 |
+
+**In these rooms the leak fell, and the misses did not.** Two rooms have 539 of the 617: panels 910026 and 910006, which missed about as often before. They have not been traced.
+The 423 of the first are over the 50 that a room should have, and are by themselves most of what a whole day may have at 1 in 700. The other 17 rooms went from 54 misses to 78.
+
+The old code missed 2,526 of 259,365 frames in its 80 rooms, or 1 in 103. Seven rooms had over 50: 910000 (689), 910006 (141), 910026 (408), 910065 (738), 910066 (129), 910076 (168) and 910087 (64).
+Five of those have not been played by the new code. Its 23 rooms with a presenter leaked -21.5 dB.
+
+In development, the whole mesh played 9 rooms with a presenter under one form of this guard or another, and none missed over 7 times. Room 3000 went from 1,032 misses to 4, and from 0.0 dB of gain to 6.9.
+Roving panels stay poor. In the two that missed over 100 times, a talker had two streams, and the filter fed only one. That is a mistake of identity, and no guard mends it.
