@@ -51,3 +51,15 @@ Explorer seeds 431000 to 431149 broke no promise at 419c8d74, and two here, whic
 
 ## Stored spools
 A segment has one new kind of record. The two that 0.3 wrote are read as stays, and its audio is as it was (`tests/node/test_plan_log.py`).
+
+## Catching up
+
+A stream that is fetched behind always waits for its lease, so the gateway polled without pause, and every live frame asked the keepers for an ack at once.
+Those acks took 560 kbit/s, against 445 for the fetched sound. Now only polls and late frames are hurried while repairs use all the spare air.
+
+| Seconds to catch up on a partition of 35 s, with eight talkers | 419c8d74 | Before | A ceiling of 3,600 kbit/s | Fewer acks |
+|---|--:|--:|--:|--:|
+| The test's seed | 24.5 | 25.5 | 24.25 | 19.0 |
+| Seed 2 | 27.25 | 26.75 | | 19.75 |
+
+On the first seed the last stream was live again after 10 s, where it had taken 7. That was not traced.

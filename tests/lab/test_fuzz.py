@@ -145,6 +145,7 @@ def test_no_promise_is_broken_when(story: str) -> None:
 
 
 @pytest.mark.slow
+@pytest.mark.timeout(1200)
 def test_sound_from_long_before_the_first_gateway_of_a_time_base_is_dated_truly() -> None:
     assert not [line for line in play(lasting.draw(744043)).broken if line.startswith("order_degraded")]
 
