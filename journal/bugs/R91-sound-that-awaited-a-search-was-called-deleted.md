@@ -11,4 +11,4 @@ and its export called them deleted and itself whole. By the proxy's ledger they 
 
 **Fix.** That token, and the lab's copy, read all that is withheld for an order.
 
-**Test.** `tests/proxy/test_deleted_streams.py::test_the_archives_own_token_reads_what_waits_for_a_search`. No test covers the lab's copy.
+**Test.** `tests/proxy/test_destroying.py::test_the_archives_own_token_reads_what_waits_for_a_search`. No test covers the lab's copy.

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 
-from micmesh.events import Frame
 from micmesh.orders.facts import Suspect
 from micmesh.web.access import RefusalError
 from tests.proxy.virtual_venue import ROOM, VirtualVenue
@@ -75,21 +74,5 @@ def test_a_suspected_stream_stays_withheld_while_only_a_silent_server_has_its_so
         silent.answers_from_s = -math.inf
         await asyncio.sleep(5)
         assert "702" in venue.withheld and venue.doubts(meeting)
-
-    venue.play(story)
-
-
-def test_the_archives_own_token_reads_what_waits_for_a_search(venue: VirtualVenue) -> None:
-    async def story() -> None:
-        await venue.start_the_proxy()
-        meeting = await venue.open()
-        await venue.speak("701")
-        await venue.speak("702")
-        venue.gateway_answers = False
-        assert await venue.erase(meeting, "701") == 503
-        await asyncio.sleep(3)
-        venue.archive.sight = "doubted"
-        read = [it async for page in venue.archive.pages(ROOM) for it in page.events if isinstance(it, Frame)]
-        assert not venue.frames_of("702") and sum(it.stream == venue.id_of("702") for it in read) == 16
 
     venue.play(story)
