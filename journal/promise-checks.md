@@ -27,6 +27,7 @@ Each seed is written down beforehand and played once, and every run is on this p
 | b58c6861 | [890001](#seed-890001-at-b58c6861) | 10 | 8 | 48 | 99,928 | 0 |
 | 0434fd36 | [890002](#seed-890002-at-0434fd36) | 10 | 6 | 50 | 96,462 | 0 |
 | b2e07e51 | [910001](#seed-910001-at-b2e07e51) | 10 | 18 | 38 | 84,731 | 1,653 were withheld, and so missing from the run's copy |
+| e52198d8 | [910002](#seed-910002-at-e52198d8) | 10 | 15 | 41 | 99,405 | 0 |
 
 Ten rooms show less than 55 do. A promise that broke in one or two of the 55 could well hold in ten by chance.
 
@@ -585,3 +586,32 @@ so they say almost nothing about P13, and little about P14, P15 and P43. The cau
 | P10: no frame is withheld | 10 of 10 | 13,399 frames in 748 spells | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) |
 
 No frame changed, no label was wrong and no epoch fell. Mutes, erasures and tokens held, though neither erasure had finished by the end.
+
+## Seed 910002, at e52198d8
+
+It was run once, unchanged. **41 promises held and 15 were broken. None of 99,405 saved frames was lost or changed.** There were 292 faults, 172 takeovers and 99,456 frames. The large room had crashes.
+The run had 8 of a machine's 32 cores, one of them shared at first, and the load average was 18 to 60. The nine smaller rooms lacked processor time for half the run or more, and 48% of their frames were degraded. The large room lacked none.
+R92 was reproduced in a scripted room. The other causes are read from the records.
+
+| Promise | Rooms | Count | Cause |
+|---|--:|---|---|
+| P62: an erased talker's sound leaves the archive | 1 of 2 | 2,330 frames were still there 77 s after a 503, when the run ended. They were withheld. | The search waited, as documented: for the archive, then for saving, and then for a server that stayed dead. |
+| P50, P20: resuming misses nothing | 3 of 9 | The `saved` of each stream's last 22 frames before that erasure, and of P25's frame. One client missed 6 plans. | [R92](bugs/R92-no-saved-for-frames-that-were-searched.md), new. The plans were not traced. |
+| P24: every live frame ends up in the archive | 5 of 10 | 39 frames. Other streams have all their moments. | [X57](bugs/X57-live-frames-with-no-copy.md) |
+| P25: only faults take a live frame | 1 of 10 | One of those. It left as a jam began, with an archive server down, and 1.8 s before its gateway was wiped. No keeper had synced it. | Of [B13](bugs/B13-A3-live-frames-in-a-jam.md)'s kind; not traced |
+| P28: no `saved` is passed over | 2 of 10 | 12 times, over all readers | Frames of P24, probably |
+| P7: no gap | 2 of 10 | 3 `damaged` gaps for P25's frame, and 12 `unsure` ones while the archive was away | The documents allow the second kind, which the audit does not know. |
+| P52: a `gap` comes only in history | 1 of 9 | 18 `deleted` gaps, after an erasure | As in 910001 |
+| P46: a takeover comes before its successor's frames | 1 of 10 | Once, by 9 s. The client resumed over five quick kills of the gateway, two with its disk rolled back. | Not traced. It was last seen at 0b20f5c. |
+| P43, P20: a takeover keeps the talker | 1 of 10 | 4 successors | Not traced |
+| P15: a talker's streams are linked | 1 of 9 | 1 talker | Of [H2](bugs/H2-A12-a-link-was-never-told.md)'s kind |
+| P48: live again within 30 s | 2 of 7 | 4 streams | [C8](bugs/C8-A9-a-resting-head-keeps-its-streams.md): heads rested 27 times in those rooms |
+| P13: never 1 dB below the best microphone | 9 of 10 | 103 of 14,787 frames in the audits, and 1 of 6,567 in the large room | [A7](bugs/A7-the-1-db-promise-is-missed.md) |
+| P12: a fallback is the best microphone | 5 of 9 | 18 of 521 seconds | Of [X4](bugs/X4-the-best-microphone-coordinates.md)'s kind |
+| P10: no frame is withheld | 9 of 10 | 7,308 frames in 307 spells | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) |
+
+No label was wrong, no epoch fell, no process crashed, and no speech that a living node had recorded was missing. Mutes and tokens held, and no client was served erased sound.
+The large room broke only P13: it gained 10.1 dB, no frame was late, and its worst second offered 3,809 kbps.
+
+- Two runs at 419c8d74, on a busy machine too, broke 13 and 14 promises. P7, P25 and P46 were not among them.
+- 6a4f86db, which changes how frames are acknowledged while the past is fetched, came after this run. No room of the check has two proxies, a restored folder or a wrong date.
