@@ -579,7 +579,7 @@ so they say almost nothing about P13, and little about P14, P15 and P43. The cau
 | P25, P26, P7, P44: only faults take a live frame, and no gap is left | 3 of 10 | R91's frames. In one room, 26 frames that no keeper had synced left in a jam, up to 4 s before the gateway was wiped. In another the archive has a hole of 1.0 s. | Of [B13](bugs/B13-A3-live-frames-in-a-jam.md)'s kind. Neither room had finished saving when the run ended. Not traced further. |
 | P23: speech that a living node recorded is in some stream | 4 of 9 | 8 stretches, the longest 10.3 s | Two are in R91's room, and three follow a reboot of the nodes while the gateway was away. Not traced. |
 | P27, P29, P50, P20: `saved` comes, and soon, and a client is told of the close | 7 of 10 | `saved` came up to 141 s late. Six rooms had not closed when the lab stopped them. | Starvation, probably |
-| P21, P48: the room is live again | 9 of 10 | Nothing was filtered | Starvation ([overload.md](overload.md)) |
+| P21, P48: the room is live again | 9 of 10 | Nothing was filtered | Starvation |
 | P52: a `gap` comes only in history | 1 of 9 | 8 `deleted` gaps, at a talker's erasure | Frames that were on their way at the order. 419c8d74 also broke it. |
 | P22: a stale node does not lead | 2 of 10 | Twice. No client's epoch fell. | [A11](bugs/A11-wiped-keepers-and-booted-leaders.md) |
 | P13: never 1 dB below the best microphone | 2 of 10 | 6 of 29 frames in the audits, and 95 of 2,175 in the storm | [A7](bugs/A7-the-1-db-promise-is-missed.md) |
