@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the README's [known issues](../../README.md#known-issues), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 13
+## Open: 14
 
 | Id | What happened |
 |---|---|
@@ -22,6 +22,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [O340](O340-a-close-that-was-dated-ahead.md) | A meeting that one wrong clock closed was served past its retention |
 | [R201](R201-sealed-names-in-the-servers-files.md) | An erased name stays, sealed, in the archive servers' files |
 | [R202](R202-consecutive-files-were-laid-over-each-other.md) | `micmesh separate` laid short consecutive files over each other |
+| [R92](R92-no-saved-for-frames-that-were-searched.md) | A client that resumes during an erasure's search misses some `saved` |
 
 ## Partly fixed: 42
 
