@@ -76,8 +76,9 @@ async def work_on_the_meeting(page: Page) -> None:
     await page.click("[aria-label='Erase Ada']")
     assert "1 s of their speech will go, and 2 s of other people's" in await answer(page, "Erase")
     await until(page, "document.querySelector('#talkers span').textContent === 'erased'")
-    await until(page, f"document.querySelectorAll('#lines b').length < {lines}")
-    assert set(await texts(page, "#lines b")) == {"Bob"}
+    is_made_anew = "document.querySelector('#lines b') && !document.querySelector('#progress').textContent"
+    await until(page, f"{is_made_anew} && document.querySelectorAll('#lines b').length < {lines}")
+    await until(page, "[...new Set([...document.querySelectorAll('#lines b')].map(it => it.textContent))] == 'Bob'")
 
 
 def test_an_archivist_is_let_in_by_a_link_works_on_a_meeting_and_is_shut_out(
