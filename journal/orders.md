@@ -72,3 +72,4 @@ What changed is where a rule lives: one function says whether a frame is served,
 
 The two columns are of different seeds, and the stories have become stricter. After those mends the 248 stories of the tests pass, and no fresh ones were drawn.
 A dead gateway's missed mute now needs a person. A mute takes 0.24 s of processor time in a meeting that has had 200.
+While the archive's servers are full, a proxy tries a sweep again every second and reads the same pages each time. That makes two of the stories with real servers take seven minutes.

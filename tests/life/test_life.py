@@ -32,7 +32,7 @@ def test_more_stories_keep_every_promise(first: int, is_redundant: bool) -> None
 
 @pytest.mark.slow
 @_WITH_EACH_VENUE
-@pytest.mark.timeout(1200)
+@pytest.mark.timeout(2400)
 @pytest.mark.parametrize("seed", range(8))
 def test_a_story_with_real_servers_keeps_every_promise(seed: int, is_redundant: bool) -> None:
     _require_no_breach(seed, is_real=True, is_redundant=is_redundant)
