@@ -1,4 +1,4 @@
-*Current, except that the heads' figures are those of the filter of version 0.2.*
+*Current, except that the heads' figures are those of the filter of version 0.2, and that [overload.md](overload.md) has what now happens past the limit.*
 
 # What a room costs, and what happens past the limit
 

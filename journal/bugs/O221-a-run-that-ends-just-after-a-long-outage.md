@@ -12,6 +12,7 @@ Found by: [the explorer](../explorer.md), with lasting seed 796159, once it no l
 
 **Open:** it is not enough for one talker's 450 s. Seed 796159 owes 1,200 s.
 No fix is possible for every outage within the explorer's 25 s: eight talkers' 20 minutes at 32 kbps would fill the whole channel for 77 s. `micmesh run` waits only 10 s, so there it has 6 s like any stream ([O310](O310-a-run-stopped-before-its-streams-ended.md)), and shorter outages can lack sound too. Let such a scenario last longer.
+To let a run wait while saving gains was rejected: its 10 s are part of what a run tests, and a longer wait would have hidden [O303](O303-a-starved-venue-ends-unsaved.md).
 
 **Test.** `tests/gateway/test_owed_sound.py::test_a_gateway_that_must_exit_just_after_a_long_outage_dates_and_fetches_it[340]`. The expected failure is `[450]`.
 
