@@ -10,12 +10,8 @@ LANES = 16 if CPU.exists() and "avx512f" in CPU.read_text() else 8
 
 FLAGS = [f"-DLANES={LANES}", "-O3", "-fno-math-errno", "-fno-trapping-math", "-ffp-contract=fast", "-Wno-psabi"]
 
-SOURCES = {
-    "micmesh.dsp.primitives._samples": "src/micmesh/dsp/primitives/_samples.c",
-    "micmesh.dsp.mwf._spatial": "src/micmesh/dsp/mwf/_spatial.c",
-}
-
-HEADERS = ["src/micmesh/dsp/mwf/_kernel.h"]
+SOURCES = {".".join(path.with_suffix("").parts[1:]): str(path) for path in sorted(Path("src").rglob("_*.c"))}
+HEADERS = [str(path) for path in sorted(Path("src").rglob("*.h"))]
 
 setup(
     ext_modules=[
