@@ -35,7 +35,7 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from benchmarks.siege import FOR_ATTACKERS, MEETING, SECRET, open_the_meeting, running, talking_venue, time_frames
 from micmesh.client import Client
 from micmesh.common import InputError
-from micmesh.proxy import tokens
+from micmesh.proxy.access import tokens
 from tests.gateway.certificate import self_signed
 from tests.proxy.test_floods import CHUNKED_HEAD, DEEP_PATH, tls_greeting
 

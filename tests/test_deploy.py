@@ -10,7 +10,7 @@ import pytest
 import yaml
 
 from micmesh.commands.cli import main
-from micmesh.proxy.admission import _RULES
+from micmesh.proxy.access.admission import _RULES
 from micmesh.web.alarms import Alarm
 
 ROOT = Path(__file__).parents[1]

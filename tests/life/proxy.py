@@ -19,11 +19,11 @@ from micmesh.archive.stores import Servers
 from micmesh.common import InputError
 from micmesh.events import Frame
 from micmesh.orders.doubts import Doubt
-from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings import archive_reader
 from micmesh.proxy.meetings.api import MeetingApi
 from micmesh.proxy.meetings.rooms import Rooms
 from micmesh.proxy.meetings.venue import Meetings
+from micmesh.proxy.routing.gateways import Gateways
 from micmesh.web.access import RefusalError
 from tests.life.disks import Key
 from tests.life.ledger import TOLD_WITHIN_S, Ledger, Order

@@ -6,10 +6,10 @@ from unittest.mock import AsyncMock, Mock, patch
 import pytest
 from yarl import URL
 
-from micmesh.proxy import tokens
-from micmesh.proxy.admission import Admission
-from micmesh.proxy.token_api import TokenApi
-from micmesh.proxy.tokens import Grant
+from micmesh.proxy.access import tokens
+from micmesh.proxy.access.admission import Admission
+from micmesh.proxy.access.token_api import TokenApi
+from micmesh.proxy.access.tokens import Grant
 from micmesh.web.access import HISTORY_FROM, Access, RefusalError
 from tests.life.machines import ROOM, Api, on
 from tests.life.script import GATEWAYS, Script, scripted
@@ -21,7 +21,7 @@ async def _issue(it: Script) -> Grant:
     """At the proxy."""
     api = Api(TokenApi(AsyncMock(), _SECRET, it.venue.proxy.meetings).routes())
     wish = json.dumps({"who": "AV", "role": "audio", "room": ROOM}).encode()
-    with patch("micmesh.proxy.token_api.origin_of", lambda _: URL("http://venue")):
+    with patch("micmesh.proxy.access.token_api.origin_of", lambda _: URL("http://venue")):
         _, answer = await on("proxy", api.ask("POST", URL("/v1/tokens"), wish))
     return tokens.read(_SECRET, json.loads(answer)["token"])
 

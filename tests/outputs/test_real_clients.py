@@ -19,7 +19,8 @@ import soxr
 from micmesh.client import Client
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import to_audio
-from micmesh.proxy import output_api, tokens
+from micmesh.proxy import output_api
+from micmesh.proxy.access import tokens
 from tests.gateway import scripted_room
 from tests.gateway.scripted_room import ScriptedRoom, free_access, venue
 from tests.proxy.chromium import (

@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 from micmesh import vital
-from micmesh.proxy import tokens
+from micmesh.proxy.access import tokens
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
 from tests.proxy.test_access import SECRET
 from tests.proxy.test_pages_under_faults import talk

@@ -6,7 +6,8 @@ from collections.abc import Sequence
 import pytest
 
 from micmesh.common import RATE_HZ, Samples
-from micmesh.proxy import captioning, programs
+from micmesh.proxy import programs
+from micmesh.proxy.captions import captioning
 
 _SCRIPT = """import json, time
 for caption in {captions!r}:

@@ -15,8 +15,8 @@ from micmesh.client import Client
 from micmesh.commands.cli import main
 from micmesh.common import InputError, room_secret
 from micmesh.events import End, Event, Frame, Gap, from_message, stream_of
-from micmesh.proxy import tokens
-from micmesh.proxy.tokens import Role
+from micmesh.proxy.access import tokens
+from micmesh.proxy.access.tokens import Role
 from micmesh.web.connections import Seats
 from tests.cable import cable
 from tests.gateway.scripted_room import ScriptedRoom, free_access, meeting, proxy, until_connected, venue

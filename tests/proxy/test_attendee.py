@@ -16,7 +16,7 @@ from micmesh.client import Client
 from micmesh.orders.facts import Erase
 from micmesh.orders.takes import UNLABELLED
 from micmesh.proxy import programs
-from micmesh.proxy.caption_board import TICK_S, Caption, CaptionBoard
+from micmesh.proxy.captions.board import TICK_S, Caption, CaptionBoard
 from micmesh.proxy.meetings.hidden import Hidden, hidden_in
 from tests.gateway.scripted_room import ScriptedRoom, until_connected, venue
 from tests.gateway.test_live_api import UPGRADE

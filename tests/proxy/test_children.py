@@ -15,8 +15,9 @@ import pytest
 from micmesh import vital
 from micmesh.archive.spans import Span
 from micmesh.common import InputError
-from micmesh.proxy import attendee_process, programs
-from micmesh.proxy.attendee_process import AttendeeProcess
+from micmesh.proxy import programs
+from micmesh.proxy.captions import attendee_process
+from micmesh.proxy.captions.attendee_process import AttendeeProcess
 from micmesh.proxy.meetings import archive_reader
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.programs import child

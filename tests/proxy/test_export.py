@@ -23,7 +23,7 @@ from micmesh.client import Client
 from micmesh.commands.cli import main
 from micmesh.common import InputError
 from micmesh.events import Frame
-from micmesh.proxy import tokens
+from micmesh.proxy.access import tokens
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.meetings.exporting import Exporter
 from micmesh.upgrade.format_2 import Listening

@@ -26,7 +26,7 @@ import pytest
 import uvloop
 
 from micmesh.client import Client
-from micmesh.proxy import tokens
+from micmesh.proxy.access import tokens
 from micmesh.web import connections
 from micmesh.web.access import Access
 from micmesh.web.connections import file_limit

@@ -24,8 +24,8 @@ from micmesh.events import Frame, Saved, Talkers, digest
 from micmesh.orders.exchange import Reply
 from micmesh.orders.facts import Clock, Link, Note, Voice
 from micmesh.orders.ledger import MOST_VOICES, Document
-from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings.view import TITLE
+from micmesh.proxy.routing.gateways import Gateways
 from tests.gateway.scripted_room import ScriptedRoom, free_access, meeting, proxy, venue
 from tests.proxy.recognisers import script_captions
 from tests.proxy.virtual_venue import ROOM, VirtualVenue

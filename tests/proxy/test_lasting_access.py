@@ -14,10 +14,10 @@ from micmesh.archive.stores import Servers as Archivist
 from micmesh.client import Client
 from micmesh.lab.emulation.memory_archive import MemoryArchive
 from micmesh.orders.facts import TOKENS, Note
+from micmesh.proxy.access.token_book import REVOKED
+from micmesh.proxy.access.tokens import id_in
 from micmesh.proxy.meetings.notes import Seals, key_from
 from micmesh.proxy.meetings.rooms import Rooms
-from micmesh.proxy.token_book import REVOKED
-from micmesh.proxy.tokens import id_in
 from micmesh.web.access import Access
 from tests.archive.servers import TOKEN, Servers
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue

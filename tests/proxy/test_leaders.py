@@ -14,7 +14,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from micmesh import vital
-from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.routing.gateways import Gateways
 from micmesh.web.status import ListeningReport
 from tests.proxy.test_meetings import until
 

@@ -18,8 +18,8 @@ from micmesh.orders.exchange import Peer
 from micmesh.orders.facts import Withhold
 from micmesh.orders.takes import take_of
 from micmesh.orders.verdict import Verdicts
-from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings import liaison
+from micmesh.proxy.routing.gateways import Gateways
 from micmesh.web.status import Telling
 from tests.cable import Cable, cable
 from tests.gateway.scripted_room import ScriptedRoom, free_access, live_room, proxy, venue
@@ -172,7 +172,7 @@ def test_what_another_gateway_saves_after_a_confirmed_close_is_not_served_though
 def test_what_is_saved_while_a_mute_is_on_its_way_is_erased_however_short_that_is(
     archive: Archive, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("micmesh.proxy.gateways._ANSWER_WITHIN", aiohttp.ClientTimeout(total=30))
+    monkeypatch.setattr("micmesh.proxy.routing.gateways._ANSWER_WITHIN", aiohttp.ClientTimeout(total=30))
 
     async def story() -> None:
         async with meeting_behind_a_cable(room := live_room()) as (client, link):

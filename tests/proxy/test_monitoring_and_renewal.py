@@ -11,7 +11,7 @@ import aiohttp
 import pytest
 
 from micmesh.commands.cli import main
-from micmesh.proxy import tokens
+from micmesh.proxy.access import tokens
 from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
 from tests.proxy.test_access import MAY, SECRET, status, token

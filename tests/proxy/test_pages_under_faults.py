@@ -21,7 +21,7 @@ from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Heartbeat, Signal, Sketches
 from micmesh.protocol.plan import Group, Plan
 from micmesh.proxy import programs
-from micmesh.proxy.admission import Admission
+from micmesh.proxy.access.admission import Admission
 from micmesh.web.access import RefusalError
 from tests.cable import Cable, cable
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, talker

@@ -9,9 +9,9 @@ import pytest
 from micmesh.orders.facts import Erase, Listen
 from micmesh.orders.takes import take_of
 from micmesh.protocol.messages.listening import MOST_SPANS
-from micmesh.proxy.caption_board import Caption, CaptionBoard
-from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.captions.board import Caption, CaptionBoard
 from micmesh.proxy.meetings.hidden import hidden_in
+from micmesh.proxy.routing.gateways import Gateways
 from tests.proxy.virtual_venue import ROOM, VirtualVenue
 
 

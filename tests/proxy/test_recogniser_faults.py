@@ -18,7 +18,8 @@ from micmesh.client.supervised import BACK_S, Sequel, caption_the_present
 from micmesh.common import Samples
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Event
-from micmesh.proxy import captioning, programs
+from micmesh.proxy import programs
+from micmesh.proxy.captions import captioning
 from tests.gateway.scripted_room import ScriptedRoom, free_access, venue
 from tests.outputs.test_faults import talking
 from tests.proxy.recognisers import script_captions

@@ -14,7 +14,7 @@ from micmesh.archive.stores import Servers as Archivist
 from micmesh.client import Client
 from micmesh.events import Frame
 from micmesh.lab.emulation.memory_archive import MemoryArchive
-from micmesh.proxy import tokens
+from micmesh.proxy.access import tokens
 from micmesh.proxy.meetings.rooms import Rooms
 from tests.archive.fir import MEETINGS, door, frames_in, store, this_machines_clock, true_clock
 from tests.archive.servers import TOKEN, Servers

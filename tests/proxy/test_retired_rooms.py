@@ -8,7 +8,7 @@ from unittest.mock import Mock, patch
 import pytest
 
 from micmesh.client import Client
-from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.routing.gateways import Gateways
 from tests.gateway import scripted_room
 from tests.proxy.earlier import Meeting, kept_on_disk
 from tests.proxy.virtual_venue import VirtualVenue

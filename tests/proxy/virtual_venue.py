@@ -22,12 +22,12 @@ from micmesh.events import Event, Frame
 from micmesh.gateway.api.listening import listening_routes
 from micmesh.lab.emulation.memory_archive import MemoryServers
 from micmesh.orders.verdict import Verdict
-from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings.api import MeetingApi
 from micmesh.proxy.meetings.archive_reader import find_speech
 from micmesh.proxy.meetings.rooms import Rooms
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import MeetingView
+from micmesh.proxy.routing.gateways import Gateways
 from micmesh.web.access import RefusalError
 from tests.gateway.scripted_room import ScriptedRoom
 

@@ -34,7 +34,7 @@ from micmesh.protocol.security import lobby, roster
 from micmesh.protocol.security.disk_cipher import DiskCipher
 from micmesh.protocol.security.identity import Identity
 from micmesh.protocol.station import Arrival, Send
-from micmesh.proxy import tokens
+from micmesh.proxy.access import tokens
 from micmesh.web.status import Telling
 from tests.gateway.scripted_room import ScriptedRoom
 from tests.gateway.staff import ScriptedStaff

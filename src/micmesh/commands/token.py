@@ -26,7 +26,7 @@ from micmesh.archive.servers import gateway_token
 from micmesh.client.live import DEFAULT_URL, Client
 from micmesh.commands.connecting import require_strong
 from micmesh.common import InputError, room_secret
-from micmesh.proxy import tokens
+from micmesh.proxy.access import tokens
 
 _MOST_HOURS = 24 * 366
 

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from micmesh import vital
 from micmesh.orphans import PARENT_PID
-from micmesh.proxy import tokens
+from micmesh.proxy.access import tokens
 
 MICMESH = [sys.executable, "-m", "micmesh"]
 _TOKEN_S = 366 * 86_400

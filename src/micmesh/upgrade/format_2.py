@@ -12,8 +12,8 @@ from msgspec import Struct, field
 from micmesh.archive.replica import Announced, Replica
 from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.orders.facts import Why
+from micmesh.proxy.access.tokens import Grant
 from micmesh.proxy.files import read_file
-from micmesh.proxy.tokens import Grant
 
 _VOLUMES = 16  # of the annals
 

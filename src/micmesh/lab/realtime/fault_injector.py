@@ -22,7 +22,7 @@ from micmesh.lab.realtime.stages import ProcessStage
 from micmesh.lab.runs.run_folder import ungathered
 from micmesh.lab.scenario import Fault
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.routing.gateways import Gateways
 
 # For how long before a strike the lab is a client of the room. A stalled archive says `saved` only after 9 s.
 _WATCH_S: dict[int | str, float] = {"head": 2, "group": 2, "keepers": 12}

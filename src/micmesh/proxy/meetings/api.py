@@ -13,7 +13,7 @@ from msgspec import Meta, Struct
 from micmesh.common import InputError, printable
 from micmesh.orders.talkers import Talker
 from micmesh.outputs.desk import CHANNELS
-from micmesh.proxy.admission import ATTEMPT
+from micmesh.proxy.access.admission import ATTEMPT
 from micmesh.proxy.meetings.custodian import describe
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import MeetingView

@@ -25,7 +25,7 @@ from micmesh.orders.takes import take_of, term_of_take
 from micmesh.orders.verdict import touched_by
 from micmesh.orphans import PARENT_PID, die_with_parent
 from micmesh.proxy import programs
-from micmesh.proxy.caption_board import Caption
+from micmesh.proxy.captions.board import Caption
 from micmesh.stitching import Stitcher
 
 _Kind: TypeAlias = Literal["speech", "transcript", "clip"]

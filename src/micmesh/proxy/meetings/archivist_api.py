@@ -12,8 +12,8 @@ from micmesh import vital
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
 from micmesh.common import InputError
-from micmesh.proxy.admission import ATTEMPT, Admission
-from micmesh.proxy.caption_board import Caption
+from micmesh.proxy.access.admission import ATTEMPT, Admission
+from micmesh.proxy.captions.board import Caption
 from micmesh.proxy.meetings.api import MeetingApi, talker_in
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.meetings.exporting import Exporter

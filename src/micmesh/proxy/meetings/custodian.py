@@ -20,7 +20,7 @@ from micmesh.orders.ledger import DRIFT
 from micmesh.orders.meeting import BY_DATE
 from micmesh.orders.takes import UNLABELLED, UNORDERED, label_of, take_of
 from micmesh.orders.verdict import FRAME_S, TOUCH_S, every_stream_of, touched_by
-from micmesh.proxy.access_log import AccessLog
+from micmesh.proxy.access.log import AccessLog
 from micmesh.proxy.meetings import search
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.meetings.liaison import Liaison

@@ -16,9 +16,9 @@ from micmesh.orders.ledger import DRIFT
 from micmesh.orders.takes import term_of_take
 from micmesh.protocol.messages.listening import MOST_SPANS
 from micmesh.protocol.timing import SPOOL_S
-from micmesh.proxy.gateways import Gateways
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.view import CONFIRMED, SAVED, MeetingView
+from micmesh.proxy.routing.gateways import Gateways
 from micmesh.web.access import RefusalError
 from micmesh.web.status import ListeningReport, Telling
 

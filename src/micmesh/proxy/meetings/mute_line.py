@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from aiohttp import WSMsgType, web
 
-from micmesh.proxy.admission import ATTEMPT, Admission
+from micmesh.proxy.access.admission import ATTEMPT, Admission
 from micmesh.proxy.meetings.api import MeetingApi
 from micmesh.web.access import LAPSED, RefusalError
 from micmesh.web.server import accept_websocket

@@ -7,14 +7,14 @@ from typing import NamedTuple
 
 from micmesh import vital
 from micmesh.archive.stores import Servers
-from micmesh.proxy.access_log import AccessLog
-from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.access.log import AccessLog
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.meetings.custodian import Custodian
 from micmesh.proxy.meetings.liaison import Liaison
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.rooms import Rooms
 from micmesh.proxy.meetings.view import MeetingView
+from micmesh.proxy.routing.gateways import Gateways
 from micmesh.web.access import RefusalError
 
 _READ_WITHIN_S = 1.0  # of the start. No request waits for longer, since it may be a mute.

@@ -11,7 +11,7 @@ from msgspec import Struct
 from micmesh import durable
 from micmesh.common import MALFORMED
 from micmesh.events import plan_id_of
-from micmesh.proxy.caption_board import Caption
+from micmesh.proxy.captions.board import Caption
 
 _KEPT_S = 120.0  # before the latest line; no recogniser goes back so far
 

@@ -18,8 +18,8 @@ from msgspec import Struct
 
 from micmesh import vital
 from micmesh.common import log_as_json
+from micmesh.proxy.captions.readers import Readers
 from micmesh.proxy.pages import page_routes
-from micmesh.proxy.readers import Readers
 from micmesh.web.access import Access, RefusalError, offered_token
 from micmesh.web.connections import Acceptor, Connection, Head, Seats, connection_of, file_limit
 from micmesh.web.server import http_protocol, json_response

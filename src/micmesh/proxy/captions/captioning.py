@@ -15,15 +15,15 @@ import msgspec
 
 from micmesh import vital
 from micmesh.common import MALFORMED
-from micmesh.proxy.access_log import AccessLog
-from micmesh.proxy.attendee_process import AttendeeProcess
-from micmesh.proxy.caption_board import TICK_S, Caption, CaptionBoard
-from micmesh.proxy.caption_marks import CaptionMarks
+from micmesh.proxy.access.log import AccessLog
+from micmesh.proxy.captions.attendee_process import AttendeeProcess
+from micmesh.proxy.captions.board import TICK_S, Caption, CaptionBoard
+from micmesh.proxy.captions.marks import CaptionMarks
+from micmesh.proxy.captions.readers import Readers
 from micmesh.proxy.meetings.hidden import hidden_in
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import MeetingView
 from micmesh.proxy.programs import Watchdog
-from micmesh.proxy.readers import Readers
 
 _LINGER_S = 300.0  # after the last reader, so that a phone that was locked for a while has missed nothing
 _RESTART_AFTER_S = 5.0  # a recogniser that keeps failing must not keep a core busy

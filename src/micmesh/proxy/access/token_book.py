@@ -7,8 +7,8 @@ import msgspec
 
 from micmesh.orders.facts import TOKENS, Note
 from micmesh.orders.ledger import Document
+from micmesh.proxy.access.tokens import Grant
 from micmesh.proxy.meetings.venue import Meetings
-from micmesh.proxy.tokens import Grant
 
 ISSUED, REVOKED = "issued/", "revoked/"
 _DOCUMENTS = [TOKENS + it for it in "0123456789abcdef"]

@@ -10,13 +10,13 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from micmesh.common import printable
-from micmesh.proxy import tokens
-from micmesh.proxy.admission import ATTEMPT
+from micmesh.proxy.access import tokens
+from micmesh.proxy.access.admission import ATTEMPT
+from micmesh.proxy.access.token_book import TokenBook
+from micmesh.proxy.access.tokens import EVERY_ROOM, UNKNOWN_LEAD_S, Leads, Role
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import DAY_S
 from micmesh.proxy.pages import link_and_qr, origin_of
-from micmesh.proxy.token_book import TokenBook
-from micmesh.proxy.tokens import EVERY_ROOM, UNKNOWN_LEAD_S, Leads, Role
 from micmesh.web.access import RefusalError
 from micmesh.web.server import json_response, read_json
 

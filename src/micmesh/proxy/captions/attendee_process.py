@@ -11,7 +11,7 @@ from contextlib import suppress
 import msgspec
 
 from micmesh import vital
-from micmesh.proxy.attendees import Bulletin
+from micmesh.proxy.captions.attendees import Bulletin
 from micmesh.proxy.programs import Watchdog, child
 from micmesh.web.access import Access
 
@@ -49,7 +49,7 @@ class AttendeeProcess:
         pipe.write(msgspec.json.encode(bulletins) + b"\n")
 
     async def run(self) -> None:
-        command = [sys.executable, "-m", "micmesh.proxy.attendees", *self._options]
+        command = [sys.executable, "-m", "micmesh.proxy.captions.attendees", *self._options]
         while True:
             await self._until_someone_comes()
             try:

@@ -8,7 +8,7 @@ from aiohttp import web
 
 from micmesh.common import MALFORMED
 from micmesh.protocol.security.identity import fingerprint
-from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.routing.gateways import Gateways
 from micmesh.web.access import RefusalError
 from micmesh.web.server import json_response
 

@@ -10,11 +10,11 @@ from dataclasses import dataclass
 from aiohttp import web
 
 from micmesh.archive.spans import stamp
-from micmesh.proxy import tokens
-from micmesh.proxy.access_log import AccessLog
+from micmesh.proxy.access import tokens
+from micmesh.proxy.access.log import AccessLog
+from micmesh.proxy.access.tokens import EVERY_ROOM, Grant, Role
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import FIRST_USE
-from micmesh.proxy.tokens import EVERY_ROOM, Grant, Role
 from micmesh.web.access import HISTORY_FROM, HISTORY_OF, Access, RefusalError, offered_token
 from micmesh.web.connections import Connection, Seats, connection_of
 from micmesh.web.server import HUNG_UP

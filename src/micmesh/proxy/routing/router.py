@@ -11,11 +11,11 @@ from http.client import responses
 from yarl import URL
 
 from micmesh.names import authorities, reaching
-from micmesh.proxy.admission import Admission, Attempt
-from micmesh.proxy.gateways import Gateways
+from micmesh.proxy.access.admission import Admission, Attempt
+from micmesh.proxy.access.tokens import Grant
 from micmesh.proxy.meetings.venue import Meetings
-from micmesh.proxy.slow_readers import SlowReaders
-from micmesh.proxy.tokens import Grant
+from micmesh.proxy.routing.gateways import Gateways
+from micmesh.proxy.routing.slow_readers import SlowReaders
 from micmesh.web.access import RefusalError
 from micmesh.web.connections import Connection, Head
 from micmesh.web.server import HUNG_UP, limit_buffers

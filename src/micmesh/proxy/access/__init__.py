@@ -1,0 +1,1 @@
+"""Who may do what at a proxy: tokens, admission and the access log."""

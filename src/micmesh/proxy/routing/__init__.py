@@ -1,0 +1,1 @@
+"""How a proxy reaches the rooms' gateways, and connects clients to them."""
