@@ -14,7 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from micmesh.archive.exchange import Original, Record, Request
-from micmesh.archive.history import History, IsSpared, Page, read_summary_at
+from micmesh.archive.history import IsSpared, Page, pages_for_a_gateway, read_summary_at
 from micmesh.archive.summary import Summary
 from micmesh.archive.writer import Writer
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
@@ -272,7 +272,7 @@ class ScriptedRoom:
         return self._union.returned_at if self.archive_is_up else math.inf
 
     async def pages_since(self, since: float, is_spared: IsSpared | None = None) -> AsyncGenerator[Page, None]:
-        async for page in History(self._union, self.name, since, mends=True, waits=False, is_spared=is_spared).pages():
+        async for page in pages_for_a_gateway(self._union, self.name, since, is_spared):
             self.pages_read += 1
             yield page
 

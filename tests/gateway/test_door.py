@@ -319,16 +319,13 @@ def test_a_reader_is_not_reset_unless_what_waits_for_it_is_erased(is_behind: boo
     asyncio.run(story())
 
 
-_PASSED_OVER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="R92: it gets no `saved` and no gap")
-
-
-@pytest.mark.parametrize("is_searched", [False, pytest.param(True, marks=_PASSED_OVER)])
-def test_a_client_that_resumes_by_its_frames_alone_gets_their_saved_though_they_were_searched(is_searched) -> None:
+@pytest.mark.parametrize("search", ["none", "ends", "never ends"])
+def test_a_client_that_resumes_by_its_frames_alone_gets_their_saved_though_they_were_searched(search) -> None:
     async def story() -> None:
         room, staff, stream = in_a_meeting(8)
         room.archive_is_up = False
         room.advance(8)
-        forget = staff.forget(9) if is_searched else None
+        forget = staff.forget(9) if search != "none" else None
         room.now += 1
         room.restart()
         async with connected(room, {"from": f"{stream}:16"}) as got:
@@ -336,11 +333,12 @@ def test_a_client_that_resumes_by_its_frames_alone_gets_their_saved_though_they_
             room.archive_is_up = True
             room.store()
             await live(room, 8)
-            if forget:
+            if search == "ends":
                 end_the_search(room, forget, stream)
             await live(room, 8)
             room.store()
             await asyncio.sleep(0.3)
         assert {it.seq for it in of_kind(got, Saved) if it.stream == stream} >= {*range(8, 16)}
+        assert not seqs(got, stream)
 
     asyncio.run(story())

@@ -6,7 +6,7 @@ import time
 from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping, Sequence
 from typing import Any, TypeVar
 
-from micmesh.archive.history import History, IsSpared, Page, read_summary_at
+from micmesh.archive.history import IsSpared, Page, pages_for_a_gateway, read_summary_at
 from micmesh.archive.nats_replica import NatsReplica
 from micmesh.archive.orders import StoredOrders
 from micmesh.archive.summary import Summary
@@ -45,7 +45,7 @@ class RoomArchive:
 
     def pages_since(self, since: float, is_spared: IsSpared | None = None) -> AsyncGenerator[Page, None]:
         """For a gateway's clients, from a Unix time to the present. Raises ArchiveUnreachableError."""
-        return History(self.union, self._room, since, mends=True, waits=False, is_spared=is_spared).pages()
+        return pages_for_a_gateway(self.union, self._room, since, is_spared)
 
     async def summary_at(self, at: float) -> Summary:
         """Raises ArchiveUnreachableError."""

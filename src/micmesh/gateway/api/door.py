@@ -94,8 +94,6 @@ class Door:
                 if (last := places.get(event.stream)) and len(joined := last[1].followed_by(gap)) == 1:
                     place, gap = last[0], joined[0]
                 events[place : place + 1], places[event.stream] = [gap], (place, gap)
-            elif isinstance(event, Gap) and event.unsure and self._is_archived_history(event, wants_history):
-                raise _overtaken()
             elif not (isinstance(event, Saved) and self._passed_over.has(event.stream, event.seq)):
                 events.append(event)
                 if isinstance(event, Groups):
@@ -107,12 +105,6 @@ class Door:
         if gap.first >= self._news_from.get(gap.stream, math.inf):
             return False
         return emitted_at < self._came_at - _JUST_NOW_S * (not wants_history(gap.stream))
-
-    def _is_archived_history(self, gap: Gap, wants_history: Callable[[str], bool]) -> bool:
-        if self._passed_over.has(gap.stream, gap.first):
-            return False
-        extent = self._recent.extents.get(gap.stream)
-        return extent is None or self._is_history(gap, extent.time_of(gap.first), wants_history)
 
     def _gap_for(self, frame: Frame) -> Gap | None:
         place, limit = (frame.room, frame.stream, frame.seq, frame.seq), self._limit
