@@ -1,6 +1,6 @@
 # R201: An erased name stays, sealed, in the archive servers' files
 
-State: open
+State: fixed
 
 Found by: [an hour of breaking the orders](../breaking-the-orders.md), with real processes.
 
@@ -11,6 +11,12 @@ secret, or a proxy's file `orders/key`, can read them. With `micmesh host` those
 **Cause.** Each new version of a meeting's document replaces the last. NATS only marks the old message as removed, and its bytes stay until the block is rewritten.
 Segments of sound are overwritten as they are removed, but a message that NATS has replaced can no longer be named.
 
-**Fix.** None yet. A writer could overwrite each old version itself, at the cost of one more request for each write. Or each meeting's notes could have a key of their own, kept where it can be overwritten.
+**Fix.** A server has a document's notes in a message of their own, and keeps two versions of each message. Whoever writes new notes overwrites the old ones, and if it dies
+first, whoever next lists them does. Documents that have their notes inside still open, and are parted at once.
 
-**Test.** `tests/stored/test_erased_text.py::test_a_deleted_meetings_sealed_title_is_on_no_servers_disk` is expected to fail.
+To overwrite every old document was tried first. NATS 2.15.1 then writes the message's whole block anew: 4.5 MB for the 450th version of a 10 kB document, and up to 8 MB.
+A document changes with each page of sound, so 30 rooms would have cost each server about 8 MB a second. Notes change a few times for each talker.
+
+**Test.** `tests/stored/test_erased_text.py`.
+
+**Cost.** Two more requests for each change of notes. What a server had dropped before the fix cannot be named, and stays until its block goes or that server is wiped and refilled.

@@ -114,14 +114,14 @@ async def test_an_erased_voice_is_not_served_from_the_side_of_a_split_whose_cloc
     assert len({stream for stream, _ in both}) == 2 and both.isdisjoint(await it.venue.read_archive())
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="O340: only the closing proxy's date says when a meeting is overdue")
 @scripted
 async def test_a_meeting_that_one_wrong_clock_closed_is_in_doubt_when_it_has_expired_in_an_outage(it: Script) -> None:
     it.faults.misdate("proxy", YEAR_S)
-    meeting, _ = await it.hold(days=1)
+    meeting, said = await it.hold(days=1)
     await it.faults.heal_all()
+    assert await it.is_served(said)
     await it.cut_the_power(2 * DAY_S)
-    assert meeting in it.troubles
+    assert meeting in it.troubles and await it.is_withheld(said)
 
 
 @scripted

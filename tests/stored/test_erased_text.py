@@ -1,9 +1,15 @@
 """A deleted meeting's title leaves the disks of real servers, as its sound does."""
 
 import asyncio
+from contextlib import aclosing
+from unittest.mock import AsyncMock, patch
 
+import msgspec
 import pytest
 
+from micmesh.archive import nats_replica
+from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.replica import Filed
 from micmesh.archive.stores import Servers
 from micmesh.orders.facts import Note
 from micmesh.proxy.meetings.rooms import Rooms
@@ -11,25 +17,66 @@ from micmesh.proxy.meetings.view import TITLE
 from tests.stored.venue import ARCHIVE_SECRET, ASPEN, SECRET, Venue
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R201: a server does not overwrite an old document")
-def test_a_deleted_meetings_sealed_title_is_on_no_servers_disk(tmp_path):
-    room = Rooms(tmp_path / "proxy", [ASPEN], SECRET)[ASPEN]
-    meeting = room.open("Ada's dismissal", 30, None)
-    (sealed,) = (it.sealed for it in meeting.facts.all(Note) if it.key == TITLE)
-
-    def holders():
-        return [it for it in tmp_path.glob("archive-*/jetstream/**/*") if it.is_file() and sealed in it.read_bytes()]
-
-    async def store_and_delete(servers):
-        servers.hold(ASPEN, room.ledger)
-        await servers.share(ASPEN)
-        if not holders():
-            pytest.fail("the search does not find even a title that is kept")
-        room.delete(room.fresh(meeting))
-        await servers.share(ASPEN)
-        await servers.sweep(ASPEN)
-
+@pytest.fixture
+def venue(tmp_path):
     with Venue(tmp_path, tmp_path / "logs") as venue:
         venue.start_the_archive()
-        asyncio.run(store_and_delete(Servers(venue.archive.split(","), ARCHIVE_SECRET)))
-        assert not holders()
+        yield venue
+
+
+def new_proxy(venue, name):
+    return Rooms(venue.folder / name, [ASPEN], SECRET)[ASPEN]
+
+
+def share(venue, room):
+    servers = Servers(venue.archive.split(","), ARCHIVE_SECRET)
+    servers.hold(ASPEN, room.ledger)
+    asyncio.run(servers.share(ASPEN))
+    return room
+
+
+def files_with_the_title(venue, meeting):
+    (sealed,) = (it.sealed for it in meeting.facts.all(Note) if it.key == TITLE)
+    return [it for it in venue.folder.glob("archive-*/jetstream/**/*") if it.is_file() and sealed in it.read_bytes()]
+
+
+def store_and_delete(venue, room):
+    meeting = room.open("Ada's dismissal", 30, None)
+    for _ in range(4):
+        room.replace_code(meeting.id)
+        share(venue, room)
+    assert files_with_the_title(venue, meeting)
+    room.delete(room.fresh(meeting))
+    share(venue, room)
+    return meeting
+
+
+def test_a_deleted_meetings_sealed_title_is_on_no_servers_disk(venue):
+    assert not files_with_the_title(venue, store_and_delete(venue, new_proxy(venue, "proxy")))
+
+
+def test_the_next_reader_overwrites_a_title_that_a_dead_writer_left(venue):
+    with patch.object(nats_replica.NatsReplica, "_overwrite", AsyncMock(return_value=True)):
+        meeting = (room := new_proxy(venue, "proxy")).open("Ada's dismissal", 30, None)
+        share(venue, room).delete(meeting)
+        share(venue, room)
+    assert files_with_the_title(venue, meeting)
+    share(venue, new_proxy(venue, "other"))
+    assert not files_with_the_title(venue, meeting)
+
+
+def test_servers_that_have_each_document_in_one_part_lose_no_title_and_overwrite_new_ones(venue):
+    old = (room := new_proxy(venue, "proxy")).open("The budget", 30, None)
+    room.giver.stop(old.facts, closes=True)
+
+    async def store_in_one_part():
+        filed, packed = Filed(0, room.ledger.meeting(old.id).digest), msgspec.msgpack.encode(room.ledger.export(old.id))
+        async with aclosing(RoomArchive(venue.archive.split(","), ASPEN, ARCHIVE_SECRET)) as archive:
+            await archive.union.look()
+            for server, view in archive.union.views.items():
+                assert await archive.replicas[server].put_orders(view.boot, old.id, filed, packed)
+
+    with patch.dict(nats_replica._KEPT, orders=1):
+        asyncio.run(store_in_one_part())
+    assert not files_with_the_title(venue, store_and_delete(venue, share(venue, new_proxy(venue, "second"))))
+    assert share(venue, new_proxy(venue, "third")).view(old.id).title == "The budget"

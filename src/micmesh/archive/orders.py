@@ -1,17 +1,22 @@
-"""Keeps a ledger in step with the copy on each of a room's servers, and knows which disks have yet to be swept."""
+"""Keeps a ledger in step with the copy on each of a room's servers, and knows which disks have yet to be swept.
+
+A server has each document in two parts: its notes, and the rest. An old version of the notes is overwritten, so that an
+erased name leaves the disk. That would cost too much for the rest, which changes with every page of sound.
+"""
 
 import hashlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from itertools import islice
 
 import msgspec
 
-from micmesh.archive.replica import Filed, Replica, View
+from micmesh.archive.replica import TEXT, Filed, Replica, View
 from micmesh.archive.segment import PAGE_S, Label
 from micmesh.common import MALFORMED
-from micmesh.orders.facts import Erase, Extent, Horizon
+from micmesh.orders.facts import Erase, Extent, Horizon, Note
 from micmesh.orders.ledger import Document, Ledger
+from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import take_of
 from micmesh.orders.verdict import Verdicts, frames_touching
@@ -19,11 +24,12 @@ from micmesh.orders.verdict import Verdicts, frames_touching
 _TRIES = 4  # to write a document that others are writing too
 _AGED_IN_TURN = 2  # documents, at each look
 _LAG_S, _LAG_SHARE = 5.0, 0.1  # by which the ages on a server may be behind, since it counts no time itself
+_UNFILED = Filed(digest=Meeting("", ()).digest)  # a part with no facts need not be stored
 
 
 @dataclass
 class _Copy:
-    """What is known of one server's documents, since it last started."""
+    """What is known of one server's documents, since it last started. All but `unswept` go by their parts."""
 
     boot: str
     index: dict[str, Filed] = field(default_factory=dict)
@@ -66,8 +72,8 @@ class StoredOrders:
     def has(self, replica: Replica, view: View, versions: Mapping[str, int]) -> bool:
         """Whether that server has each document as it was at that version of the ledger, or later."""
         copy = self._copy(replica, view)
-        due = (id for id in copy.due if id in versions)
-        return all(copy.given.get(id, 0) >= versions[id] or not self._lacks(copy, id) for id in due)
+        due = ((it, versions[id]) for it in copy.due if (id := it.removesuffix(TEXT)) in versions)
+        return all(copy.given.get(it, 0) >= version or not self._lacks(copy, it) for it, version in due)
 
     def unswept(self, replica: Replica, view: View) -> dict[str, tuple[bytes, Moments]]:
         """The documents for which that disk may still have sound that is gone."""
@@ -90,33 +96,34 @@ class StoredOrders:
         copy, ledger = self._copy(replica, view), self.ledger
         copy.turn = copy.turn + _AGED_IN_TURN if copy.turn + _AGED_IN_TURN < len(ledger.changed) else 0
         aged = [*islice(ledger.changed, copy.turn, copy.turn + _AGED_IN_TURN), *islice(reversed(ledger.changed), 1)]
-        for id in dict.fromkeys([*reversed(copy.due), *(swept or ()), *aged]):
-            if (is_taken := await self._write(replica, copy, id, (swept or {}).get(id))) is None:
+        for part in dict.fromkeys([*reversed(copy.due), *(swept or ()), *aged]):
+            if (is_taken := await self._write(replica, copy, part, (swept or {}).get(part))) is None:
                 return False
             if not is_taken:
                 break
-        copy.due = {id: None for id in copy.due if self._lacks(copy, id)}
+        copy.due = {it: None for it in copy.due if self._lacks(copy, it)}
         return True
 
-    async def _write(self, replica: Replica, copy: _Copy, id: str, swept: bytes | None) -> bool | None:
+    async def _write(self, replica: Replica, copy: _Copy, part: str, swept: bytes | None) -> bool | None:
         for _ in range(_TRIES):
             if not await self._fetch(replica, copy):
                 return None
-            filed = copy.index.get(id, Filed())
-            new = Filed(filed.sequence, self.ledger.meeting(id).digest, self._age_s(id), swept or filed.swept)
+            filed = copy.index.get(part, Filed())
+            new = Filed(filed.sequence, self._digest(part), self._age_s(part), swept or filed.swept)
             is_behind = new.age_s > filed.age_s * (1 + _LAG_SHARE) + _LAG_S
-            if id not in self.ledger.changed or not (self._lacks(copy, id) or is_behind or new.swept != filed.swept):
+            is_relabelled = part in self.ledger.changed and (is_behind or new.swept != filed.swept)
+            if not (self._lacks(copy, part) or is_relabelled):
                 return True
-            packed, version = msgspec.msgpack.encode(self.ledger.export(id)), self.ledger.version
-            if (sequence := await replica.put_orders(copy.boot, id, new, packed)) is None:
+            packed, version = msgspec.msgpack.encode(self._export(part)), self.ledger.version
+            if (sequence := await replica.put_orders(copy.boot, part, new, packed)) is None:
                 return None
             if sequence:
-                copy.index[id] = max(new._replace(sequence=sequence), copy.index.get(id, new))
-                copy.given[id] = max(version, copy.given.get(id, 0))
+                copy.index[part] = max(new._replace(sequence=sequence), copy.index.get(part, new))
+                copy.given[part] = max(version, copy.given.get(part, 0))
                 return True
             if not await self._list(replica, copy):
                 return None
-            if copy.index.get(id, Filed()).sequence == filed.sequence:  # so nobody else was quicker
+            if copy.index.get(part, Filed()).sequence == filed.sequence:  # so nobody else was quicker
                 break
         return False
 
@@ -125,7 +132,8 @@ class StoredOrders:
             return False
         for id, filed in sorted(found.items(), key=lambda it: it[1]):
             if filed.sequence > copy.index.get(id, Filed()).sequence:
-                copy.index[id], copy.due[id] = filed, None
+                copy.index[id] = filed
+                copy.due |= _parts_of([id.removesuffix(TEXT)])
                 copy.unread.add(id)
                 copy.unswept.add(id)
             copy.listed = max(copy.listed, filed.sequence)
@@ -134,16 +142,16 @@ class StoredOrders:
     async def _fetch(self, replica: Replica, copy: _Copy) -> bool:
         """One that is damaged counts as empty, so whoever has it writes it again."""
         while copy.unread:
-            filed = copy.index[id := min(copy.unread)]
-            if filed.digest != self.ledger.meeting(id).digest or filed.age_s > self._age_s(id) + 1:
-                if (packed := await replica.get_orders(copy.boot, id)) is None:
+            filed = copy.index[part := min(copy.unread)]
+            if filed.digest != self._digest(part) or filed.age_s > self._age_s(part) + 1:
+                if (packed := await replica.get_orders(copy.boot, part)) is None:
                     return False
                 try:
                     self.ledger.merge(msgspec.msgpack.decode(packed, type=Document))
                 except MALFORMED:
-                    copy.index[id] = filed = filed._replace(digest=b"")
-            if copy.index[id] == filed:
-                copy.unread.discard(id)
+                    copy.index[part] = filed = filed._replace(digest=b"")
+            if copy.index[part] == filed:
+                copy.unread.discard(part)
         return True
 
     def _copy(self, replica: Replica, view: View) -> _Copy:
@@ -151,12 +159,22 @@ class StoredOrders:
         if copy is None or copy.boot != view.boot:
             copy = self._copies[replica.name] = _Copy(view.boot)
         changed, copy.noticed = self.ledger.changed_since(copy.noticed), self.ledger.version
-        copy.due |= dict.fromkeys(reversed(changed))
+        copy.due |= _parts_of(reversed(changed))
         copy.unswept.update(changed)
         return copy
 
-    def _lacks(self, copy: _Copy, id: str) -> bool:
-        return id in self.ledger.changed and copy.index.get(id, Filed()).digest != self.ledger.meeting(id).digest
+    def _lacks(self, copy: _Copy, part: str) -> bool:
+        is_known = part.removesuffix(TEXT) in self.ledger.changed
+        return is_known and copy.index.get(part, _UNFILED).digest != self._digest(part)
+
+    def _digest(self, part: str) -> bytes:
+        return self.ledger.meeting(part.removesuffix(TEXT)).digests[part.endswith(TEXT)]
+
+    def _export(self, part: str) -> Document:
+        if part.endswith(TEXT):
+            return Document(id := part.removesuffix(TEXT), tuple(self.ledger.meeting(id).all(Note)))
+        whole = self.ledger.export(part)
+        return Document(part, tuple(it for it in whole.facts if not isinstance(it, Note)), whole.ages)
 
     def _age_s(self, id: str) -> float:
         """Of its newest order, or else of its newest fact that has one."""
@@ -179,3 +197,8 @@ class StoredOrders:
         for take, piece in self.verdicts.pieces_of(meeting) if meeting.is_deleted else ():
             found += [(take.id, "", it.places.spans) for it in piece.covers if it.verdict.is_gone]
         return [(take, only, Moments(spans) & self.verdicts.take(take).extent) for take, only, spans in found]
+
+
+def _parts_of(documents: Iterable[str]) -> dict[str, None]:
+    """They are written from the last to the first, so a server never has a meeting without its title."""
+    return {id + suffix: None for id in documents for suffix in ("", TEXT)}

@@ -7,12 +7,13 @@ from collections.abc import Iterable, Sequence
 from functools import cached_property
 from typing import Literal, TypeVar, cast
 
-from micmesh.orders.facts import Ceiling, Delete, Fact, Floor, Forget, Listen, Order, Release, Stop, Suspect
+from micmesh.orders.facts import Ceiling, Delete, Fact, Floor, Forget, Listen, Note, Order, Release, Stop, Suspect
 
 F = TypeVar("F", bound=Fact)
 
 NAME = "name/"
 BY_DATE = "date"  # as the cause of a `Release`: the meeting's dates were wrong, and count from its span's
+_SAME_DATE_S = 300.0  # by which two clocks may differ before one of them is taken to be wrong
 
 
 class Meeting:
@@ -29,7 +30,12 @@ class Meeting:
 
     @cached_property
     def digest(self) -> bytes:
-        return hashlib.blake2b("".join(sorted(it.id for it in self.facts)).encode(), digest_size=8).digest()
+        return _digest(self.facts)
+
+    @cached_property
+    def digests(self) -> tuple[bytes, bytes]:
+        """Of all but its notes, and of those."""
+        return _digest(it for it in self.facts if not isinstance(it, Note)), _digest(self.all(Note))
 
     @cached_property
     def orders(self) -> list[Order]:
@@ -89,7 +95,12 @@ class Meeting:
         if self.is_deleted or not closes:
             return math.inf
         kept_at = (date for it in self.all(Release) if it.cause == BY_DATE for date, _ in it.spans)
-        return max([*(it.date for it in closes if not any(map(it.has_seen, closes))), *kept_at]) + self.retention_s
+        firsts = (it for it in closes if not any(map(it.has_seen, closes)))
+        return max([*map(self._earliest_date, firsts), *kept_at]) + self.retention_s
+
+    def _earliest_date(self, close: Stop) -> float:
+        """By its giver's clock or by the room's. Either may be the one that was ahead."""
+        return min(close.date, max(self.floors(close).values(), default=math.inf) + _SAME_DATE_S)
 
     def moment_of(self, forget: Forget) -> Forget:
         return next((it for it in self.all(Forget) if it.id == forget.moment_of), forget)
@@ -118,3 +129,7 @@ class Meeting:
         for it in both:
             bounds[type(it), it.order][it.term] = it.at
         return bounds
+
+
+def _digest(facts: Iterable[Fact]) -> bytes:
+    return hashlib.blake2b("".join(sorted(it.id for it in facts)).encode(), digest_size=8).digest()
