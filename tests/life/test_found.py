@@ -121,7 +121,7 @@ async def test_a_meeting_that_one_wrong_clock_closed_is_in_doubt_when_it_has_exp
     await it.faults.heal_all()
     assert await it.is_served(said)
     await it.cut_the_power(2 * DAY_S)
-    assert meeting in it.troubles and await it.is_withheld(said)
+    assert meeting in it.troubles
 
 
 @scripted

@@ -13,7 +13,6 @@ F = TypeVar("F", bound=Fact)
 
 NAME = "name/"
 BY_DATE = "date"  # as the cause of a `Release`: the meeting's dates were wrong, and count from its span's
-_SAME_DATE_S = 300.0  # by which two clocks may differ before one of them is taken to be wrong
 
 
 class Meeting:
@@ -89,18 +88,19 @@ class Meeting:
         """Those that surely came after it, so that its retention counts from them."""
         return [it for it in self.closes if it.has_seen(listen)]
 
-    def overdue_after(self, listen: Listen) -> float:
-        """The date. If several holders have each closed it, the latest, since one's clock may be behind."""
+    def overdue_after(self, listen: Listen, *, by_any_clock: bool = False) -> float:
+        """The date. If several holders have each closed it, the latest, since one's clock may be behind.
+
+        `by_any_clock`, a close counts from its floor on the room's clock, if that is the earlier.
+        """
         closes = self.closes_of(listen)
         if self.is_deleted or not closes:
             return math.inf
-        kept_at = (date for it in self.all(Release) if it.cause == BY_DATE for date, _ in it.spans)
-        firsts = (it for it in closes if not any(map(it.has_seen, closes)))
-        return max([*map(self._earliest_date, firsts), *kept_at]) + self.retention_s
-
-    def _earliest_date(self, close: Stop) -> float:
-        """By its giver's clock or by the room's. Either may be the one that was ahead."""
-        return min(close.date, max(self.floors(close).values(), default=math.inf) + _SAME_DATE_S)
+        dates = [date for it in self.all(Release) if it.cause == BY_DATE for date, _ in it.spans]
+        for close in (it for it in closes if not any(map(it.has_seen, closes))):
+            floor = max(self.floors(close).values(), default=math.inf) if by_any_clock else math.inf
+            dates.append(min(close.date, floor))
+        return max(dates) + self.retention_s
 
     def moment_of(self, forget: Forget) -> Forget:
         return next((it for it in self.all(Forget) if it.id == forget.moment_of), forget)

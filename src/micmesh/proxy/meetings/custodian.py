@@ -76,7 +76,7 @@ class Custodian:
         if doubts := [*map(describe, self.doubts.get(meeting.id, {}).values())]:
             return doubts[0] + f", and {len(doubts) - 1} more such" * (len(doubts) > 1)
         counted_s = min(map(self.room.ledger.age_s, meeting.facts.closes), default=0.0)
-        overdue_s = max(self.room.dates) - meeting.overdue_after
+        overdue_s = max(self.room.dates) - meeting.facts.overdue_after(meeting.facts.listens[-1], by_any_clock=True)
         left_s = meeting.facts.retention_s * (1 - 2 * DRIFT) - counted_s
         if overdue_s > 0 and left_s > 0 and overdue_s + left_s > _PATIENCE_S:
             return "by the date it has expired, but no proxy or gateway has seen so much time pass"
