@@ -15,11 +15,11 @@ from zipfile import ZipFile
 import pytest
 
 from micmesh.archive.export import export
-from micmesh.archive.spans import Span
+from micmesh.archive.spans import Kept, Span
 from micmesh.commands import host, meeting
 from micmesh.devices.disk import FolderDisk
 from micmesh.devices.keys import RosterFile
-from micmesh.events import Frame, Saved, Talkers
+from micmesh.events import Saved, Talkers
 from micmesh.protocol.station import Append
 from tests.devices.test_disk import wait_for
 from tests.speech import STARTED_AT, frames_of, voice
@@ -53,9 +53,9 @@ def platter(monkeypatch: pytest.MonkeyPatch) -> Platter:
 
 
 def export_to(out: Path) -> None:
-    async def saved() -> AsyncIterator[tuple[Frame, Saved]]:
+    async def saved() -> AsyncIterator[Kept]:
         for frame in frames_of("1", voice(2)):
-            yield frame, Saved("aspen", frame.stream, frame.seq, frame.digest, (1, 2))
+            yield Kept(frame, Saved("aspen", frame.stream, frame.seq, frame.digest, (1, 2)))
 
     asyncio.run(export("aspen", Span(STARTED_AT, STARTED_AT + 3), saved(), out, {}, Talkers()))
 

@@ -12,7 +12,7 @@ import pytest
 import soundfile
 
 from micmesh.archive.export import export
-from micmesh.archive.spans import Span
+from micmesh.archive.spans import Kept, Span
 from micmesh.archive.summary import FRAME_S
 from micmesh.events import Frame, SameTalker, Saved, Talkers
 from tests.speech import STARTED_AT, frames_of
@@ -23,9 +23,9 @@ def steady(stream: str, level: int, slots: range) -> list[Frame]:
 
 
 def exported(frames: Iterable[Frame], out: Path, names: Mapping[str, str], *links: SameTalker) -> list[str]:
-    async def saved() -> AsyncIterator[tuple[Frame, Saved]]:
+    async def saved() -> AsyncIterator[Kept]:
         for frame in frames:
-            yield frame, Saved("aspen", frame.stream, frame.seq, frame.digest, (1, 2))
+            yield Kept(frame, Saved("aspen", frame.stream, frame.seq, frame.digest, (1, 2)))
 
     return asyncio.run(export("aspen", Span(STARTED_AT, STARTED_AT + 32), saved(), out, names, Talkers(links)))
 

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from micmesh.archive.export import export
-from micmesh.archive.spans import Span
+from micmesh.archive.spans import Kept, Span
 from micmesh.client import attribution, transcript
 from micmesh.client.captions import Caption, Captioner, caption
 from micmesh.common import RATE_HZ, Samples
@@ -42,9 +42,9 @@ def fetched_in_turn(*microphones: Samples) -> list[Frame]:
 
 
 def test_an_export_has_an_outages_words_once_and_under_no_name(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    async def saved() -> AsyncIterator[tuple[Frame, Saved]]:
+    async def saved() -> AsyncIterator[Kept]:
         for frame in fetched_in_turn(*(gain * voice(14) for gain in (0.6, 1.0, 1.1))):
-            yield frame, Saved("aspen", frame.stream, frame.seq, frame.digest, (1, 2))
+            yield Kept(frame, Saved("aspen", frame.stream, frame.seq, frame.digest, (1, 2)))
 
     monkeypatch.setattr(transcript, "load_recogniser", lambda _: lambda it: f"{len(it) / RATE_HZ:.1f}" * (len(it) > 0))
     names, folder = {"1": "Bob", "2": "Ada", "3": "Cat"}, tmp_path / "export"

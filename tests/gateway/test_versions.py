@@ -31,7 +31,7 @@ def test_a_frame_that_is_rescued_on_a_processor_with_other_rounding_fits_its_dig
 
     basis, published = fft.idct(np.eye(BLOCK), norm="ortho"), [versions.with_digest(it) for it in records()]
     monkeypatch.setattr(codec, "idct", idct_by_a_matrix)
-    versions._audio.cache_clear()
+    versions.pcm_of.cache_clear()
     assert all(versions.frame_event("fir", it).is_intact() for it in published)
 
 

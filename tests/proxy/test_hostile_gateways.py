@@ -17,7 +17,7 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh.archive.export import export
-from micmesh.archive.spans import Span
+from micmesh.archive.spans import Kept, Span
 from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.events import Frame, Saved, Talkers, digest
@@ -156,9 +156,9 @@ def test_a_gateway_can_neither_fill_the_proxys_memory_nor_send_it_elsewhere(tric
 
 
 def test_a_stream_id_in_the_archive_cannot_make_an_export_write_elsewhere(tmp_path: Path) -> None:
-    async def frames() -> AsyncIterator[tuple[Frame, Saved]]:
+    async def frames() -> AsyncIterator[Kept]:
         hashed = digest("../planted", 0, it.epoch, it.nodes, it.reference, it.degraded, it.pcm)
-        yield replace(it, stream="../planted", digest=hashed), Saved("aspen", "../planted", 0, hashed, (1, 2))
+        yield Kept(replace(it, stream="../planted", digest=hashed), Saved("aspen", "../planted", 0, hashed, (1, 2)))
 
     it = next(event for event in meeting().history if isinstance(event, Frame))
     with pytest.raises(InputError, match="no true gateway"):

@@ -3,11 +3,11 @@
 from dataclasses import dataclass
 
 from micmesh.archive.replica import UNANNOUNCED, Announced
-from micmesh.archive.segment import Original
+from micmesh.archive.segment import Coded, Original
 from micmesh.archive.summary import Record, Summary
 from micmesh.protocol.runs import joined
 
-__all__ = ["UNANNOUNCED", "Announced", "Answer", "Holds", "Known", "Original", "Record", "Request"]
+__all__ = ["UNANNOUNCED", "Announced", "Answer", "Coded", "Holds", "Known", "Original", "Record", "Request"]
 
 
 @dataclass(frozen=True, slots=True)
@@ -20,6 +20,7 @@ class Request:
     originals: tuple[Original, ...] = ()  # of those
     announced: Announced = UNANNOUNCED
     claims: int = 0  # a candidate's term, which shuts out lower ones as a leader's does
+    coded: tuple[Coded, ...] = ()  # of the frames, early ones too
 
 
 class Holds:

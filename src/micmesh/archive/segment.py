@@ -4,6 +4,7 @@ The filing is the archive's whole index. A frame has one page, whoever stores it
 and repairing a span of time touch only that span's pages.
 
 A frame that waits for its keepers is stored early, with its original in place of a `saved`, and again once it has one.
+Audio is stored as the nodes coded it. A frame without those bytes, such as any of format 2 or 3, is stored as PCM.
 """
 
 import hashlib
@@ -12,7 +13,7 @@ import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -20,6 +21,7 @@ from msgspec.structs import astuple, replace
 
 from micmesh.archive.summary import FRAME_S, Record, Summary
 from micmesh.common import MALFORMED
+from micmesh.dsp.codec.pcm import pcm_of
 from micmesh.events import Frame, Gap, Saved
 from micmesh.orders.verdict import Verdict, Verdicts
 
@@ -87,12 +89,32 @@ class Original(NamedTuple):
     packed: bytes
 
 
+class Coded(NamedTuple):
+    """A frame's sound as it crossed the radio. It is erased with the frame."""
+
+    stream: str
+    seq: int
+    audio: bytes
+    clear: bytes | None = None  # no bytes is silence, and None means that the frame's own audio stands in
+
+
 class Contents(Struct, array_like=True, frozen=True):
     records: tuple[Record, ...]  # a gap's time is when its frame was captured
     summary: Summary | None = None
     originals: tuple[Original, ...] = ()
+    coded: tuple[Coded, ...] = ()
+
+    def with_audio(self, audio_of: Callable[[bytes], bytes]) -> "Contents":
+        """Replaces the audio of each frame that is coded."""
+        audio = {(it.stream, it.seq): audio_of(it.audio) for it in self.coded if it.audio}
+        records = (
+            (at, replace(it, audio=audio[key]) if type(it) is Frame and (key := (it.stream, it.seq)) in audio else it)
+            for at, it in self.records
+        )
+        return replace(self, records=tuple(records)) if audio else self
 
 
+_OfAFrame = TypeVar("_OfAFrame", Original, Coded)
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Contents).decode
 
@@ -104,7 +126,7 @@ class Segment:
 
     @staticmethod
     def of(contents: Contents, times: Sequence[float], name: bytes | None = None) -> "Segment":
-        packed = zlib.compress(_encode(contents), 1)
+        packed = zlib.compress(_encode(contents.with_audio(lambda _: b"")), 1)
         frames = [event for _, event in contents.records if isinstance(event, Frame)]
         originals = {(it.stream, it.seq) for it in contents.originals}
         label = Label(
@@ -132,7 +154,7 @@ class Segment:
             return Contents(())
 
     def _decoded(self) -> Contents:
-        return _decode(zlib.decompress(self.body[_CRC_BYTES:]))
+        return _decode(zlib.decompress(self.body[_CRC_BYTES:])).with_audio(pcm_of)
 
     def erased(self, verdicts: Verdicts) -> "Segment":
         """Without the frames that are gone."""
@@ -142,7 +164,7 @@ class Segment:
         records = redacted(contents.records, lambda *frame: it if (it := verdicts.of(*frame)) and it.is_gone else None)
         if records == contents.records:
             return self
-        label, rest = self.label, Contents(records, contents.summary, _of_frames(contents.originals, records))
+        label, rest = self.label, _contents(records, contents.summary, contents.originals, contents.coded)
         return Segment.of(rest, (label.earliest, label.latest), label.name).stored(label.stored_at)
 
     def stored(self, at: float, late_s: float = 0.0) -> "Segment":
@@ -155,7 +177,11 @@ def page_of(unix_s: float) -> int:
 
 
 def cut(
-    records: Sequence[Record], summary: Summary | None, now: float, originals: Sequence[Original] = ()
+    records: Sequence[Record],
+    summary: Summary | None,
+    now: float,
+    originals: Sequence[Original] = (),
+    coded: Sequence[Coded] = (),
 ) -> list[Segment]:
     """One segment for each page, in order. A summary is filed by the time at which it is stored."""
     pages, times = defaultdict[int, list[Record]](list), defaultdict[int, list[float]](list)
@@ -164,10 +190,9 @@ def cut(
         times[page_of(filed_at)].append(filed_at)
     if summary is not None:
         times[page_of(now)].append(now)
+    coded = _faithful(coded, records)
     contents = {
-        page: Contents(
-            tuple(pages[page]), summary if page == page_of(now) else None, _of_frames(originals, pages[page])
-        )
+        page: _contents(pages[page], summary if page == page_of(now) else None, originals, coded)
         for page in sorted(times)
     }
     return [Segment.of(it, times[page]) for page, it in contents.items()]
@@ -195,9 +220,23 @@ def redacted(records: Sequence[Record], judge: Callable[[str, float], Verdict | 
     return tuple(kept)
 
 
-def _of_frames(originals: Sequence[Original], records: Sequence[Record]) -> tuple[Original, ...]:
-    frames = {(it.stream, it.seq) for _, it in records if isinstance(it, Frame)}
-    return tuple(it for it in originals if (it.stream, it.seq) in frames)
+def of_frames(parts: Sequence[_OfAFrame], records: Sequence[Record]) -> tuple[_OfAFrame, ...]:
+    """Those whose frames are among the records."""
+    frames = {(it.stream, it.seq) for _, it in records if isinstance(it, Frame)} if parts else ()
+    return tuple(it for it in parts if (it.stream, it.seq) in frames)
+
+
+def _contents(
+    records: Sequence[Record], summary: Summary | None, originals: Sequence[Original], coded: Sequence[Coded]
+) -> Contents:
+    return Contents(tuple(records), summary, of_frames(originals, records), of_frames(coded, records))
+
+
+def _faithful(coded: Sequence[Coded], records: Sequence[Record]) -> list[Coded]:
+    """Coded bytes replace a frame's samples only if they give exactly those. An older release may have decoded it."""
+    audio = {(it.stream, it.seq): it.audio for _, it in records if isinstance(it, Frame)}
+    wanted = (it for it in coded if (it.audio or it.clear is not None) and (it.stream, it.seq) in audio)
+    return [it if pcm_of(it.audio) == audio[it.stream, it.seq] else it._replace(audio=b"") for it in wanted]
 
 
 def _settled(records: Sequence[Record]) -> tuple[Run, ...]:

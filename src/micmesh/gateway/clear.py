@@ -2,6 +2,7 @@
 
 Playout knows nothing of it. A client of the clear signal follows the same events as any other, and each frame's audio
 is exchanged as it leaves. So the labels and the order are the same, and a missing clear frame can delay nobody else.
+The heads make it while a client wants it, or a meeting is open. The archive keeps whatever they make.
 """
 
 import math
@@ -9,13 +10,12 @@ from collections import Counter, deque
 from collections.abc import Callable
 from contextlib import suppress
 
-from msgspec.structs import asdict, replace
-
 from micmesh import events
-from micmesh.dsp import codec
 from micmesh.dsp.codec.framing import frame_start_s
+from micmesh.dsp.codec.pcm import pcm_of
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.gateway.repair_budget import RepairBudget
+from micmesh.gateway.versions import ClearVersion
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import ClearFrame, ClearWanted, Topic
 from micmesh.protocol.messages.clear import CLEAR_ACTIVE
@@ -37,49 +37,57 @@ _BYTES_PER_KBIT = 125
 
 class ClearFrames:
     def __init__(self, link: Link, time: Timekeeper, plans: PlanFollower, budget: RepairBudget) -> None:
-        # One for each client, called when a clear frame has come. The heads are asked only while there are any.
-        self.watchers: list[Callable[[], None]] = []
+        self.watchers: list[Callable[[], None]] = []  # one for each client, called when a clear frame has come
+        self._is_in_a_meeting = False
         self._link = link
         self._time = time
         self._plans = plans
         self._budget = budget
-        self._audio: dict[tuple[int, int], bytes | None] = {}  # by stream and slot; None if the frame itself serves
+        self._versions: dict[tuple[int, int], ClearVersion] = {}  # by stream and slot
         self._metered = deque[ClearFrame]()
         self._asks_at_s = self._shed_until_s = -math.inf
 
     def receive(self, heard: Heard) -> None:
         if isinstance(frame := heard.message, ClearFrame) and self._is_credible(heard.sender, frame, heard.at_s):
             with suppress(ValueError):
-                self._audio[frame.stream, frame.slot] = frame.coded and events.to_audio(codec.decode(frame.coded))
+                pcm_of(frame.coded or b"")
+                version = self._versions.setdefault((frame.stream, frame.slot), ClearVersion())
+                version.has_come, version.coded = True, frame.coded
                 self._metered.append(frame)
             for watcher in self.watchers:
                 watcher()
 
-    def step(self, now_s: float) -> float:
+    @property
+    def _is_wanted(self) -> bool:
+        return self._is_in_a_meeting or bool(self.watchers)
+
+    def expect(self, stream: int, slot: int) -> ClearVersion | None:
+        """It is filled in when it comes, so the frame has it however long the archive is away."""
+        return self._versions.setdefault((stream, slot), ClearVersion()) if self._is_wanted else None
+
+    def step(self, now_s: float, *, is_in_a_meeting: bool = False) -> float:
         """For the gateway that leads. Returns when to call it again."""
-        if not (self.watchers or self._audio):
+        self._is_in_a_meeting = is_in_a_meeting
+        if not (self._is_wanted or self._versions):
             return math.inf
         if now_s >= self._asks_at_s:
             self._asks_at_s, slot = now_s + _ASK_EVERY_S, self._slot_at(now_s)
-            self._audio = {key: audio for key, audio in self._audio.items() if abs(slot - key[1]) < _KEPT_SLOTS}
+            self._versions = {key: it for key, it in self._versions.items() if abs(slot - key[1]) < _KEPT_SLOTS}
             self._metered = deque(frame for frame in self._metered if abs(slot - frame.slot) < _METERED_SLOTS)
-            if self.watchers:
+            if self._is_wanted:
                 self._link.send(Topic.CLEAR_WANTED, self._wish(now_s))
         return self._asks_at_s
 
     def due_at_s(self, frame: events.Frame) -> float:
         """Until when a client should wait for the clear version of a published frame."""
         is_owed = bool(frame.audio) or frame.active >= CLEAR_ACTIVE
-        is_awaited = is_owed and frame.captured_at > self._shed_until_s and self._key(frame) not in self._audio
+        is_awaited = is_owed and frame.captured_at > self._shed_until_s and not self._version(frame).has_come
         return frame.captured_at + CLEAR_DUE_S if is_awaited else -math.inf
 
     def version_of(self, frame: events.Frame) -> events.Clear:
         """The frame's own audio stands in for a clear one that has not come, or was not worth sending."""
-        if (audio := self._audio.get(self._key(frame))) is None:
-            return events.Clear(**asdict(frame), stand_in=True)
-        labels = frame.stream, frame.seq, frame.epoch, frame.nodes, frame.reference, frame.degraded
-        digest = events.digest(*labels, audio or bytes(2 * frame.samples))
-        return events.Clear(**asdict(replace(frame, audio=audio, digest=digest)))
+        coded = self._version(frame).coded
+        return events.Clear.of(frame, coded and pcm_of(coded))
 
     def _wish(self, now_s: float) -> ClearWanted:
         """Shares what air is spare among as many talkers as have lately spoken at once."""
@@ -99,10 +107,10 @@ class ClearFrames:
         """Whether it was asked for, is of the present, and comes from the stream's head."""
         plan = self._plans.at(frame.slot)
         is_head = plan is not None and any((g.stream, g.head) == (frame.stream, sender) for g in plan.published)
-        return bool(self.watchers) and is_head and abs(self._slot_at(at_s) - frame.slot) < _METERED_SLOTS
+        return self._is_wanted and is_head and abs(self._slot_at(at_s) - frame.slot) < _METERED_SLOTS
 
-    def _key(self, frame: events.Frame) -> tuple[int, int]:
-        return events.plan_id_of(frame.stream), self._slot_at(frame.captured_at)
+    def _version(self, frame: events.Frame) -> ClearVersion:
+        return self._versions.get((events.plan_id_of(frame.stream), self._slot_at(frame.captured_at))) or ClearVersion()
 
     def _slot_at(self, unix_s: float) -> int:
         """Of the frame that starts nearest to that time."""

@@ -37,11 +37,16 @@ def pair(earlier: bytes, later: bytes) -> bytes:
     return _PAIR.pack(_PAIR_MARK, len(earlier)) + earlier + later
 
 
+def unpair(coded: bytes) -> tuple[bytes, bytes] | None:
+    """None for a frame that was coded whole."""
+    if len(coded) < _PAIR.size or coded[0] != _PAIR_MARK:
+        return None
+    cut = _PAIR.size + _PAIR.unpack_from(coded)[1]
+    return coded[_PAIR.size : cut], coded[cut:]
+
+
 def decode_frame(coded: bytes, dtype: DTypeLike = np.float32) -> Samples:
     """A frame that was coded whole, or as a `pair`, worked out in `dtype`. Raises ValueError if it is neither."""
-    if len(coded) < _PAIR.size or coded[0] != _PAIR_MARK:
-        frame = codec.decode(coded, dtype)
-    else:
-        cut = _PAIR.size + _PAIR.unpack_from(coded)[1]
-        frame = passthrough_frame(codec.decode(coded[_PAIR.size : cut], dtype), codec.decode(coded[cut:], dtype))
+    blocks = unpair(coded)
+    frame = passthrough_frame(*(codec.decode(it, dtype) for it in blocks)) if blocks else codec.decode(coded, dtype)
     return frame.astype(np.float32, copy=False)

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 from random import Random
 from unittest.mock import patch
 
@@ -12,14 +12,17 @@ import numpy as np
 
 from micmesh.dsp import codec
 from micmesh.dsp.codec import framing
+from micmesh.dsp.codec.pcm import pcm_of
 from micmesh.dsp.identity.segments import Segment
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S, Floats, Samples
 from micmesh.dsp.speaker.embedding import DIMENSIONS
 from micmesh.dsp.tracking.places import Place, TrackNews
+from micmesh.events import to_audio
+from micmesh.gateway import versions
 from micmesh.lab.emulation.clocks import Clock
 from micmesh.node import node
 from micmesh.node.coordinator import coordinator
-from micmesh.node.sender import sketcher
+from micmesh.node.sender import capture_buffer, sketcher
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Frame, FrameRequest, Ready, Topic, VoiceReport, inbox_topic
 from micmesh.protocol.plan import Group
@@ -205,11 +208,19 @@ def _constant(head: int) -> bytes:
     return codec.encode(np.array(0.01 * head + _HISS[:BLOCK], np.float32), 3e-4)
 
 
+def _pcm_with_rumble(coded: bytes) -> bytes:
+    """The stub sound is all rumble, which a fallback's high-pass filter would take out."""
+    if blocks := framing.unpair(coded):
+        return to_audio(framing.join_halves(*(codec.decode(it, np.float64) for it in blocks)).astype(np.float32))
+    return pcm_of(coded)
+
+
 @contextmanager
 def stubbed_sound(cast: Sequence[ScriptedTalker], true_s: Callable[[], float]) -> Iterator[None]:
     with (
         patch.object(coordinator, "PlaceFinder", partial(_ScriptedFinder, cast, true_s)),
-        patch.object(framing, "highpass", lambda before, block, after: block),  # the stub sound is all rumble
+        patch.object(capture_buffer, "passthrough_frame", framing.join_halves),
+        patch.object(versions, "pcm_of", lru_cache(256)(_pcm_with_rumble)),
         patch.object(node, "Head", _ScriptedHead),
         patch.object(sketcher, "sketch", lambda blocks: [b""] * len(blocks)),
     ):
