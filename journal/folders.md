@@ -16,6 +16,7 @@ All twelve folders now have every turn, at 20 to 32 dB. The library takes the sa
 | Where does a take lie? | Loudness alone, in steps of 3 s (in the commit that added `timeline.py`) | 4 of 29 test folders were wrong. Unrelated speech was laid over the meeting, and a pause of 1 s was missed. |
 | | **Loudness proposes, and GCC-PHAT confirms each 2 s** | 1 of 29, where two meetings shared a synthetic phrase. Chance gave a peak of 4.6 times the mean power, and at most 15.7 in 9,000 trials. True pairs had medians of 42 to 80. |
 | | **And more must match, the longer the overlap** | 0 of 29. |
+| | **Coherence over gaps of 0.26 to 0.83 s confirms each step, and GCC-PHAT only follows the lag** | Of 160 meetings whose four devices all split their files, 17 were put wrongly before, and 1 is now ([R202](bugs/R202-consecutive-files-were-laid-over-each-other.md)). |
 | Where does a device that comes back lie, to the sample? | Each pair's earlier paths by themselves | 50 and 117 samples out in a test, since another talker also makes a peak. |
 | | **The sum over all its pairs** | Within 1 sample there. It is still up to 6 ms out in a dry room whose talker changed across the pause. |
 | Which track is the mix? | The first independent channels are kept, as before | It kept the mix, and dropped two microphones. |

@@ -2,8 +2,8 @@
 
 The longest take starts the timeline, and each of the others is matched against all that is on it so far. As in the
 alignment of gene sequences, a seed is looked for everywhere, by its loudness, and then extended each way for as long
-as the waves match, by GCC-PHAT (Knapp and Carter 1976). Between two such runs time is missing, and it is missing from
-whichever side has less of it: no recorder makes time up.
+as the waves are coherent. GCC-PHAT (Knapp and Carter 1976) follows their lag. Between two such runs time is missing,
+and it is missing from whichever side has less of it: no recorder makes time up.
 """
 
 from collections.abc import Iterator, Sequence
@@ -14,7 +14,8 @@ from typing import NamedTuple
 import numpy as np
 from scipy import fft, signal
 
-from micmesh.dsp.primitives.units import RATE_HZ, Floats, Spectra
+from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples
+from micmesh.offline.coherence import coherence_score
 from micmesh.offline.recording import phases
 from micmesh.offline.takes import BANDS, HOP, Piece, Take
 from micmesh.offline.tape import padded
@@ -35,6 +36,7 @@ _GLIMPSE, _BINS = 2**14, slice(160, 3000)  # samples: a second, and some zeros. 
 _TAPER = signal.windows.tukey(RATE_HZ, 0.2).astype(np.float32)
 _LAGS = np.arange(-240, 241)  # 60 ms either way
 _CLEAR = 12  # times the mean power; chance gives about 5
+_COHERENT = 6  # standard deviations of chance
 _LEAST_UNPLACED = 2 * _SECOND
 
 
@@ -173,15 +175,13 @@ class _Timeline:
         return steps[1:]
 
     def _step(self, take: Take, frame: int, offset: int) -> _Step | None:
-        """If some piece has the same waves as the take near that offset. Loudness alone can match by chance."""
-        time, own = (frame + offset) * HOP, _phases(take, frame * HOP)
+        """If some piece heard the same sound as the take near that offset. Loudness alone can match by chance."""
+        time, own = (frame + offset) * HOP, _sound(take, frame * HOP)
         there = (piece for piece in self.pieces if piece.begins < time + RATE_HZ < piece.ends)
         for piece in islice(there, _MOST_ASKED):
-            cross = np.zeros((len(own), _GLIMPSE // 4), np.complex64)
-            cross[:, _BINS] = _phases(piece.take, round(piece.position(time))) * own.conj()
-            power = (np.abs(fft.ifft(cross)) ** 2).sum(axis=0)  # at every fourth lag
-            if power[_LAGS].max() > _CLEAR * power[_LAGS].mean():
-                return _Step(frame, offset + round(4 * int(_LAGS[power[_LAGS].argmax()]) / HOP))
+            theirs = _sound(piece.take, round(piece.position(time)))
+            if coherence_score(own, theirs) > _COHERENT and (lag := _lag(own, theirs)) is not None:
+                return _Step(frame, offset + round(lag / HOP))
         return None
 
     def _edges(self, take: Take, last: _Step, following: _Step) -> tuple[int, int]:
@@ -203,11 +203,23 @@ class _Timeline:
         self.pieces = [*(part for piece in self.pieces for part in _parted(piece, time, samples))]
 
 
-def _phases(take: Take, position: int) -> Spectra:
-    """(glimpse, bin), of a step from there."""
+def _sound(take: Take, position: int) -> Samples:
+    """A step of it, from there."""
     track = take.tracks[max(take.typicality, key=take.typicality.__getitem__)]
-    glimpses = padded(track.samples, position, position + _STEP * HOP).reshape(-1, RATE_HZ)
-    return phases(np.asarray(fft.rfft(glimpses * _TAPER * np.float32(track.gain), _GLIMPSE)[:, _BINS], np.complex64))
+    return padded(track.samples, position, position + _STEP * HOP) * np.float32(track.gain)
+
+
+def _lag(own: Samples, theirs: Samples) -> int | None:
+    """In samples: 0 if no lag stands out, and None if the likeliest is too long, as that of an echo may be."""
+    glimpses = np.reshape([own, theirs], (2, -1, RATE_HZ)) * _TAPER
+    spectra = phases(np.asarray(fft.rfft(glimpses, _GLIMPSE)[..., _BINS], np.complex64))
+    cross = np.zeros((spectra.shape[1], _GLIMPSE // 4), np.complex64)
+    cross[:, _BINS] = spectra[1] * spectra[0].conj()
+    power = (np.abs(fft.ifft(cross)) ** 2).sum(axis=0)  # at every fourth lag
+    near = power[_LAGS]
+    if near.max() > _CLEAR * near.mean():
+        return 4 * int(_LAGS[near.argmax()])
+    return 0 if near.max() == power.max() else None
 
 
 def _parted(piece: Piece, time: float, samples: int) -> Iterator[Piece]:
