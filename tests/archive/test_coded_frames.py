@@ -86,6 +86,7 @@ def test_an_erasure_takes_the_coded_and_the_clear_sound_off_the_servers(room):
     room.run(3)
     left = {(it.stream, it.seq) for segment in segments_of(room) for it in segment.contents().coded}
     assert len(erased) > 40 and len(left) > 40 and left.isdisjoint(erased)
+    assert all(it.is_intact() for it in room.archived() if isinstance(it, Frame))
 
 
 @pytest.mark.parametrize("clear", [False, True])

@@ -149,18 +149,19 @@ class Segment:
     def contents(self) -> Contents:
         """A stolen gateway can store anything with a right checksum. What is malformed has nothing for a reader."""
         try:
-            return self._decoded()
+            return self._unpacked().with_audio(pcm_of)
         except (zlib.error, *MALFORMED):
             return Contents(())
 
-    def _decoded(self) -> Contents:
-        return _decode(zlib.decompress(self.body[_CRC_BYTES:])).with_audio(pcm_of)
+    def _unpacked(self) -> Contents:
+        """Coded frames are still without their samples."""
+        return _decode(zlib.decompress(self.body[_CRC_BYTES:]))
 
     def erased(self, verdicts: Verdicts) -> "Segment":
         """Without the frames that are gone."""
         if not self.label.may_have_gone_frames(verdicts):
             return self
-        contents = self._decoded()  # or an erasure would pass over what it cannot read
+        contents = self._unpacked()  # or an erasure would pass over what it cannot read
         records = redacted(contents.records, lambda *frame: it if (it := verdicts.of(*frame)) and it.is_gone else None)
         if records == contents.records:
             return self
