@@ -1,6 +1,6 @@
 # O340: A meeting that one wrong clock closed was served past its retention
 
-State: open
+State: fixed
 
 Found by: [the seeded stories of whole meetings](../life.md)
 
@@ -8,8 +8,10 @@ Found by: [the seeded stories of whole meetings](../life.md)
 
 **Cause.** Only the closing proxy's date says when a meeting is overdue. Version 0.3.1 also noted the date of the archive's servers.
 
-**Fix.** None has been tried. One is left to try: raise the doubt by the earlier of that date and the close's floors on the room's clock.
+**Fix.** Three clocks date a close: the proxy's, the servers' and the room's. It is dated no later than both of the last two, so the meeting is withheld in time.
+And the room's clock alone, by the close's floor, raises the doubt. To withhold by that floor too was tried first: a gateway that was a year behind then withheld a meeting of today.
 
-**Test.** The expected failure is `tests/life/test_found.py::test_a_meeting_that_one_wrong_clock_closed_is_in_doubt_when_it_has_expired_in_an_outage`.
+**Test.** `tests/life/test_found.py::test_a_meeting_that_one_wrong_clock_closed_is_in_doubt_when_it_has_expired_in_an_outage`.
 
-**Cost.** None so far.
+**Cost.** If whoever closed it did not know the servers' date, one clock stands against one. The meeting is then in doubt, with an alarm, but is served.
+A room's clock that was behind by more than the retention raises a false alarm.

@@ -114,14 +114,20 @@ async def test_an_erased_voice_is_not_served_from_the_side_of_a_split_whose_cloc
     assert len({stream for stream, _ in both}) == 2 and both.isdisjoint(await it.venue.read_archive())
 
 
+@pytest.mark.parametrize("knows_the_servers_date", [True, False])
 @scripted
-async def test_a_meeting_that_one_wrong_clock_closed_is_in_doubt_when_it_has_expired_in_an_outage(it: Script) -> None:
+async def test_a_meeting_that_one_wrong_clock_closed_is_in_doubt_when_it_has_expired_in_an_outage(
+    it: Script, knows_the_servers_date: bool
+) -> None:
     it.faults.misdate("proxy", YEAR_S)
+    if not knows_the_servers_date:
+        it.cut(ARCHIVE)
+        await it.restart()
     meeting, said = await it.hold(days=1)
     await it.faults.heal_all()
     assert await it.is_served(said)
     await it.cut_the_power(2 * DAY_S)
-    assert meeting in it.troubles
+    assert meeting in it.troubles and await it.is_withheld(said) == knows_the_servers_date
 
 
 @scripted

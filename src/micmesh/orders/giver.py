@@ -57,6 +57,7 @@ class Giver:
         self._contest = "", 0.0  # the id of the last order that was contested, and since when
         self.in_effect = ROOM  # the latest meeting, when it was last in step with a gateway
         self._ageing: dict[str, None] = {}  # in turn: the meetings that time alone can change
+        self.servers_ahead_s: float | None = None  # the archive's date, of the steady clock
 
     def open(
         self, retention_s: float | None, for_s: float | None, label: str = "", date: float | None = None
@@ -290,7 +291,14 @@ class Giver:
 
     def _head(self, id: str, date: float | None = None) -> tuple[str, str, int, tuple[tuple[str, int], ...], float]:
         self._count += 1
-        return id, self._name, self._count, self._ledger.meeting(id).seen, float(max(date or self._date(), 0))
+        date = min(date, self._latest_date(id)) if date else self._date()
+        return id, self._name, self._count, self._ledger.meeting(id).seen, float(max(date, 0))
+
+    def _latest_date(self, id: str) -> float:
+        """A close is dated no later, so that one clock that is ahead cannot put off the meeting's expiry."""
+        ledger = self._ledger
+        room = max((it.at + ledger.age_s(it) for it in ledger.meeting(id).all(Clock)), default=math.inf)
+        return math.inf if self.servers_ahead_s is None else max(room, ledger.steady_s() + self.servers_ahead_s)
 
     def _give(self, order: T, age_s: float = 0.0) -> T:
         """A gateway that misses an opening goes on in the last meeting's take, so that has a floor too."""
