@@ -1,7 +1,12 @@
-"""Gives orders, and places them. A giver lasts as long as its process, so it alone knows its orders' exact ages."""
+"""Gives orders, and places them. A giver lasts as long as its process, so it alone knows its orders' exact ages.
+
+A proxy may be behind when a person gives it an order. One rule settles what then crosses: the order overrules all that
+surely came before it. If anything else turns up, it switches nothing on, and the room goes on as it was.
+"""
 
 import math
 import secrets
+from collections import deque
 from collections.abc import Callable, Iterable
 from functools import partial
 from typing import TypeVar
@@ -18,7 +23,6 @@ from micmesh.orders.facts import (
     Forget,
     Listen,
     Order,
-    Placement,
     Stop,
     Why,
     Within,
@@ -29,6 +33,7 @@ from micmesh.orders.meeting import Meeting
 from micmesh.orders.verdict import Verdicts
 
 T = TypeVar("T", bound=Order)
+W = TypeVar("W", Listen, Stop)
 
 _WORTH_S = 0.02  # by which a floor must rise to be written again
 _IN_A_TURN = 32  # meetings
@@ -49,11 +54,12 @@ class Giver:
         """`name` is new for each start."""
         self._ledger, self._name, self._date, self._sealed = ledger, name, date, sealed
         self._count = self._placed_at_version = self._aged_at_version = self._reconciled_at_version = 0
+        self._started_at_version = ledger.version
         self._unreconciled: set[str] = set()  # meetings
         self._given: dict[str, list[Order]] = {}  # by each document whose clocks may need their floors
-        self._wishes: dict[Listen | Stop, set[str]] = {}  # a person's last orders, each with the ids then known
-        self._to_listen: tuple[Listen, set[str]] | None = None  # the very last, if it is such
-        self._repeated: Listen | None = None  # that, as it was last given again
+        self._wishes = deque[Listen | Stop](maxlen=_WISHES + 1)  # a person's last orders
+        self._to_listen: Listen | None = None  # the very last, while it may have to be given again
+        self._overruled: set[tuple[Listen | Stop, Listen]] = set()  # each wish, with what it has stopped
         self._contest = "", 0.0  # the id of the last order that was contested, and since when
         self.in_effect = ROOM  # the latest meeting, when it was last in step with a gateway
         self._ageing: dict[str, None] = {}  # in turn: the meetings that time alone can change
@@ -62,20 +68,14 @@ class Giver:
     def open(
         self, retention_s: float | None, for_s: float | None, label: str = "", date: float | None = None
     ) -> Listen:
-        return self._listen(secrets.token_hex(4), retention_s, for_s, label, date)
+        return self._wish(self._listen(secrets.token_hex(4), retention_s, for_s, label, date))
 
     def unmute(self, meeting: Meeting) -> Listen:
-        last = meeting.listens[-1]
-        left_s = None if last.for_s is None else max(last.for_s - self._ledger.age_s(last), 0.0)
-        return self._listen(meeting.id, last.retention_s, left_s)
+        return self._wish(self._listen_again(meeting))
 
     def stop(self, meeting: Meeting, *, closes: bool, date: float | None = None) -> Stop:
         """For a person."""
-        for other in map(self._ledger.meeting, self._last_meetings(_REVIEWED) if self._ledger.is_contested else ()):
-            if other.id != meeting.id and other.state != "closed":
-                self.presume(other, closes=False)
-        self._wish(stop := self._give(Stop(*self._head(meeting.id, date), closes)), self._known())
-        return stop
+        return self._wish(self._give(Stop(*self._head(meeting.id, date), closes)))
 
     def stop_whatever_listens(self) -> None:
         """For a person, while no meeting is known to be open and no gateway can say that none is."""
@@ -104,13 +104,11 @@ class Giver:
     def recall(self) -> None:
         """After a restart: takes up a person's last stops, if no gateway had them. Call it before any exchange."""
         for meeting in map(self._ledger.meeting, list(self._ledger.changed)[-4 * _WISHES :]):
-            for stop in () if meeting.listens else meeting.all(Stop):
-                self._wish(stop, self._known())
+            self._wishes += () if meeting.listens else meeting.all(Stop)
         for listen in self._ledger.ranked[-_WISHES:]:
             meeting = self._ledger.meeting(listen.meeting)
-            if not any(it.listen == listen.label and it.stop < LAST for it in meeting.all(Placement)):
-                for stop in (it for it in meeting.enders(listen) if not (it.is_presumed or it.by_hours)):
-                    self._wish(stop, self._known())
+            if all(it.stop == LAST for it in meeting.placements(listen)):
+                self._wishes += (it for it in meeting.enders(listen) if not (it.is_presumed or it.by_hours))
 
     def has_given(self, order: Order) -> bool:
         return order.giver == self._name
@@ -144,11 +142,11 @@ class Giver:
     def reconcile(self, *, with_a_gateway: bool = True) -> None:
         """Call it when the ledger is in step with another holder's, which may have had orders that this one lacked."""
         ledger = self._ledger
-        for wish, known in [*self._wishes.items()]:
-            self._stop_the_others(wish, self._missed_by(wish, known)[1])
+        for wish in self._wishes:
+            self._stop_the_others(wish)
         if self._to_listen:
-            self._review(*self._to_listen)
-        if not self._settle_a_contest():
+            self._insist_or_yield(self._to_listen)
+        if not self._wait_out_a_contest():
             return
         if with_a_gateway and ledger.latest and not ledger.is_contested:
             self.in_effect = ledger.latest.meeting
@@ -160,36 +158,6 @@ class Giver:
                 self.presume(meeting, closes=True)
             if meeting.state == "closed":
                 self._unreconciled.discard(meeting.id)
-
-    def _settle_a_contest(self) -> bool:
-        """Returns whether there is none, or every proxy has had its time to settle it.
-
-        The latest order stands if its giver can show that it is the younger. Otherwise the room goes on as it was.
-        """
-        ledger, latest = self._ledger, self._ledger.latest
-        if latest is None or not ledger.is_contested:
-            return True
-        if self._contest[0] != latest.id:
-            self._contest = latest.id, ledger.steady_s()
-        own, waited_s = ledger.meeting(latest.meeting), ledger.steady_s() - self._contest[1]
-        rival = ledger.meeting(next(it.meeting for it in reversed(ledger.ranked) if it.meeting != own.id))
-        is_younger = all(ledger.has_passed(ledger.age_s(latest) * (1 + DRIFT), it) for it in rival.orders)
-        if self.has_given(latest) and is_younger:
-            self._go_on(own)
-        elif waited_s > _CONTEST_S:
-            if own.state == "open" and own.id != self.in_effect:
-                self.presume(own, closes=False)
-            self._go_on(ledger.meeting(self.in_effect))
-        return not ledger.is_contested or waited_s > 3 * _CONTEST_S
-
-    def _go_on(self, meeting: Meeting, *, stays_muted: bool = True) -> None:
-        """Makes it the room's latest, unless it is closed."""
-        if meeting.state != "closed":
-            wishes, asked = self._wishes, self._to_listen
-            self._repeated, self._wishes = self.unmute(meeting), wishes  # no person gave it, so it is no later wish
-            self._to_listen = (asked[0], self._known()) if asked and asked[0].meeting == meeting.id else None
-        if meeting.state == "muted" and stays_muted:
-            self.presume(self._ledger.meeting(meeting.id), closes=False)
 
     def _due(self, meeting: Meeting) -> list[Stop | Delete]:
         age_s = self._ledger.age_s
@@ -207,84 +175,99 @@ class Giver:
             return [self.delete(meeting, "expired")]
         return []
 
-    def _wish(self, order: Listen | Stop, known: set[str]) -> None:
-        self._wishes = dict([*[*self._wishes.items()][-_WISHES:], (order, known)])
-        self._to_listen, self._repeated = (order, known) if isinstance(order, Listen) else None, None
+    def _wish(self, order: W) -> W:
+        self._wishes.append(order)
+        self._to_listen = order if isinstance(order, Listen) else None
+        self._stop_the_others(order)
+        return order
 
-    def _missed_by(self, wish: Listen | Stop, known: set[str]) -> tuple[set[Listen | Stop], set[Listen | Stop]]:
-        """An order may be given from an old folder. Returns what it did not know of, and the surely older of those."""
+    def _overrules(self, wish: Listen | Stop, other: Listen | Stop) -> bool:
+        """Whether the other surely came first. What was known before a restart has been dealt with."""
+        ledger, is_own = self._ledger, self.has_given(wish)
+        if ledger.learnt[other] <= max(ledger.learnt[wish], self._started_at_version):
+            return is_own
+        return ledger.has_passed(ledger.age_s(wish) * (1 + DRIFT), other)
+
+    def _stop_the_others(self, wish: Listen | Stop) -> None:
+        """Each other meeting that may have been listening then is stopped, and withheld from the same moment."""
         ledger = self._ledger
-        orders = {it for id in (wish.meeting, *self._last_meetings(_REVIEWED)) for it in ledger.meeting(id).orders}
-        unknown = (it for it in orders if not (self.has_given(it) or it.id in known))
-        missed = {
-            it for it in unknown if isinstance(it, Stop) or (isinstance(it, Listen) and it.meeting != wish.meeting)
-        }
-        return missed, {it for it in missed if ledger.has_passed(ledger.age_s(wish) * (1 + DRIFT), it)}
-
-    def _review(self, wish: Listen, known: set[str]) -> None:
-        """It is given again if all that it missed is surely older. One that may have been overtaken stops."""
-        ledger, own = self._ledger, self._ledger.meeting(wish.meeting)
-        (missed, older), wish = self._missed_by(wish, known), self._repeated or wish
-        later = {it for it in missed - older if not (isinstance(it, Stop) and it.is_presumed and it.meeting != own.id)}
-        is_obeyed = any((it.listen, it.stop) == (wish.label, LAST) for it in own.all(Placement))
-        if own.state == "closed":
-            self._to_listen = None
-        elif older and not later and ledger.live != wish and not (ledger.is_contested and ledger.latest == wish):
-            self._go_on(own, stays_muted=False)
-        elif later and ledger.live == wish and not is_obeyed:
-            self.presume(own, closes=False)
-        self._follow_the_clocks_of(wish, older)
-
-    def _stop_the_others(self, wish: Listen | Stop, older: set[Listen | Stop]) -> None:
-        """If the room was then listening for another meeting, that is withheld from the same moment."""
-        ledger = self._ledger
-        last = next((it for it in reversed(ledger.ranked) if it in older or it == wish), None)
-        if last and last.meeting != wish.meeting and self._may_have_listened(last, wish, older):
-            id, name, number, _, date = self._head(last.meeting, wish.date)
-            seen = Meeting(id, [last]).seen
-            stop = Stop(id, name, number, seen, date, closes=False, is_presumed=True)
+        for meeting in (ledger.meeting(it) for it in self._last_meetings() if it != wish.meeting):
+            listen = next((it for it in reversed(meeting.listens) if self._overrules(wish, it)), None)
+            if listen is None or (wish, listen) in self._overruled or self._had_ended(listen, wish):
+                continue
+            self._overruled.add((wish, listen))
+            id, name, number, _, date = self._head(meeting.id, wish.date)
+            stop = Stop(id, name, number, Meeting(id, [listen]).seen, date, closes=False, is_presumed=True)
             if self.has_given(wish):
                 self._give(stop, ledger.age_s(wish))
             else:  # its age has lost the time of a restart, so no floor can be worked out any more
                 floors = ledger.meeting(wish.meeting).floors(wish).items()
                 ledger.add(stop, *(Floor(id, stop.id, *it) for it in floors), age_s=ledger.age_s(wish))
-            del self._wishes[wish]
 
-    def _may_have_listened(self, listen: Listen, wish: Listen | Stop, older: set[Listen | Stop]) -> bool:
+    def _had_ended(self, listen: Listen, wish: Listen | Stop) -> bool:
         """Ages lose the time for which everybody was off. So dates may speak for a span that was duly ended."""
         meeting = self._ledger.meeting(listen.meeting)
+        if any(it.has_seen(listen) and self._overrules(wish, it) for it in reversed(meeting.all(Stop))):
+            return True
         ended_at = min((it.date for it in meeting.enders(listen) if not it.is_presumed), default=math.inf)
-        is_placed = any(it.listen == listen.label and it.stop < LAST for it in meeting.all(Placement))
         is_apart = ended_at < math.inf and not listen.date - _APART_S < wish.date < ended_at + _APART_S
         is_exact = isinstance(wish, Stop) and self.has_given(wish)
-        return older.isdisjoint(meeting.enders(listen)) and (is_exact or not (is_placed and is_apart))
+        return is_apart and not is_exact and any(it.stop < LAST for it in meeting.placements(listen))
 
-    def _follow_the_clocks_of(self, wish: Listen, older: set[Listen | Stop]) -> None:
-        for id in {it.meeting for it in older}:
-            if wish not in self._given.setdefault(id, []):
-                self._given[id].append(wish)
-                self._place(wish, self._ledger.meeting(id).all(Clock))
+    def _insist_or_yield(self, wish: Listen) -> None:
+        """It is given again if it overrules all that it missed. If not, it stops, unless the room already obeys it."""
+        ledger, own = self._ledger, self._ledger.meeting(wish.meeting)
+        live = ledger.live if ledger.live and ledger.live.meeting == own.id else None
+        reviewed, is_overtaken = {own.id, *self._last_meetings()}, False
+        for missed in (it for it in ledger.learnt_since(ledger.learnt[wish]) if it.meeting in reviewed):
+            if self._overrules(wish, missed):
+                self._follow_the_clocks(wish, missed.meeting)
+            else:
+                is_overtaken |= not self.has_given(missed) and _is_against(own, missed)
+        if own.state == "closed":
+            self._to_listen = None
+        elif not (live or is_overtaken):
+            self._listen_again(own)
+        elif live and is_overtaken and self.has_given(live) and all(it.stop < LAST for it in own.placements(live)):
+            self.presume(own, closes=False)
+
+    def _wait_out_a_contest(self) -> bool:
+        """Returns whether there is none, or every proxy has had its time. If none insists, the room goes on."""
+        ledger, latest = self._ledger, self._ledger.latest
+        if latest is None or not ledger.is_contested:
+            return True
+        if self._contest[0] != latest.id:
+            self._contest = latest.id, ledger.steady_s()
+        if (waited_s := ledger.steady_s() - self._contest[1]) > _CONTEST_S:
+            lapsed, going_on = ledger.meeting(latest.meeting), ledger.meeting(self.in_effect)
+            if lapsed.state == "open" and lapsed.id != going_on.id:
+                self.presume(lapsed, closes=False)
+            if going_on.state != "closed":
+                self._to_listen = None
+                self._listen_again(going_on)  # so that it has the highest rank
+            if going_on.state == "muted":
+                self.presume(going_on, closes=False)
+        return not ledger.is_contested or waited_s > 3 * _CONTEST_S
+
+    def _listen_again(self, meeting: Meeting) -> Listen:
+        last = meeting.listens[-1]
+        left_s = None if last.for_s is None else max(last.for_s - self._ledger.age_s(last), 0.0)
+        return self._listen(meeting.id, last.retention_s, left_s)
 
     def _listen(
         self, id: str, retention_s: float | None, for_s: float | None, label: str = "", date: float | None = None
     ) -> Listen:
         rank = self._ledger.latest.rank + 1 if self._ledger.latest else 1
-        known = self._known()
         times_s = _as_float(retention_s), _as_float(for_s)
         listen = Listen(
             *self._head(id, date), label or new_label(), rank, *times_s, b"", self._ledger.rivals_below(rank, id)
         )
-        listen = self._give(self._sealed(listen))
-        self._wish(listen, known | self._known())
-        return listen
+        return self._give(self._sealed(listen))
 
-    def _known(self) -> set[str]:
-        return {it.id for id in self._last_meetings(_REVIEWED) for it in self._ledger.meeting(id).orders}
-
-    def _last_meetings(self, count: int) -> list[str]:
+    def _last_meetings(self) -> list[str]:
         found = dict[str, None]()
         for listen in reversed(self._ledger.ranked):
-            if len(found) == count and listen.meeting not in found:
+            if len(found) == _REVIEWED and listen.meeting not in found:
                 break
             found[listen.meeting] = None
         return list(found)
@@ -306,9 +289,13 @@ class Giver:
         before = [it.meeting for it in ledger.ranked[-1:] if isinstance(order, Listen)]
         ledger.add(order, age_s=age_s)
         for id in {order.meeting, *before}:
-            self._given.setdefault(id, []).append(order)
-            self._place(order, ledger.meeting(id).all(Clock))
+            self._follow_the_clocks(order, id)
         return order
+
+    def _follow_the_clocks(self, order: Order, document: str) -> None:
+        if order not in self._given.setdefault(document, []):
+            self._given[document].append(order)
+            self._place(order, self._ledger.meeting(document).all(Clock))
 
     def _place(self, order: Order, clocks: Iterable[Clock]) -> None:
         """A clock that counts back across a power cut dates that sound as its predecessor did."""
@@ -320,6 +307,13 @@ class Giver:
                 at = min(at, max((it for term, it in floors.items() if term < clock.term), default=at))
             if at > floors.get(clock.term, -math.inf) + _WORTH_S:
                 ledger.add(Floor(order.meeting, order.id, clock.term, bounded(at)))
+
+
+def _is_against(meeting: Meeting, order: Listen | Stop) -> bool:
+    """Whether it asks that the room not listen for that meeting. A person's stop is for the whole room."""
+    if isinstance(order, Listen):
+        return order.meeting != meeting.id
+    return order.meeting == meeting.id or not order.is_presumed
 
 
 def new_label() -> str:

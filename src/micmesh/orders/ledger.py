@@ -29,6 +29,7 @@ from micmesh.orders.facts import (
     Order,
     Placement,
     Seconds,
+    Stop,
     Voice,
     as_it_travels,
 )
@@ -36,6 +37,7 @@ from micmesh.orders.meeting import NAME, Meeting
 from micmesh.orders.takes import label_of, term_of_take
 
 F = TypeVar("F", bound=OfATake)
+T = TypeVar("T")
 
 DRIFT = 100e-6  # of one steady clock against another, at most
 _FREE_RANKS = 2**20
@@ -61,6 +63,7 @@ class Ledger:
         self.changed: dict[str, int] = {}  # by document, in the order of the versions that last changed them
         self.unsaved: set[str] = set()  # documents whose facts have changed, or whose ages have leapt
         self.listens: dict[str, Listen] = {}  # by label
+        self.learnt: dict[Listen | Stop, int] = {}  # in order, each with the version that brought it
         self._accepts = accepts
         self._facts: dict[str, dict[Hashable, Fact]] = {}  # by document and slot
         self._born_s: dict[str, float] = {}  # by id, on the steady clock
@@ -79,12 +82,10 @@ class Ledger:
 
     def changed_since(self, version: int) -> list[str]:
         """The documents, the last to change first."""
-        found = []
-        for id in reversed(self.changed):
-            if self.changed[id] <= version:
-                break
-            found.append(id)
-        return found
+        return _since(version, self.changed)
+
+    def learnt_since(self, version: int) -> list[Listen | Stop]:
+        return _since(version, self.learnt)
 
     @property
     def ranked(self) -> list[Listen]:
@@ -208,6 +209,8 @@ class Ledger:
     def _index(self, fact: Fact, now_s: float) -> None:
         if fact.is_timed:
             self._born_s[fact.id] = now_s
+        if isinstance(fact, Listen | Stop):
+            self.learnt[fact] = self.version + 1
         if isinstance(fact, Listen):
             self.listens[fact.label] = max(
                 fact, self.listens.get(fact.label, fact), key=lambda it: (it.rank > 0, it.id)
@@ -223,6 +226,10 @@ class Ledger:
         family = self.family(term)
         bounds = (side * at + _IN_STEP_S * (it != term) for it, at in by_term.items() if self.family(it) == family)
         return side * min(bounds, default=math.inf)
+
+
+def _since(version: int, versions: dict[T, int]) -> list[T]:
+    return [*takewhile(lambda it: versions[it] > version, reversed(versions))]
 
 
 def _rank(listen: Listen) -> tuple[int, str]:

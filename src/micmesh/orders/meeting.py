@@ -7,7 +7,20 @@ from collections.abc import Iterable, Sequence
 from functools import cached_property
 from typing import Literal, TypeVar, cast
 
-from micmesh.orders.facts import Ceiling, Delete, Fact, Floor, Forget, Listen, Note, Order, Release, Stop, Suspect
+from micmesh.orders.facts import (
+    Ceiling,
+    Delete,
+    Fact,
+    Floor,
+    Forget,
+    Listen,
+    Note,
+    Order,
+    Placement,
+    Release,
+    Stop,
+    Suspect,
+)
 
 F = TypeVar("F", bound=Fact)
 
@@ -83,6 +96,9 @@ class Meeting:
             for stop in (it for it in self.orders if isinstance(it, Stop) and not listen.has_seen(it)):
                 found += [] if any(map(stop.has_seen, found)) else [stop]
         return self._enders[listen]
+
+    def placements(self, listen: Listen) -> Sequence[Placement]:
+        return [it for it in self.all(Placement) if it.listen == listen.label]
 
     def closes_of(self, listen: Listen) -> list[Stop]:
         """Those that surely came after it, so that its retention counts from them."""
