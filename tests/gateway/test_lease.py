@@ -222,7 +222,7 @@ def test_a_successor_fetches_the_slots_that_an_unheard_gateway_has_stepped_over(
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="C7: only so many streams may wait for their lost slots")
 def test_no_frame_waits_however_many_slots_are_lost_while_no_node_can_be_asked() -> None:
-    with StubbedRoom(nodes=8, talkers=1, loss=0) as room, patch("micmesh.gateway.playout.streams._MOST_ENDING", 1):
+    with StubbedRoom(nodes=8, talkers=1, loss=0) as room, patch("micmesh.gateway.playout.breaks._MOST_ENDING", 1):
         room.run(4)
         room.strike(for_s=12, **UNHEARD)
         for _ in range(2):

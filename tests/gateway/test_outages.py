@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Saved, Talkers, plan_id_of
 from micmesh.gateway.failover.lease import Lease
-from micmesh.gateway.playout import streams as playouts
+from micmesh.gateway.playout import breaks
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
@@ -70,11 +70,11 @@ def test_sound_that_is_erased_while_its_only_node_is_cut_off_is_not_fetched(whol
         for node in range(3):
             room.strike(do="pause", target=node, for_s=3)
         room.run(9)
-        (hole,) = leader_of(room)._streams.owed
+        (hole,) = leader_of(room)._streams.owed.frontiers
         stop_at = STARTED_AT + 4 if wholly else hole.captured_at + 0.5
         erase_in(room, STARTED_AT + 1, stop_at)
         room.run(2.5)
-        assert len(owed := leader_of(room)._streams.owed) == (0 if wholly else 1)
+        assert len(owed := leader_of(room)._streams.owed.frontiers) == (0 if wholly else 1)
         assert all(0.5 <= it.captured_at - hole.captured_at < 0.6 and it.stop_slot == hole.stop_slot for it in owed)
 
 
@@ -85,7 +85,7 @@ def test_a_moment_that_a_living_node_has_had_to_let_go_is_not_called_lost(monkey
         room.strike(do="pause", target="gateway", for_s=4)
         room.run(10)
         assert moments_missing(room) and not any(frame.lost for frame, _ in room.frames)
-        assert room.recovery_s(room.now - 2) < 1 and not leader_of(room)._streams.owed
+        assert room.recovery_s(room.now - 2) < 1 and not leader_of(room)._streams.owed.frontiers
 
 
 def moments_missing(room: StubbedRoom) -> int:
@@ -129,7 +129,7 @@ def test_a_spool_outlives_a_reboot_and_obeys_an_erasure() -> None:
 
 
 def test_after_a_long_outage_talkers_are_live_at_once_and_the_past_follows(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(playouts, "_MOST_FRAMES_BEHIND", 100)
+    monkeypatch.setattr(breaks, "_MOST_FRAMES_BEHIND", 100)
     monkeypatch.setattr("micmesh.gateway.repair_budget._MOST_KBPS", 120)
     with StubbedRoom(nodes=5) as room:
         room.run(1)
@@ -395,10 +395,10 @@ def test_a_stream_that_began_long_ago_is_dated_by_one_that_was_open_then_and_not
         open_streams = leader_of(room)._streams
         (playout,) = open_streams.playouts
         slot = playout.published.slot - 10_000
-        by_the_clock = open_streams._captured_at(slot)
+        by_the_clock = open_streams.playouts.captured_at(slot)
         reached_at = by_the_clock + 0.06  # 94 ppm
         playout.published = replace(playout.published, slot=slot + 1, reached_at=reached_at)
-        assert open_streams._captured_at(slot) == pytest.approx(reached_at, abs=1e-3)
+        assert open_streams.playouts.captured_at(slot) == pytest.approx(reached_at, abs=1e-3)
 
 
 def test_streams_end_when_the_room_takes_another_time_base_however_close() -> None:

@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S
 from micmesh.events import Frame, SameTalker, Talkers, plan_id_of
 from micmesh.gateway.failover.closed_streams import ClosedStreams
-from micmesh.gateway.playout import streams as playouts
+from micmesh.gateway.playout import breaks
+from micmesh.gateway.playout.owed import OwedSound
 from micmesh.gateway.playout.streams import Streams
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.lab.emulation.equipment import CLOSING_S
@@ -69,7 +70,7 @@ def holes_s(times_s: list[float]) -> list[tuple[float, float]]:
 
 @pytest.mark.slow
 def test_a_restart_while_catching_up_forgets_no_sound() -> None:
-    with patch.object(playouts, "_MOST_FRAMES_BEHIND", 1000), StubbedRoom(nodes=10, talkers=8) as room:
+    with patch.object(breaks, "_MOST_FRAMES_BEHIND", 1000), StubbedRoom(nodes=10, talkers=8) as room:
         room.run(4)
         room.strike(do="partition", target="gateway", for_s=35)
         room.run(36)
@@ -200,7 +201,7 @@ def test_a_past_that_waits_to_be_dated_comes_once_though_there_is_a_restart_mean
 ) -> None:
     with StubbedRoom(nodes=4, talkers=1, seed=763020) as room:
         reboot_in_turn_in_an_outage(room, 4, 200, "empty")
-        assert not is_slow_to_date or any(it.is_undated for it in leader_of(room)._streams.owed)
+        assert not is_slow_to_date or any(it.is_undated for it in leader_of(room)._streams.owed.frontiers)
         room.strike(do="kill", for_s=1, **fault)
         room.run(55)
         past_s = [it for it in heard_s(room) if it < 215]
@@ -542,7 +543,7 @@ def has_on_hand(room: StubbedRoom, true_s: float) -> bool:
 
 
 def test_a_gateway_that_comes_back_to_a_muted_room_fetches_all_that_was_said_however_long_that_takes() -> None:
-    with patch.object(playouts, "_CLOSING_S", (1.0, 1.0)), StubbedRoom(talkers=1) as room:
+    with patch.object(breaks, "_CLOSING_S", (1.0, 1.0)), StubbedRoom(talkers=1) as room:
         room.cast.append(ScriptedTalker(8, math.inf, math.inf))
         listen_and_lose_the_gateway(room, 45, {45: "mute"})
         room.run(15)
@@ -569,7 +570,7 @@ def test_a_gateway_that_is_unheard_while_it_fetches_a_muted_rooms_sound_gets_the
 
 @pytest.mark.slow
 def test_every_stream_that_came_and_went_in_an_outage_is_fetched_though_one_datagram_cannot_name_them() -> None:
-    few = patch.object(spool, "_PAGE_BYTES", 100), patch.object(playouts, "_ENDED_AT_ONCE", 2)
+    few = patch.object(spool, "_PAGE_BYTES", 100), patch("micmesh.gateway.playout.owed._ENDED_AT_ONCE", 2)
     with few[0], few[1], StubbedRoom(nodes=4, talkers=0) as room:
         room.cast.extend(ScriptedTalker(7 + 3 * turn, 11 + 3 * turn, math.inf) for turn in range(8))
         room.run(4)
@@ -586,7 +587,7 @@ def test_every_stream_that_came_and_went_in_an_outage_is_fetched_though_one_data
 def test_a_restart_while_ended_streams_wait_their_turn_loses_none_and_repeats_none(
     begun: int, disk: str, no_archive_s: float
 ) -> None:
-    with patch.object(playouts, "_ENDED_AT_ONCE", 1), StubbedRoom(nodes=4, talkers=0) as room:
+    with patch("micmesh.gateway.playout.owed._ENDED_AT_ONCE", 1), StubbedRoom(nodes=4, talkers=0) as room:
         room.cast.extend(ScriptedTalker(7 + 3 * turn, 11 + 3 * turn, math.inf) for turn in range(8))
         room.run(4)
         room.strike(do="kill", target="gateway", for_s=36)
@@ -733,18 +734,22 @@ def test_a_successor_learns_of_every_stream_though_they_fill_several_datagrams()
         for node in range(5):
             room.strike(do="pause", target=node, for_s=3)
         room.run(9)
-        (hole,) = leader_of(room)._streams.owed
+        (hole,) = leader_of(room)._streams.owed.frontiers
         for plan_id in range(1, 60):
-            leader_of(room)._streams.owe(replace(hole, stream=f"{plan_id}-0123456789"), room.now)
+            leader_of(room)._streams.owed.owe(replace(hole, stream=f"{plan_id}-0123456789"), room.now)
         room.run(1)
         room.strike(do="kill", target="gateway", for_s=0.1, disk="empty")
         room.run(3)
-        assert {plan_id_of(it.stream) for it in leader_of(room)._streams.owed} > set(range(1, 60))
+        assert {plan_id_of(it.stream) for it in leader_of(room)._streams.owed.frontiers} > set(range(1, 60))
 
 
 def test_an_announcement_of_two_datagrams_gets_through_a_jam() -> None:
     owed = [Frontier(f"{4 * 10**9 + it}-0123456789", 0, 50000, STARTED_AT, 0, 0, 50010) for it in range(30)]
-    with patch.object(Streams, "owed", owed), patch.object(Streams, "owe"), StubbedRoom(standby_gateway=True) as room:
+    with (
+        patch.object(OwedSound, "frontiers", owed),
+        patch.object(OwedSound, "owe"),
+        StubbedRoom(standby_gateway=True) as room,
+    ):
         room.run(3)
         struck_at = room.now
         room.strike(do="radio", kbps=500, for_s=6)

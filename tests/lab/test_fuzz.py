@@ -17,6 +17,8 @@ from micmesh.gateway import terms
 from micmesh.gateway.failover import standby
 from micmesh.gateway.failover.closed_streams import ClosedStreams
 from micmesh.gateway.failover.lease import Lease
+from micmesh.gateway.playout.owed import OwedSound
+from micmesh.gateway.playout.playouts import Playouts
 from micmesh.gateway.playout.stream import StreamPlayout
 from micmesh.gateway.playout.streams import Streams
 from micmesh.gateway.publisher import Publisher
@@ -103,7 +105,7 @@ SABOTAGE = {
     "the lease": Sabotage(Lease, "permits", lambda *_: True, "no catching up", likely_seed=32),
     "a frontier that is not ahead": Sabotage(Publisher, "frontier", _frontier_out_by(16), "order_gap: live"),
     "a frontier that is not behind": Sabotage(Publisher, "frontier", _frontier_out_by(-16), "share over 1 s"),
-    "successors": Sabotage(Streams, "take_over", _nothing, "no catching up"),
+    "successors": Sabotage(Playouts, "take_over", _nothing, "no catching up"),
     "offers": Sabotage(Offers, "_offer", _nothing, "no catching up"),
     "a standby's patience": Sabotage(standby, "_SILENCE_S", 0.0, "no fault is left", _with_a_standby),
     "a frame on its way to the client": Sabotage(VirtualClient, "_deliver", _hearing_all_but(Frame), "order_gap"),
@@ -219,7 +221,7 @@ def test_the_explorer_asks_for_the_sound_of_frames_that_faults_destroyed(is_fetc
             played.strike(Fault(do="kill", target=node, for_s=1, disk="empty"))
 
     played.world.at(3, wipe_the_keepers)
-    with patch.object(Streams, "refetch", Streams.refetch if is_fetched_again else _nothing):
+    with patch.object(OwedSound, "refetch", OwedSound.refetch if is_fetched_again else _nothing):
         verdict = played.run()
     assert verdict.counts["unsaved_live_frames"] > 20
     breaches = {line.partition(":")[0] for line in verdict.broken}

@@ -1,17 +1,31 @@
 """What a gateway owes of the past: the slots in which logged plans name a talker, less those that streams cover."""
 
 import math
+from collections.abc import Callable, Container, Mapping
 
+from micmesh.archive.summary import Extent
+from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.dsp.tracking.places import are_too_few
+from micmesh.events import plan_id_of
+from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.logged_plans import Life
+from micmesh.gateway.playout.log_reader import LogReader
+from micmesh.gateway.playout.playouts import Playouts
+from micmesh.gateway.playout.position import Position, rebased
+from micmesh.gateway.playout.strangers import Strangers
+from micmesh.gateway.playout.stream import BREAK_S, MOST_DRIFT
 from micmesh.orders.spans import Moments
-from micmesh.protocol.plan import EARLIEST_SLOT
+from micmesh.protocol.messages import Frontier, Progress
+from micmesh.protocol.plan import EARLIEST_SLOT, GATEWAY_ID, Group, Plan, next_serial
 from micmesh.protocol.timing import SPOOL_S
 
+STUCK_S = 3.0  # for which a stream may get nowhere
 _LEAST_OWED_SLOTS = round(1.5 / SLOT_S)  # a shorter stream is a duplicate that the merging of plans has ended
 _AWAY_SLOTS = round(2 / SLOT_S)
 _BACK_SLOTS = round(1 / SLOT_S)  # by then it has heard of every node that is in reach
 _LONG_BLIND_SLOTS = round(20 / SLOT_S)  # until then the nodes' memory is sure to have the sound
+_ENDED_AT_ONCE = 40  # streams that are fetched behind; those that came and went in an outage wait for a place
 
 
 def owed_slots(life: Life, covered_until: float | None, missed: Moments) -> range:
@@ -83,3 +97,132 @@ class MissedPlans:
         """Where the missed slots began that end at about that one, if that is known."""
         firsts = (first for first, stop in self.slots if EARLIEST_SLOT < first <= slot < stop + _BACK_SLOTS)
         return next(map(int, firsts), None)
+
+
+class OwedSound:
+    """Opens the streams that make up for the past. `Streams` calls it as it reviews each plan."""
+
+    def __init__(self, context: GatewayContext, playouts: Playouts) -> None:
+        self.stored: Mapping[str, Extent] = {}  # the streams that the archive or the journal has
+        self.untaken: set[int] = set()  # the plan ids of open ones among those, which may yet be taken over
+        self.waiting_from = math.inf  # the first slot that is owed and waits for a place
+        self._context = context
+        self._playouts, self._talkers = playouts, playouts.talkers
+        self._lives: Mapping[int, Life] = {}  # as it last saw them
+        self._stranger = 0  # the last plan id that it has made up
+        self.begin_a_time_base()
+
+    def begin_a_time_base(self) -> None:
+        self.missed, self.log_reader, self.strangers = MissedPlans(), LogReader(self._context), Strangers()
+        self._claimed_until: dict[int, int] = {}  # by plan id: the slot up to which it has tried to fetch what is owed
+
+    @property
+    def has_news(self) -> bool:
+        """Whether the logs may yet show it something that is owed."""
+        return self.log_reader.is_waiting or self._lives is not self._context.logs.lives
+
+    @property
+    def frontiers(self) -> list[Frontier]:
+        """The sound that is to be fetched into streams which nobody knows of yet."""
+        return [owed for it in self._playouts if (owed := it.owed)]
+
+    def go_on_from(self, last: Progress) -> None:
+        """Takes a predecessor's last word in this time base. What that had yet to fetch needs the logs too."""
+        self.missed = MissedPlans(last.unbegun_from_slot)
+        if (last.unbegun_from_slot - last.needed_from_slot) * SLOT_S > STUCK_S:
+            self.log_reader.read(last.needed_from_slot or EARLIEST_SLOT, last.unbegun_from_slot)
+
+    def refetch(self, frontier: Frontier, seqs: range, now_s: float) -> None:
+        """Fetches the sound of those frames into a short stream that is linked to theirs."""
+        self._playouts.began_s = now_s  # it has its time even if the sound has stopped
+        time, age_s = self._context.time, now_s - frontier.captured_at
+        if abs(time.local_s(frame_start_s(frontier.slot)) - frontier.captured_at) > BREAK_S + MOST_DRIFT * age_s:
+            frontier = rebased(frontier, time)  # room time has begun anew since
+        first, stop = (frontier.slot - frontier.seq + seq for seq in (seqs.start, seqs.stop))
+        self._playouts.go_on(
+            plan_id_of(frontier.stream), Position.at(frontier).moved_to(first), stop, frontier.stream, now_s
+        )
+
+    def owe(self, owed: Frontier, now_s: float) -> None:
+        if owed not in self.frontiers:
+            known = len(self._playouts)
+            self._playouts.follow(owed, owed.stream, now_s)
+            for playout in self._playouts[known:]:
+                playout.is_undated = owed.is_undated
+
+    def forgo(self, unerased: Callable[[Frontier, range], list[range]], now_s: float) -> None:
+        """Owed sound that has been erased meanwhile is not fetched: a node that was cut off may still have it."""
+        for playout in list(self._playouts):
+            seqs = range(owed.stop_slot - owed.slot) if (owed := playout.owed) and owed.stop_slot else range(0)
+            if owed and seqs and (spared := unerased(owed, seqs)) != [seqs]:
+                playout.end_now()
+                for run in spared:
+                    self.refetch(owed, run, now_s)
+
+    def serve_strangers(self, plan: Plan, now_s: float, sound_ends_s: float) -> None:
+        self.strangers.judge(plan, self._playouts.now_slot)
+        is_settled = self._context.plans.blind_from is None or now_s > sound_ends_s
+        for speech in self.strangers.take(plan, self._playouts.now_slot) if is_settled else ():
+            self._stranger = next_serial(max(self._stranger, plan.epoch), GATEWAY_ID, self._context.link.boot)
+            self._playouts.begin(self._stranger, speech.first_slot, speech.node, None, now_s).end_before(
+                speech.stop_slot
+            )
+
+    def attend(self, plan: Plan, noticed: Container[int], now_s: float) -> None:
+        """`noticed` are the plan ids of the groups in the plan before."""
+        plans = self._context.plans
+        has_few_nodes = are_too_few(plans.following, len(self._context.received.heard_at_s))
+        if (first_slot := self.missed.attend(self._playouts.now_slot, plans.blind_from, has_few_nodes)) is not None:
+            self.log_reader.read(first_slot, self._playouts.now_slot)
+        elif plans.blind_from is not None and any(it in noticed for it in plan.ended):
+            # One who was found late may have left on probation.
+            self.log_reader.read(plans.blind_from, self._playouts.now_slot)
+        elif self.log_reader.is_done:
+            self.missed.note_read(self._playouts.now_slot)
+        self.log_reader.forget_before(
+            min([self._playouts.now_slot, *(it.published.slot for it in self._playouts)]), now_s
+        )
+
+    def serve(self, live: Container[int], now_s: float) -> None:
+        """Opens streams for the past, the oldest first. A talker who is `live` gets theirs with their next stream."""
+        is_news, self._lives = self._lives is not self._context.logs.lives, self._context.logs.lives
+        lives = {plan_id: life for plan_id, life in self._lives.items() if plan_id not in live}
+        for playout in self._playouts if is_news else ():
+            if (life := lives.get(playout.plan_id)) and life.has_ended:
+                playout.end_before(life.stop_slot)
+        covered = self._coverage() if lives else {}
+        owed = {it: slots for it in lives if (slots := owed_slots(lives[it], covered.get(it), self.missed.slots))}
+        places = max(_ENDED_AT_ONCE - sum(it.stop_slot is not None and not it.hole for it in self._playouts), 0)
+        places = 0 if self.log_reader.is_waiting else places  # a talker may go on in the next page
+        in_turn = sorted(owed, key=lambda it: owed[it].start)
+        for plan_id in in_turn[:places]:
+            self._fetch(plan_id, owed[plan_id], lives[plan_id].nodes, now_s)
+        self.waiting_from = min((owed[it].start for it in in_turn[places:]), default=math.inf)
+
+    def _coverage(self) -> dict[int, float]:
+        """By plan id: the slot at which the streams end that are stored, announced or its own."""
+        dates = [(plan_id_of(stream), it.whole.reached_at + SLOT_S) for stream, it in self.stored.items()]
+        ends: list[tuple[int, float]] = [
+            (it, self._playouts.slot_at(at)) for it, at in (*dates, *self._talkers.covered_until.items())
+        ]
+        ends += [(it.plan_id, math.inf if it.stop_slot is None else it.stop_slot) for it in self._playouts]
+        ends += [*self._claimed_until.items(), *((plan_id, math.inf) for plan_id in self.untaken)]
+        return dict(sorted(ends))
+
+    def _fetch(self, plan_id: int, slots: range, nodes: tuple[int, ...], now_s: float) -> None:
+        time, self._claimed_until[plan_id] = self._context.time, slots.stop
+        stop_slot = (
+            self._context.listening.opened_slot
+            if plan_id in self._talkers.of_the_last_meeting
+            else self._playouts.now_slot
+        )
+        earlier = next((it.last_with_frames for it in self._playouts if it.plan_id == plan_id), None)
+        playout = self._playouts.begin(
+            plan_id, slots.start, nodes[0], earlier or self._talkers.last.get(plan_id), now_s
+        )
+        playout.regroup(Group(plan_id, slots.start, nodes, None))
+        first_slot, stop_slot = playout.published.slot, playout.end_before(min(slots.stop, stop_slot))
+        if (first_slot + stop_slot) / 2 < time.first_slot:  # its middle, since its ends have margins
+            playout.date(time.date_s + frame_start_s(first_slot - 1))
+        else:
+            playout.is_undated = not self._playouts.can_date(first_slot)
