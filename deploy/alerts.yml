@@ -1,4 +1,4 @@
-# Prometheus alerting rules for the proxy's /metrics, scraped as in prometheus.yml.
+# Prometheus alerting rules for the proxies' /metrics, scraped as in prometheus.yml.
 # docs/operating.md says what to do about each kind of alarm.
 groups:
   - name: micmesh
@@ -7,9 +7,16 @@ groups:
         expr: up{job="micmesh"} == 0
         for: 30s
         labels:
+          severity: warning
+        annotations:
+          summary: "The proxy {{ $labels.instance }} does not answer, or refuses Prometheus's token."
+      - alert: MicmeshNoProxy
+        expr: max(up{job="micmesh"}) == 0
+        for: 30s
+        labels:
           severity: critical
         annotations:
-          summary: The proxy does not answer, or refuses Prometheus's token.
+          summary: No proxy answers, so nobody can listen to a room or mute it.
       - alert: MicmeshRoomDown
         expr: micmesh_alarm{kind=~"gateway_down|catching_up|mesh_silent|frames_late"} == 1
         for: 15s

@@ -1,4 +1,4 @@
-# Scrapes a venue's proxy. Make the token once a year, where the venue's secret is:
+# Scrapes each of a venue's proxies by its own name. Make the token once a year, where the venue's secret is:
 #   micmesh token metrics '*' --who Prometheus > /etc/prometheus/micmesh.token
 rule_files: [alerts.yml]
 scrape_configs:
@@ -7,4 +7,4 @@ scrape_configs:
     scheme: https # or http, for a proxy with no --tls-cert
     authorization: { credentials_file: /etc/prometheus/micmesh.token }
     static_configs:
-      - targets: ["venue.example:8700"]
+      - targets: ["oak.venue.example:8700", "elm.venue.example:8700"]

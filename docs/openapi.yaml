@@ -11,6 +11,12 @@ security:
   - bearer: []
   - query: []
 paths:
+  /ping:
+    get:
+      summary: Whether this proxy is alive. A client moves on from one that does not answer it.
+      security: []
+      responses:
+        "204": { description: It is. }
   /health:
     get:
       summary: Whether the venue is well. The status is 503, with the same body, only if no gateway answers.

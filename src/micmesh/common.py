@@ -27,6 +27,9 @@ MALFORMED = (ValueError, msgspec.DecodeError, RecursionError)
 _REORDERING = frozenset(("LRE", "RLE", "LRO", "RLO", "PDF", "LRI", "RLI", "FSI", "PDI"))  # Unicode's bidi classes
 _BUILT_IN_LOG_FIELDS = frozenset(vars(logging.makeLogRecord({}))) | {"message"}
 
+IDEMPOTENCY_KEY = "Idempotency-Key"  # a header. Requests that have the same one act once, at whichever proxies.
+TRY_NUMBER = "Micmesh-Try"  # another: 1 says that no other proxy has been sent that key yet
+
 
 class InputError(Exception):
     """Bad input. The message is one line that names what is wrong and says what to do about it."""

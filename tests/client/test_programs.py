@@ -16,7 +16,7 @@ import pytest
 import soundfile
 import uvloop
 
-from micmesh.client.live import DEFAULT_URL
+from micmesh.client.failover import DEFAULT_URL
 from micmesh.commands.listen import _frames
 from micmesh.common import InputError
 from micmesh.events import Event, Frame, Gap, Saved, from_message, labels, to_message

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from contextvars import ContextVar, copy_context
 from dataclasses import dataclass
-from types import SimpleNamespace
+from types import MappingProxyType, SimpleNamespace
 from typing import Any, TypeVar
 from unittest.mock import patch
 
@@ -91,6 +91,7 @@ class Request:
     rel_url: URL
     match_info: Mapping[str, str]
     body: bytes
+    headers = MappingProxyType({})
 
     @property
     def query(self) -> Mapping[str, str]:

@@ -50,7 +50,7 @@ class _Gateways(Gateways):
         self._room = room
 
     async def _exchange(
-        self, method: str, room: str, url: URL, data: bytes | None, within: aiohttp.ClientTimeout
+        self, method: str, room: str, url: URL, data: bytes | None, within: aiohttp.ClientTimeout, key: str = ""
     ) -> tuple[int, bytes]:
         await asyncio.sleep(_HOP_S)
         if (HERE.get(), url.host) in self._room.machines.cut:

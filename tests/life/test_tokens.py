@@ -19,7 +19,9 @@ _SECRET = "a secret that is only for tests"
 
 async def _issue(it: Script) -> Grant:
     """At the proxy."""
-    api = Api(TokenApi(AsyncMock(), _SECRET, it.venue.proxy.meetings).routes())
+    api = Api(
+        TokenApi(AsyncMock(**{"issue.side_effect": lambda grant: grant}), _SECRET, it.venue.proxy.meetings).routes()
+    )
     wish = json.dumps({"who": "AV", "role": "audio", "room": ROOM}).encode()
     with patch("micmesh.proxy.access.token_api.origin_of", lambda _: URL("http://venue")):
         _, answer = await on("proxy", api.ask("POST", URL("/v1/tokens"), wish))

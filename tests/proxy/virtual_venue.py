@@ -42,7 +42,7 @@ async def _call(routes: Sequence[web.RouteDef], method: str, path: str, body: ob
     """Gives a request to its handler, with no socket. `path` ends the route's pattern; `names` are also the query."""
     route = next(it for it in routes if it.method == method and it.path.endswith(path))
     request = Mock(match_info={"room": ROOM, **names}, query=names, rel_url=URL(path), body=msgspec.json.encode(body))
-    request.__getitem__ = Mock()
+    request.__getitem__, request.headers = Mock(return_value=Mock(grant=None)), {}
     handler: Callable[[Any], Awaitable[Any]] = route.handler
     return bytes((await handler(request)).body)
 

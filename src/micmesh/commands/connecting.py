@@ -5,7 +5,8 @@ import os
 import re
 from pathlib import Path
 
-from micmesh.client.live import DEFAULT_URL, Client
+from micmesh.client.failover import DEFAULT_URL
+from micmesh.client.live import Client
 from micmesh.common import InputError
 from micmesh.web.access import Access
 
@@ -13,8 +14,13 @@ _SHORTEST_SECRET = 20
 
 
 def add_client_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--url", default=DEFAULT_URL, help="the venue's address (default: %(default)s)")
+    add_url(parser)
     _add_token(parser)
+
+
+def add_url(parser: argparse.ArgumentParser) -> None:
+    meaning = "of the venue's proxy, or of several, of which any will do (default: %(default)s)"
+    parser.add_argument("--url", default=DEFAULT_URL, metavar="URL,...", help=meaning)
 
 
 def add_ungated(parser: argparse.ArgumentParser) -> None:

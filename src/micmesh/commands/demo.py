@@ -73,7 +73,7 @@ def run(arguments: argparse.Namespace) -> int:
         _report(folder)
         return 0
     multiprocessing.get_context("spawn").Process(target=_report_aside, args=(folder, os.getpid()), daemon=True).start()
-    print(f"Meanwhile the room plays again, at {placement.proxy_url}/, until Ctrl-C.", flush=True)
+    print(f"Meanwhile the room plays again, at {placement.proxy_urls[0]}/, until Ctrl-C.", flush=True)
     with suppress(KeyboardInterrupt), Path(os.devnull).open("w") as nowhere, redirect_stdout(nowhere):
         while True:
             with TemporaryDirectory(prefix="micmesh-demo-") as scratch:

@@ -2,7 +2,7 @@
 
 Attendees get a port and a process of their own, which serve nothing but captions. The proxy also keeps the meetings,
 checks tokens, and erases what has expired. The venue's secret goes in MICMESH_TOKEN, and the archive's in
-MICMESH_ARCHIVE_TOKEN.
+MICMESH_ARCHIVE_TOKEN. Any number of proxies may serve one venue at once, each with a --state of its own.
 
 example:
   micmesh door aspen=https://aspen.venue:8700 birch=https://birch.venue:8700 --state /var/lib/micmesh \\
@@ -17,7 +17,7 @@ from pathlib import Path
 
 import uvloop
 
-from micmesh.client.live import parse_url
+from micmesh.client.failover import parse_url, parse_urls
 from micmesh.commands.connecting import access_from, add_server_arguments, archive_urls, require_strong
 from micmesh.common import InputError, log_as_json
 from micmesh.proxy.server import Venue, serve_proxy
@@ -32,6 +32,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--recogniser", metavar="MODULE:NAME", help="another recogniser; see docs/client.md")
     add_server_arguments(parser)
     parser.add_argument("--attendee-port", type=int, metavar="N", help="for captions on phones (default: PORT + 10)")
+    meaning = "every address at which browsers reach the venue's proxies, so that an open page can move on to another"
+    parser.add_argument("--proxies", metavar="URL,...", help=meaning)
 
 
 def run(arguments: argparse.Namespace) -> int:
@@ -46,12 +48,22 @@ def run(arguments: argparse.Namespace) -> int:
     if arguments.recogniser:
         _try_recogniser(arguments.recogniser)
     access, port = access_from(arguments), arguments.attendee_port
-    venue = Venue(
-        gateways, arguments.state, archive, token, arguments.recogniser, access.port + 10 if port is None else port
-    )
+    port, origins = access.port + 10 if port is None else port, _origins(arguments)
+    venue = Venue(gateways, arguments.state, archive, token, arguments.recogniser, port, origins=origins)
     log_as_json()
     uvloop.run(serve_proxy(venue, access))
     return 0
+
+
+def _origins(arguments: argparse.Namespace) -> list[str]:
+    if not arguments.proxies:
+        return []
+    if not arguments.token:
+        raise InputError("--proxies needs MICMESH_TOKEN, since a proxy with no secret answers only its own pages")
+    urls = parse_urls(arguments.proxies)
+    if arguments.tls_cert and any(it.scheme != "https" for it in urls):
+        raise InputError("write each of --proxies with https://, since a page that came by TLS can reach no other")
+    return [str(it.origin()) for it in urls]
 
 
 def _try_recogniser(name: str) -> None:

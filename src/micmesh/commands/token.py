@@ -23,8 +23,8 @@ import os
 from typing import get_args
 
 from micmesh.archive.servers import gateway_token
-from micmesh.client.live import DEFAULT_URL, Client
-from micmesh.commands.connecting import require_strong
+from micmesh.client.live import Client
+from micmesh.commands.connecting import add_url, require_strong
 from micmesh.common import InputError, room_secret
 from micmesh.proxy.access import tokens
 
@@ -34,7 +34,7 @@ _MOST_HOURS = 24 * 366
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("role", choices=[*get_args(tokens.Role), "gateway", "revoke"], metavar="ROLE")
     parser.add_argument("room", metavar="ROOM")
-    parser.add_argument("--url", default=DEFAULT_URL, help="of the proxy (default: %(default)s)")
+    add_url(parser)
     parser.add_argument("--who", metavar="NAME", help="who will hold it, for the access log")
     parser.add_argument("--hours", type=float, help="until it expires (default: 12, and a year for metrics)")
 

@@ -66,9 +66,9 @@ class Giver:
         self.servers_ahead_s: float | None = None  # the archive's date, of the steady clock
 
     def open(
-        self, retention_s: float | None, for_s: float | None, label: str = "", date: float | None = None
+        self, retention_s: float | None, for_s: float | None, label: str = "", date: float | None = None, id: str = ""
     ) -> Listen:
-        return self._wish(self._listen(secrets.token_hex(4), retention_s, for_s, label, date))
+        return self._wish(self._listen(id or secrets.token_hex(4), retention_s, for_s, label, date))
 
     def unmute(self, meeting: Meeting) -> Listen:
         return self._wish(self._listen_again(meeting))

@@ -1,7 +1,8 @@
 """The web pages' files. They are served from memory, so that a flood of requests occupies no thread and no disk."""
 
+import json
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -13,27 +14,29 @@ from micmesh.web.access import RefusalError
 
 _FOLDER = Path(__file__).with_name("page")
 _TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
-_HEADERS = {
-    "Content-Security-Policy": "default-src 'self'; img-src data:; media-src blob: 'self'; frame-ancestors 'none'",
-    "Referrer-Policy": "same-origin",
-    "X-Content-Type-Options": "nosniff",
-    "Cache-Control": "no-cache",
-}
+_POLICY = "default-src 'self'; img-src data:; media-src blob: 'self'; frame-ancestors 'none'; connect-src 'self'"
+_HEADERS = {"Referrer-Policy": "same-origin", "X-Content-Type-Options": "nosniff", "Cache-Control": "no-cache"}
 
 
-def page_routes(pages: Mapping[str, str], parts: Iterable[str] = ("*.css", "*.js")) -> list[web.RouteDef]:
-    """`pages` has each path's file. The files that match `parts` are under /page/."""
+def page_routes(
+    pages: Mapping[str, str], origins: Sequence[str], parts: Iterable[str] = ("*.css", "*.js")
+) -> list[web.RouteDef]:
+    """`pages` has each path's file. The files that match `parts` are under /page/. A page may move on to `origins`."""
     files = {path: _FOLDER / name for path, name in pages.items()}
     files |= {f"/page/{file.name}": file for pattern in parts for file in _FOLDER.glob(pattern)}
-    bodies = {path: _read(file) for path, file in files.items()}
+    bodies = {path: (_read(file), _TYPES[file.suffix]) for path, file in files.items()}
+    bodies["/page/proxies.js"] = f"export const PROXIES = {json.dumps([*origins])};\n".encode(), _TYPES[".js"]
+    policy = " ".join([_POLICY, *origins, *(it.replace("http", "ws", 1) for it in origins)])
+    headers = _HEADERS | {"Content-Security-Policy": policy}
 
     async def get(request: web.Request) -> web.StreamResponse:
-        path = request.path
-        return web.Response(
-            body=bodies[path], content_type=_TYPES[files[path].suffix], charset="utf-8", headers=_HEADERS
-        )
+        body, kind = bodies[request.path]
+        return web.Response(body=body, content_type=kind, charset="utf-8", headers=headers)
 
-    return [web.get(path, get) for path in files]
+    async def ping(_: web.Request) -> web.StreamResponse:
+        return web.Response(status=204)
+
+    return [web.get("/ping", ping), *(web.get(path, get) for path in bodies)]
 
 
 def _read(file: Path) -> bytes:

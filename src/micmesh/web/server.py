@@ -4,7 +4,7 @@ import asyncio
 import logging
 import os
 import socket
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Collection, Iterable, Iterator
 from contextlib import asynccontextmanager, contextmanager
 from dataclasses import replace
 from typing import TypeVar
@@ -13,7 +13,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from micmesh.common import MALFORMED, InputError
+from micmesh.common import IDEMPOTENCY_KEY, MALFORMED, TRY_NUMBER, InputError
 from micmesh.web.access import Access, RefusalError
 
 T = TypeVar("T")
@@ -26,6 +26,11 @@ PORTS_HELD = "MICMESH_PORTS_HELD"  # in the environment of a server whose parent
 _BODY_WITHIN_S = 10.0
 _BUFFER_BYTES = 131_072
 _BACKLOG = 4096  # a hall scans its QR code all at once
+_PREFLIGHT = {
+    "Access-Control-Allow-Methods": "GET, POST, PUT, PATCH, DELETE",
+    "Access-Control-Allow-Headers": f"Authorization, {IDEMPOTENCY_KEY}, {TRY_NUMBER}",
+    "Access-Control-Max-Age": "600",
+}
 
 # aiohttp logs a traceback for each malformed request, which would let anyone fill the disk.
 _malformed_requests = logging.getLogger("micmesh.malformed_requests")
@@ -73,15 +78,20 @@ async def http_protocol(
     admit: Callable[[web.Request], None] | None = None,
     answered: Callable[[web.Request, int], None] = lambda *_: None,
     most_body_bytes: int = MAX_BODY_BYTES,
+    origins: Collection[str] = (),
 ) -> AsyncIterator[web.Server]:
     """A factory of protocols that serve these routes. `admit` replaces the check of `access`'s one token.
 
     `answered` is given each request with its status, as the answer begins or the client hangs up.
+    Pages from the `origins` may read its answers (CORS). They need a token like anybody else.
     """
     admit = admit or (lambda request: access.admit(request.headers, request.query, request.match_info.get("room", "")))
 
     @web.middleware
     async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if request.method == "OPTIONS" and request.headers.get("Origin") in origins:
+            (preflight := web.Response(status=204, headers=_PREFLIGHT)).force_close()
+            return preflight
         try:
             if request.path.startswith(("/v1/", "/metrics")):
                 async with asyncio.timeout(_BODY_WITHIN_S):  # first, or a request could be held past its revocation
@@ -106,6 +116,8 @@ async def http_protocol(
 
     async def begins(request: web.Request, response: web.StreamResponse) -> None:
         response.headers.setdefault("Cache-Control", "no-store")  # no erasure would reach a browser's cache
+        if (origin := request.headers.get("Origin", "")) in origins:
+            response.headers.update({"Access-Control-Allow-Origin": origin, "Vary": "Origin"})
         answered(request, response.status)
 
     app = web.Application(middlewares=[guard], client_max_size=most_body_bytes)

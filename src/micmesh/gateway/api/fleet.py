@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager
+from functools import partial
 
 from aiohttp import web
 from msgspec import Struct
@@ -19,6 +20,7 @@ from micmesh.protocol.security.lobby import HELLO_EVERY_S, Hello
 from micmesh.protocol.security.roster import NodeName, PublicKey
 from micmesh.web.access import RefusalError
 from micmesh.web.alarms import Alarm
+from micmesh.web.idempotency import RecentKeys
 from micmesh.web.server import json_response, read_json
 
 _STEP_S = 0.05
@@ -73,13 +75,14 @@ class FleetApi:
 
     def routes(self) -> list[web.RouteDef]:
         fleet = f"/v1/rooms/{self._registrar.roster.room}/fleet"
+        once = partial(RecentKeys().once, report=self._list)
         return [
             web.get(fleet, self._list),
-            web.post(fleet, self._approve),
-            web.delete(fleet + "/{node}", self._remove),
-            web.post(fleet + "/{node}/identify", self._identify),
-            web.put(fleet + "/{node}/off", self._mark),
-            web.delete(fleet + "/{node}/off", self._mark),
+            web.post(fleet, once(self._approve)),
+            web.delete(fleet + "/{node}", once(self._remove)),
+            web.post(fleet + "/{node}/identify", once(self._identify)),
+            web.put(fleet + "/{node}/off", once(self._mark)),
+            web.delete(fleet + "/{node}/off", once(self._mark)),
         ]
 
     def enrolling(self) -> AbstractAsyncContextManager[None]:

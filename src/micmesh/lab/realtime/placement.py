@@ -1,7 +1,7 @@
 """Which machine runs what, and on which port. Every machine works out the same answer from the same command line.
 
-A machine's port P is the front door (on machine 0 only). After it come the lab's own service, three ports for archive
-servers, and one for each room: its gateway over TCP and its relay over UDP. Then one for each standby gateway.
+A machine's port P is for a proxy. After it come the lab's own service, three ports for archive servers, and one for
+each room: its gateway over TCP and its relay over UDP. Then one for each standby gateway, and for each further proxy.
 """
 
 import random
@@ -43,6 +43,7 @@ class Placement:
     token: str | None = field(default=None, repr=False)
     with_standby: tuple[str, ...] = ()  # the rooms that have a second gateway
     gateway_hosts: tuple[int, ...] = ()  # of every room's gateway and its standby, if they are not with its radio
+    proxy_hosts: tuple[int, ...] = (0,)  # clients prefer them in this order
 
     @property
     def here(self) -> Machine:
@@ -74,6 +75,11 @@ class Placement:
     def room_ports(self) -> int:
         return len(self.hosts) + len(self.with_standby)
 
+    @property
+    def ports(self) -> int:
+        """How many a machine may need, from its `first_port`."""
+        return _FIRST_ROOM + self.room_ports + len(self.proxy_hosts) - len({*self.proxy_hosts})
+
     def nodes_on(self, machine: int, room: Room) -> list[int]:
         hosts = self.hosts[room.name]
         return [node for node in range(room.nodes) if hosts[node % len(hosts)] == machine]
@@ -102,9 +108,14 @@ class Placement:
     def lab_url(self, machine: int) -> str:
         return self.machines[machine].url(self.machines[machine].first_port)
 
+    def proxy_port(self, number: int) -> int:
+        host = self.proxy_hosts[number]
+        machine, earlier = self.machines[host], self.proxy_hosts[:number].count(host)
+        return machine.first_port + _FIRST_ROOM + self.room_ports + earlier - 1 if earlier else machine.door_port
+
     @property
-    def proxy_url(self) -> str:
-        return self.machines[0].url(self.machines[0].door_port)
+    def proxy_urls(self) -> list[str]:
+        return [self.machines[host].url(self.proxy_port(number)) for number, host in enumerate(self.proxy_hosts)]
 
     @property
     def archive(self) -> list[ServerAddress]:
@@ -113,7 +124,7 @@ class Placement:
 
     def busy_port(self) -> int | None:
         here = self.here
-        ports = [here.door_port, *range(here.first_port, here.first_port + _FIRST_ROOM + self.room_ports)]
+        ports = [here.door_port, *range(here.first_port, here.first_port + self.ports)]
         return next((port for port in ports if not is_free(here.listen_host, port)), None)
 
 
@@ -135,15 +146,17 @@ def _with_standby(scenario: Scenario) -> tuple[str, ...]:
     return tuple(room.name for room in scenario.rooms if room.standby_gateway)
 
 
-def on_one_machine(scenario: Scenario, door_port: int | None, token: str | None = None) -> Placement:
+def on_one_machine(scenario: Scenario, door_port: int | None, token: str | None = None, proxies: int = 1) -> Placement:
     """Only the door's port is anyone's concern, so the others are any that are free."""
     require_free(door_port)
     placement = Placement(
         (), {room.name: (0,) for room in scenario.rooms}, (0,) * ARCHIVE_SERVERS, 0, token, _with_standby(scenario)
     )
     for port in random.SystemRandom().sample(_FREE_PORTS, 100):
-        placement = replace(placement, machines=(Machine(LOOPBACK, door_port or port, port + 1),))
-        spared = door_port is None or not port <= door_port <= port + _FIRST_ROOM + placement.room_ports
+        placement = replace(
+            placement, machines=(Machine(LOOPBACK, door_port or port, port + 1),), proxy_hosts=(0,) * proxies
+        )
+        spared = door_port is None or not port <= door_port <= port + placement.ports
         if spared and placement.busy_port() is None:
             return placement
     raise InputError(f"found no free ports between {_FREE_PORTS.start} and {_FREE_PORTS.stop}")
@@ -158,6 +171,7 @@ def on_several_machines(
     archive_on: Sequence[int] = (),
     splits: Mapping[str, Sequence[int]] = {},
     gateways_on: Sequence[int] = (),
+    proxies_on: Sequence[int] = (0,),
 ) -> Placement:
     """Unless told otherwise, rooms are dealt to all machines by their cost, and the archive goes on the last three."""
     count = len(machines)
@@ -166,6 +180,7 @@ def on_several_machines(
         *rooms_on,
         *archive_on,
         *gateways_on,
+        *proxies_on,
         *(number for hosts in splits.values() for number in hosts),
     ):
         if not 0 <= number < count:
@@ -185,7 +200,9 @@ def on_several_machines(
         raise InputError(f"--split: no room is called {min(unknown)}")
     archive = tuple(archive_on) or tuple((-1 - server) % count for server in range(ARCHIVE_SERVERS))
     hosts = place_rooms(scenario.rooms, rooms_on or range(count), splits, archive)
-    placement = Placement(tuple(machines), hosts, archive, me, token, _with_standby(scenario), tuple(gateways_on))
+    placement = Placement(
+        tuple(machines), hosts, archive, me, token, _with_standby(scenario), tuple(gateways_on), tuple(proxies_on)
+    )
     if (port := placement.busy_port()) is not None:
         raise InputError(f"port {port} is in use or not allowed; give this machine another port in --machines")
     return placement

@@ -51,8 +51,11 @@ class Session:
             room.tend_relay()
             for station in room.roles:
                 room.start(station)
-        if self._site.placement.me == 0:
-            self._start_proxy()
+        placement = self._site.placement
+        has_rejoined = len(self._manifest.machines.get(str(placement.me), {}).get("joined_at", ())) > 1
+        for number in (number for number, host in enumerate(placement.proxy_hosts) if host == placement.me):
+            self._start_proxy(number, is_first_start=not has_rejoined)
+        if placement.me == 0:
             self._supervisor.start(Role("recorder"), lambda: partial(run_recorder, self._site))
 
     async def run(self) -> bool:
@@ -98,7 +101,7 @@ class Session:
         if placement.me == 0:
             with suppress(InputError, TimeoutError):
                 async with asyncio.timeout(_OTHER_CLIENTS_S):
-                    client = Client(placement.proxy_url, placement.token)
+                    client = Client(placement.proxy_urls, placement.token)
                     while any(room["clients"] for room in (await client.request("GET", "rooms"))["rooms"]):
                         await asyncio.sleep(_TEND_EVERY_S)
 
@@ -129,10 +132,14 @@ class Session:
         for stage in self._stages:
             for victim in (victim for victim, its_role in stage.roles.items() if its_role == role):
                 return partial(stage.faults.revive, victim)
-        return self._start_proxy if role.kind == "door" else None
+        return partial(self._start_proxy, role.number or 0) if role.kind == "door" else None
 
-    def _start_proxy(self) -> None:
-        self._supervisor.start(Role("door"), lambda: partial(run_proxy, self._site))
+    def _start_proxy(self, number: int, *, is_first_start: bool = False) -> None:
+        """Only one opens the meetings, and not once it may have lost its folder: a room may have been muted since."""
+        opens = number == 0 and (is_first_start or self._site.time.now_s() < 0)
+        self._supervisor.start(
+            Role("door", number=number or None), lambda: partial(run_proxy, self._site, number, opens)
+        )
 
     def _record_strike(self, injected: InjectedFault) -> None:
         self._manifest.faults.append(injected.record(self._site.time.started_at))

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Awaitable
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 from aiohttp import web
 from msgspec import Meta, Struct
@@ -18,7 +18,10 @@ from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import DAY_S
 from micmesh.proxy.pages import link_and_qr, origin_of
 from micmesh.web.access import RefusalError
+from micmesh.web.idempotency import key_of
 from micmesh.web.server import json_response, read_json
+
+T = TypeVar("T")
 
 
 class _Wish(Struct, forbid_unknown_fields=True):
@@ -47,7 +50,8 @@ class TokenApi:
         if not printable((wish := await read_json(request, _Wish)).who):
             raise RefusalError(400, "the name has nothing that can be shown")
         grant = tokens.new_grant(wish.who, wish.role, wish.room, wish.days * DAY_S, request[ATTEMPT].grant)
-        await _saving(self._book.issue(grant))
+        key = key_of(request, request[ATTEMPT].grant, wish)  # a repeat has the same id, so one revocation ends both
+        grant = await _saving(self._book.issue(replace(grant, id=key[:12] or grant.id)))
         token = tokens.signed(
             self._secret,
             grant if "archive" in grant.roles else replace(grant, ahead_s=self._leads_s(grant.room)),
@@ -73,8 +77,8 @@ class TokenApi:
         return tuple((name, UNKNOWN_LEAD_S if it is None else math.ceil(100 * it) / 100) for name, it in leads_s)
 
 
-async def _saving(change: Awaitable[None]) -> None:
+async def _saving(change: Awaitable[T]) -> T:
     try:
-        await asyncio.shield(change)
+        return await asyncio.shield(change)
     except OSError as error:
         raise RefusalError(503, f"it is done, but a restart of the proxy may undo it: {error}") from None

@@ -41,9 +41,12 @@ class TokenBook:
         age_s, up_s = time.time() - grant.issued_at, time.monotonic() - self._started_at_s
         return not (-_DATED_WITHIN_S < age_s <= up_s or self._meetings.is_checked)
 
-    async def issue(self, grant: Grant) -> None:
-        """Raises OSError if the folder lacks it."""
+    async def issue(self, grant: Grant) -> Grant:
+        """As `revoke`. If one with that id has been issued, it stands, and is returned."""
+        self._spread()
+        grant = self._issued.get(grant.id, grant)
         await self._write(ISSUED, grant.id, msgspec.json.encode(grant).decode())
+        return grant
 
     async def revoke(self, id: str) -> None:
         """Returns when every gateway that answers holds it. Raises OSError if the folder lacks it."""
@@ -58,7 +61,7 @@ class TokenBook:
         for parts in self._meetings:
             parts.room.notes.keep(TOKENS + id[0], kind + id, text)
         self._spread()
-        await asyncio.gather(*(it.liaison.tell_all() for it in self._meetings if kind == REVOKED))
+        await asyncio.gather(*(it.liaison.tell_all() for it in self._meetings))
         await asyncio.gather(*(it.room.file.save() for it in self._meetings))
 
     def _spread(self) -> None:

@@ -5,7 +5,7 @@ import logging
 import socket
 import sys
 from asyncio.subprocess import PIPE, Process
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 import msgspec
@@ -25,10 +25,11 @@ _log = logging.getLogger(__name__)
 
 
 class AttendeeProcess:
-    def __init__(self, listener: socket.socket, access: Access) -> None:
+    def __init__(self, listener: socket.socket, access: Access, origins: Sequence[str] = ()) -> None:
+        """The `origins` are those of every proxy's attendees' server."""
         self.readers: dict[str, int] = {}  # by room
         self._listener = listener
-        self._options = [str(listener.fileno()), str(access.tls_cert or ""), str(access.tls_key or "")]
+        self._options = [str(listener.fileno()), str(access.tls_cert or ""), str(access.tls_key or ""), *origins]
         self._process: Process | None = None
         self._snapshots: dict[str, bytes] = {}  # that the process has
 

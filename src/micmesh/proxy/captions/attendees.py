@@ -9,6 +9,7 @@ import hmac
 import socket
 import sys
 from collections import defaultdict
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -45,9 +46,9 @@ class _Hall:
         self._snapshots: dict[str, bytes] = {}
         self._readers = defaultdict[str, Readers](Readers)
 
-    def routes(self) -> list[web.RouteDef]:
-        parts = "captions.[cj]*", "feed.js", "socket.js"
-        pages = page_routes(dict.fromkeys(("/", "/captions"), "captions.html"), parts)
+    def routes(self, origins: Sequence[str]) -> list[web.RouteDef]:
+        parts = "captions.[cj]*", "failover.js", "feed.js", "socket.js"
+        pages = page_routes(dict.fromkeys(("/", "/captions"), "captions.html"), origins, parts)
         return [*pages, web.get("/v1/room", self._room), web.get("/v1/rooms/{room}/captions", self._captions)]
 
     async def publish(self, line: bytes) -> None:
@@ -83,7 +84,7 @@ def _code_in(request: web.Request) -> bytes:
     return offered_token(request.headers, request.query).upper().translate(_AS_MEANT).encode(errors="replace")
 
 
-async def _serve(listener: socket.socket, access: Access) -> None:
+async def _serve(listener: socket.socket, access: Access, origins: Sequence[str]) -> None:
     """Until the proxy has gone."""
     files, bulletins = file_limit(), asyncio.StreamReader(_LONGEST_LINE_BYTES)
     strangers = Seats(min(_MOST_STRANGERS, files // 4), oldest_leaves=True)
@@ -95,18 +96,18 @@ async def _serve(listener: socket.socket, access: Access) -> None:
         connection.hand_to(protocol(), head.raw + head.rest)
 
     async with (
-        http_protocol(hall.routes(), access, admit=lambda _: None) as protocol,
+        http_protocol(hall.routes(origins), access, admit=lambda _: None, origins=origins) as protocol,
         vital.alongside(Acceptor(handle, strangers, access.tls()).serve(listener)),
     ):
         async for line in bulletins:
             await hall.publish(line)
 
 
-def _main(fileno: str, tls_cert: str, tls_key: str) -> None:
+def _main(fileno: str, tls_cert: str, tls_key: str, *origins: str) -> None:
     log_as_json()
     (listener := socket.socket(fileno=int(fileno))).setblocking(False)
     cert, key = (Path(name) if name else None for name in (tls_cert, tls_key))
-    uvloop.run(_serve(listener, Access(tls_cert=cert, tls_key=key)))
+    uvloop.run(_serve(listener, Access(tls_cert=cert, tls_key=key), origins))
 
 
 if __name__ == "__main__":

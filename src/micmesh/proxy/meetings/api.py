@@ -10,15 +10,17 @@ from typing import Annotated
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from micmesh.common import InputError, printable
+from micmesh.common import IDEMPOTENCY_KEY, TRY_NUMBER, InputError, printable
+from micmesh.orders.facts import Stop
 from micmesh.orders.talkers import Talker
 from micmesh.outputs.desk import CHANNELS
 from micmesh.proxy.access.admission import ATTEMPT
 from micmesh.proxy.meetings.custodian import describe
 from micmesh.proxy.meetings.venue import Meetings
-from micmesh.proxy.meetings.view import MeetingView
+from micmesh.proxy.meetings.view import REQUEST, MeetingView
 from micmesh.proxy.pages import link_and_qr, origin_of
 from micmesh.web.access import RefusalError
+from micmesh.web.idempotency import key_of, scoped
 from micmesh.web.server import json_response, read_json
 
 _HOUR_S = 3600
@@ -91,15 +93,23 @@ class MeetingApi:
         await self._meetings.of(request.match_info["room"]).liaison.catch_up()
         return self.find(request)
 
-    async def switch(self, request: web.Request, action: str) -> MeetingView:
+    async def switch(self, request: web.Request, action: str, client_key: str = "") -> MeetingView:
         """An order that changes the state waits for nothing, so that orders keep their sequence.
 
-        A mute of a muted room is noted too, since an unmute may be on its way from another proxy.
+        It does wait if another proxy may have carried it out. A mute of a muted room is noted too, since an unmute
+        may be on its way from another proxy.
         """
         room, liaison, _ = self._meetings.of(request.match_info["room"])
+        key = scoped(client_key or request.headers.get(IDEMPOTENCY_KEY, ""), request[ATTEMPT].grant, room.name, action)
         is_a_change = (current := room.current) is not None and (current.state == "muted") == (action == "unmute")
-        if not is_a_change:
+        is_surely_new = not key or (request.headers.get(TRY_NUMBER) == "1" and liaison.is_fresh)
+        earlier_stops = {*current.facts.all(Stop)} if current and is_a_change else set()
+        if not (is_a_change and is_surely_new):
             await liaison.catch_up()
+        if done := room.done_for(key):
+            if action != "unmute" and done.state == "open":
+                raise RefusalError(409, "that mute was carried out, but the room has been unmuted since, and listens")
+            return await self._apply(done)
         is_any = request.match_info.get("meeting", "current") == "current" and action != "unmute"
         if is_any and room.current is None and liaison.is_cut_off:
             room.giver.stop_whatever_listens()
@@ -108,9 +118,8 @@ class MeetingApi:
         if is_any and room.current is None and room.ledger.is_contested:
             room.giver.stop_whatever_listens()
         meeting = self.find(request)
-        is_overtaken = not is_a_change and any(
-            map(room.giver.has_given, meeting.facts.enders(meeting.facts.listens[-1]))
-        )
+        stops = meeting.facts.all(Stop) if is_a_change else meeting.facts.enders(meeting.facts.listens[-1])
+        is_overtaken = any(map(room.giver.has_given, {*stops} - earlier_stops))
         if meeting.state == "closed" and action != "close":
             raise RefusalError(409, f"the meeting {meeting.title!r} has ended; open a new one")
         if action == "unmute":
@@ -119,6 +128,7 @@ class MeetingApi:
                 room.giver.unmute(meeting.facts)
         elif meeting.state != "closed":
             room.giver.stop(meeting.facts, closes=action == "close", date=max(room.dates))
+        room.note_request(meeting.id, key)
         return await self._apply(meeting)
 
     async def settle_for_reading(self, meeting: MeetingView) -> MeetingView:
@@ -158,8 +168,9 @@ class MeetingApi:
         if not asked.retention_days:
             raise RefusalError(400, NO_RETENTION)
         await liaison.catch_up()
-        liaison.require_room_to_listen()
-        meeting = room.open(printable(asked.title), asked.retention_days, asked.hours * _HOUR_S)
+        if (meeting := room.done_for(key := _key(request, asked))) is None:
+            liaison.require_room_to_listen()
+            meeting = room.open(printable(asked.title), asked.retention_days, asked.hours * _HOUR_S, key=key)
         request[ATTEMPT].meeting = meeting.id
         return json_response(self.describe(await self._apply(meeting)), 201)
 
@@ -172,6 +183,8 @@ class MeetingApi:
 
     async def _change_talker(self, request: web.Request) -> web.StreamResponse:
         change, meeting = await read_json(request, _TalkerChange), await self.find_afresh(request)
+        if REQUEST + (key := _key(request, change)) in meeting.notes:
+            return json_response(self.describe(meeting))
         room, talker = self._meetings.of(meeting.room).room, talker_in(meeting, request)
         if change.same_as is not None:
             if (other := _talker(meeting, str(change.same_as))).erased_by or talker.erased_by:
@@ -183,30 +196,46 @@ class MeetingApi:
             room.rename(meeting, talker, printable(change.name))
         if change.channel is not None:
             room.put_on_channel(meeting, talker, change.channel)
+        room.note_request(meeting.id, key)
         await self._pass_on(meeting)
         return json_response(self.describe(meeting))
 
     async def _erase_talker(self, request: web.Request) -> web.StreamResponse:
-        talker = talker_in(meeting := await self.find_afresh(request), request)
+        if REQUEST + (key := _key(request)) in (meeting := await self.find_afresh(request)).notes:
+            return await self._erase(meeting)
+        room, talker = self._meetings.of(meeting.room).room, talker_in(meeting, request)
         if (named := {*request.query.get("streams", "").split(",")} - {""}) and named.isdisjoint(talker.streams):
             raise RefusalError(409, "nothing was done: none of the streams that are named is this talker's now")
-        self._meetings.of(meeting.room).room.erase(meeting, talker, {request.match_info["talker"], *named})
+        room.note_request(meeting.id, key)
+        room.erase(meeting, talker, {request.match_info["talker"], *named})
         return await self._erase(meeting)
 
     async def _delete(self, request: web.Request) -> web.StreamResponse:
-        if (meeting := await self.find_afresh(request)).state != "closed":
+        """A deleted meeting keeps no notes, so any request with a key may be the one that deleted it."""
+        room, liaison, _ = self._meetings.of(request.match_info["room"])
+        await liaison.catch_up()
+        if (
+            _key(request)
+            and (deleted := room.view(request.match_info["meeting"]))
+            and not self._meetings.is_listed(deleted)
+        ):
+            return await self._erase(deleted)
+        if (meeting := self.find(request)).state != "closed":
             raise RefusalError(409, f"the meeting {meeting.title!r} is open; close it first")
-        self._meetings.of(meeting.room).room.delete(meeting)
+        room.delete(meeting)
         return await self._erase(meeting)
 
     async def _decide(self, request: web.Request) -> web.StreamResponse:
         verdict, meeting = await read_json(request, _Verdict), await self.find_afresh(request)
         room, _, custodian = self._meetings.of(meeting.room)
+        if REQUEST + (key := _key(request, verdict)) in meeting.notes:
+            return await self._erase(meeting, is_a_verdict=True)
         if not custodian.doubt(meeting):
             raise RefusalError(409, "nothing of this meeting is in doubt")
         doubts = custodian.doubts.get(meeting.id, {})
         if not doubts.keys() >= {*verdict.doubts} or (verdict.erase and doubts and not verdict.doubts):
             raise RefusalError(409, "nothing was done: name each doubt by an id that `micmesh meeting show` lists now")
+        room.note_request(meeting.id, key)
         for id in verdict.doubts or doubts:
             room.settle(doubts[id], erases=verdict.erase)
         if not doubts and verdict.erase:
@@ -241,8 +270,9 @@ class MeetingApi:
     async def _invitation(self, request: web.Request) -> web.StreamResponse:
         if (meeting := await self.find_afresh(request)).state == "closed":
             raise RefusalError(409, f"the meeting {meeting.title!r} has ended")
-        if request.method == "POST" or meeting.code is None:
-            (room := self._meetings.of(meeting.room).room).replace_code(meeting.id)
+        key = _key(request)
+        if (request.method == "POST" and REQUEST + key not in meeting.notes) or meeting.code is None:
+            (room := self._meetings.of(meeting.room).room).replace_code(meeting.id, key)
             await self._pass_on(meeting := room.fresh(meeting))
         site, code = origin_of(request).with_port(self._attendee_port), "-".join(textwrap.wrap(meeting.code or "", 3))
         link = link_and_qr(site / "captions", room=meeting.room, token=code)
@@ -272,6 +302,10 @@ class MeetingApi:
             await self._meetings.of(meeting.room).room.file.save()
         except OSError as error:
             raise RefusalError(503, f"it is done, but a restart of the proxy may undo it: {error}") from None
+
+
+def _key(request: web.Request, body: object = None) -> str:
+    return key_of(request, request[ATTEMPT].grant, request.rel_url.path, request.query.get("streams"), body)
 
 
 def talker_in(meeting: MeetingView, request: web.Request) -> Talker:

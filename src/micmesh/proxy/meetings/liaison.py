@@ -27,6 +27,7 @@ _CONFIRM_EVERY_S = 0.04
 _TELL_EVERY_S = 1.0
 _TELL_AGAIN_S = 0.25
 CUT_AFTER_S = 0.4  # a gateway that has not taken a stop by then may have missed it
+FRESH_S = 1.0  # a proxy is silent for at least so long before a client repeats a request at another
 _ROUNDS = 8  # of one telling
 _CHECK_WITHIN_S = 30.0  # after that, an open meeting goes on without the archive's word
 _SAVED_WITHIN_S = 5.0
@@ -43,6 +44,7 @@ class _Gateway:
     is_in_touch: bool = False  # it answered the last request
     is_tried: bool = False
     told_at: int = -1  # it has had all of the ledger as of this version
+    heard_at_s: float = -math.inf  # this proxy has all that the gateway had then, on the steady clock
 
 
 class Liaison:
@@ -62,6 +64,11 @@ class Liaison:
     @property
     def is_tried(self) -> bool:
         return all(it.is_tried for it in self._each)
+
+    @property
+    def is_fresh(self) -> bool:
+        """If not, this proxy may have been frozen while another carried out the request that it now reads."""
+        return self._leader is not None and time.monotonic() - self._leader.heard_at_s < FRESH_S
 
     @property
     def is_cut_off(self) -> bool:
@@ -192,7 +199,7 @@ class Liaison:
 
     async def _exchange(self, at: int, live: str) -> bool:
         gateway, room = self._each[at], self.room
-        offer, receipt = gateway.peer.offer()
+        (offer, receipt), asked_at_s = gateway.peer.offer(), time.monotonic()
         sent_at = time.monotonic() + gateway.ahead_s if gateway.report else 0.0
         telling = Telling(offer, live, sent_at, max(min(room.dates), 0))
         report = await self._gateways.ask("PUT", room.name, "orders", ListeningReport, telling, at)
@@ -204,7 +211,7 @@ class Liaison:
         gateway.told_at = gateway.told_at if is_same else -1
         self._take(gateway, report.orders, receipt)
         if gateway.peer.is_in_step:
-            gateway.told_at, self.has_heard = room.ledger.version, True
+            gateway.told_at, gateway.heard_at_s, self.has_heard = room.ledger.version, asked_at_s, True
             self._follow(gateway.report)
         room.follow()
         return True

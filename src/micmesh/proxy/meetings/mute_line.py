@@ -27,10 +27,11 @@ class MuteLine:
         socket = await accept_websocket(request, autoping=False)  # or pings would keep `receive` from returning
         with suppress(ConnectionError):
             while not socket.closed:
-                is_ordered = False
+                word = key = ""
                 with suppress(TimeoutError):
                     message = await socket.receive(_HEARTBEAT_S)
-                    is_ordered = message.type is WSMsgType.TEXT and message.data == "mute"
+                    if message.type is WSMsgType.TEXT:
+                        word, _, key = message.data.partition(" ")
                     if message.type is WSMsgType.PING:
                         await socket.pong(message.data)
                 try:
@@ -38,14 +39,14 @@ class MuteLine:
                 except RefusalError as refusal:
                     await socket.close(code=LAPSED, message=str(refusal).encode()[:120])
                 else:
-                    await socket.send_json(await asyncio.shield(self._mute(request)) if is_ordered else {})
+                    await socket.send_json(await asyncio.shield(self._mute(request, key)) if word == "mute" else {})
         return socket
 
-    async def _mute(self, request: web.Request) -> dict[str, object]:
+    async def _mute(self, request: web.Request, key: str) -> dict[str, object]:
         attempt = replace(request[ATTEMPT], route=_MUTE, meeting=None, is_logged=False)
         try:
             attempt.meeting = self._admission.meeting_of(attempt)
-            meeting = await self._meeting_api.switch(request, "mute")
+            meeting = await self._meeting_api.switch(request, "mute", key)
         except RefusalError as refusal:
             self._admission.answered(attempt, refusal.status)
             return {"error": str(refusal)}

@@ -1,6 +1,7 @@
 """Text in a ledger. It is sealed with a key from the venue's secret, so gateways and the archive only carry it."""
 
 import hmac
+import secrets
 from contextlib import suppress
 from functools import lru_cache
 
@@ -34,6 +35,10 @@ class Seals:
 
     def sealed(self, listen: Listen) -> Listen:
         return replace(listen, seal=hmac.digest(self._key, _bytes(replace(listen, seal=b"")), "sha256")[:_SEAL_BYTES])
+
+    def derived(self, purpose: str, seed: str) -> bytes:
+        """32 bytes that nobody else can foresee, and that are the same at each proxy. With no seed, they are random."""
+        return hmac.digest(self._key, f"{purpose}/{seed or secrets.token_urlsafe()}".encode(), "sha256")
 
     def is_genuine(self, listen: Listen) -> bool:
         return hmac.compare_digest(self.sealed(listen).seal, listen.seal)

@@ -16,10 +16,11 @@ from micmesh.orders.verdict import Verdicts
 from micmesh.outputs.desk import CHANNELS
 from micmesh.proxy.meetings.notes import Notes, Seals
 from micmesh.proxy.meetings.room_file import RoomFile
-from micmesh.proxy.meetings.view import CHANNEL, CODE, DAY_S, TITLE, MeetingView
+from micmesh.proxy.meetings.view import CHANNEL, CODE, DAY_S, REQUEST, TITLE, MeetingView
 from micmesh.web.access import RefusalError
 
 _CODE_LETTERS = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"  # Crockford's: none is taken for another
+_RECENT_LISTENS = 64  # in whose meetings a request is looked for
 
 
 class Room:
@@ -95,20 +96,41 @@ class Room:
     def __iter__(self) -> Iterator[MeetingView]:
         return filter(None, map(self.view, [it for it in self.ledger.changed if it != ROOM]))
 
+    def done_for(self, key: str) -> MeetingView | None:
+        """The recent meeting for which any proxy has carried out the request with that key."""
+        recent = map(self.view, {it.meeting for it in self.ledger.ranked[-_RECENT_LISTENS:] if key})
+        return next((it for it in recent if it and REQUEST + key in it.notes), None)
+
+    def note_request(self, id: str, key: str) -> None:
+        """It goes in the same document as what the request did, so whoever learns of the one learns of the other."""
+        if key:
+            self.notes.keep(id, REQUEST + key)
+
     def open(
-        self, title: str, retention_days: float | None, for_s: float | None, label: str = "", date: float | None = None
+        self,
+        title: str,
+        retention_days: float | None,
+        for_s: float | None,
+        label: str = "",
+        date: float | None = None,
+        key: str = "",
     ) -> MeetingView:
+        """Two proxies that are given the same `key` open the same meeting, even if neither hears of the other."""
         if other := self.current:
             raise RefusalError(409, f"the meeting {other.title!r} is open in room {self.name!r}; close it first")
-        id = self.giver.open(None if retention_days is None else retention_days * DAY_S, for_s, label, date).meeting
+        if self.view(id := key and self.seals.derived("meeting", key)[:4].hex()):
+            raise RefusalError(409, "this request has opened a meeting before; give it a new Idempotency-Key")
+        id = self.giver.open(None if retention_days is None else retention_days * DAY_S, for_s, label, date, id).meeting
         self.notes.write(id, TITLE, title)
-        self.replace_code(id)
+        self.replace_code(id, key)
         self.follow()
         return MeetingView(self.name, self.ledger.meeting(id), self.notes.of(id))
 
-    def replace_code(self, id: str) -> None:
+    def replace_code(self, id: str, key: str = "") -> None:
         """45 bits, so that guessing needs no limit, which would let one guesser lock out a hall."""
-        self.notes.write(id, CODE, "".join(secrets.choice(_CODE_LETTERS) for _ in range(9)))
+        derived = (_CODE_LETTERS[it % len(_CODE_LETTERS)] for it in self.seals.derived("code", key)[:9])
+        self.notes.write(id, CODE, "".join(derived))
+        self.note_request(id, key)
 
     def rename(self, meeting: MeetingView, talker: Talker, name: str) -> None:
         for plan in talker.plans:

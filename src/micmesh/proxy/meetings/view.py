@@ -16,6 +16,7 @@ from micmesh.orders.talkers import Talker, talkers_of
 DAY_S = 86_400
 # The keys of a meeting's notes. A plan id, a label or a token's id follows the slash.
 TITLE, CODE, CHANNEL, SAVED, CONFIRMED, FIRST_USE = "title", "code", "channel/", "saved/", "confirmed/", "used/"
+REQUEST = "request/"  # and the key of one that has been carried out
 _UNTITLED = "A meeting whose title is lost"
 
 

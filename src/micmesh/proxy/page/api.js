@@ -1,5 +1,6 @@
 // The proxy's API, as docs/api.md describes it.
 
+import { fetchFromAny } from "./failover.js";
 import { notify } from "./parts.js";
 import { openSocket } from "./socket.js";
 
@@ -73,11 +74,11 @@ function part(value) {
 }
 
 // An error has a `status` only if the server has answered.
-export async function request(path, { method = "GET", body, token = localStorage.token, withinMs } = {}) {
+export async function request(path, { method = "GET", body, token = localStorage.token, withinMs, key } = {}) {
   if (/[^ -~]/.test(token ?? "")) throw new Refused(401, "no token has such characters; it may have been cut short when it was copied");
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
   const signal = withinMs && AbortSignal.timeout(withinMs);
-  const response = await fetch(`/v1/${path}`, { method, headers, body: body && JSON.stringify(body), signal }).catch(noAnswer);
+  const response = await fetchFromAny(`/v1/${path}`, { method, headers, body: body && JSON.stringify(body), signal, key }).catch(noAnswer);
   if (!response.ok) throw new Refused(response.status, (await response.json().catch(noAnswer)).error);
   return response;
 }
@@ -113,7 +114,7 @@ export function follow(path, onMessage, expectsMessages = undefined) {
   const query = localStorage.token ? `?token=${encodeURIComponent(localStorage.token)}` : "";
   let close, retry;
   const connect = () => {
-    close = openSocket(`/v1/${path}${query}`, onMessage, () => (retry = setTimeout(connect, RECONNECT_MS)), expectsMessages);
+    close = openSocket(`/v1/${path}${query}`, onMessage, (hasMoved) => (retry = setTimeout(connect, hasMoved ? 0 : RECONNECT_MS)), expectsMessages);
   };
   connect();
   const stop = () => {

@@ -2,6 +2,7 @@
 
 import { ask, escaped, follow, order } from "./api.js";
 import { askPerson, hideUnlessInUse, keyed, on, showList } from "./controls.js";
+import { hasOthers, newKey } from "./failover.js";
 import { may } from "./frame.js";
 import { Invitation } from "./invitation.js";
 import { markAsOff } from "./off.js";
@@ -113,9 +114,10 @@ export class MeetingBar {
   // A flood can keep a new connection waiting. The mute then goes over one that is open already.
   async #stop(path) {
     this.#isMuteLast = true;
-    const overTheLine = () => this.#isMuteLast && this.#line?.send("mute");
+    const key = newKey();
+    const overTheLine = () => this.#isMuteLast && this.#line?.send(hasOthers ? `mute ${key}` : "mute");
     const timer = setTimeout(overTheLine, PROMPT_MS);
-    if ((await this.#send(path)).isAnswered) clearTimeout(timer);
+    if ((await this.#send(path, undefined, key)).isAnswered) clearTimeout(timer);
   }
 
   #hearOverTheLine({ confirmed }) {
@@ -129,10 +131,10 @@ export class MeetingBar {
     if (this.#isMuteLast) this.#mute();
   }
 
-  async #send(path, body) {
+  async #send(path, body, key) {
     this.#show("unknown", "Waiting for the server…");
     try {
-      const meeting = await order(this.#path + path, "POST", body);
+      const meeting = await order(this.#path + path, "POST", body, { key });
       if (this.#status) this.update(meeting, this.#status);
       return { meeting, isAnswered: true };
     } catch (error) {

@@ -10,6 +10,7 @@ from micmesh.common import MALFORMED
 from micmesh.protocol.security.identity import fingerprint
 from micmesh.proxy.routing.gateways import Gateways
 from micmesh.web.access import RefusalError
+from micmesh.web.idempotency import key_of
 from micmesh.web.server import json_response
 
 
@@ -27,7 +28,7 @@ class FleetRelay:
 
     async def _relay(self, request: web.Request) -> web.StreamResponse:
         room, resource = request.match_info["room"], request.rel_url.parts[4:]
-        status, body = await self._gateways.relay(request.method, room, resource, await request.read())
+        status, body = await self._gateways.relay(request.method, room, resource, await request.read(), key_of(request))
         return web.Response(status=status, body=body, content_type="application/json")
 
     async def _list(self, request: web.Request) -> web.StreamResponse:

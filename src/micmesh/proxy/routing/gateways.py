@@ -1,7 +1,6 @@
 """How the proxy reaches each room's gateway, and with which secret. Of several, it follows the one that leads."""
 
 import asyncio
-import socket
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
@@ -10,11 +9,9 @@ from typing import TypeVar
 
 import aiohttp
 import msgspec
-from aiohttp.abc import AbstractResolver, ResolveResult
 from yarl import URL
 
-from micmesh.common import MALFORMED, InputError, room_secret
-from micmesh.names import addresses_of
+from micmesh.common import IDEMPOTENCY_KEY, MALFORMED, InputError, room_secret
 from micmesh.orders.exchange import MOST_DOCUMENT_BYTES
 from micmesh.proxy.files import read_file, write_through
 from micmesh.web.access import RefusalError
@@ -30,19 +27,6 @@ _STEPS_DOWN_S = 2.0
 _NOTED_WITHIN_S = 0.5
 _WATCH_EVERY_S = 1.0
 _SERVED_WITHIN_S = 2.0
-
-
-class Resolver(AbstractResolver):
-    """For the session that is given to `Gateways`."""
-
-    async def resolve(self, host: str, port: int = 0, family: int = socket.AF_INET) -> list[ResolveResult]:
-        families = {it: socket.AF_INET6 if ":" in it else socket.AF_INET for it in await addresses_of(host)}
-        return [
-            ResolveResult(hostname=host, host=it, port=port, family=families[it], proto=0, flags=0) for it in families
-        ]
-
-    async def close(self) -> None:
-        """It holds nothing."""
 
 
 class Gateways:
@@ -113,11 +97,13 @@ class Gateways:
         """
         return {"Authorization": f"Bearer {room_secret(self._secret, room)}"} if self._secret else {"Host": "localhost"}
 
-    async def relay(self, method: str, room: str, resource: Sequence[str], body: bytes) -> tuple[int, bytes]:
-        """The gateway's own answer, refusals too."""
+    async def relay(
+        self, method: str, room: str, resource: Sequence[str], body: bytes, key: str = ""
+    ) -> tuple[int, bytes]:
+        """The gateway's own answer, refusals too. It acts once on requests that have the same `key`."""
         url = self.url(room).joinpath("v1", "rooms", room, *resource)
         try:
-            status, answer = await self._exchange(method, room, url, body, _CHANGE_WITHIN)
+            status, answer = await self._exchange(method, room, url, body, _CHANGE_WITHIN, key)
         except (aiohttp.ClientError, TimeoutError):
             raise RefusalError(503, f"the gateway of room {room!r} does not answer; try again") from None
         if status == 401:
@@ -203,11 +189,12 @@ class Gateways:
             return None
 
     async def _exchange(
-        self, method: str, room: str, url: URL, data: bytes | None, within: aiohttp.ClientTimeout
+        self, method: str, room: str, url: URL, data: bytes | None, within: aiohttp.ClientTimeout, key: str = ""
     ) -> tuple[int, bytes]:
         """A stolen gateway must not send the proxy elsewhere, or fill the memory that all rooms share."""
+        headers = self.headers(room) | ({IDEMPOTENCY_KEY: key} if key else {})
         async with self._session.request(
-            method, url, data=data, headers=self.headers(room), timeout=within,
+            method, url, data=data, headers=headers, timeout=within,
             allow_redirects=False, auto_decompress=False,
         ) as answer:  # fmt: skip
             most_bytes = MOST_DOCUMENT_BYTES if url.name == "orders" else _MOST_ANSWER_BYTES

@@ -1,0 +1,70 @@
+// Which of the venue's proxies this page talks to. It moves on as the Python client does (client/failover.py).
+
+import { PROXIES } from "./proxies.js"; // the server writes that file, from `micmesh door --proxies`
+
+const HEAD_START_MS = 250;
+const SILENT_MS = 1000;
+const PING_EVERY_MS = 500;
+const PING_WITHIN_MS = 5000;
+
+const all = [...new Set([location.origin, ...PROXIES])];
+let current = location.origin;
+let stay = new AbortController(); // aborted when the current proxy is left for its silence
+let checking;
+
+export const hasOthers = all.length > 1;
+export const currentProxy = () => ({ origin: current, left: stay.signal });
+
+const ping = (origin, withinMs) =>
+  fetch(`${origin}/ping`, { cache: "no-store", signal: AbortSignal.timeout(withinMs) }).then(() => origin);
+
+const firstToAnswer = (origins) => Promise.any(origins.map((it) => ping(it, PING_WITHIN_MS))).catch(() => undefined);
+
+// Moves on if the current proxy is silent and another is not.
+export function checkProxy() {
+  if (!hasOthers) return Promise.resolve();
+  checking ??= ping(current, SILENT_MS)
+    .catch(async () => {
+      const [other, before] = [await firstToAnswer(all.filter((it) => it !== current)), stay];
+      if (!other) return;
+      [current, stay] = [other, new AbortController()];
+      before.abort();
+    })
+    .finally(() => (checking = undefined));
+  return checking;
+}
+
+export const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
+// As `fetch`, at each proxy at most once. Under one `key`, a change is made only once.
+export async function fetchFromAny(path, { key = newKey(), ...options }) {
+  if (!hasOthers) return fetch(path, options);
+  const untried = new Set(all);
+  let refusal;
+  for (let origin = current; origin; origin = untried.has(current) ? current : await firstToAnswer([...untried])) {
+    untried.delete(origin);
+    const once = (options.method ?? "GET") === "GET" ? {} : { "Idempotency-Key": key, "Micmesh-Try": all.length - untried.size };
+    const response = await fetchWatched(origin, path, { ...options, headers: { ...options.headers, ...once } });
+    if (response && response.status !== 503) return response;
+    refusal = response ?? refusal;
+    options.signal?.throwIfAborted();
+  }
+  return refusal ?? Promise.reject(new Error("no proxy answers"));
+}
+
+async function fetchWatched(origin, path, options) {
+  const [either, left] = [new AbortController(), stay.signal]; // older phones have no `AbortSignal.any`
+  const abort = () => either.abort();
+  for (const signal of [left, options.signal]) signal?.addEventListener("abort", abort);
+  let isOver = false;
+  const watch = () => isOver || checkProxy().then(() => setTimeout(watch, PING_EVERY_MS));
+  setTimeout(watch, HEAD_START_MS);
+  try {
+    return await fetch(origin + path, { ...options, signal: either.signal });
+  } catch {
+    await checkProxy();
+  } finally {
+    isOver = true;
+    left.removeEventListener("abort", abort);
+  }
+}
