@@ -32,7 +32,7 @@ Seed 880001's storm was judged by `micmesh check`, and none of its three worst s
 To escape that, a rest would have to stay shut at every doubtful onset, or stay open once it had opened. The first misses real onsets, and the second makes the stream the neighbour's in earnest. The checks are as they were, and these misses count.
 Panel 6136's 45 are alike: a new stream's backfill has the amplified presenter, and is 57% of its sound.
 
-**A better guard** was then built for the longest runs, in which another voice had outweighed a stream's own talker. [purity.md](../purity.md) has it. In 19 fresh rooms it lowered the leak and not the misses: 617 against 603, of which 539 were in two panels that have not been traced.
+**A better guard** was then built for the longest runs, in which another voice had outweighed a stream's own talker. [purity.md](../purity.md) has it. In 19 fresh rooms it lowered the leak and not the misses: 617 against 603, of which 539 were in two panels ([P60](P60-a-talker-who-broke-in-was-muted.md), [P61](P61-neighbours-behind-a-roving-microphone.md)).
 It does not help a talker who has two streams, of which the filter feeds one, nor a stream whose backfill is mostly a neighbour with no loudspeakers.
 
 **Open:** those two; the first half second after a change of seats; doubles behind loudspeakers, for which no doubt is listed; an onset in a head's spell of loss; a head that has just taken over under overload, and loses its talker for a second (13 misses in seed 880001, not reproduced); and the risks that the guard takes.

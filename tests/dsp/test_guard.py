@@ -335,6 +335,17 @@ def test_a_stream_takes_more_risk_to_keep_out_a_voice_from_loudspeakers(
     assert (decision.samples is None) == others_are_amplified
 
 
+def test_a_talker_who_breaks_in_on_the_loudspeakers_is_not_muted_for_being_loud() -> None:
+    onset = replace(another_voice(0.3, 0.4), active=0.3)
+    assert after_a_turn(others_are_amplified=True).decide(onset).samples is onset.reference
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P61: the guard takes a double's own talker for a leak")
+def test_a_double_under_loudspeakers_carries_its_talker_who_speaks_through_the_other_track() -> None:
+    own_voice = replace(another_voice(0.25, 0.03), active=0.01)
+    assert after_a_turn(others_are_amplified=True).decide(own_voice, elsewhere=True).samples is not None
+
+
 @pytest.mark.parametrize(("spoken_frames", "is_muted"), [(40, True), (1000, False)])
 def test_only_a_stream_that_another_voice_could_outweigh_takes_that_risk(spoken_frames: int, is_muted: bool) -> None:
     guard = Guard(1)
