@@ -9,12 +9,14 @@ from unittest.mock import patch
 import pytest
 
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.dsp.tracking.places import TrackNews
+from micmesh.dsp.tracking.places import Place, TrackNews
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
+from micmesh.node.coordinator import second_look
 from micmesh.node.coordinator.blindness import Blindness
 from micmesh.node.coordinator.election import Election
+from micmesh.node.sender import sketcher
 from micmesh.protocol.plan_follower import PlanFollower
 from tests.gateway.test_failover import assert_all_is_saved, leader_of
 from tests.gateway.test_outages import spooled
@@ -243,9 +245,35 @@ def test_a_known_talker_gets_no_second_stream_from_the_nodes_that_hear_them_less
         assert len(times_by_talker(room)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: a level does not say whose voice it is")
-def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near() -> None:
-    with StubbedRoom(talkers=1) as room:
-        speak_in_a_jam_beside_a_known_talker(room, {4: 25})
+class FinderOfMarks:
+    """Hears a new talker near node 4 wherever most nodes' sketches are marked."""
+
+    def __init__(self, new_serial):
+        self.track, self.marked, self.places = new_serial(), [], {}
+
+    def adopt(self, serial, snapshot, slot):
+        assert serial != self.track
+
+    def add(self, node, slot, sketch):
+        self.marked += [slot] * (sketch == b"stranger")
+
+    def refresh(self, until_slot):
+        is_heard = self.marked.count(until_slot - 1) > 3
+        self.places |= {self.track: Place((4, 1, 0), {}, until_slot)} if is_heard else {}
+        self.news = TrackNews(until_slot, heard={self.track: {}} if is_heard else {})
+
+
+_X21 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: a successor does not look at the jam")
+
+
+@pytest.mark.parametrize("loses_coordinator", [False, pytest.param(True, marks=_X21)])
+def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near(loses_coordinator):
+    with StubbedRoom(talkers=1) as room, patch.object(second_look, "PlaceFinder", FinderOfMarks):
+        with patch.object(sketcher, "sketch", lambda blocks: [b"stranger" * (room.world.now_s > 10)] * len(blocks)):
+            speak_in_a_jam_beside_a_known_talker(room, {4: 25})
+        if loses_coordinator:
+            room.strike(do="kill", target="coordinator", for_s=5)
         room.run(50)
         assert len(times_by_talker(room)) == 2
+        _, later = sorted(times_by_talker(room), key=min)
+        assert 6 < min(later) < 10 and 14 < max(later) < 17 and not holes_s(later)
