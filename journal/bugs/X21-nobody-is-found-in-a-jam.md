@@ -23,17 +23,35 @@ A node need not be louder than every reference. The coordinator says how much le
 In 15 rooms of a real day (seeds 770000 to 770014, development voices), each talker of each of three spans of 12 s was left out of the plan in turn, and the nodes' levels were judged as in a jam.
 Streams from a node within 6 dB of their best then had 59% of their speech, where they had had 14%. Of those 194 cases, 78 still had none, where 150 had. In 15 spans with no stranger, 8 needless streams were made, where 4 had been.
 
-**Open:** a talker who is new, speaks only while the room is blind, and is not found as that ends, has no stream if a known talker is near and as loud all the while, if the gateway restarts and the nodes near them have rebooted too,
-or if it dies just as it opens that stream. Their words are then only in the streams of others. One talker may also get two such streams, or one beside their own.
 An attempt to go further by levels failed: trusting all of a node's loss, and shorter speech, covered 77%, and made 33 needless streams.
 
-A second tracker, for sketches that nodes would make of the blind time afterwards, was tried on recorded sketches only: three rooms of that day (770001 to 770003, 41 to 51 nodes), with three spans of 12 s each.
-It began with the snapshots of all tracks but one talker's, and a new track counted once it had been heard three times. Those tracks had 90% of that talker's speech, from a node within 6 dB of their best.
-In 4 of 32 cases they had none, so it would not close this bug. Nine spans with no stranger gave no needless track. Each refresh took about 40 ms on a busy machine, which a gateway's live loop cannot spare.
-**It is not built into the mesh, so that fix is left to try.** It needs a request for past sketches, air for them just after a jam, and a place to run that delays no frame.
+**A second look.** A level does not say whose voice it is. So nodes now keep the sketches that they may not send. Once the air is clear, the coordinator asks for them, a second's worth each second,
+and gives them to a second tracker, which begins with the known tracks. It tells the gateway of each new track that was heard three times, and the gateway gives that speech a stream unless it has one.
+On recorded sketches (seeds 770001 to 770003) such tracks had 90% of the stranger's speech, and none of it in 4 of 32 cases.
+
+Ten rooms ran on virtual time without and with it: 40 nodes, four talkers, two at once, development voices, 70 s, and 790 kbps for 13 s. In six (seeds 771001 to 771006) one talker came and left within the jam.
+Four had no stranger. Two of those were restless and had clatter, and in one the jam came before all the talkers were found.
+
+| | Levels alone | With the second look |
+|---|---|---|
+| Strangers who got a stream of their own | 4 of 6 | 6 of 6 |
+| Their 37.0 s of speech: in such a stream, from a node within 6 dB of their best | 29.3 s | 37.0 s |
+| The same, in anybody's stream | 34.6 s | 37.0 s |
+| Needless streams | 1 | 2 |
+| Air in the last 38 s | 2,250 kbps | 2,410 kbps |
+| Late frames of live streams, in the last 36 s | none | none |
+| Degraded ones, in the worst room | 0.2% | 0.3% |
+
+The added needless stream repeated one that the levels had made, and that ended 0.2 s too soon. The gateway now allows half a second for that; that room was not run again.
+The second look won, and is kept. The levels stay too, since they outlive a coordinator.
+
+**Open:** a talker who is new, speaks only while the room is blind, and is not found as that ends, has no stream if both ways fail. Their words are then only in the streams of others.
+The levels fail if a known talker is near and as loud all the while. The second look fails if the tracker misses them, if the coordinator is replaced or their nodes reboot, if the gateway is away for the 2 s in which it is told,
+if their best node is one of a known talker's first two, or if they spoke over 40 s before the jam ended. One talker may also get two such streams, or one beside their own. No fix is left to try.
 
 **Test.** `tests/gateway/test_blind_rooms.py`, which plays real jams, and `tests/gateway/test_owed_sound.py::test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_rebooted`.
-The expected failure is `tests/gateway/test_blind_rooms.py::test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near`.
+`tests/gateway/test_blind_rooms.py::test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near` has a scripted second tracker. It is an expected failure if the coordinator dies.
 
-**Cost.** One more field in the heartbeat, one in the rankings, and one in a batch of sketches. Such a stream begins 1.5 s later, and then catches up through degraded frames, which may hold only the voices of others.
-A long noise in a jam may get a stream, and one talker two. No link joins those to anybody. After a jam each node sends 4 bytes for each of its seconds, three times. Nodes write their audio to disk once the room has been blind for 20 s.
+**Cost.** One more field in the heartbeat, one in the rankings, one in a batch of sketches, and three messages. Such a stream begins 1.5 s later, and then catches up through degraded frames, which may hold only the voices of others.
+A long noise in a jam may get a stream, and one talker two. No link joins those to anybody. After a jam each node sends 4 bytes for each of its seconds, three times.
+For as long again as the jam lasted, the sketches take twice their air and the tracker twice its time. Nodes write their audio to disk once the room has been blind for 20 s.
