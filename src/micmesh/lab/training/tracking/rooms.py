@@ -11,6 +11,7 @@ import numpy as np
 from numpy.random import Generator
 from numpy.typing import NDArray
 
+from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.sketch import LEVEL_BYTES, LEVEL_STEP_DB
 from micmesh.lab.replay.sketched_room import SketchedRoom, record
 from micmesh.lab.scenario import random_for
@@ -20,6 +21,8 @@ from micmesh.lab.training.rooms import draw_room
 _DURATION_S = 80
 _TIDY_SHARE = 0.12
 _FOLDS = 4
+_DROPOUT_SHARE = 0.3  # of the rooms
+_DROPOUT_GAP_S = 8.0  # on average. A floor that a dropout has lowered is raised again after about as long.
 
 
 def is_held_out(seed: int) -> bool:
@@ -41,10 +44,26 @@ def record_room(seed: int, speech: Path, noises: Path, responses: Path | None) -
         return record(scenario, voices if random.random() < 0.94 else None, sounds if random.random() < 0.9 else None)
 
 
-def variants(room: SketchedRoom, random: Generator) -> tuple[SketchedRoom, SketchedRoom]:
-    """The room with all of its nodes, and with some."""
+def variants(
+    room: SketchedRoom, random: Generator, dropout_share: float = _DROPOUT_SHARE
+) -> tuple[SketchedRoom, SketchedRoom]:
+    """The room with all of its nodes, and with some. Either has dropouts, with a chance of `dropout_share`."""
     room = _with_another_desk(room, random)
-    return room, (_thinned if random.random() < 0.5 else _cropped)(room, random)
+    few = (_thinned if random.random() < 0.5 else _cropped)(room, random)
+    room, few = (with_dropouts(it, random) if random.random() < dropout_share else it for it in (room, few))
+    return room, few
+
+
+def with_dropouts(room: SketchedRoom, random: Generator) -> SketchedRoom:
+    """The same room with microphones that are faint for a moment, as at a mute switch or a loose plug."""
+    sketches = room.sketches.copy()
+    slots, nodes, _ = sketches.shape
+    early = random.integers(round(5 / SLOT_S))  # no rule on levels can tell a dropout then
+    for first in early, *random.integers(slots, size=round(slots * SLOT_S / _DROPOUT_GAP_S)):
+        where = slice(first, first + round(random.uniform(0.2, 2) / SLOT_S)), random.integers(nodes), LEVEL_BYTES
+        fall_db = random.uniform(10, 70 if first == early else 40)
+        sketches[where] = (sketches[where] - fall_db / LEVEL_STEP_DB).clip(1, 255)
+    return replace(room, sketches=sketches)
 
 
 def _thinned(room: SketchedRoom, random: Generator) -> SketchedRoom:
