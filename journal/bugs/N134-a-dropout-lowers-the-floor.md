@@ -29,7 +29,27 @@ A control had the same steps and rooms with no dropouts. The figures are the tal
 | 7 of 24 nodes (14 talkers), with clatter, and loudspeakers or music; no dropout | 15.7 | 14.6 | not run |
 
 In the last row one talker lost 15.7 dB and another 6.5, so the net may have forgotten what the plain rooms lack. The control gained most of what the dropouts did, and why is not known.
-The next step is to add dropouts to the rooms of `micmesh train tracker`, train both nets again in full, and compare them over a real day.
+
+**A second training, on the whole mix of rooms, is not shipped either** (the commit "Fine-tune the detection net on all kinds of rooms with dropouts", reverted). `micmesh train tracker` now puts dropouts into 30% of its rooms.
+Its full run is 1,200 rooms of 80 s, some 50 core-hours, and was not made. What was tried is under 2% of that sound, in 15 minutes on 4 cores (`benchmarks/dropout_tuning.py`):
+
+- 68 of its rooms, of 24 s each (seeds from 135000), each whole and twice with fewer nodes, and each of those with and without dropouts: 30,587 windows and 101,366 detections.
+- 5,000 steps of 80 windows at a rate of 0.0004, from the shipped weights. Only the detection net was trained. A run at 0.0015 ended at the same loss, and was not compared.
+- Its targets were the shipped net's own answers, given each node's true floor. That holds it to what it knew where there is no dropout.
+
+The rooms are fresh, and the measure is the same. The change is the mean over talkers, in pairs, with its standard error.
+
+| Rooms | Shipped | Tuned | Change |
+|---|--:|--:|--:|
+| 12 plain ones (26 talkers), no dropout | 16.7 | 16.7 | 0.00 ± 0.01 |
+| The same, one node 50 dB down from 2 to 3 s | 10.1 | 15.0 | +4.9 ± 1.3 |
+| The same, 20 dB down from 7 to 8 s | 15.7 | 16.4 | +0.7 ± 0.5 |
+| 72 of 24 nodes (139 talkers), with clatter, and loudspeakers or music; no dropout | 16.5 | 16.3 | -0.25 ± 0.15 |
+| The first 24 of those (44 talkers), one node 50 dB down from 2 to 3 s | 12.2 | 15.4 | +3.2 ± 1.1 |
+
+With no dropout, the first 24 hard rooms changed by -0.37 ± 0.29 dB, so 48 more were added. The median talker did not change, but three lost 17.0, 10.4 and 5.6 dB, and none gained more than 3.1.
+Those three were not traced, and may be chance. Rooms with no dropout are the usual ones, so the shipped weights stay.
+What is left to try is the full training of both nets, compared over a real day.
 
 **Test.** `tests/offline/test_library.py::test_a_microphone_that_is_faint_for_a_second_takes_no_gain_from_the_talkers_afterwards`, and `tests/dsp/test_levels.py`.
 The expected failure is `tests/dsp/test_levels.py::test_a_node_has_its_old_floor_at_once_after_any_dropout`.
