@@ -12,7 +12,7 @@ from micmesh.lab.emulation.equipment import UnixClockModel
 from micmesh.lab.realtime.labtime import LabTime, RunTime
 from micmesh.lab.realtime.placement import LOOPBACK, on_one_machine
 from micmesh.lab.realtime.radio import LabRadio
-from micmesh.lab.realtime.relay import Relay
+from micmesh.lab.realtime.relay import NativeRelay, Relay
 from micmesh.lab.realtime.wire import Port, RelayContact, Sent
 from micmesh.lab.scenario import Radio, Scenario
 from micmesh.protocol.station import Send, Tune
@@ -23,11 +23,14 @@ OFFSET_S = 500  # of the listener's clock
 
 
 class Bench(RunTime):
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, is_native: bool) -> None:
         super().__init__(LabTime.create(folder / "time"), 0)
         self._true_s = 0.0
         self.contact = RelayContact(on_one_machine(Scenario(), None).room_address("aspen"), LOOPBACK, b"our run")
-        self._relay = Relay(Channel(Radio(loss=0, jitter_ms=0), Random(1)), self.contact)
+        radio = Radio(loss=0, jitter_ms=0)
+        self._relay = (
+            NativeRelay(radio, 1, self.contact) if is_native else Relay(Channel(radio, Random(1)), self.contact)
+        )
         self.sender = LabRadio(0, self.contact, self, UnixClockModel(0), 200_000)
         self.listener = LabRadio(1, self.contact, self, UnixClockModel(OFFSET_S), 200_000)
         self.listener.tune(Tune(frozenset({LAZY}), frozenset({URGENT})))
@@ -52,8 +55,12 @@ class Bench(RunTime):
         return [arrival.at_s - OFFSET_S for arrival in self.listener.receive()]
 
 
-def test_an_urgent_datagram_wakes_its_listener_but_not_before_it_arrives(tmp_path: Path) -> None:
-    bench = Bench(tmp_path)
+@pytest.fixture(params=["native", "python"])
+def bench(request: pytest.FixtureRequest, tmp_path: Path) -> Bench:
+    return Bench(tmp_path, request.param == "native")
+
+
+def test_an_urgent_datagram_wakes_its_listener_but_not_before_it_arrives(bench: Bench) -> None:
     bench.send(URGENT)
     bench.turn_at(0.002)
     assert not bench.rings()
@@ -62,8 +69,7 @@ def test_an_urgent_datagram_wakes_its_listener_but_not_before_it_arrives(tmp_pat
     assert bench.stamps_s() == pytest.approx([ARRIVES_S], abs=1e-4)
 
 
-def test_a_lazy_datagram_is_there_for_the_next_step_and_wakes_nobody(tmp_path: Path) -> None:
-    bench = Bench(tmp_path)
+def test_a_lazy_datagram_is_there_for_the_next_step_and_wakes_nobody(bench: Bench) -> None:
     bench.send(LAZY)
     for true_s in (0.002, 0.1, 0.249):
         bench.turn_at(true_s)
@@ -71,8 +77,7 @@ def test_a_lazy_datagram_is_there_for_the_next_step_and_wakes_nobody(tmp_path: P
     assert bench.stamps_s() == pytest.approx([ARRIVES_S], abs=1e-4)
 
 
-def test_a_datagram_that_is_forwarded_early_is_held_until_it_arrives(tmp_path: Path) -> None:
-    bench = Bench(tmp_path)
+def test_a_datagram_that_is_forwarded_early_is_held_until_it_arrives(bench: Bench) -> None:
     bench.turn_at(0.248)
     bench.send(LAZY)
     bench.turn_at(0.25)
@@ -81,15 +86,13 @@ def test_a_datagram_that_is_forwarded_early_is_held_until_it_arrives(tmp_path: P
     assert bench.stamps_s() == pytest.approx([0.248 + ARRIVES_S], abs=1e-4)
 
 
-def test_a_relay_that_the_host_runs_late_changes_no_stamp(tmp_path: Path) -> None:
-    bench = Bench(tmp_path)
+def test_a_relay_that_the_host_runs_late_changes_no_stamp(bench: Bench) -> None:
     bench.send(URGENT)
     bench.turn_at(0.2)
     assert bench.stamps_s() == pytest.approx([ARRIVES_S], abs=1e-4)
 
 
-def test_a_listener_that_never_reads_loses_the_newest(tmp_path: Path) -> None:
-    bench = Bench(tmp_path)
+def test_a_listener_that_never_reads_loses_the_newest(bench: Bench) -> None:
     for step in range(3000):
         bench.send(URGENT)
         bench.turn_at(0.01 * (step + 1))
@@ -98,8 +101,7 @@ def test_a_listener_that_never_reads_loses_the_newest(tmp_path: Path) -> None:
     assert max(stamps_s) < 10
 
 
-def test_strays_and_rubbish_are_ignored(tmp_path: Path) -> None:
-    bench = Bench(tmp_path)
+def test_strays_and_rubbish_are_ignored(bench: Bench) -> None:
     stranger = Port(RelayContact(bench.contact.address, LOOPBACK, b"another"), 0)
     stranger.send([Sent(0, 0, URGENT, b"stray")], bench.contact.address)
     stranger.socket.sendto(bench.contact.mark + b"\xc1rubbish", bench.contact.address)
@@ -116,8 +118,7 @@ def test_packets_for_another_machine_fit_an_ethernet_frame(monkeypatch: pytest.M
     assert max(sizes) <= 1500 - 28
 
 
-def test_a_patient_listener_gets_lazy_datagrams_seldom_but_all_of_them_with_an_urgent_one(tmp_path: Path) -> None:
-    bench = Bench(tmp_path)
+def test_a_patient_listener_gets_lazy_datagrams_seldom_but_all_of_them_with_an_urgent_one(bench: Bench) -> None:
     bench.listener.tune(Tune(frozenset({LAZY}), frozenset({URGENT}), patience_s=0.2))
     counts = []
     for step, topic in enumerate([LAZY] * 6 + [URGENT], 1):

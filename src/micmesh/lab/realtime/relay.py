@@ -2,17 +2,24 @@
 
 Wake-ups are what cost. The relay is never woken by a packet: it looks often enough that the channel's own delay
 hides the wait. It wakes a station only for an urgent arrival, and sends the rest just before the station's next step.
+
+`NativeRelay` has the plain channel built in. `Relay` is its reference, and runs any channel that is written in Python.
 """
 
 import math
 import time
+from contextlib import suppress
 from operator import attrgetter
 
-from micmesh.lab.emulation.channel import Channel
+import msgspec
+
+from micmesh.lab.emulation.channel import Channel, Conditions
 from micmesh.lab.emulation.inbox import Delivery, on_wake_grid
+from micmesh.lab.realtime._relay import Air
 from micmesh.lab.realtime.labtime import RunTime
-from micmesh.lab.realtime.wire import UPLINK, Address, Port, RelayContact, Resting, Sent
+from micmesh.lab.realtime.wire import UPLINK, Address, Imposed, Port, RelayContact, Resting, Sent
 from micmesh.lab.runs.logs import RoomLogs
+from micmesh.lab.scenario import Radio
 from micmesh.protocol.station import Tune
 
 _LOOK_EVERY_S = 0.002
@@ -21,6 +28,39 @@ _LATE_S = 0.05  # a station that has not spoken this long after its step was due
 _UNHURRIED_S = 0.1
 _METER_LAG_S = 0.3
 _BUFFER_BYTES = 4_000_000
+
+
+class NativeRelay:
+    def __init__(self, radio: Radio, seed: int, contact: RelayContact) -> None:
+        self._port = Port(contact, _BUFFER_BYTES, contact.address[1])
+        self._air = Air(self._port.socket.fileno(), contact.mark, seed)
+        self._radio: Radio | None = None
+        self._impose(Conditions(radio))
+
+    def run(self, run_time: RunTime, logs: RoomLogs) -> None:
+        while True:
+            self._air.run(run_time.now_s, _METER_LAG_S, self._obey)
+            logs.air(self.read_meter(run_time.now_s() - _METER_LAG_S))
+
+    def turn(self, now_s: float) -> float:
+        return self._air.turn(now_s, self._obey)
+
+    def read_meter(self, before_s: float) -> list[tuple[float, int, int, int]]:
+        return sorted(self._air.read_meter(before_s))
+
+    def _obey(self, packet: bytes) -> None:
+        with suppress(msgspec.DecodeError):
+            for item in UPLINK.decode(packet):
+                if isinstance(item, Imposed):
+                    self._impose(item.conditions)
+
+    def _impose(self, conditions: Conditions) -> None:
+        if (it := conditions.radio) != self._radio:
+            self._radio = it
+            self._air.set_radio(it.kbps, it.loss, it.burst_ms, it.delay_ms, it.jitter_ms, it.toll_us, it.shared_loss)
+        self._air.heal()
+        for partition in conditions.partitions:
+            self._air.cut_off([*partition.cut_off], partition.one_way)
 
 
 class _Listener:

@@ -1,0 +1,110 @@
+"""The native relay against the Python relay and the channel of virtual time, which get the same random draws."""
+
+import math
+from random import Random
+
+import msgspec
+import pytest
+
+from micmesh.lab.emulation.channel import STAMP_NOISE_S, Channel, Conditions, Partition
+from micmesh.lab.realtime.placement import LOOPBACK
+from micmesh.lab.realtime.relay import NativeRelay, Relay
+from micmesh.lab.realtime.wire import DOWNLINK, Imposed, Port, RelayContact, Resting, Sent
+from micmesh.lab.scenario import Radio
+
+CONTACT = RelayContact((LOOPBACK, 0), LOOPBACK, b"our run")
+STATIONS, TOPICS = (3, 0, 200, 1023, 1024), (0, 4, 130, 1030, 3071)
+FAULTS = {
+    "none": Conditions(Radio()),
+    "no loss": Conditions(Radio(loss=0, jitter_ms=0)),
+    "all lost": Conditions(Radio(loss=1)),
+    "single losses": Conditions(Radio(loss=0.3, burst_ms=0)),
+    "bursts": Conditions(Radio(loss=0.3, burst_ms=60)),
+    "jitter": Conditions(Radio(delay_ms=40, jitter_ms=30)),
+    "shared loss": Conditions(Radio(shared_loss=0.3)),
+    "toll": Conditions(Radio(toll_us=900)),
+    "jam": Conditions(Radio(kbps=301)),
+    "partition": Conditions(Radio(), (Partition(frozenset({0, 1023})),)),
+    "one way": Conditions(Radio(), (Partition(frozenset({0, 3}), one_way=True), Partition(frozenset({1024})))),
+}
+
+
+class SplitMix(Random):
+    """The native relay's generator."""
+
+    state = 7
+
+    def random(self) -> float:
+        z = self.state = (self.state + 0x9E3779B97F4A7C15) % 2**64
+        z = (z ^ z >> 30) * 0xBF58476D1CE4E5B9 % 2**64
+        z = (z ^ z >> 27) * 0x94D049BB133111EB % 2**64
+        return ((z ^ z >> 31) >> 11) / 2**53
+
+    def jitters_and_noises(self):
+        while True:
+            jitters, radius = self.expovariate(1), math.sqrt(2 * self.expovariate(1))
+            yield jitters, STAMP_NOISE_S * radius * math.cos(math.tau * self.random())
+
+
+def forwarded(relay, fault: Conditions) -> tuple[list, list[float]]:
+    """Who got what at which turn, and all the times. The fault lasts for the middle half."""
+    random, address = Random(1), relay._port.socket.getsockname()
+    ports = {it: (Port(CONTACT, 10**6), Port(CONTACT, 10**6)) for it in STATIONS}
+    got, times_s = [], []
+    for turn in range(1200):
+        now_s = turn * 0.00213 - 0.5
+        if turn % 150 == 0:
+            ports[0][0].send([Imposed(fault if 300 <= turn < 900 else FAULTS["none"])], address)
+        for station, (bell, quiet) in ports.items():
+            sizes = random.choices((0, 40, 255, 256, 1400, 1401), k=random.choice([0] * 12 + [1, 2]))
+            items = [
+                Sent(station, now_s - random.random() / 500, random.choice(TOPICS), random.randbytes(it))
+                for it in sizes
+            ]
+            if random.random() < 0.03:
+                topics = (frozenset(random.sample(TOPICS, random.randrange(most))) for most in (6, 2))
+                items.append(Resting(station, now_s + random.random() / 4, quiet.socket.getsockname()[1], *topics))
+            if items:
+                bell.send(items, address)
+        times_s.append(relay.turn(now_s))
+        for station, both in ports.items():
+            for is_quiet, port in enumerate(both):
+                for arrives_s, stamp_s, *rest in (it for deliveries, _ in port.drain(DOWNLINK) for it in deliveries):
+                    got.append((turn, station, is_quiet, *rest))
+                    times_s += arrives_s, stamp_s
+    return got, times_s
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_both_relays_forward_the_same_datagrams_at_the_same_turns(fault: str) -> None:
+    channel, native = Channel(Radio(), random := SplitMix()), NativeRelay(Radio(), SplitMix.state, CONTACT)
+    channel._draws = random.jitters_and_noises()
+    expected, expected_s = forwarded(Relay(channel, CONTACT), FAULTS[fault])
+    got, times_s = forwarded(native, FAULTS[fault])
+    assert len(expected) > 500 and got == expected
+    assert times_s == pytest.approx(expected_s, abs=1e-9, rel=0)
+    for before_s in (1.0, 1.0, math.inf):
+        assert native.read_meter(before_s) == channel.read_meter(before_s)
+
+
+def test_each_setting_of_the_plain_radio_is_among_those_faults() -> None:
+    """So a setting that is added to the Python channel alone fails here."""
+    radios = [msgspec.structs.asdict(it.radio) for it in FAULTS.values()]
+    assert {key for key in radios[0] if len({it[key] for it in radios}) == 1} == {"wifi"}
+
+
+def test_damaged_packets_leave_the_native_relay_working() -> None:
+    relay, random = NativeRelay(Radio(loss=0, kbps=1e9), 1, CONTACT), Random(1)
+    port, address = Port(CONTACT, 10**6), relay._port.socket.getsockname()
+    own_port = port.socket.getsockname()[1]
+    whole = msgspec.msgpack.encode(
+        [Sent(1, 0.0, 4, bytes(300)), Resting(2, 0.1, own_port, frozenset(), frozenset({4}))]
+    )
+    for length in range(len(whole)):
+        port.socket.sendto(CONTACT.mark + whole[:length], address)
+        port.socket.sendto(CONTACT.mark + whole[:3] + random.randbytes(length), address)
+        relay.turn(0.0)
+    port.send([Sent(65535, 0.0, 4, b"no such station"), Sent(1, math.nan, 4, b"no time")], address)
+    port.send([Resting(2, 0.1, own_port, frozenset(), frozenset({4})), Sent(1, 1e5, 4, b"whole")], address)
+    relay.turn(2e5)
+    assert [it[-1] for deliveries, _ in port.drain(DOWNLINK) for it in deliveries] == [b"whole"]
