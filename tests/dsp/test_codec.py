@@ -7,7 +7,7 @@ import pytest
 from scipy.fft import idct
 from scipy.signal import butter, lfilter, sosfilt
 
-from micmesh.dsp.codec import MAX_BYTES, NoiseFloor, decode, encode, step_of
+from micmesh.dsp.codec import MAX_BYTES, NoiseFloor, decode, encode, reference, step_of
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Samples
 from micmesh.lab.check.signals import in_band
 
@@ -101,5 +101,5 @@ def test_a_second_layer_never_leaves_a_block_coarser_than_one_alone(monkeypatch:
     spectra = random.standard_normal((300, BLOCK)) * np.exp(-np.arange(BLOCK) / random.uniform(20, 400, (300, 1)))
     blocks = (0.1 * idct(spectra, norm="ortho")).astype(np.float32)
     steps = [step_of(encode(block, 1e-6)) for block in blocks]
-    monkeypatch.setattr("micmesh.dsp.codec.pack_layers", lambda *_: None)
-    assert all(step <= step_of(encode(block, 1e-6)) for block, step in zip(blocks, steps, strict=True))
+    monkeypatch.setattr("micmesh.dsp.codec.reference.pack_layers", lambda *_: None)
+    assert all(step <= step_of(reference.encode(block, 1e-6)) for block, step in zip(blocks, steps, strict=True))

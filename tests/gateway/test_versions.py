@@ -9,7 +9,8 @@ from scipy import fft
 
 from micmesh import events
 from micmesh.dsp import codec
-from micmesh.dsp.codec.framing import decode_frame, pair
+from micmesh.dsp.codec import reference
+from micmesh.dsp.codec.framing import pair
 from micmesh.dsp.primitives.units import BLOCK, Samples
 from micmesh.gateway import versions
 from micmesh.protocol.messages import FrameRecord
@@ -30,13 +31,13 @@ def test_a_frame_that_is_rescued_on_a_processor_with_other_rounding_fits_its_dig
         return samples
 
     basis, published = fft.idct(np.eye(BLOCK), norm="ortho"), [versions.with_digest(it) for it in records()]
-    monkeypatch.setattr(codec, "idct", idct_by_a_matrix)
+    monkeypatch.setattr(reference, "idct", idct_by_a_matrix)
     versions.pcm_of.cache_clear()
     assert all(versions.frame_event("fir", it).is_intact() for it in published)
 
 
 def test_a_frame_that_was_published_in_single_precision_is_rescued_as_it_was() -> None:
     for record in records():
-        audio = events.to_audio(decode_frame(record.coded))
+        audio = events.to_audio(reference.decode_frame(record.coded, np.float32))
         digest = bytes.fromhex(events.digest("1-a", record.seq, 1, (1,), 1, False, audio))
         assert versions.frame_event("fir", replace(record, digest=digest)).audio == audio

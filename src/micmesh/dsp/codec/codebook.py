@@ -1,4 +1,4 @@
-"""The entropy coder's probability model, and the flat table of it that `_samples.c` reads.
+"""The entropy coder's probability model, and the flat table of it that `entropy.h` reads.
 
 A spectrum is 32 bands of 32 quantised levels. Each band has a size class: the smallest that is at least its rms. Each
 class has a row of generalised Gaussian probabilities for its levels. A band of class 0 is all zeros and needs no row,
@@ -6,6 +6,7 @@ so row 0 codes the change of class from one band to the next.
 """
 
 import math
+from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,19 +29,13 @@ def weights_of(row: int) -> Floats:
     return np.exp(-((abs(np.arange(-REACHES[row], REACHES[row] + 1)) / spread) ** 1.3))
 
 
-def _edges(weights: Floats) -> NDArray[np.int32]:
-    """The cumulative distribution in fixed point. Every symbol has a probability above zero."""
-    below = np.append(0, np.cumsum(weights))
-    edges = np.floor(below[:-1] * ((_WHOLE - len(weights)) / below[-1])) + np.arange(len(weights))
-    return np.append(edges, _WHOLE).astype(np.int32)
-
-
-def _book() -> NDArray[np.int32]:
-    edges = [_edges(weights_of(row)) for row in range(len(_SIZES))]
+def book() -> NDArray[np.int32]:
+    """The probabilities are `weights_of` in fixed point. They are stored, since `np.exp` differs between processors."""
+    with np.load(Path(__file__).with_suffix(".npz")) as stored:
+        shares = np.cumsum(stored["share_changes"])
+    by_row = np.split(shares, np.cumsum([2 * reach + 1 for reach in REACHES[:-1]]))
+    edges = [np.append(0, np.cumsum(row)) for row in by_row]
     first_edges = np.cumsum([0, *map(len, edges[:-1])])
     hints = [np.searchsorted(each, np.arange(0, _WHOLE, _WHOLE // _HINTS), side="right") - 1 for each in edges]
     rows = np.column_stack([REACHES, MOST_ENERGIES, first_edges, hints])
     return np.concatenate([rows.ravel(), *edges], dtype=np.int32)
-
-
-BOOK = _book()

@@ -6,11 +6,9 @@ This offset gives the filter half a block of look-ahead. Frames aligned with blo
 import struct
 
 import numpy as np
-from numpy.typing import DTypeLike
 
-from micmesh.dsp import codec
-from micmesh.dsp.primitives.highpass import highpass
-from micmesh.dsp.primitives.units import FRAME_OFFSET, RATE_HZ, SLOT_S, Samples
+from micmesh.dsp.codec import _codec
+from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, RATE_HZ, SLOT_S, Samples
 
 _PAIR = struct.Struct(">BH")  # a first byte that no coded block has, and the length of the earlier block
 _PAIR_MARK = 255
@@ -28,8 +26,9 @@ def join_halves(earlier: Samples, later: Samples) -> Samples:
 
 def passthrough_frame(earlier: Samples, later: Samples) -> Samples:
     """One microphone's frame from two consecutive blocks, high-passed to match the filtered frames around it."""
-    behind, ahead = earlier[:FRAME_OFFSET], later[FRAME_OFFSET:]
-    return highpass(np.append(behind[::-1], behind), join_halves(earlier, later), np.append(ahead, ahead[::-1]))
+    frame = np.empty(BLOCK, np.float32)
+    _codec.passthrough_into(np.ascontiguousarray(earlier, np.float32), np.ascontiguousarray(later, np.float32), frame)
+    return frame
 
 
 def pair(earlier: bytes, later: bytes) -> bytes:
@@ -45,8 +44,8 @@ def unpair(coded: bytes) -> tuple[bytes, bytes] | None:
     return coded[_PAIR.size : cut], coded[cut:]
 
 
-def decode_frame(coded: bytes, dtype: DTypeLike = np.float32) -> Samples:
-    """A frame that was coded whole, or as a `pair`, worked out in `dtype`. Raises ValueError if it is neither."""
-    blocks = unpair(coded)
-    frame = passthrough_frame(*(codec.decode(it, dtype) for it in blocks)) if blocks else codec.decode(coded, dtype)
-    return frame.astype(np.float32, copy=False)
+def decode_frame(coded: bytes) -> Samples:
+    """A frame that was coded whole, or as a `pair`. Raises ValueError if it is neither."""
+    frame = np.empty(BLOCK, np.float32)
+    _codec.frame_into(coded, frame)
+    return frame

@@ -1,4 +1,4 @@
-"""The numpy reference for `_samples.c`, with constriction as the entropy coder. Tests compare the two.
+"""The numpy reference for `_samples.c` and `entropy.h`, with constriction as the entropy coder. Tests compare them.
 
 Arrays are contiguous, and samples and spectra are float32.
 """
@@ -7,11 +7,11 @@ from functools import cache
 
 import numpy as np
 from constriction import stream
-from numpy.typing import NDArray
 
 from micmesh.dsp.codec.codebook import BANDS, MOST_ENERGIES, REACHES, WIDTH, weights_of
 from micmesh.dsp.primitives.units import Samples
 
+_ORDER = 32  # of the predictor
 _RUN = 16  # outputs that share an expansion
 
 
@@ -28,7 +28,25 @@ def interpolate(expansions: Samples, samples: Samples, start: float, step: float
     out[:] = np.einsum("it,itp,ip->i", inputs, expansions[nearest], np.vander(swings, expansions.shape[2]))
 
 
-def pack(book: NDArray[np.int32], spectrum: Samples, step: float) -> bytes | None:
+def to_float16(samples: Samples) -> bytes:
+    return samples.astype(np.float16).tobytes()
+
+
+def predict(sound: Samples, count: int) -> None:
+    """Replaces all but the first `count` samples by what those predict."""
+    known, length = sound[:count], len(sound)
+    forward, backward, taps = known[1:].astype(float), known[:-1].astype(float), np.ones(1)
+    for _ in range(_ORDER):
+        reflection = -2 * (forward @ backward) / (forward @ forward + backward @ backward + 1e-20)
+        taps = np.append(taps, 0) + reflection * np.append(0, taps[::-1])
+        forward, backward = (forward + reflection * backward)[1:], (backward + reflection * forward)[:-1]
+    samples, weights = np.pad(known.astype(float), (0, length - len(known))), -taps[:0:-1]
+    for at in range(len(known), length):
+        samples[at] = weights @ samples[at - _ORDER : at]
+    sound[:] = samples
+
+
+def pack(spectrum: Samples, step: float) -> bytes | None:
     """A block's spectrum, rounded to whole steps and coded; None if it is too loud for so fine a step."""
     levels = np.rint(spectrum / np.float32(step)).reshape(BANDS, WIDTH)
     sizes = np.searchsorted(MOST_ENERGIES, np.square(levels, dtype=float).sum(1))
@@ -42,7 +60,7 @@ def pack(book: NDArray[np.int32], spectrum: Samples, step: float) -> bytes | Non
     return bytes(coder.get_compressed())
 
 
-def unpack(book: NDArray[np.int32], packed: bytes, step: float, spectrum: Samples) -> bool:
+def unpack(packed: bytes, step: float, spectrum: Samples) -> bool:
     """Fills `spectrum`, and says whether the bytes could have come from `pack`."""
     if len(packed) % 4:
         return False

@@ -1,4 +1,4 @@
-/* The loops that visit every sample of every block: reading between samples, and entropy coding.
+/* The loops that visit every sample of every block: reading between samples, halving them, and predicting more.
  * codec/samples_reference.py is the numpy reference, and documents each function. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -13,20 +13,10 @@
 #endif
 
 enum { RUN = 16, PARTS = RUN / LANES, PHASES = 32, TAPS = 41, TERMS = 4, SPAN = RUN + TAPS - 1 };
-enum { BANDS = 32, WIDTH = 32, BLOCK = BANDS * WIDTH, SIZES = 26, PRECISION = 24, HINT_BITS = 8 };
+enum { ORDER = 32, MOST_PREDICTED = 1024, SUMS = 16 };
 
 typedef float Lanes __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
 typedef float Expansion[TAPS][TERMS];
-
-/* Row 0 is for the changes of size from band to band, and row s for the levels in a band of size s. */
-typedef struct {
-    int32_t reach, most_energy, first_edge;
-    int32_t hints[1 << HINT_BITS]; /* the symbol at each 256th of the whole probability */
-} Row;
-typedef struct { Row rows[SIZES]; uint32_t edges[]; } Book;
-
-/* A coder of asymmetric numeral systems: 64 bits of state on top of a stack of words. */
-typedef struct { uint64_t state; Py_ssize_t height; uint32_t words[BANDS + BLOCK + 2]; } Stack;
 
 PER_CPU static void read_runs(const Expansion *expansions, const float *samples, Py_ssize_t length, double start,
                               double step, float *out, Py_ssize_t count) {
@@ -52,44 +42,45 @@ PER_CPU static void read_runs(const Expansion *expansions, const float *samples,
     }
 }
 
-static inline void push(Stack *stack, const Book *book, int row, int value) {
-    const uint32_t *edge = book->edges + book->rows[row].first_edge + book->rows[row].reach + value;
-    const uint32_t share = edge[1] - edge[0];
-    if (stack->state >> (64 - PRECISION) >= share) stack->words[stack->height++] = stack->state, stack->state >>= 32;
-    stack->state = stack->state / share << PRECISION | (edge[0] + stack->state % share);
-}
-
-static inline int pop(Stack *stack, const Book *book, int row) {
-    const uint32_t *edges = book->edges + book->rows[row].first_edge, point = stack->state % (1 << PRECISION);
-    int symbol = book->rows[row].hints[point >> (PRECISION - HINT_BITS)];
-    while (edges[symbol + 1] <= point) symbol++;
-    stack->state = (stack->state >> PRECISION) * (edges[symbol + 1] - edges[symbol]) + point - edges[symbol];
-    if (!(stack->state >> 32) && stack->height) stack->state = stack->state << 32 | stack->words[--stack->height];
-    return symbol - book->rows[row].reach;
-}
-
-PER_CPU static int push_block(Stack *stack, const Book *book, const float *spectrum, float step) {
-    float levels[BLOCK];
-    int sizes[BANDS + 1] = {0};
-    EACH(i, BLOCK) levels[i] = rintf(spectrum[i] / step);
-    EACH(band, BANDS) {
-        double energy = 0;
-        EACH(i, WIDTH) energy += (double)levels[band * WIDTH + i] * levels[band * WIDTH + i];
-        if (!(energy <= book->rows[SIZES - 1].most_energy)) return 0;
-        while (energy > book->rows[sizes[band + 1]].most_energy) sizes[band + 1]++;
+/* Rounds to the nearest even, in integers, since not every processor has an instruction for it. */
+PER_CPU static void halve(const float *restrict samples, uint16_t *restrict halves, Py_ssize_t count) {
+    EACH(i, count) {
+        const float aligned = fabsf(samples[i]) + 0.5f; /* its last bits are those of a subnormal half */
+        uint32_t bits, tiny;
+        memcpy(&bits, samples + i, 4), memcpy(&tiny, &aligned, 4);
+        const uint32_t size = bits & 0x7fffffff, normal = (size - 0x38000000 + 0xfff + (size >> 13 & 1)) >> 13;
+        const uint32_t finite = size < 0x38800000 ? tiny - 0x3f000000 : normal;
+        halves[i] = (bits >> 16 & 0x8000) | (size < 0x47800000 ? finite : size > 0x7f800000 ? 0x7e00 : 0x7c00);
     }
-    for (int i = BLOCK; i--;) if (sizes[i / WIDTH + 1]) push(stack, book, sizes[i / WIDTH + 1], (int)levels[i]);
-    for (int band = BANDS; band--;) push(stack, book, 0, sizes[band + 1] - sizes[band]);
-    for (; stack->state; stack->state >>= 32) stack->words[stack->height++] = stack->state;
-    return 1;
 }
 
-static int pop_block(Stack *stack, const Book *book, float step, float *spectrum) {
-    int sizes[BANDS], size = 0;
-    while (!(stack->state >> 32) && stack->height) stack->state = stack->state << 32 | stack->words[--stack->height];
-    EACH(band, BANDS) if ((sizes[band] = size += pop(stack, book, 0)) < 0 || size >= SIZES) return 0;
-    EACH(i, BLOCK) spectrum[i] = sizes[i / WIDTH] ? step * pop(stack, book, sizes[i / WIDTH]) : 0;
-    return !stack->state;
+static inline __attribute__((always_inline)) double dot(const double *x, const double *y, int count) {
+    double sums[SUMS] = {0}, total = 0;
+    EACH(row, count / SUMS) _Pragma("GCC unroll 4") EACH(i, SUMS) sums[i] += x[SUMS * row + i] * y[SUMS * row + i];
+    for (int i = count - count % SUMS; i < count; i++) total += x[i] * y[i];
+    EACH(i, SUMS) total += sums[i];
+    return total;
+}
+
+PER_CPU static void burg(float *samples, int known, int length) {
+    double forward[MOST_PREDICTED], backward[MOST_PREDICTED], sound[MOST_PREDICTED], taps[ORDER + 1] = {1}, last[ORDER + 1];
+    EACH(i, known) sound[i] = forward[i] = backward[i] = samples[i];
+    for (int order = 1; order <= ORDER; order++) {
+        double *ahead = forward + order;
+        const int count = known - order;
+        const double reflection = -2 * dot(ahead, backward, count) / (dot(ahead, ahead, count) + dot(backward, backward, count) + 1e-20);
+        memcpy(last, taps, sizeof taps);
+        EACH(i, order + 1) taps[i] += reflection * last[order - i];
+        EACH(i, count) {
+            const double was = ahead[i];
+            ahead[i] += reflection * backward[i], backward[i] += reflection * was;
+        }
+    }
+    for (int at = known; at < length; at++) {
+        double sum = 0;
+        EACH(i, ORDER) sum -= taps[ORDER - i] * sound[at - ORDER + i];
+        samples[at] = sound[at] = sum;
+    }
 }
 
 static PyObject *refuse(void) { return PyErr_Format(PyExc_ValueError, "the arguments do not fit each other"); }
@@ -104,34 +95,27 @@ static PyObject *interpolate(PyObject *module, PyObject *arguments) {
     return fits ? Py_NewRef(Py_None) : refuse();
 }
 
-static PyObject *pack(PyObject *module, PyObject *arguments) {
-    Py_buffer book, spectrum;
-    float step;
-    if (!PyArg_ParseTuple(arguments, "y*y*f", &book, &spectrum, &step)) return NULL;
-    Stack stack;
-    stack.state = stack.height = 0;
-    const int fits = (size_t)book.len > sizeof(Book) && spectrum.len == sizeof(float[BLOCK]);
-    const int packed = fits && push_block(&stack, book.buf, spectrum.buf, step);
-    PyBuffer_Release(&book), PyBuffer_Release(&spectrum);
-    if (!fits) return refuse();
-    return packed ? PyBytes_FromStringAndSize((char *)stack.words, 4 * stack.height) : Py_NewRef(Py_None);
+static PyObject *to_float16(PyObject *module, PyObject *arguments) {
+    Py_buffer samples;
+    if (!PyArg_ParseTuple(arguments, "y*", &samples)) return NULL;
+    PyObject *halves = samples.len % 4 ? refuse() : PyBytes_FromStringAndSize(NULL, samples.len / 2);
+    if (halves) halve(samples.buf, (uint16_t *)PyBytes_AS_STRING(halves), samples.len / 4);
+    PyBuffer_Release(&samples);
+    return halves;
 }
 
-static PyObject *unpack(PyObject *module, PyObject *arguments) {
-    Py_buffer book, packed, spectrum;
-    float step;
-    if (!PyArg_ParseTuple(arguments, "y*y*fw*", &book, &packed, &step, &spectrum)) return NULL;
-    Stack stack;
-    stack.state = 0, stack.height = packed.len / 4;
-    const int fits = (size_t)book.len > sizeof(Book) && spectrum.len == sizeof(float[BLOCK]);
-    int sound = fits && packed.len % 4 == 0 && (size_t)packed.len <= sizeof stack.words;
-    if (sound) memcpy(stack.words, packed.buf, packed.len), sound = pop_block(&stack, book.buf, step, spectrum.buf);
-    PyBuffer_Release(&book), PyBuffer_Release(&packed), PyBuffer_Release(&spectrum);
-    return fits ? PyBool_FromLong(sound) : refuse();
+static PyObject *predict(PyObject *module, PyObject *arguments) {
+    Py_buffer samples;
+    int known;
+    if (!PyArg_ParseTuple(arguments, "w*i", &samples, &known)) return NULL;
+    const int fits = ORDER < known && known <= samples.len / 4 && samples.len / 4 <= MOST_PREDICTED;
+    if (fits) burg(samples.buf, known, samples.len / 4);
+    PyBuffer_Release(&samples);
+    return fits ? Py_NewRef(Py_None) : refuse();
 }
 
 #define METHOD(name) {#name, name, METH_VARARGS, NULL}
-static PyMethodDef methods[] = {METHOD(interpolate), METHOD(pack), METHOD(unpack), {0}};
+static PyMethodDef methods[] = {METHOD(interpolate), METHOD(to_float16), METHOD(predict), {0}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_samples", NULL, 0, methods};
 
 PyMODINIT_FUNC PyInit__samples(void) { return PyModuleDef_Init(&definition); }

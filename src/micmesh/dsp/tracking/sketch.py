@@ -4,6 +4,7 @@ It holds the phase of 192 frequencies to the nearest quarter turn, which is all 
 and pitch tell speech from other sounds, one voice from another, and a sound microphone from a broken one.
 """
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -11,6 +12,7 @@ from numpy.typing import NDArray
 
 from micmesh.dsp.primitives.fft import irfft, rfft
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Floats, Samples, Spectra
+from micmesh.dsp.tracking import _sketch
 
 FIRST_BIN = 16  # 250 Hz. Lower down, neighbouring nodes cohere whoever talks.
 BINS = 192  # to 3.25 kHz. Higher up, speech is faint and a nod of the head scrambles the phase.
@@ -44,8 +46,13 @@ class Sketched(NamedTuple):
     voicings: Floats  # (slot, node): how periodic the block is at that pitch, from 0 to 1
 
 
-def sketch(blocks: Samples) -> list[bytes]:
-    """One for each of the blocks (block, sample). Several cost hardly more than one."""
+def sketch(blocks: Iterable[Samples]) -> list[bytes]:
+    """One for each block."""
+    return [_sketch.sketch(np.ascontiguousarray(block, np.float32)) for block in blocks]
+
+
+def reference_sketch(blocks: Samples) -> list[bytes]:
+    """The same in numpy, for blocks (block, sample). Tests hold `_sketch.c` against it."""
     spectra = rfft(blocks * _WINDOW)
     sizes = np.abs(spectra)
     sketches = np.empty((len(blocks), SKETCH_BYTES), np.uint8)

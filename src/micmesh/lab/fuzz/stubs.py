@@ -211,7 +211,7 @@ def _constant(head: int) -> bytes:
 def _pcm_with_rumble(coded: bytes) -> bytes:
     """The stub sound is all rumble, which a fallback's high-pass filter would take out."""
     if blocks := framing.unpair(coded):
-        return to_audio(framing.join_halves(*(codec.decode(it, np.float64) for it in blocks)).astype(np.float32))
+        return to_audio(framing.join_halves(*map(codec.decode, blocks)))
     return pcm_of(coded)
 
 

@@ -1,0 +1,3 @@
+from micmesh.dsp.primitives.units import Samples
+
+def sketch(block: Samples) -> bytes: ...
