@@ -5,6 +5,7 @@ speech, so that no onset is clipped, stays open for the echo, and moves smoothly
 """
 
 from collections import deque
+from itertools import islice
 
 import numpy as np
 from msgspec.structs import replace
@@ -43,14 +44,24 @@ class Gate:
 
     def gains(self) -> Samples:
         """For each sample of the oldest frame that has been announced, which is then forgotten."""
+        return _ramp(*self._judge())
+
+    def _judge(self) -> tuple[Frame, float, float]:
+        """The oldest frame, with the gain before it and at its end."""
         frame = self._held.popleft()
         self._quiet_frames = 0 if frame.active >= _LEAST_ACTIVE else self._quiet_frames + 1
-        coming = any(later.active >= _LEAST_ACTIVE for later, _ in zip(self._held, range(_LOOK_AHEAD), strict=False))
-        gain = float(coming or self._quiet_frames <= _HANGOVER)
+        coming = islice(self._held, _LOOK_AHEAD)
+        gain = float(self._quiet_frames <= _HANGOVER or any(later.active >= _LEAST_ACTIVE for later in coming))
         before, self._gain = gain if self._gain is None else self._gain, gain
-        through = np.sin(np.pi / 2 * np.minimum(np.arange(1, frame.samples + 1) / min(_RAMP, frame.samples), 1)) ** 2
-        return np.asarray(before + (gain - before) * through, np.float32)
+        return frame, before, gain
 
     def _muted(self) -> Frame:
-        frame = self._held[0]
-        return replace(frame, audio=to_audio(frame.waveform * self.gains()))
+        frame, before, gain = self._judge()
+        if not frame.audio or before == gain == 1:
+            return frame
+        return replace(frame, audio=to_audio(frame.waveform * _ramp(frame, before, gain)) if before or gain else b"")
+
+
+def _ramp(frame: Frame, before: float, gain: float) -> Samples:
+    through = np.sin(np.pi / 2 * np.minimum(np.arange(1, frame.samples + 1) / min(_RAMP, frame.samples), 1)) ** 2
+    return np.asarray(before + (gain - before) * through, np.float32)

@@ -1,0 +1,87 @@
+"""The sound files of an export: each stream laid out in time, and mixes of those as FLAC."""
+
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import numpy as np
+import soundfile
+from numpy.typing import NDArray
+
+from micmesh.events import RATE_HZ, Frame
+
+HOP = RATE_HZ // 50
+_CHUNK = 10 * RATE_HZ
+_SLIP = RATE_HZ // 50  # room time drifts against Unix time; a stream is put right at 20 ms, or 10 in a silence
+_BUFFERED_FRAMES = 32
+
+
+class Track:
+    """Frames go end to end wherever they can, so that jitter in `captured_at` makes no clicks.
+
+    A meeting may have more streams than a process may open files. So each is kept as plain samples, with holes for its
+    silences, in a file that is open only for a moment.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        path.touch()
+        self.first = 0  # sample that is not silent
+        self.stop = 0  # the one after the last such
+        self.length = 0
+        self.repeats: list[range] = []  # samples whose moment another stream of its talker's has too
+        self.unsure: list[range] = []  # samples that may be anybody's
+        self._last_seq: int | None = None
+        self._unwritten: list[tuple[int, bytes]] = []  # with the sample at which each starts
+
+    def add(self, frame: Frame, due: int, limit: int) -> int:
+        """`due` is the sample at which the frame was captured. Returns the one at which it was put."""
+        follows = frame.seq - 1 == self._last_seq and abs(due - self.length) < (_SLIP if frame.audio else _SLIP // 2)
+        at, self._last_seq = self.length if follows else due, frame.seq
+        start = max(self.length, min(at, limit))
+        self.length = max(start, min(at + frame.samples, limit))
+        if frame.audio and self.length > start:
+            self.first, self.stop = self.first if self.stop else start, self.length
+            self._unwritten.append((start, frame.audio[2 * (start - at) : 2 * (self.length - at)]))
+            if len(self._unwritten) == _BUFFERED_FRAMES:
+                self._flush()
+        return at
+
+    def read(self, start: int, stop: int, *, repeats: bool) -> NDArray[np.int16]:
+        """Fewer samples than that if only silence follows."""
+        if stop <= self.first or start >= self.stop:
+            return np.zeros(0, np.int16)
+        if self._unwritten:
+            self._flush()
+        samples = np.fromfile(self.path, "<i2", stop - start, offset=2 * start)
+        for repeat in () if repeats else self.repeats:
+            samples[max(repeat.start - start, 0) : max(repeat.stop - start, 0)] = 0
+        return samples
+
+    def powers(self, length: int) -> NDArray[np.float32]:
+        """The mean square of each `HOP` samples."""
+        chunks = _mixed([self], length + -length % HOP, repeats=True)
+        hops = (chunk.astype(np.float32).reshape(-1, HOP) for chunk in chunks)
+        return np.concatenate([np.vecdot(it, it) / HOP for it in hops])
+
+    def _flush(self) -> None:
+        with self.path.open("r+b", buffering=2 * _CHUNK) as file:
+            position = 0
+            for start, pcm in self._unwritten:
+                if position != 2 * start:
+                    position = file.seek(2 * start)
+                position += file.write(pcm)
+        self._unwritten.clear()
+
+
+def write_mix(tracks: Sequence[Track], length: int, path: Path, *, repeats: bool = False) -> None:
+    with soundfile.SoundFile(path, "w", RATE_HZ, 1, "PCM_16") as mix:
+        for chunk in _mixed(tracks, length, repeats=repeats):
+            mix.write(chunk)
+
+
+def _mixed(tracks: Sequence[Track], length: int, *, repeats: bool) -> Iterator[NDArray[np.int16]]:
+    for start in range(0, length, _CHUNK):
+        total = np.zeros(min(_CHUNK, length - start), np.int32)
+        for samples in (track.read(start, start + len(total), repeats=repeats) for track in tracks):
+            total[: len(samples)] += samples
+        yield total.clip(-32768, 32767).astype(np.int16)
