@@ -83,10 +83,16 @@ async def test_a_brief_meeting_whose_close_was_dated_early_is_in_doubt_while_it_
     assert await it.is_served(said) or meeting in it.troubles
 
 
+@pytest.mark.parametrize("clocks_agree", [True, False])
 @scripted_with_two_proxies
-async def test_a_verdict_on_a_voice_takes_its_moments_from_both_sides_of_a_split(it: Script) -> None:
+async def test_a_verdict_on_a_voice_takes_its_moments_from_both_sides_of_a_split(
+    it: Script, clocks_agree: bool
+) -> None:
     meeting, adas = await it.open(), await it.say("Ada")
     await it.faults.split()
+    if not clocks_agree:
+        it.faults.misdate("gateway", HOUR_S)
+        await it.cut_the_power()
     await it.wait(2)
     both = await it.say("Ben", taken_for=min(adas)[0])
     await it.faults.heal_all()
@@ -95,9 +101,28 @@ async def test_a_verdict_on_a_voice_takes_its_moments_from_both_sides_of_a_split
     await it.operator.look()
     doubt = next(id for id, why in it.operator.listed[meeting]["doubts"].items() if min(both)[0] in why)
     await it.venue.proxy.ask("POST", f"/v1/rooms/{ROOM}/meetings/{meeting}/settle", {"erase": True, "doubts": [doubt]})
-    it.venue.ledger.erase("the verdict", meeting, {plan_id_of(min(both)[0])})
+    it.venue.ledger.erase("the verdict", meeting, {plan_id_of(min(both)[0])}).is_entombed = True
     await it.wait(5)
-    assert it.is_gone(both)
+    if not clocks_agree:
+        (kept,) = (id for id, why in it.operator.listed[meeting]["doubts"].items() if why.startswith("stream"))
+        path = f"/v1/rooms/{ROOM}/meetings/{meeting}/settle"
+        await it.venue.proxy.ask("POST", path, {"erase": False, "doubts": [kept]})
+    assert it.is_gone(both) == clocks_agree and both.isdisjoint(await it.venue.read_archive())
+
+
+@scripted_with_two_proxies
+async def test_a_close_stops_the_room_though_another_meeting_has_just_taken_its_place(it: Script) -> None:
+    first = await it.open()
+    await it.order("mute")
+    async with it.without(GATEWAYS, ARCHIVE):
+        it.use(1)
+        await it.order("close")
+        await it.open()
+        it.use(0)
+    status, _ = await it.venue.proxy.ask("POST", f"/v1/rooms/{ROOM}/meetings/{first}/close")
+    it.venue.ledger.stop("the close")
+    await it.wait(3)
+    assert status == 200 and not it.listens
 
 
 @scripted_with_two_proxies

@@ -1,20 +1,20 @@
 """Keeps a ledger in step with the copy on each of a room's servers, and knows which disks have yet to be swept.
 
-A server has each document in two parts: its notes, and the rest. An old version of the notes is overwritten, so that an
+A server has each document in two parts: its text, and the rest. An old version of the text is overwritten, so that an
 erased name leaves the disk. That would cost too much for the rest, which changes with every page of sound.
 """
 
 import hashlib
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import filterfalse, islice
 
 import msgspec
 
 from micmesh.archive.replica import TEXT, Filed, Replica, View
 from micmesh.archive.segment import PAGE_S, Label
 from micmesh.common import MALFORMED
-from micmesh.orders.facts import Erase, Extent, Horizon, Note
+from micmesh.orders.facts import Erase, Extent, Horizon, is_text
 from micmesh.orders.ledger import Document, Ledger
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import Moment, Moments
@@ -171,10 +171,10 @@ class StoredOrders:
         return self.ledger.meeting(part.removesuffix(TEXT)).digests[part.endswith(TEXT)]
 
     def _export(self, part: str) -> Document:
+        whole = self.ledger.export(part.removesuffix(TEXT))
         if part.endswith(TEXT):
-            return Document(id := part.removesuffix(TEXT), tuple(self.ledger.meeting(id).all(Note)))
-        whole = self.ledger.export(part)
-        return Document(part, tuple(it for it in whole.facts if not isinstance(it, Note)), whole.ages)
+            return Document(whole.meeting, tuple(filter(is_text, whole.facts)))
+        return Document(part, tuple(filterfalse(is_text, whole.facts)), whole.ages)
 
     def _age_s(self, id: str) -> float:
         """Of its newest order, or else of its newest fact that has one."""

@@ -319,6 +319,11 @@ def as_it_travels(fact: Fact) -> Fact:
     return travelled
 
 
+def is_text(fact: Fact) -> bool:
+    """A note that can be replaced or erased: a title, a name, a code."""
+    return isinstance(fact, Note) and fact.version > 0
+
+
 def bounded(at: float) -> float:
     return min(max(float(at), FIRST), LAST)
 

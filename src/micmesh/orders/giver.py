@@ -280,7 +280,7 @@ class Giver:
     def _latest_date(self, id: str) -> float:
         """A close is dated no later, so that one clock that is ahead cannot put off the meeting's expiry."""
         ledger = self._ledger
-        room = max((it.at + ledger.age_s(it) for it in ledger.meeting(id).all(Clock)), default=math.inf)
+        room = max(map(ledger.reached, ledger.meeting(id).all(Clock)), default=math.inf)
         return math.inf if self.servers_ahead_s is None else max(room, ledger.steady_s() + self.servers_ahead_s)
 
     def _give(self, order: T, age_s: float = 0.0) -> T:
@@ -302,7 +302,7 @@ class Giver:
         ledger = self._ledger
         for clock in sorted(clocks, key=lambda it: it.term):
             floors = ledger.meeting(order.meeting).floors(order)
-            at = clock.at + ledger.age_s(clock) * (1 - DRIFT) - ledger.age_s(order) * (1 + DRIFT)
+            at = ledger.reached(clock) - ledger.age_s(order) * (1 + DRIFT)
             if at < clock.true_from:
                 at = min(at, max((it for term, it in floors.items() if term < clock.term), default=at))
             if at > floors.get(clock.term, -math.inf) + _WORTH_S:

@@ -153,6 +153,10 @@ class Ledger:
         """Surely, though the fastest holder's clock has done the counting."""
         return self.age_s(since) * (1 - DRIFT) > seconds
 
+    def reached(self, clock: Clock) -> float:
+        """A place that its term's clock has surely passed."""
+        return clock.at + self.age_s(clock) * (1 - DRIFT)
+
     def next_meetings(self, listen: Listen, term: int) -> Listen | None:
         """Another meeting's first order to listen that outranks this one, unless it was obeyed before that term."""
 

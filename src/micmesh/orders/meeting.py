@@ -20,6 +20,7 @@ from micmesh.orders.facts import (
     Release,
     Stop,
     Suspect,
+    is_text,
 )
 
 F = TypeVar("F", bound=Fact)
@@ -46,8 +47,8 @@ class Meeting:
 
     @cached_property
     def digests(self) -> tuple[bytes, bytes]:
-        """Of all but its notes, and of those."""
-        return _digest(it for it in self.facts if not isinstance(it, Note)), _digest(self.all(Note))
+        """Of all but its text, and of that."""
+        return _digest(it for it in self.facts if not is_text(it)), _digest(filter(is_text, self.all(Note)))
 
     @cached_property
     def orders(self) -> list[Order]:

@@ -8,7 +8,7 @@ import hashlib
 import math
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property, partial
 from typing import Literal, NamedTuple, TypeAlias
@@ -17,6 +17,7 @@ from micmesh.events import RATE_HZ
 from micmesh.orders.facts import (
     LAST,
     ROOM,
+    Clock,
     Delete,
     Erase,
     Extent,
@@ -130,6 +131,11 @@ class Piece:
     def overdue_after(self) -> float:
         return self.meeting.overdue_after(self.listen) if self.listen else math.inf
 
+    def named_by(self, forget: Forget) -> Moment | None:
+        """The places in which it erases its talker. None if they are on another clock: then it can only withhold."""
+        take, start, stop = forget.within or (self.take, *ALWAYS)
+        return (start, stop) if self._ledger.family(term_of_take(take)) == self._ledger.family(self.term) else None
+
     def _deleted(self, listen: Listen) -> Iterator[Cover]:
         for delete in self.meeting.all(Delete):
             if delete.has_seen(listen):
@@ -154,9 +160,8 @@ class Piece:
         for forget in self.meeting.all(Forget):
             if not listen.has_seen(moment := self.meeting.moment_of(forget)):
                 past = -math.inf, self._ledger.ceiling(moment, self.term)
-                take, start, stop = forget.within or (self.take, *past)
-                if self._ledger.family(term_of_take(take)) == self._ledger.family(self.term):
-                    yield self._withheld("searched", (start, min(stop, past[1])), forget.id)
+                start, stop = self.named_by(forget) or past
+                yield self._withheld("searched", (start, min(stop, past[1])), forget.id)
                 for suspect in (it for it in self.meeting.all(Suspect) if it.order == forget.id):
                     yield self._withheld("suspected", past, suspect.id, every_stream_of(suspect.plan))
 
@@ -214,6 +219,14 @@ class Take:
     @cached_property
     def gone(self) -> list[Cover]:
         return [*self.erased, *(it for piece in self.pieces for it in piece.covers if it.verdict.is_gone)]
+
+    def past_until(self, newest: Mapping[str, float]) -> float:
+        """All of it before this place has been said, given each take's newest frame. Only its own clock can tell."""
+        ledger, term = self._ledger, term_of_take(self.id)
+        clocks = (it for id in self.documents for it in ledger.meeting(id).all(Clock) if it.term == term)
+        kin = (at for id, at in newest.items() if ledger.family(term_of_take(id)) == ledger.family(term))
+        has_ended = all(it.stop < LAST for it in ledger.of_take(self.id, Placement))
+        return min(max(newest.values()), math.inf if has_ended else max([*kin, *map(ledger.reached, clocks)]))
 
     def piece_at(self, at: float) -> Piece:
         return self.pieces[bisect_right(self._starts, at) - 1]

@@ -126,7 +126,7 @@ class MeetingApi:
             if (meeting.state == "muted" and not is_overtaken) or not room.seals.is_genuine(meeting.facts.listens[-1]):
                 liaison.require_room_to_listen()
                 room.giver.unmute(meeting.facts)
-        elif meeting.state != "closed":
+        elif meeting.state != "closed" or (current and current.id == meeting.id):  # another may just have displaced it
             room.giver.stop(meeting.facts, closes=action == "close", date=max(room.dates))
         room.note_request(meeting.id, key)
         return await self._apply(meeting)

@@ -48,8 +48,9 @@ async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveRe
     for family, parts in families.items():
         places = Moments(span for it in parts for span in it.places).spans
         span = Span(places[0][0], places[-1][1] + FRAME_S)
-        found = await reader.speech(room.name, meeting.id, span, streams, family) if streams else Speech([], [], 0, 0)
-        speeches[family] = found
+        speeches[family] = Speech([], [], 0, 0)
+        if streams and parts[0].piece.named_by(forget):
+            speeches[family] = await reader.speech(room.name, meeting.id, span, streams, family)
     deleted = await _deleted_by_hand(room, meeting, forget, archive) | await _unsaved(room, meeting, forget, archive)
     meeting, spoken = room.ledger.meeting(meeting.id), _spoken_before(room, meeting, forget)
     for family, speech in speeches.items():
@@ -96,7 +97,7 @@ def _facts(
         yield Erase(id, take, _spans(places), speech_of=forget.id)
     if places := (moments - spoken) & sure:
         yield Erase(id, take, _spans(places))
-    for plan in forget.plans:
+    for plan in forget.plans if part.piece.named_by(forget) else ():
         yield from [Erase(id, take, _spans(sure), every_stream_of(plan))] if sure else ()
         yield from [Withhold(id, take, _spans(region - sure), "voice", every_stream_of(plan))] if region - sure else ()
     if places := (spoken & (region - sure)) | (doubtful & region):
