@@ -30,7 +30,7 @@ A control had the same steps and rooms with no dropouts. The figures are the tal
 
 In the last row one talker lost 15.7 dB and another 6.5, so the net may have forgotten what the plain rooms lack. The control gained most of what the dropouts did, and why is not known.
 
-**A second training, on the whole mix of rooms, is not shipped either** (the commit "Fine-tune the detection net on all kinds of rooms with dropouts", reverted). `micmesh train tracker` now puts dropouts into 30% of its rooms.
+**A second training, on the whole mix of rooms, is not shipped either** (e002823f, reverted). `micmesh train tracker` now puts dropouts into 30% of its rooms.
 Its full run is 1,200 rooms of 80 s, some 50 core-hours, and was not made. What was tried is under 2% of that sound, in 15 minutes on 4 cores (`benchmarks/dropout_tuning.py`):
 
 - 68 of its rooms, of 24 s each (seeds from 135000), each whole and twice with fewer nodes, and each of those with and without dropouts: 30,587 windows and 101,366 detections.

@@ -14,8 +14,8 @@ def floors_db(*spells: tuple[float, list[float]]) -> list[float]:
     history = LevelHistory()
     for seconds, levels_db in spells:
         by_node = np.tile(np.array(levels_db, np.float32), (REFRESH_SLOTS, 1))
-        phasors = np.zeros((BINS, *by_node.shape), np.complex64)
-        sketched = Sketched(phasors, np.repeat(by_node[..., None], BANDS, axis=2), by_node, by_node, by_node)
+        phases = np.zeros((*by_node.shape, BINS // 4), np.uint8)
+        sketched = Sketched(phases, np.repeat(by_node[..., None], BANDS, axis=2), by_node, by_node, by_node)
         for _ in range(round(seconds / SLOT_S / REFRESH_SLOTS)):
             window = history.window(sketched, REFRESH_SLOTS)
     return [float(it) for it in window.floors_db[:, 0]]

@@ -12,7 +12,8 @@ from micmesh.dsp.mwf.estimate import Estimate
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.highpass import highpass_middle
 from micmesh.dsp.primitives.units import BLOCK
-from micmesh.dsp.tracking.precursor import EVEN_SUPPORT, Leads, MouthSearch, Precursor
+from micmesh.dsp.tracking.precursor import EVEN_SUPPORT, MouthSearch, Precursor
+from micmesh.dsp.tracking.residual_reference import leads_of
 from micmesh.dsp.tracking.sketch import BINS
 from micmesh.dsp.tracking.tdoa import TdoaVector, aligned, overlap, steering
 
@@ -33,7 +34,7 @@ def search_for(mouths: list[TdoaVector]) -> list[Precursor]:
         phasors = np.exp(2j * np.pi * random.random((BINS, 8, NODES + 1))).astype(np.complex64)
         beam = phasors[..., -1]
         heard = phasors[..., :-1] + beam[..., None] * (steering(mouth.delays) * mouth.strengths)[:, None]
-        found.append(search.find(Leads.of(heard, beam, LOUDSPEAKERS), []))
+        found.append(search.find(leads_of(heard, beam, LOUDSPEAKERS), []))
     return found
 
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Floats
-from micmesh.dsp.tracking.gcc_phat import pair_peaks
+from micmesh.dsp.tracking.residual_reference import pair_peaks
 from micmesh.dsp.tracking.sketch import SKETCH_BYTES, Sketched, sketch, unpack
 
 NOISE = np.random.default_rng(0).standard_normal(9 * BLOCK) / 50

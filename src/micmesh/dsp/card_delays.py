@@ -55,7 +55,7 @@ class LagEvidence:
 
     def hear(self, sketched: Sketched) -> None:
         """Takes about a second. Later calls may have more nodes."""
-        powers = _correlate(sketched.phasors)
+        powers = _correlate(np.ascontiguousarray(sketched.phasors))
         peaks = powers.max(axis=2)
         linked = np.sum(np.maximum(peaks, peaks.T).max(axis=1) > _CLEAR)
         more = (0, len(powers) - len(self._later))

@@ -21,7 +21,7 @@ class CoherenceMatrix:
         self._sums, self._counts = np.pad(self._sums, ((0, 0), more, more)), np.pad(self._counts, more)
 
     def hear(self, phasors: Spectra) -> None:
-        phasors = phasors[_BINS]
+        phasors = np.ascontiguousarray(phasors[_BINS])
         present = (phasors[0] != 0).astype(np.float32)
         self._sums = _KEPT * self._sums + phasors.transpose(0, 2, 1) @ phasors.conj()
         self._counts = _KEPT * self._counts + present.T @ present

@@ -1,12 +1,15 @@
 """What each node's levels usually are, so that a window's can be judged whatever its gain and its response."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
 
 from micmesh.dsp.primitives.units import SLOT_S, Floats
-from micmesh.dsp.tracking.sketch import BAND_OF_BIN, BANDS, SILENCE_DB, Sketched
+from micmesh.dsp.tracking import _features
+from micmesh.dsp.tracking.sketch import BANDS, SILENCE_DB, Sketched
 
+_NEPERS_PER_DB = np.float32(np.log(10) / 10)  # of power
 _FLOOR_RISE_DB_PER_S = 0.4
 _USUAL_SLOTS, _BUSY_SLOTS = 600, 120  # how many are remembered
 _AUDIBLE_DB = 6.0  # the floor is a minimum, so steady noise is about this far above it
@@ -22,13 +25,15 @@ _HELD_WINDOWS = 120  # after 30 s, a dropout may be a gain that was turned down
 
 def quantile(values: Floats, share: float, axis: int = 0) -> Floats:
     """The value that `share` of the others lie below, NaNs aside. Many times faster than `np.nanquantile`."""
-    places = np.round(share * np.maximum(np.isfinite(values).sum(axis=axis, keepdims=True) - 1, 0)).astype(int)
-    return np.take_along_axis(np.sort(values, axis=axis), places, axis=axis).squeeze(axis)
+    before, after = values.shape[:axis], values.shape[axis + 1 :]
+    found = np.empty((math.prod(before), math.prod(after)), np.float32)
+    _features.quantile(np.ascontiguousarray(values, np.float32).reshape(len(found), -1, found.shape[1]), found, share)
+    return found.reshape(before + after)
 
 
 def total_db(levels_db: Floats) -> Floats:
     """Of the bands on the last axis together."""
-    totals_db: Floats = 10 * np.log10(np.exp(levels_db * np.float32(np.log(10) / 10)).sum(axis=-1) + 1e-30)
+    totals_db: Floats = 10 * np.log10(np.exp(levels_db * _NEPERS_PER_DB).sum(axis=-1) + 1e-30)
     return totals_db
 
 
@@ -41,9 +46,9 @@ class Window(NamedTuple):
     busy_db: Floats  # (node): its mean power lately
 
     def weights(self) -> Floats:
-        """(bin, slot, node): how far each bin is likely to be above the noise, from 0 to 1."""
-        audible = 1 - 10 ** (np.minimum(self.floors_db + _AUDIBLE_DB - self.sketched.levels_db, 0) / 10)
-        return np.ascontiguousarray(np.nan_to_num(audible).transpose(2, 0, 1)[BAND_OF_BIN])
+        """(slot, node, band): how far each band is likely to be above the noise, from 0 to 1."""
+        above_db = np.fmax(self.sketched.levels_db - (self.floors_db + _AUDIBLE_DB), 0)
+        return 1 - np.exp(above_db * -_NEPERS_PER_DB)
 
 
 class LevelHistory:

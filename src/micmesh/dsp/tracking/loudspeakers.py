@@ -67,7 +67,7 @@ class Loudspeakers:
         if not holder:
             return others
         if self.paths and self._use > _IN_USE:
-            mouth = self._search.find(ahead_of(window.sketched.phasors * in_room, window.weights(), self.paths), known)
+            mouth = self._search.find(ahead_of(window, self.paths, self.desk), known)
             holder = _placed(holder, loudest or holder, mouth)
             others = [each for each in others if not holder.has_mouth or each.move_to(holder) > _SAME_MOUTH_SAMPLES]
         holder.held_hearings, holder.held_slot = 1, holder.heard_slot

@@ -36,7 +36,10 @@ def load_weights(path: Path = WEIGHTS_FILE) -> Weights:
 
 
 def judge(weights: Weights, nodes: Array, slots: Array, whole: Array, twins: Array, links: Array) -> Judgement:
-    """Of some detections, from their `Features`. Each is looked at alone, and then beside its twins."""
+    """Of some detections, from their `Features`. Each is looked at alone, and then beside its twins.
+
+    Several sets of `links` may be stacked, which gives as many sets of log odds.
+    """
     by_node = _layer(weights, "node2", _layer(weights, "node1", nodes))
     outline = _layer(weights, "outline", *_pooled(by_node, nodes[..., :1]), whole)
     by_node = _layer(weights, "node3", by_node, nodes, outline[:, None])
@@ -45,7 +48,7 @@ def judge(weights: Weights, nodes: Array, slots: Array, whole: Array, twins: Arr
     sound = _layer(weights, "sound", *_pooled(by_slot, (slots[:, 2:, :1] + slots[:, 1:-1, :1]) ** 2 / 4 + 0.01))
     alone = _layer(weights, "alone", outline, *_pooled(by_node, nodes[..., :1]), sound)
     beside = _layer(weights, "twin2", _layer(weights, "twin1", alone[twins], alone[:, None], links))
-    together = _layer(weights, "speech1", alone, (beside * links[..., :1]).sum(1))
+    together = _layer(weights, "speech1", alone, (beside * links[..., :1]).sum(-2))
     ranks = 5 * _linear(weights, "rank", by_node)
     log_odds, voice = 2 * _linear(weights, "speech2", together), _linear(weights, "voice", sound)
     return Judgement(log_odds, ranks[..., 0], ranks[..., 1], ranks[..., 2], voice)

@@ -7,9 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp.primitives.units import SLOT_S, Floats
-from micmesh.dsp.tracking.features import arrivals
+from micmesh.dsp.tracking import _paths
 from micmesh.dsp.tracking.loudspeakers import holder_among
-from micmesh.dsp.tracking.tdoa import TdoaVector, changes, spread
+from micmesh.dsp.tracking.tdoa import packed
 from micmesh.dsp.tracking.track import Track
 
 PAIR_NODES = 24  # those that hear either track best
@@ -18,22 +18,12 @@ PAIR_NODE_FEATURES, PAIR_FEATURES = 15, 49
 
 def pair_features(heard: Sequence[Track], known: Sequence[Track]) -> tuple[Floats, Floats]:
     """(heard, known, node, feature) and (heard, known, feature). The tracks in `heard` have just been heard."""
-    new, old = np.broadcast_arrays(_by_node(heard)[:, :, None], _by_node(known)[:, None])
-    interest = sum(np.abs(each[1]) + 0.15 * np.exp(each[2] / 3) for each in (new, old))
-    chosen = np.argsort(interest, axis=-1)[None, ..., -PAIR_NODES:]
-    new, old = np.take_along_axis(new, chosen, axis=-1), np.take_along_axis(old, chosen, axis=-1)
-    before, after = TdoaVector(*old[:2]), TdoaVector(*new[:2])
-    growths, both = changes(before, after), before.strengths * after.strengths != 0
-    nodes = [old[-1] * new[-1], (new[2] - old[2]) / 3, 3 * np.abs(before.strengths), 3 * np.abs(after.strengths)]
-    nodes += [both * np.exp(-np.abs(growths) / scale) for scale in (1.5, 5, 20)]
-    nodes += [both * np.log(np.abs(growths) + 2) / 3, both * np.arcsinh(growths / 10) / 2]
-    for *_, scores_db, later, _ in (old, new):
-        nodes += [1 + scores_db / 6, np.exp(scores_db / 2), later]
+    nodes, spreads = by_node(_rows(heard), _rows(known))
     slot = heard[0].heard_slot
     room_age_s = SLOT_S * (slot - min(track.born_slot for track in known))
     together = np.array([[_together(one, other, room_age_s, len(known)) for other in known] for one in heard])
     nearness, is_other = (
-        -np.log1p(spread(growths, before, after)) / 2,
+        -np.log1p(spreads) / 2,
         np.array([[a is not b for b in known] for a in heard]),
     )
     whole = np.concatenate(
@@ -44,7 +34,7 @@ def pair_features(heard: Sequence[Track], known: Sequence[Track]) -> tuple[Float
         ],
         axis=-1,
     )
-    return np.stack(nodes, axis=-1).clip(-6, 6).astype(np.float32), whole.astype(np.float32)
+    return nodes, whole.astype(np.float32)
 
 
 def _lead(likeness: Floats, is_other: NDArray[np.bool_]) -> Floats:
@@ -55,12 +45,16 @@ def _lead(likeness: Floats, is_other: NDArray[np.bool_]) -> Floats:
     return np.asarray(likeness - np.where(likeness >= best, second, best)).clip(-2, 2)
 
 
-def _by_node(tracks: Sequence[Track]) -> Floats:
-    """(row, track, node). The rows: delay, strength, score below the best, arrival, and whether the node is known."""
-    paths = TdoaVector(*np.stack([track.paths for track in tracks], axis=1))
-    known = np.array([track.score_weights > 0 for track in tracks])
-    scores_db = np.where(known, [track.scores_db for track in tracks], -30)
-    return np.stack([*paths, scores_db - scores_db.max(axis=1, keepdims=True), arrivals(paths), known], dtype="f4")
+def by_node(heard: Floats, known: Floats) -> tuple[Floats, Floats]:
+    """From the tracks' `_rows`: each pair's features at the nodes that hear either best, and its `spread` there."""
+    pairs = len(heard), len(known)
+    nodes = np.empty((*pairs, min(heard.shape[2], PAIR_NODES), PAIR_NODE_FEATURES), np.float32)
+    _paths.by_node(heard, known, nodes, spreads := np.empty(pairs, np.float32))
+    return nodes, spreads
+
+
+def _rows(tracks: Sequence[Track]) -> Floats:
+    return packed([(*track.paths, track.scores_db, track.score_weights) for track in tracks])
 
 
 def _alone(tracks: Sequence[Track], known: Sequence[Track], slot: int) -> Floats:

@@ -5,21 +5,19 @@ The loudspeakers give a clear copy of the voice, some 25 ms late. So the mouth i
 """
 
 from collections.abc import Sequence
-from typing import NamedTuple, Self
+from statistics import median
+from typing import NamedTuple
 
 import numpy as np
-from scipy.ndimage import maximum_filter1d
 
-from micmesh.dsp.primitives.units import BLOCK, Floats, Spectra
-from micmesh.dsp.tracking.gcc_phat import LAGS, correlations, peaks
-from micmesh.dsp.tracking.tdoa import TdoaVector, chance, wrapped
+from micmesh.dsp.primitives.units import BLOCK, Floats
+from micmesh.dsp.tracking import _paths
+from micmesh.dsp.tracking.gcc_phat import LAGS
+from micmesh.dsp.tracking.tdoa import TdoaVector, packed, wrapped
 
 CHANCE_HEIGHT = 3.1  # in standard deviations, of a node's best lag among the few that are looked at
 EVEN_SUPPORT = 60.0  # from which `MouthSearch` has found a mouth
 _LEADS = 150, 700  # samples by which a mouth may be ahead; a longer lead cannot be told from an early echo
-_NEAR_NODES, _NEAR_SAMPLES = 6, 100  # a mouth is heard by a few nodes, within 2 m of each other
-_SWAY_SAMPLES = 5  # by which a known mouth's paths may have changed
-_KNOWN_BONUS = 6.0  # twice the log prior of a path that is where a known mouth's was
 _KEPT = 0.8  # of the earlier windows, at each new one
 _LEAST_SHARE = 0.7  # of its strengths, that a mouth keeps from one window to the next
 _BEST_OF_THREE = 0.5  # standard deviations: what the best of three neighbouring lags has by chance
@@ -39,16 +37,6 @@ class Leads(NamedTuple):
     full_scale: Floats  # (node): the height of a path that is wholly coherent
     deviations: Floats  # (node): the standard deviation of a curve by chance
 
-    @classmethod
-    def of(cls, phasors: Spectra, beam: Spectra, source: TdoaVector) -> Self:
-        """`phasors` (bin, slot, node) have had the source taken out of them, and `beam` is its signal."""
-        # What a node hears in one block, the beam carries partly in that block and partly in the next.
-        slots = beam.shape[1]
-        crosses = [np.einsum("bsn,bs->bn", phasors[:, : slots - late], beam[:, late:].conj()) for late in (0, 1)]
-        heights = np.einsum("knl,kl->nl", [correlations(it) / chance(it)[:, None] for it in crosses], _overlaps(source))
-        full_scale, deviations = np.einsum("bsn,bs->n", np.abs(phasors), np.abs(beam)) + 1e-6, chance(crosses[0])
-        return cls(heights * deviations[:, None], full_scale, deviations)
-
     def after(self, earlier: "Leads | None") -> "Leads":
         """These and a share of earlier ones. Windows overlap, so the deviations are measured on the sum."""
         curves, full_scale = self.curves, self.full_scale
@@ -66,15 +54,9 @@ class Leads(NamedTuple):
 
 def find_precursor(leads: Leads, mouths: Sequence[TdoaVector] = ()) -> Precursor:
     """Where a source's signal arrives ahead of its paths: at one of the known `mouths`, or anywhere."""
-    curves = leads.curves / leads.deviations[:, None]
-    excess = curves**2 - CHANCE_HEIGHT**2
-    nearby = maximum_filter1d(excess, 2 * _SWAY_SAMPLES + 1, axis=1, mode="wrap")
-    guesses = [_anywhere(excess), *(_at(mouth, nearby) for mouth in mouths)]
-    support, centre, bonus = max(guesses, key=lambda guess: guess[0])
-    delays, heights = peaks(curves * (np.abs(wrapped(LAGS - centre)) < _NEAR_SAMPLES), bonus)
-    trust = np.sqrt(heights**2 + bonus[np.arange(len(delays)), delays.round().astype(int)]) - CHANCE_HEIGHT
-    strengths = np.clip(trust.clip(0, 1) * heights * leads.deviations / leads.full_scale, -1, 1)
-    return Precursor(TdoaVector(delays.astype(np.float32), strengths.astype(np.float32)), np.abs(heights), support)
+    found = np.empty((3, nodes := len(leads.curves)), np.float32)
+    support = _paths.find_precursor(*leads, packed(mouths).reshape(-1, 2, nodes), found)
+    return Precursor(TdoaVector(found[0], found[1]), found[2], support)
 
 
 class MouthSearch:
@@ -95,27 +77,10 @@ class MouthSearch:
         return self._found
 
 
-def _overlaps(source: TdoaVector) -> Floats:
+def overlaps(source: TdoaVector) -> Floats:
     """(same or next block, lag): of a sketch's sine window with itself, at the lags that are ahead of the source."""
     strongest = source.delays[np.argsort(-np.abs(source.strengths))[:3]]
-    leads = (strongest[0] + np.median(wrapped(strongest - strongest[0])) - LAGS) % BLOCK
+    leads = (strongest[0] + median(wrapped(strongest - strongest[0]).tolist()) - LAGS) % BLOCK
     angles = np.pi / BLOCK * np.stack([leads, BLOCK - leads])
     overlaps = (np.pi - angles) * np.cos(angles) + np.sin(angles)
     return np.asarray(overlaps * ((leads > _LEADS[0]) & (leads < _LEADS[1])) / np.linalg.norm(overlaps, axis=0), "f4")
-
-
-def _anywhere(excess: Floats) -> tuple[float, float, Floats]:
-    """The support for the best few paths that are close together, the middle of their lags, and no bonus."""
-    nearby = maximum_filter1d(excess.clip(0), _NEAR_SAMPLES, axis=1, mode="wrap")
-    supports = np.sort(nearby, axis=0)[-_NEAR_NODES:].sum(axis=0)
-    return float(supports.max()), LAGS[supports.argmax()] + _NEAR_SAMPLES / 4, np.zeros_like(excess)
-
-
-def _at(mouth: TdoaVector, nearby: Floats) -> tuple[float, float, Floats]:
-    """The same for a known mouth's strongest paths, with a bonus (node, lag) for lags that are near them."""
-    nodes = np.argsort(-np.abs(mouth.strengths))[: min(_NEAR_NODES, np.count_nonzero(mouth.strengths))]
-    lags = np.arange(BLOCK) + mouth.delays[nodes, None].round().astype(int)
-    supports = (nearby[nodes[:, None], lags % BLOCK] + _KNOWN_BONUS).clip(0).sum(axis=0)
-    best, bonus = lags[:, supports.argmax()], np.zeros_like(nearby)
-    bonus[nodes] = _KNOWN_BONUS * (np.abs(wrapped(LAGS - best[:, None])) <= _SWAY_SAMPLES + 1)
-    return float(supports.max()), float(best[:1].sum()) + _NEAR_SAMPLES / 4, bonus

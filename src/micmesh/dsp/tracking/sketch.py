@@ -37,13 +37,20 @@ _PHASORS_OF_BYTE = (_SIGNS * np.float32(np.sqrt(0.5))).view(np.complex64)
 
 
 class Sketched(NamedTuple):
-    """The sketches of many nodes over some slots. Where one is missing, its phasors are 0 and the rest is NaN."""
+    """The sketches of many nodes over some slots. Where one is missing, all but its phases is NaN."""
 
-    phasors: Spectra  # (bin, slot, node), of size 1
+    phases: NDArray[np.uint8]  # (slot, node, byte)
     levels_db: Floats  # (slot, node, band)
     peaks_db: Floats  # (slot, node): the largest sample
     pitches_hz: Floats  # (slot, node)
     voicings: Floats  # (slot, node): how periodic the block is at that pitch, from 0 to 1
+
+    @property
+    def phasors(self) -> Spectra:
+        """(bin, slot, node), of size 1, or 0 where a sketch is missing. They are made anew each time."""
+        phasors = _PHASORS_OF_BYTE.take(self.phases, axis=0).reshape(*self.peaks_db.shape, BINS)
+        phasors[np.isnan(self.peaks_db)] = 0
+        return phasors.transpose(2, 0, 1)
 
 
 def sketch(blocks: Iterable[Samples]) -> list[bytes]:
@@ -78,15 +85,13 @@ def _pitches(sizes: Floats) -> tuple[NDArray[np.intp], Floats]:
 
 def unpack(sketches: NDArray[np.uint8], present: NDArray[np.bool_]) -> Sketched:
     """Reads sketches laid out as (slot, node, byte), of which `present` (slot, node) says which arrived."""
-    phasors = _PHASORS_OF_BYTE[sketches[..., :_PHASE_BYTES]].reshape(*present.shape, BINS)
-    phasors[~present] = 0
-    numbers = sketches[..., _PHASE_BYTES:].astype(np.float32)
+    numbers = sketches[..., _PHASE_BYTES:].astype(np.float32, order="C")
     numbers[~present] = np.nan
     levels_db = numbers[..., :-2] * np.float32(LEVEL_STEP_DB) + np.float32(SILENCE_DB)
     return Sketched(
-        np.ascontiguousarray(phasors.transpose(2, 0, 1)),
-        levels_db[..., :-1],
-        levels_db[..., -1],
+        sketches[..., :_PHASE_BYTES].copy(),
+        levels_db[..., :-1].copy(),
+        levels_db[..., -1].copy(),
         RATE_HZ / np.clip(numbers[..., -2], _SHORTEST_PERIOD, _LONGEST_PERIOD),
         numbers[..., -1] / 255,
     )

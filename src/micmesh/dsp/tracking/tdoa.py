@@ -6,14 +6,15 @@ Delays are in samples. A cross-spectrum is laid out as (bin, node).
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Floats, Spectra
+from micmesh.dsp.tracking import _paths
 from micmesh.dsp.tracking.sketch import BINS, FIRST_BIN
 
 SAMPLES_PER_M = RATE_HZ / 343
 RADIANS_PER_SAMPLE = (2 * np.pi / BLOCK * np.arange(FIRST_BIN, FIRST_BIN + BINS)).astype(np.float32)
 STALE_SAMPLES = 10.0  # a move of this much outdates a path
-_AGREEING = 6.0  # samples: changes of delay that are this close count as one
 
 
 class TdoaVector(NamedTuple):
@@ -22,6 +23,11 @@ class TdoaVector(NamedTuple):
 
     def widened(self, nodes: int) -> "TdoaVector":
         return TdoaVector(*np.pad(self, ((0, 0), (0, nodes - len(self.delays)))))
+
+
+def packed(arrays: ArrayLike) -> Floats:
+    """A copy in one piece, as the native loops take it."""
+    return np.array(arrays, np.float32, order="C")
 
 
 def steering(delays: Floats) -> Spectra:
@@ -38,11 +44,10 @@ def wrapped(delays: Floats) -> Floats:
 
 
 def changes(before: TdoaVector, after: TdoaVector) -> Floats:
-    """How much each delay has grown, less the growth that most strong paths share. Both may be (..., node)."""
-    growths = wrapped(after.delays - before.delays)
-    weights = (before.strengths * after.strengths) ** 2
-    support = 1 / (1 + ((growths[..., None] - growths[..., None, :]) / _AGREEING) ** 2) @ weights[..., None]
-    return wrapped(growths - np.take_along_axis(growths, support.argmax(axis=-2), axis=-1))
+    """How much each delay has grown, less the growth that most strong paths share."""
+    growths = np.empty(len(before.delays), np.float32)
+    _paths.changes(packed(before), packed(after), growths)
+    return growths
 
 
 def aligned(paths: TdoaVector, to: TdoaVector) -> TdoaVector:
@@ -53,15 +58,9 @@ def aligned(paths: TdoaVector, to: TdoaVector) -> TdoaVector:
     return TdoaVector(wrapped(delays), paths.strengths)
 
 
-def spread(growths: Floats, before: TdoaVector, after: TdoaVector) -> Floats:
-    """The size that most of those `changes` stay within. It is about 25 samples for a move of a metre."""
-    sizes, weights = np.abs(growths), (before.strengths * after.strengths) ** 2
-    order = sizes.argsort(axis=-1)
-    sums = np.take_along_axis(weights, order, axis=-1).cumsum(axis=-1)
-    within = np.take_along_axis(order, (sums > 0.7 * sums[..., -1:]).argmax(axis=-1, keepdims=True), axis=-1)
-    return np.where(
-        np.count_nonzero(weights, axis=-1) > 1, np.take_along_axis(sizes, within, axis=-1)[..., 0], BLOCK / 2
-    )
+def spread(before: TdoaVector, after: TdoaVector) -> float:
+    """The size that most of the `changes` stay within. It is about 25 samples for a move of a metre."""
+    return _paths.spread(packed(before), packed(after))
 
 
 def overlap(one: TdoaVector, other: TdoaVector, sway: float) -> float:
@@ -69,23 +68,13 @@ def overlap(one: TdoaVector, other: TdoaVector, sway: float) -> float:
 
     The best path is left out, since any one can be aligned.
     """
-    shared = np.abs(one.strengths * other.strengths) * np.exp(-((changes(one, other) / sway) ** 2) / 2)
-    return float(
-        (shared.sum() - shared.max()) / (np.linalg.norm(one.strengths) * np.linalg.norm(other.strengths) + 1e-9)
-    )
+    return _paths.overlap(packed(one), packed(other), sway)
 
 
 def followed(before: TdoaVector, after: TdoaVector, weight: float) -> TdoaVector:
     """A path that was not heard fades, and gives way to another only if that is stronger."""
-    growths, (delays, strengths) = changes(before, after), after
-    move = float(spread(growths, before, after))
-    old = before.strengths * np.float32(np.exp(-((move / STALE_SAMPLES) ** 2)))
-    faded = old * (1 - weight / 4) * (np.abs(old) > 0.03)
-    agrees = (np.abs(growths) < STALE_SAMPLES + move) & (old * strengths != 0)
-    renewed = agrees | (np.abs(strengths) > np.abs(faded))
-    blended = np.maximum(np.abs(faded) + weight / 4 * np.abs(strengths), np.abs(strengths))
-    strengths = np.where(agrees, np.copysign(blended, strengths), strengths)
-    return TdoaVector(np.where(renewed, delays, wrapped(delays - growths)), np.where(renewed, strengths, faded))
+    _paths.follow(packed(before), paths := packed(after), weight)
+    return TdoaVector(paths[0], paths[1])
 
 
 def power(spectra: Spectra) -> Floats:

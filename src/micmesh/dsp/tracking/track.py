@@ -11,7 +11,7 @@ from micmesh.dsp.primitives.units import Floats
 from micmesh.dsp.tracking.detection import Detection
 from micmesh.dsp.tracking.features import Features
 from micmesh.dsp.tracking.nets import Judgement
-from micmesh.dsp.tracking.tdoa import STALE_SAMPLES, TdoaVector, changes, followed, spread
+from micmesh.dsp.tracking.tdoa import STALE_SAMPLES, TdoaVector, followed, spread
 
 WINDOW_SLOTS, REFRESH_SLOTS = 8, 4
 
@@ -117,7 +117,7 @@ class Track:
         """How far another track's mouth is from this one's, in samples. A loudspeaker says nothing of that."""
         if later.paths is self.paths or not (self.has_mouth and later.has_mouth):
             return 0.0
-        return float(spread(changes(self.paths, later.paths), self.paths, later.paths))
+        return spread(self.paths, later.paths)
 
     def absorb(self, later: "Track") -> None:
         """Goes on from where another track of the same talker is now."""
@@ -152,5 +152,5 @@ class Track:
         self.sway = max(_SWAY_KEPT * self.sway, later.sway)
         if self.run_paths is None or later.heard_slot - self.heard_slot > _RUN_GAP_SLOTS or move > _SWAY_STEP:
             self.run_paths = self.paths
-        strayed = float(spread(changes(self.run_paths, self.paths), self.run_paths, self.paths))
+        strayed = spread(self.run_paths, self.paths)
         self.sway = max(self.sway, strayed * (strayed < STALE_SAMPLES))  # any further is a walk

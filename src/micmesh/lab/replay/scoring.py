@@ -12,8 +12,8 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.dsp.tracking.detection import steer
 from micmesh.dsp.tracking.places import Place
+from micmesh.dsp.tracking.residual_reference import steer
 from micmesh.dsp.tracking.sketch import unpack
 from micmesh.dsp.tracking.tdoa import TdoaVector
 from micmesh.dsp.tracking.track import WINDOW_SLOTS

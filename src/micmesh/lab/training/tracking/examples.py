@@ -72,7 +72,7 @@ def _rows(room: SketchedRoom, random: Generator) -> Iterator[tuple[object, ...]]
         levels = LevelHistory() if random.random() < _HANDOVERS_A_REFRESH else levels
         sketched = unpack(room.sketches[slot - WINDOW_SLOTS : slot], room.arrived[slot - WINDOW_SLOTS : slot])
         window = levels.window(sketched, REFRESH_SLOTS)
-        if not (detections := detect(sketched.phasors, window.weights(), [*places.values(), *noises])):
+        if not (detections := detect(window, [*places.values(), *noises])):
             continue
         labels = label_all(detections, labeller, room.amplified[slot - WINDOW_SLOTS : slot], slot)
         for detection, label, *features in zip(detections, labels, *describe(detections, window), strict=True):
