@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 from micmesh.dsp import codec
 from micmesh.dsp.guard import Guard
 from micmesh.dsp.mwf import filter as wiener
-from micmesh.dsp.mwf.covariances import power_of
+from micmesh.dsp.mwf.frame import power_of
 from micmesh.dsp.mwf.grid import BINS, analyse, smooth, synthesise
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.stft import OVERLAP

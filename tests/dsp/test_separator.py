@@ -8,8 +8,9 @@ import pytest
 from scipy.signal import butter, sosfiltfilt
 
 from micmesh.dsp.mwf.estimate import Channel, Estimate
+from micmesh.dsp.mwf.grid import analyse, synthesise
 from micmesh.dsp.mwf.separator import Separator
-from micmesh.dsp.primitives.stft import OVERLAP, analyse, synthesise
+from micmesh.dsp.primitives.stft import OVERLAP
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Samples
 from tests.dsp.toy_room import LATE, SLOTS, Room, frames_of, room
 
@@ -233,7 +234,7 @@ def test_a_channel_that_never_arrives_does_not_swell_in_the_covariances() -> Non
     for slot in range(4 * SLOTS):
         separator.push(dict(zip(channels(6), room().mics[:, slot % SLOTS], strict=True)), {})
     for band in separator.filter.model.bands:
-        assert 1e-3 < np.median(band.covariances.levels[:3, -1]) < 10
+        assert 1e-3 < np.median([band.levels(talker)[-1] for talker in range(3)]) < 10
 
 
 def test_the_plain_reference_spans_the_same_samples_as_the_voice() -> None:
@@ -262,7 +263,7 @@ def test_after_a_gap_nothing_from_before_it_is_heard() -> None:
 def test_a_model_that_has_overflowed_heals() -> None:
     def spoil(separator: Separator, slot: int, blocks: dict[Channel, Samples]) -> None:
         if slot == 5:
-            separator.filter.model.bands[0].covariances._matrices[0] = np.inf
+            separator.filter.model.bands[0].scms.view(np.float32)[0] = np.inf
 
     estimates = run(room().mics, meddle=spoil)
     assert np.isfinite(voices(estimates)).all()

@@ -42,6 +42,10 @@ noise = 0
 """
 
 
+class Exact(Network):
+    may_round = False
+
+
 def warmed_up(network: Network) -> Separator:
     separator, channels = Separator(network), [(node, 0) for node in range(6)]
     separator.arrange(channels, {100 + talker: (talker, 0) for talker in range(3)}, [100])
@@ -66,10 +70,10 @@ def test_the_gradient_through_the_solve_is_that_of_the_filter_that_nodes_run(lay
     voices = trainable.voices_of(
         separator.filter, network.outputs, trainable.powers_of(separator.filter, network.outputs)
     )
-    np.testing.assert_allclose(voices.detach().numpy(), last_voice(Network())[1], atol=0.03)
+    np.testing.assert_allclose(voices.detach().numpy(), last_voice(Exact())[1], atol=0.03)
     (slopes,) = torch.autograd.grad(voices.abs().square().sum(), network.outputs[head])
 
-    class Nudged(Network):
+    class Nudged(Exact):
         frames, by = 0, 0.0
 
         def _output(self, name: str, values: np.ndarray) -> np.ndarray:

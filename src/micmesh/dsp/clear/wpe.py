@@ -14,8 +14,9 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from micmesh.dsp.mwf.covariances import carry_over, power_of
+from micmesh.dsp.mwf.covariances import carry_over
 from micmesh.dsp.mwf.estimate import Channel
+from micmesh.dsp.mwf.frame import power_of
 from micmesh.dsp.primitives.fft import irfft, rfft
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Samples, Spectra
 

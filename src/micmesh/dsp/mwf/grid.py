@@ -5,6 +5,7 @@ Below 1.6 kHz a cell is one bin, since harmonics are worth telling apart there. 
 
 import numpy as np
 
+from micmesh.dsp.native import transforms
 from micmesh.dsp.primitives import stft
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples, Spectra
 
@@ -18,17 +19,20 @@ GROUPS = CELLS // GROUP
 HZ = np.arange(FIRST_BIN, FIRST_BIN + BINS, dtype=np.float32) * (RATE_HZ / stft.WINDOW)
 JUDGED = np.clip((HZ - 75) / 50, 0, 1) * np.clip((7025 - HZ) / 50, 0, 1)  # the band in which the promise is kept
 CELL_OF_BIN = np.append(np.arange(LOW_BINS), LOW_BINS + np.arange(BINS - LOW_BINS) // _WIDE)
+GROUP_OF_BIN = CELL_OF_BIN // GROUP
 CELL_WIDTHS = np.bincount(CELL_OF_BIN).astype(np.float32)
 
 
 def analyse(windows: Samples) -> Spectra:
-    return stft.analyse(windows)[..., FIRST_BIN : FIRST_BIN + BINS]
+    """As `stft.analyse`, over the filter's bins."""
+    rows = np.ascontiguousarray(windows, np.float32).reshape(-1, stft.WINDOW)
+    return transforms.analyse(rows, stft.ANALYSIS, stft.WINDOW, FIRST_BIN, BINS).reshape(*windows.shape[:-1], BINS)
 
 
 def synthesise(spectra: Spectra) -> Samples:
-    whole = np.zeros((*spectra.shape[:-1], stft.BINS), np.complex64)
-    whole[..., FIRST_BIN : FIRST_BIN + BINS] = spectra
-    return stft.synthesise(whole)
+    """What each spectrum adds to its window's frame, and then to the first `OVERLAP` samples of the next."""
+    rows = np.ascontiguousarray(spectra, np.complex64).reshape(-1, BINS)
+    return transforms.synthesise(rows, stft.SYNTHESIS, stft.WINDOW, FIRST_BIN).reshape(*spectra.shape[:-1], -1)
 
 
 def to_cells(values: Floats) -> Floats:

@@ -5,11 +5,11 @@ finds sound that only one microphone has; `gains` is the post-filter; `risks` sa
 `powers` works at three scales (a cell, a group of cells, the frame), and sees the low band whole for its harmonics.
 Sources share all weights, and meet only through the maximum of each feature, so there may be any number of them.
 
-This code runs on numpy in a node and on PyTorch in training, so the two cannot drift apart.
+This code runs on native layers in a node and on PyTorch in training, so the two cannot drift apart.
 Axes are (source, cell or group, feature). The last source is the noise.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from functools import cache
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -18,6 +18,8 @@ import numpy as np
 
 from micmesh.dsp.mwf.covariances import Former
 from micmesh.dsp.mwf.grid import CELLS, GROUP, GROUPS, LOW_BINS
+from micmesh.dsp.native import Indices, layers
+from micmesh.dsp.native.layers import POINTWISE, Layer, Taps
 from micmesh.dsp.primitives.units import Floats
 
 Tensor: TypeAlias = Any  # numpy's or PyTorch's
@@ -34,6 +36,7 @@ EVIDENCE = RISK_FEATURES + POOLINGS * _FINE + 2 * _WHOLE  # inputs of the risk h
 _REGION_EDGES = np.array([0, 4, 10, 24, 32, GROUPS])  # in groups
 _IN_REGION = (np.arange(GROUPS) >= _REGION_EDGES[:-1, None]) & (np.arange(GROUPS) < _REGION_EDGES[1:, None])
 _REGIONS = (_IN_REGION / _IN_REGION.sum(1, keepdims=True)).astype(np.float32)
+_MEAN = np.full((1, 1, GROUPS), 1 / GROUPS, np.float32)
 
 LAYERS = {  # inputs and outputs
     "powers.enter": (POWER_FEATURES, _FINE),
@@ -74,10 +77,10 @@ LAYERS = {  # inputs and outputs
     "risks.out": (_WHOLE, PASSTHROUGH * len(MARGINS_DB) + len(OPTIONS)),
 }
 _MEMORIES = {
-    "powers.whole": (_WHOLE,),
+    "powers.whole": (1, _WHOLE),
     "powers.coarse": (GROUPS, _COARSE),
     "gains.coarse": (GROUPS, _COARSE),
-    "risks.whole": (_WHOLE,),
+    "risks.whole": (1, _WHOLE),
 }
 
 
@@ -97,118 +100,130 @@ def trained_weights(danse: bool = False) -> Mapping[str, Floats]:
     return _load_once(DANSE_WEIGHTS_FILE if danse else WEIGHTS_FILE)
 
 
+def _layer(weights: Mapping[str, Floats], name: str, may_round: bool) -> Layer:
+    """The wide layers are rounded to bytes. Those of the risk head are not, since its small chances are calibrated."""
+    is_rounded = may_round and min(LAYERS[name]) >= _COARSE and not name.startswith("risks")
+    taps = Taps(columns=3) if name.endswith("across") else POINTWISE
+    return Layer.of(weights[f"{name}.weight"], weights[f"{name}.bias"], is_rounded, taps)
+
+
 class Network:
     """One head's copy. Call the heads in their order, once a frame."""
 
     xp: Any = np
+    may_round = True
 
     def __init__(self, weights: Mapping[str, Tensor] | None = None) -> None:
         self._weights: Mapping[str, Tensor] = weights or trained_weights()
+        self._layers: dict[str, Layer] = {}
         self.memories = {name: self._zeros(0, *shape) for name, shape in _MEMORIES.items()}
-        self.awake: list[int] = []  # the sources of the last frame
-        self._regions = self.xp.asarray(_REGIONS)
+        self.awake: Indices = np.arange(0)  # the sources of the last frame
+        self._frames_without_gains = 0
+        self._regions = self.xp.asarray(_REGIONS[None])
 
     def rearrange(self, sources: Former) -> None:
         self.memories = {name: self._carry_over(memory, sources) for name, memory in self.memories.items()}
 
-    def powers(self, features: Floats, awake: list[int]) -> tuple[Floats, Floats]:
+    def powers(self, features: Floats, awake: Indices) -> tuple[Floats, Floats]:
         """Log corrections (source, cell, part), and logits (source, 2) of being audible and of speaking.
 
         These, and `features`, have a row for each source that is `awake`. The others keep their memories as they are.
         """
-        xp, dense, relu, self.awake = self.xp, self._dense, self._relu, awake
-        inputs, sources = xp.asarray(features), len(features)
-        cells = relu(dense("powers.enter", inputs))
-        groups = self._down("powers", cells)
-        groups = relu(groups + dense("powers.rival", self._most(groups)))
-        harmonics = dense("powers.harmonic", dense("powers.harmonic_in", cells[:, :LOW_BINS]).reshape(sources, -1))
-        whole = relu(dense("powers.pool", (self._regions @ groups).reshape(sources, -1)) + harmonics)
-        rivals = self._most(xp.concat([whole, self.memories["powers.whole"][awake]], axis=-1))
-        whole = relu(whole + dense("powers.whole_rival", rivals))
+        dense, most, inputs, sources, self.awake = self._dense, self._most, self.xp.asarray(features), len(awake), awake
+        cells, skipped = dense("powers.enter", [inputs], [], True), dense("powers.skip.out", [inputs], [])
+        comb = dense("powers.harmonic_in", [cells[:, :LOW_BINS]], [])
+        harmonics = dense("powers.harmonic", [comb.reshape(sources, 1, -1)], [])
+        groups = self._down("powers", cells, [], False)
+        groups = self._relu(groups + dense("powers.rival", [most(groups)], []))
+        whole = dense("powers.pool", [self._pool(self._regions, groups).reshape(sources, 1, -1)], [harmonics], True)
+        rivals = [most(whole), most(self.memories["powers.whole"][awake])]
+        whole = self._relu(whole + dense("powers.whole_rival", rivals, []))
         memory = self._remember("powers.whole", whole, awake)
-        rivals = xp.broadcast_to(self._most(memory), memory.shape)
-        self._whole = relu(dense("powers.settle", xp.concat([whole, memory, rivals], axis=-1)))
-        groups = relu(groups + dense("powers.tell", self._whole)[:, None])
+        self._whole = whole = dense("powers.settle", [whole, memory, most(memory)[0 * awake]], [], True)
+        groups = self._relu(groups + dense("powers.tell", [whole], []))
         groups = groups + self._remember("powers.coarse", groups, awake)
-        self._groups = groups + relu(dense("powers.second", groups) + dense("powers.second_rival", self._most(groups)))
-        comb = dense("powers.harmonic_up", relu(harmonics)).reshape(sources, LOW_BINS, _HARMONIC)
-        comb = xp.concat([comb, self._zeros(sources, CELLS - LOW_BINS, _HARMONIC)], axis=1)
-        cells = relu(
-            cells + dense("powers.up", self._groups).reshape(cells.shape) + dense("powers.harmonic_back", comb)
-        )
-        self._cells = relu(dense("powers.fine", cells) + dense("powers.fine_rival", self._most(cells)))
-        corrections = dense("powers.out", self._cells) + dense("powers.skip.out", inputs)
-        return self._output("powers", 3 * corrections), self._output("activity", 3 * dense("activity.out", self._whole))
+        rivals = dense("powers.second_rival", [most(groups)], [])
+        self._groups = groups = groups + dense("powers.second", [groups], [rivals], True)
+        comb = self._zeros(sources, CELLS, _HARMONIC)
+        comb[:, :LOW_BINS] = dense("powers.harmonic_up", [self._relu(harmonics)], []).reshape(sources, LOW_BINS, -1)
+        cells = self._up("powers", groups, dense("powers.harmonic_back", [comb], [cells]))
+        self._cells = dense("powers.fine", [cells], [dense("powers.fine_rival", [most(cells)], [])], True)
+        self._pooled = self._zeros(sources, 1, POOLINGS * _FINE)
+        corrections, activity = dense("powers.out", [self._cells], [skipped]), dense("activity.out", [whole], [])
+        return self._output("powers", 3 * corrections), self._output("activity", 3 * activity[:, 0])
 
     def mic_noise(self, features: Floats) -> Floats:
         """From (mic, group, feature), the log of each microphone's own noise over the room's level, (mic, group)."""
-        groups = self._relu(self._dense("mic_noise.enter", self.xp.asarray(features)))
-        groups = self._relu(groups + self._dense("mic_noise.whole", groups.mean(1))[:, None])
-        return self._output("mic_noise", (3 * self._dense("mic_noise.out", groups)[..., 0] - 6).clip(-11, 5))
+        groups = self._dense("mic_noise.enter", [self.xp.asarray(features)], [], True)
+        groups = self._relu(groups + self._dense("mic_noise.whole", [self._pool(self.xp.asarray(_MEAN), groups)], []))
+        return self._output("mic_noise", (3 * self._dense("mic_noise.out", [groups], [])[..., 0] - 6).clip(-11, 5))
 
-    def gains(self, talkers: Sequence[int], features: Floats, poolings: Floats) -> Floats:
-        """The post-filter (talker, cell, gain). `poolings` (talker, pooling, cell) weight cells for `risks`."""
-        xp, dense, relu, rows = self.xp, self._dense, self._relu, [*map(self.awake.index, talkers)]
-        cells = relu(dense("gains.enter", xp.concat([xp.asarray(features), self._cells[rows]], axis=-1)))
-        groups = relu(self._down("gains", cells) + self._groups[rows])
-        groups = groups + self._remember("gains.coarse", groups, [*talkers], others_forget=True)
-        cells = relu(dense("gains.fine", relu(cells + dense("gains.up", groups).reshape(cells.shape))))
-        pooled = (xp.asarray(poolings) @ cells).reshape(len(rows), POOLINGS * _FINE)
-        self._pooled = self._with_rows(self._zeros(len(self.awake), POOLINGS * _FINE), rows, pooled)
-        return self._output("gains", 0.3 * dense("gains.out", cells))
+    def gains(self, talkers: Indices, features: Floats, poolings: Floats) -> Floats:
+        """The post-filter (talker, cell, gain). `poolings` (talker, pooling, cell) weight cells for `risks`.
 
-    def risks(self, talkers: Sequence[int], features: Floats, shares: Floats) -> tuple[Floats, Floats]:
+        Leave it out in a frame with no such talker.
+        """
+        rows = self.awake.searchsorted(talkers)
+        cells = self._dense("gains.enter", [self.xp.asarray(features), self._cells[rows]], [], True)
+        groups = self._down("gains", cells, [self._groups[rows]], True)
+        groups = groups + self._remember("gains.coarse", groups, talkers, others_forget=True)
+        cells = self._dense("gains.fine", [self._up("gains", groups, cells)], [], True)
+        self._pooled[rows] = self._pool(self.xp.asarray(poolings), cells).reshape(len(rows), 1, -1)
+        self._frames_without_gains = -1
+        return self._output("gains", 0.3 * self._dense("gains.out", [cells], []))
+
+    def risks(self, talkers: Indices, features: Floats, shares: Floats) -> tuple[Floats, Floats]:
         """(talker, output), which `estimate.Outlook` reads, and the evidence that they were judged from.
 
         `shares` (talker, source) say whose sound was removed, so that the head also sees those sources' states.
         """
-        xp, rows = self.xp, [*map(self.awake.index, talkers)]
-        rivals = xp.asarray(shares[:, self.awake]) @ self._whole
-        evidence = xp.concat([xp.asarray(features), self._pooled[rows], self._whole[rows], rivals], axis=-1)
-        return self._output("risks", self.judge(evidence, [*talkers])), self._output("evidence", evidence)
+        self._frames_without_gains += 1
+        if self._frames_without_gains == 1:
+            self.memories["gains.coarse"] = self._zeros(*self.memories["gains.coarse"].shape)
+        xp, rows, whole = self.xp, self.awake.searchsorted(talkers), self._whole[:, 0]
+        rivals = self._pool(xp.asarray(shares.take(self.awake, 1)[None]), whole[None])[0]
+        evidence = xp.concat([xp.asarray(features), self._pooled[rows, 0], whole[rows], rivals], axis=-1)
+        return self._output("risks", self.judge(evidence, talkers)), self._output("evidence", evidence)
 
-    def judge(self, evidence: Tensor, rows: list[int] | None = None) -> Tensor:
+    def judge(self, evidence: Tensor, rows: Indices | None = None) -> Tensor:
         """The risk head alone, so that it can be calibrated on evidence that real heads recorded."""
-        whole = self._relu(self._dense("risks.enter", evidence))
-        whole = self.xp.concat([whole, self._remember("risks.whole", whole, rows, others_forget=True)], axis=-1)
-        return 3 * self._dense("risks.out", self._relu(self._dense("risks.second", whole)))
+        rows = np.arange(len(evidence)) if rows is None else rows
+        whole = self._dense("risks.enter", [evidence[:, None]], [], True)
+        memory = self._remember("risks.whole", whole, rows, others_forget=True)
+        return 3 * self._dense("risks.out", [self._dense("risks.second", [whole, memory], [], True)], [])[:, 0]
 
-    def _down(self, head: str, cells: Tensor) -> Tensor:
+    def _down(self, head: str, cells: Tensor, plus: list[Tensor], relu: bool) -> Tensor:
         """From cells to groups, each of which also sees its two neighbours."""
-        groups = self._relu(self._dense(f"{head}.down", cells.reshape(len(cells), GROUPS, CELLS // GROUPS * _FINE)))
-        edge = self._zeros(len(cells), 1, _COARSE)
-        padded = self.xp.concat([edge, groups, edge], axis=1)
-        return groups + self._dense(f"{head}.across", self.xp.concat([padded[:, :-2], groups, padded[:, 2:]], axis=-1))
+        groups = self._dense(f"{head}.down", [cells.reshape(len(cells), GROUPS, -1)], [], True)
+        return self._dense(f"{head}.across", [groups], [groups, *plus], relu)
 
-    def _remember(self, name: str, inputs: Tensor, rows: list[int] | None, others_forget: bool = False) -> Tensor:
-        """A minimal gated recurrent unit (Zhou et al. 2016), for some sources or for all."""
-        memory = self.memories[name] if rows is None else self.memories[name][rows]
-        both = self.xp.tanh(self._dense(name, self.xp.concat([memory, inputs], axis=-1)))
-        size = memory.shape[-1]
-        memory = memory + (0.5 + 0.5 * both[..., :size]) * (both[..., size:] - memory)
-        others = self._zeros(*self.memories[name].shape) if others_forget else self.memories[name]
-        self.memories[name] = memory if rows is None else self._with_rows(others, rows, memory)
-        return memory
+    def _up(self, head: str, groups: Tensor, cells: Tensor) -> Tensor:
+        return self._dense(f"{head}.up", [groups], [cells.reshape(len(cells), GROUPS, -1)], True).reshape(cells.shape)
 
-    def _with_rows(self, values: Tensor, rows: list[int], new: Tensor) -> Tensor:
-        order = [len(values) + rows.index(row) if row in rows else row for row in range(len(values))]
-        return self.xp.concat([values, new], axis=0)[order]
+    def _remember(self, name: str, inputs: Tensor, rows: Indices, others_forget: bool = False) -> Tensor:
+        return self._blend(name, rows, self._dense(name, [self.memories[name][rows], inputs], []), others_forget)
 
     def _carry_over(self, values: Tensor, former: Former) -> Tensor:
         padded = self.xp.concat([values, self._zeros(1, *values.shape[1:])], axis=0)
         return padded[[len(values) if before is None else before for before in former]]
 
-    def _most(self, values: Tensor) -> Tensor:
-        return self.xp.amax(values, axis=0, keepdims=True)
-
     def _zeros(self, *shape: int) -> Tensor:
         return self.xp.zeros(shape, dtype=self.xp.float32)
 
-    def _dense(self, name: str, inputs: Tensor) -> Tensor:
-        weight = self._weights[f"{name}.weight"]
-        outputs = inputs.reshape(-1, len(weight)) @ weight
-        outputs += self._weights[f"{name}.bias"]
-        return outputs.reshape(*inputs.shape[:-1], weight.shape[1])
+    def _dense(self, name: str, inputs: list[Tensor], plus: list[Tensor], relu: bool = False) -> Tensor:
+        """Training has its own of this and of the methods below. `layers` says what each computes."""
+        if name not in self._layers:
+            self._layers[name] = _layer(self._weights, name, self.may_round)
+        return layers.apply(self._layers[name], inputs, plus, relu)
+
+    def _blend(self, name: str, rows: Indices, gates: Tensor, others_forget: bool) -> Tensor:
+        return layers.blend(self.memories[name], rows, gates, others_forget)
+
+    def _most(self, values: Tensor) -> Tensor:
+        return layers.most(values)
+
+    def _pool(self, weights: Tensor, values: Tensor) -> Tensor:
+        return layers.pool(weights, values)
 
     def _relu(self, values: Tensor) -> Tensor:
         return np.maximum(values, 0, out=values)

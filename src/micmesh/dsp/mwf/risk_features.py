@@ -8,129 +8,176 @@ reference did: `_microphones` estimates by how much. Or the sound that was remov
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 from scipy.special import expit
 
-from micmesh.dsp.mwf.covariances import power_of
+from micmesh.dsp.mwf import spatial
+from micmesh.dsp.mwf.covariances import Former, carry_over
 from micmesh.dsp.mwf.features import logs
 from micmesh.dsp.mwf.filter import Separation, WienerFilter
+from micmesh.dsp.mwf.frame import History, Observation, power_of
 from micmesh.dsp.mwf.grid import FIRST_BIN, HIGH, JUDGED, LOW, LOW_BINS, synthesise
-from micmesh.dsp.primitives.fft import irfft
-from micmesh.dsp.primitives.stft import SYNTHESIS, WINDOW
-from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, Floats, Spectra
+from micmesh.dsp.mwf.spatial import Band
+from micmesh.dsp.native import Indices, kernel, transforms
+from micmesh.dsp.primitives.stft import OVERLAP, SYNTHESIS, WINDOW
+from micmesh.dsp.primitives.units import BLOCK, Floats, Samples, Spectra
 
 _SEGMENT = BLOCK // 4
 _KEEP = 0.995  # of a talker's loudness and spectrum, for each frame in which it speaks
 _RECENT_KEEP = 0.9  # of the best microphone's lead, likewise
 _DECIMATION = 4  # of the low band, which is synthesised for every microphone
+_LOW_SYNTHESIS, _LOW_TAIL = SYNTHESIS[::_DECIMATION].copy(), OVERLAP // _DECIMATION
+_JUDGED = JUDGED.astype(np.complex64)
 _TOP_OF_LOW = slice(LOW_BINS - 64, LOW_BINS)  # stands in for the high band, where few microphones are modelled
 _CLEAR_LEAD = 2.0  # in SNR, of a microphone that may replace the reference
 _TINY = 1e-22
+_LOUDNESS, _SPOKEN, _LEAD, _FRAMES = _TALLIES = range(4)
 
 
-class RiskInputs(NamedTuple):
+class Risks(NamedTuple):
+    """Rows are the wanted talkers."""
+
     features: Floats
-    shares: Floats  # (source,): of the sound that was removed from the reference
+    shares: Floats  # (talker, source): of the sound that was removed from the reference
+    usual_energy: Floats  # of a frame of the talker's speech
+    clearer: Floats  # (talker, mic of the low band): if it leads in this frame, its noise over the reference's, else 0
 
 
-class Images:
-    """Each sounding source's low band as every microphone heard it. All the streams of one frame share them."""
+class _Memory(NamedTuple):
+    """Rows are sources."""
 
-    def __init__(self, wiener: WienerFilter) -> None:
-        assert wiener.trace
-        self.seen, self.fit = wiener.trace.seen, wiener.trace.fit
-        self.mics = wiener.model.bands[0].mics
-        self.scale = self.seen.amplitude[LOW] * JUDGED[LOW]
-        self.heard: Spectra = self.seen.frame[self.mics, LOW] * self.scale
-        self.of_source = {
-            int(source): wiener.model.image(self.fit, row, 0) * self.scale
-            for row, source in enumerate(self.fit.sources)
-        }
+    tallies: NDArray[np.float64]
+    spectra: Floats  # of the talker's low band
+    tails: Samples  # (source, mic, sample): what the last window gives to this frame. The last row is of all sound.
+
+
+class _LowBand(NamedTuple):
+    """Each sounding source as every microphone heard it."""
+
+    sources: Indices
+    images: Spectra  # (source, mic, bin)
+    heard: Spectra  # (mic, bin)
+    talkers: Indices  # the wanted among them
+    own_sounds: Samples  # (talker, mic, sample)
+    heard_sounds: Samples
 
 
 class RiskFeatures:
-    """For one stream, while it keeps its reference. The promise is judged frame by frame, so this works on samples."""
+    """The promise is judged frame by frame, so this works on samples."""
 
     def __init__(self) -> None:
-        self._loudness = self._spoken = self._lead = 0.0
-        self._frames = 0
-        self._spectrum = np.full(LOW_BINS, _TINY, np.float32)
+        empty = np.zeros((0, LOW_BINS), np.float32)
+        self._memory = _Memory(np.zeros((0, len(_TALLIES))), empty, empty)
         self._mics: list[int] = []
-        self._tails: Floats | float = 0.0
-        self.usual_energy = 1.0  # of a frame of the talker's speech
-        self.clearer: dict[int, float] = {}  # each microphone that leads in this frame: its noise, over the reference's
 
-    def of(self, wiener: WienerFilter, images: Images, found: Separation, row: int, source: int) -> RiskInputs:
-        voice, reference = synthesise(np.stack([found.voices[row], found.references[row]]) * JUDGED)
+    def rearrange(self, talkers: Former, mics: list[int]) -> None:
+        """`mics` are those of the low band."""
+        (tallies, spectra, tails), sources = self._memory, [*talkers, None]
+        if mics == self._mics:
+            tails = carry_over(tails, [*talkers, len(tails) - 1])
+        else:
+            self._mics, tails = mics, np.zeros((len(sources), len(mics), _LOW_TAIL), np.float32)
+        self._memory = _Memory(carry_over(tallies, sources), np.maximum(carry_over(spectra, sources), _TINY), tails)
+
+    def forget(self, talker: int) -> None:
+        self._memory.tallies[talker], self._memory.spectra[talker], self._memory.tails[talker] = 0, _TINY, 0
+
+    def of(self, wiener: WienerFilter, found: Separation, wanted: Indices) -> Risks:
+        assert wiener.trace
+        (seen, _, fit, rows, *_), band = wiener.trace, wiener.model.bands[0]
+        scale = seen.amplitude * JUDGED
+        images = spatial.images(fit.mic_whitened, band, fit.sources, fit.power, scale)
+        heard = seen.frame[band.mics, LOW] * scale[LOW].astype(np.complex64)
+        low = _LowBand(fit.sources, images, heard, fit.sources[rows], _low_sounds(images[rows]), _low_sounds(heard))
+        likeness = wiener.model.likeness, wiener.steering.likeness
+        outputs = synthesise(np.array([found.voices, found.references]) * _JUDGED), found.activity, found.error
+        return Risks(*_risk_features(seen, wiener.past, band, self._memory, low, likeness, wanted, *outputs))
+
+
+def _low_sounds(spectra: Spectra) -> Samples:
+    sounds = transforms.synthesise(spectra.reshape(-1, LOW_BINS), _LOW_SYNTHESIS, WINDOW // _DECIMATION, FIRST_BIN)
+    return sounds.reshape(*spectra.shape[:-1], len(_LOW_SYNTHESIS))
+
+
+@kernel("_risks")
+def _risk_features(
+    seen: Observation,
+    past: History,
+    band: Band,
+    memory: _Memory,
+    low: _LowBand,
+    likeness: tuple[Floats, Floats],
+    wanted: Indices,
+    sounds: Samples,
+    activity: Floats,
+    errors: Floats,
+) -> tuple[Floats, Floats, Floats, Floats]:
+    """`likeness` is of each two sources' SCMs, and of their paths. `sounds` are the voices, then the references."""
+    heard_frames, rows, present = _overlap(low.heard_sounds, memory.tails[-1]), [], seen.present
+    own_sounds = dict(zip(low.talkers, low.own_sounds, strict=True))
+    for source, voice, reference, logits, error in zip(wanted, sounds[0], sounds[1], activity, errors, strict=True):
         segments = np.square(np.stack([voice, reference, reference - voice])).reshape(3, -1, _SEGMENT).sum(2)
         voiced, heard, removed = (segments.sum(1) + _TINY).tolist()
-        speaking, present = float(expit(found.activity[row, 1])), images.seen.present
-        self._loudness += speaking * (voiced - (1 - _KEEP) * self._loudness)
-        self._spoken += speaking * (1 - (1 - _KEEP) * self._spoken)
-        self._frames += 1
-        self.usual_energy = usual = (self._loudness + 0.1 * heard) / (self._spoken + 0.1)
-        error = float(found.error[row])
-        own_snr, best_snr, *leads = self._microphones(wiener, images, source, speaking)
+        speaking, tally = float(expit(logits[1])), memory.tallies[source]
+        tally[[_LOUDNESS, _SPOKEN]] += speaking * ([voiced, 1] - (1 - _KEEP) * tally[[_LOUDNESS, _SPOKEN]])
+        tally[_FRAMES] += 1
+        usual = (tally[_LOUDNESS] + 0.1 * heard) / (tally[_SPOKEN] + 0.1)
+        own = _overlap(own_sounds.get(source, 0 * low.heard_sounds), memory.tails[source])
+        energies = np.square([own, heard_frames - own, heard_frames]).sum(2) + _TINY
+        clearer, (own_snr, best_snr, *leads) = _microphones(seen, band, memory, low, energies, source, speaking)
         ratios = [heard / usual, voiced / usual, error / removed, error / voiced, voiced / removed]
         ratios += [own_snr, best_snr, best_snr / (own_snr + 1e-6), present.sum() / 24, 1 + (~present).sum()]
-        ratios += [1 + min(self._frames, 200), 1 + min(found.learned_frames[row], 300)]
-        shares, rivals = _rivals(wiener, images, source)
-        features = [
-            logs(np.append(segments / heard, ratios)),
-            found.activity[row] / 8,
-            3 * logs(np.array(leads)),
-            rivals,
-        ]
-        return RiskInputs(np.concatenate(features, dtype="f4"), shares)
-
-    def _microphones(self, wiener: WienerFilter, images: Images, source: int, speaking: float) -> list[float]:
-        """The reference's SNR, the best microphone's, and then several estimates of how far the best leads."""
-        covariances, seen = wiener.model.bands[0].covariances, images.seen
-        reference, present = covariances.references[source], seen.present[images.mics]
-        image = images.of_source.get(source, 0 * images.heard)
-        own, rest, heard = self._frame_energies(np.stack([image, images.heard - image, images.heard]), images.mics)
-        self._spectrum += speaking * (power_of(image[reference]) - (1 - _KEEP) * self._spectrum)
-        top_own, top_heard = power_of(np.stack([image, images.heard])[..., _TOP_OF_LOW]).sum(2)
-        high = seen.power[images.mics, HIGH] @ (seen.level * JUDGED)[HIGH]
-        high *= heard / (power_of(images.heard).sum(1) + _TINY)  # in the units of the frame's energies
-        high_own = high * np.minimum(top_own / (top_heard + _TINY), 0.98)
-        # If the filter has missed the talker, the levels that the talker usually has still show where it would lead.
-        usual = covariances.levels[source] @ (self._spectrum / self._spectrum.sum())
-        snrs = np.stack([own / rest, (own + high_own) / (rest + high - high_own), usual / rest, usual / (heard + high)])
-        snrs = np.where(present, snrs, 0) + _TINY
-        leading = np.flatnonzero(snrs[1] > _CLEAR_LEAD * snrs[1, reference]).tolist()
-        self.clearer = {images.mics[row]: float(rest[row] / rest[reference]) for row in leading}
-        leads = np.sort(snrs / snrs[:, reference, None]).clip(0.05, 300)
-        self._lead += speaking * (1 - _RECENT_KEEP) * (np.log(leads[0, -1]) - self._lead)
-        others = [*leads[:, -1], *leads[:2, -2], *np.square(leads[:2]).sum(1) ** 0.5, np.exp(self._lead)]
-        return [snrs[0, reference], snrs[0].max(), *others]
-
-    def _frame_energies(self, spectra: Spectra, mics: list[int]) -> Floats:
-        """Of (signal, mic, bin), over exactly the frame that this window completes."""
-        whole = np.zeros((*spectra.shape[:-1], WINDOW // _DECIMATION // 2 + 1), np.complex64)
-        whole[..., FIRST_BIN : FIRST_BIN + LOW_BINS] = spectra
-        samples = irfft(whole)[..., FRAME_OFFSET // _DECIMATION :] * SYNTHESIS[::_DECIMATION]
-        frame, tails = np.split(samples, [BLOCK // _DECIMATION], -1)
-        frame[..., : tails.shape[-1]] += self._tails if mics == self._mics else 0
-        self._tails, self._mics = tails, mics
-        return np.asarray(np.vecdot(frame, frame) + _TINY)
+        ratios += [1 + min(tally[_FRAMES], 200), 1 + min(past.learned_frames[source], 300)]
+        shares, rivals = _rivals(past, band, low, 8 * np.array(likeness)[:, source], source)
+        features = [logs(np.append(segments / heard, ratios)), logits / 8, 3 * logs(np.array(leads)), rivals]
+        rows.append((np.concatenate(features), shares, usual, clearer))
+    return Risks(*map(np.array, zip(*rows, strict=True)))
 
 
-def _rivals(wiener: WienerFilter, images: Images, source: int) -> tuple[Floats, Floats]:
+def _overlap(sounds: Samples, tails: Samples) -> Samples:
+    """Exactly the frame that this window completes."""
+    frames = sounds[:, :-_LOW_TAIL] + np.pad(tails, ((0, 0), (0, _LOW_TAIL)))
+    tails[:] = sounds[:, -_LOW_TAIL:]
+    return frames
+
+
+def _microphones(
+    seen: Observation, band: Band, memory: _Memory, low: _LowBand, energies: Floats, source: int, speaking: float
+) -> tuple[Floats, list[float]]:
+    """Which are clearer; and the reference's SNR, the best one's, and several estimates of how far the best leads."""
+    (own, rest, heard), reference, spectrum = energies, band.references[source], memory.spectra[source]
+    image, tally = low.images[low.sources == source].sum(0), memory.tallies[source]
+    spectrum += speaking * (power_of(image[reference]) - (1 - _KEEP) * spectrum)
+    top_own, top_heard = power_of(np.stack([image, low.heard])[..., _TOP_OF_LOW]).sum(2)
+    high = power_of(seen.frame[band.mics, HIGH]) @ (seen.level * JUDGED)[HIGH]
+    high *= heard / (power_of(low.heard).sum(1) + _TINY)  # in the units of the frame's energies
+    high_own = high * np.minimum(top_own / (top_heard + _TINY), 0.98)
+    # If the filter has missed the talker, the levels that the talker usually has still show where it would lead.
+    usual = band.levels(source) @ (spectrum / spectrum.sum())
+    snrs = np.stack([own / rest, (own + high_own) / (rest + high - high_own), usual / rest, usual / (heard + high)])
+    snrs = np.where(seen.present[band.mics], snrs, 0) + _TINY
+    leads = np.sort(snrs / snrs[:, reference, None]).clip(0.05, 300)
+    tally[_LEAD] += speaking * (1 - _RECENT_KEEP) * (np.log(leads[0, -1]) - tally[_LEAD])
+    others = [*leads[:, -1], *leads[:2, -2], *np.square(leads[:2]).sum(1) ** 0.5, np.exp(tally[_LEAD])]
+    clearer = np.where(snrs[1] > _CLEAR_LEAD * snrs[1, reference], rest / rest[reference], 0)
+    return clearer, [snrs[0, reference], snrs[0].max(), *others]
+
+
+def _rivals(past: History, band: Band, low: _LowBand, likeness: Floats, source: int) -> tuple[Floats, Floats]:
     """Each source's share of what was removed, and how like this talker those sources are."""
-    covariances, sources = wiener.model.bands[0].covariances, len(wiener.references)
+    sources, speaking = len(past.references), past.chances[:, 1]
     at_mine, at_theirs = np.zeros((2, sources, LOW_BINS), np.float32)
-    for each, image in images.of_source.items():
-        at_mine[each], at_theirs[each] = power_of(image[covariances.references[[source, each]]])
+    for each, image in zip(low.sources, low.images, strict=True):
+        at_mine[each], at_theirs[each] = power_of(image[band.references[[source, each]]])
     is_rival = np.arange(sources) != source
     removed = at_mine.sum(1) * is_rival + _TINY
     shares = removed / removed.sum()
     amplitudes = np.sqrt(at_theirs / (at_theirs.sum(1, keepdims=True) + _TINY))
-    spatial = 8 * np.stack([covariances.likeness(source), wiener.path_likeness(source)])  # neighbours have about 0.1
-    ratios = [1 + np.minimum(wiener.model.learned_frames, 300), removed / (at_theirs.sum(1) + _TINY)]
+    ratios = [1 + np.minimum(past.learned_frames, 300), removed / (at_theirs.sum(1) + _TINY)]
     spectral = 3 * amplitudes @ amplitudes[source]
-    described = np.vstack([spatial, spectral, logs(np.array(ratios)), wiener.chances[:, 1], np.ones(sources)])
+    described = np.vstack([likeness, spectral, logs(np.array(ratios)), speaking, np.ones(sources)])
     is_rival[-1] = False  # the noise is nobody's double
-    unexplained = power_of(images.heard - sum(images.of_source.values()))[covariances.references[source]].sum()
-    closest = (spatial * is_rival)[:, None] * np.stack([np.ones(sources), wiener.chances[:, 1]])
+    unexplained = power_of(low.heard - low.images.sum(0))[band.references[source]].sum()
+    closest = (likeness * is_rival)[:, None] * np.stack([np.ones(sources), speaking])
     totals = logs(np.array([unexplained / removed.sum(), shares[is_rival].sum() + 1e-3, sources]))
     return shares, np.concatenate([described @ (shares * is_rival), closest.max(-1).ravel(), totals])

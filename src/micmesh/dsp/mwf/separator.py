@@ -1,7 +1,8 @@
 """What a head runs: blocks from many microphones in, frames of each wanted talker's voice out."""
 
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from itertools import compress
 from typing import TypeAlias
 
 import numpy as np
@@ -14,7 +15,7 @@ from micmesh.dsp.mwf.filter import Separation, WienerFilter
 from micmesh.dsp.mwf.grid import analyse, synthesise
 from micmesh.dsp.mwf.network import Network
 from micmesh.dsp.mwf.normaliser import GainNormaliser
-from micmesh.dsp.mwf.risk_features import Images, RiskFeatures
+from micmesh.dsp.mwf.risk_features import RiskFeatures
 from micmesh.dsp.mwf.windows import Windows
 from micmesh.dsp.primitives.highpass import highpass_middle
 from micmesh.dsp.primitives.stft import FIRST_SHARES, OVERLAP
@@ -31,9 +32,9 @@ _STALE_SLOTS = round(10 / SLOT_S)  # what was learned of a microphone that nothi
 class _Output:
     """A wanted stream, for as long as it keeps its reference."""
 
-    features: RiskFeatures = field(default_factory=RiskFeatures)
+    usual_energy: float = 1.0  # of a frame of the talker's speech
     tail: Samples | None = None  # what the last window gives to the next frame; None if it was not filtered
-    channels: frozenset[Channel] = frozenset()  # that shaped the tail
+    channels: tuple[Channel, ...] = ()  # that shaped the tail, in order
     tracked_slots: int = 0  # for which the tracker's last hearing is still news
     is_dead: bool = False  # the reference's latest block shows that its microphone has died
 
@@ -46,6 +47,7 @@ class Separator:
         self._normaliser = GainNormaliser()
         self._dropouts = Dropouts()
         self._windows = Windows()
+        self._risks = RiskFeatures()
         self._channels: list[Channel] = []
         self._talkers: dict[int, Channel] = {}
         self._outputs: dict[int, _Output] = {}
@@ -64,6 +66,8 @@ class Separator:
         channels = list(dict.fromkeys([*channels, *talkers.values()]))
         if channels != self._channels or talkers != self._talkers:
             self._rearrange(channels, dict(talkers))
+        for stream in self._outputs.keys() - kept.keys():
+            self._risks.forget(self._source_of(stream))
 
     def aim(self, paths: Paths) -> None:
         """Says how each stream's direct sound reaches the nodes, as far as that is known. Each hearing changes that."""
@@ -84,25 +88,25 @@ class Separator:
         for output in self._outputs.values():
             output.tracked_slots -= 1
         self._windows.push(self._channels, blocks, repaired)
-        energy, present = self._windows.measure()
-        dead = self._dropouts.find(self._windows.latest_powers())
-        for stream, output in self._outputs.items():
-            output.is_dead = bool(dead[row := self._references[self._source_of(stream)]])
+        energy, present, latest_powers = self._windows.measure()
+        dead, wanted = self._dropouts.find(latest_powers), [*map(self._source_of, self._outputs)]
+        rows = [self._references[source] for source in wanted]
+        for row, output in zip(rows, self._outputs.values(), strict=True):
+            output.is_dead = bool(dead[row])
             present[row] &= not output.is_dead
-        found = self._separate(energy, present) if self._outputs and present.sum() > 1 else None
+        found = self._separate(energy, present, wanted) if wanted and present.sum() > 1 else None
+        plain = dict(zip(self._outputs, self._plain(rows), strict=True))
         if found is None:
             for output in self._outputs.values():
                 output.tail = None
-            return {stream: self._unfiltered(stream, active=UNJUDGED) for stream in self._outputs}
-        used = frozenset(channel for channel, there in zip(self._channels, present, strict=True) if there)
-        images, sources = Images(self.filter), [*map(self._source_of, self._outputs)]
-        inputs = [
-            output.features.of(self.filter, images, found, row, sources[row])
-            for row, output in enumerate(self._outputs.values())
-        ]
-        outlooks = map(Outlook.read, *self.filter.network.risks(sources, *map(np.array, zip(*inputs, strict=True))))
-        parts = zip(self._outputs, synthesise(found.voices), outlooks, strict=True)
-        return {stream: self._filtered(stream, samples, outlook, used) for stream, samples, outlook in parts}
+            return {stream: self._unfiltered(stream, plain[stream], UNJUDGED) for stream in self._outputs}
+        used, sources = tuple(sorted(compress(self._channels, present.tolist()))), np.array(wanted)
+        risks = self._risks.of(self.filter, found, sources)
+        for output, usual_energy in zip(self._outputs.values(), risks.usual_energy.tolist(), strict=True):
+            output.usual_energy = usual_energy
+        outlooks = map(Outlook, *Outlook.read(*self.filter.network.risks(sources, risks.features, risks.shares)))
+        parts = zip(self._outputs, synthesise(found.voices), outlooks, risks.clearer.tolist(), strict=True)
+        return {it: self._filtered(it, voice, plain[it], outlook, noises, used) for it, voice, outlook, noises in parts}
 
     def heard(self) -> tuple[Sequence[Channel], Samples]:
         """The channels, and the two blocks of each that the last `push` saw, with zeros for one that was lost."""
@@ -115,11 +119,11 @@ class Separator:
         """
         if self._channel_gains is None:
             return {}
-        spectra, sources = analyse(windows * self._channel_gains[:, None]), {s: self._source_of(s) for s in streams}
+        pairs = self.filter.filter_also(analyse(_amplified(windows, self._channel_gains)))
         return {
-            stream: (pair[0] / self.gains[source], pair[1] / self.gains[source])
-            for stream, source in sources.items()
-            if (pair := self.filter.filter_also(source, spectra))
+            stream: (pair[0] * (1 / self.gains[source]), pair[1] * (1 / self.gains[source]))
+            for stream in streams
+            if (pair := pairs.get(source := self._source_of(stream)))
         }
 
     def learn(self) -> None:
@@ -142,7 +146,7 @@ class Separator:
             self._rearrange(self._channels, {each: at for each, at in self._talkers.items() if each != stream})
 
     def speaking_chance(self, stream: int) -> float:
-        return self.filter.speaking_chance(self._source_of(stream)) if stream in self._talkers else 1.0
+        return self.filter.past.chances.item(self._source_of(stream), 1) if stream in self._talkers else 1.0
 
     def rivals_chance(self, stream: int) -> float:
         """The greatest chance that another talker is speaking."""
@@ -167,65 +171,78 @@ class Separator:
         self._dropouts.rearrange(mics)
         self._references = [channels.index(channel) for channel in talkers.values()]
         if channels:
-            self.filter.rearrange([sources.get(stream) for stream in talkers], mics, self._references)
+            self.filter.rearrange(former := [sources.get(stream) for stream in talkers], mics, self._references)
+            self._risks.rearrange(former, self.filter.model.bands[0].mics.tolist())
             self._steer()
 
     def _steer(self, renewed: Sequence[int] = ()) -> None:
-        paths = np.zeros((len(self._talkers), len(self._channels), 2), np.float32)
-        for path, stream in zip(paths, self._talkers, strict=True):
+        paths = np.zeros((len(self._talkers) + 1, len(self._channels), 2), np.float32)
+        for path, stream in zip(paths[:-1], self._talkers, strict=True):
             known = self._paths.get(stream, {})
             path[:] = [known.get(node, (0, 0)) if microphone <= 0 else (0, 0) for node, microphone in self._channels]
             path[[microphone == GROUP_MIC for _, microphone in self._channels], 0] += GROUP_APERTURE.delay
-        if paths.size:
+        if self._talkers:
             self.filter.steer(paths, renewed)
 
-    def _separate(self, energy: Floats, present: NDArray[np.bool_]) -> Separation | None:
+    def _separate(self, energy: Floats, present: NDArray[np.bool_], wanted: list[int]) -> Separation | None:
         self._unheard_slots = np.where(present, 0, self._unheard_slots + 1)
         gains = self._normaliser.gains(energy, present)
-        spectra = analyse(self._windows.samples * gains[:, None])
-        spectra[~present] = 0
-        wanted = [*map(self._source_of, self._outputs)]
         with np.errstate(all="ignore"):
-            found = self.filter.separate(spectra, present, wanted)
-        if np.isfinite(found.voices.sum() + found.activity.sum()):
+            found = self.filter.separate(analyse(_amplified(self._windows.samples, gains)), present, wanted)
+        if found.is_finite:
             self._channel_gains, self.gains = gains, gains[self._references]
-            undo = 1 / self.gains[wanted, None]
-            return found._replace(
-                voices=found.voices * undo, references=found.references * undo, error=found.error * undo[:, 0] ** 2
-            )
+            for row, gain in enumerate(self.gains[wanted].tolist()):
+                if gain != 1:
+                    found.voices[row] /= gain
+                    found.references[row] /= gain
+                    found.error[row] /= gain**2
+            return found
         # Nothing known gets here. But a head runs for days, and one NaN would otherwise stay in its model for ever.
         self.filter, channels, talkers = WienerFilter(self.filter.network), self._channels, self._talkers
         self._channels, self._talkers = [], {}
         self._rearrange(channels, talkers)
         return None
 
-    def _filtered(self, stream: int, samples: Samples, outlook: Outlook, used: frozenset[Channel]) -> Estimate:
-        output = self._outputs[stream]
-        tail, earlier = output.tail, () if output.tail is None else output.channels
-        channels = tuple(sorted({self._talkers[stream], *earlier, *used}))
+    def _filtered(
+        self,
+        stream: int,
+        samples: Samples,
+        plain: Samples | None,
+        outlook: Outlook,
+        noises: list[float],
+        used: tuple[Channel, ...],
+    ) -> Estimate:
+        output, reference, active = self._outputs[stream], self._talkers[stream], self.speaking_chance(stream)
+        tail, earlier = output.tail, used if output.tail is None else output.channels
+        channels = used if earlier == used and reference in used else tuple(sorted({reference, *earlier, *used}))
         output.tail, output.channels = samples[BLOCK:], used
         if channels[0][0] == channels[-1][0]:  # a frame that names one node must be that node's signal
-            return self._unfiltered(stream, self.speaking_chance(stream))
+            return self._unfiltered(stream, plain, active)
         # The window spans its whole frame. So after a gap, or with a new reference, it does without the last one.
         samples[:OVERLAP] = samples[:OVERLAP] / FIRST_SHARES if tail is None else samples[:OVERLAP] + tail
-        active, usual_energy = self.speaking_chance(stream), output.features.usual_energy
-        missing = len(self._channels) - len(used)
-        assert self._channel_gains is not None
-        undo = np.square(self.gains[self._source_of(stream)] / self._channel_gains)
-        clearer = {self._channels[mic]: noise * float(undo[mic]) for mic, noise in output.features.clearer.items()}
         is_tracked = output.tracked_slots > 0 and self.rivals_chance(stream) < 0.5
-        judged = active, usual_energy, outlook, missing, clearer
-        plain = self._plain(stream)
+        judged = active, output.usual_energy, outlook, len(self._channels) - len(used), self._clearer(stream, noises)
         return Estimate(samples[:BLOCK], plain, channels, *judged, is_tracked=is_tracked, is_dead=output.is_dead)
 
-    def _unfiltered(self, stream: int, active: float) -> Estimate:
-        plain, usual_energy = self._plain(stream), self._outputs[stream].features.usual_energy
+    def _clearer(self, stream: int, noises: list[float]) -> dict[Channel, float]:
+        if not any(noises) or self._channel_gains is None:
+            return {}
+        undo = np.square(self.gains[self._source_of(stream)] / self._channel_gains).tolist()
+        by_mic = zip(self.filter.model.bands[0].mics.tolist(), noises, strict=True)
+        return {self._channels[mic]: noise * undo[mic] for mic, noise in by_mic if noise}
+
+    def _unfiltered(self, stream: int, plain: Samples | None, active: float) -> Estimate:
         voice = np.zeros(BLOCK, np.float32) if plain is None else plain
-        return Estimate(voice, plain, (self._talkers[stream],), active, usual_energy, None)
+        return Estimate(voice, plain, (self._talkers[stream],), active, self._outputs[stream].usual_energy, None)
 
     def _source_of(self, stream: int) -> int:
         return list(self._talkers).index(stream)
 
-    def _plain(self, stream: int) -> Samples | None:
-        window = self._windows.whole(self._channels.index(self._talkers[stream]))
-        return None if window is None else highpass_middle(window)
+    def _plain(self, rows: list[int]) -> list[Samples | None]:
+        with np.errstate(all="ignore"):
+            frames = highpass_middle(self._windows.samples[rows]) if rows else ()
+        return [it if is_whole else None for it, is_whole in zip(frames, self._windows.are_whole(rows), strict=True)]
+
+
+def _amplified(windows: Samples, gains: Samples) -> Samples:
+    return windows if (gains == 1).all() else windows * gains[:, None]

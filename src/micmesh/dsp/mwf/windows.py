@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp.mwf.estimate import Channel
+from micmesh.dsp.native import kernel
 from micmesh.dsp.primitives.units import BLOCK, Floats, Samples
 
 
@@ -42,15 +43,19 @@ class Windows:
     def clear(self) -> None:
         self._arrived[:] = False
 
-    def measure(self) -> tuple[Floats, NDArray[np.bool_]]:
-        """Each row's energy, and whether both of its blocks arrived and are sound."""
-        energy = np.einsum("chs,chs->ch", self._blocks, self._blocks)
-        return energy.sum(1), np.asarray((self._arrived & (energy > 0) & (energy < np.inf)).all(1))
+    def measure(self) -> tuple[Floats, NDArray[np.bool_], Floats]:
+        """Each row's energy; whether both its blocks arrived and are sound; and its newer one's variance, or NaN."""
+        energy, variance = _measure(self._blocks)
+        is_sound = self._arrived & (energy > 0) & (energy < np.inf)
+        return energy.sum(1), is_sound[:, 0] & is_sound[:, 1], np.where(self._arrived[:, 1], variance, np.nan)
 
-    def latest_powers(self) -> Floats:
-        """Of each row's newer block, less its offset. NaN if that did not arrive."""
-        with np.errstate(all="ignore"):
-            return np.where(self._arrived[:, 1], self._blocks[:, 1].var(axis=1), np.nan)
+    def are_whole(self, rows: list[int]) -> list[bool]:
+        return [all(both) for both in self._arrived[rows].tolist()]
 
     def whole(self, row: int) -> Samples | None:
         return self._blocks[row].flatten() if self._arrived[row].all() else None
+
+
+@kernel("_powers")
+def _measure(blocks: Samples) -> tuple[Floats, Floats]:
+    return np.square(blocks).sum(2), blocks[:, 1].var(1)

@@ -30,4 +30,4 @@ def highpass_middle(window: Samples) -> Samples:
 
     Windows that overlap by a block therefore join with no click. The response is flat to -70 dB from 90 Hz up.
     """
-    return irfft(rfft(window) * _FIR_RESPONSE)[BLOCK // 2 : -BLOCK // 2]
+    return irfft(rfft(window) * _FIR_RESPONSE)[..., BLOCK // 2 : -BLOCK // 2]

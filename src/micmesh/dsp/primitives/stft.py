@@ -7,7 +7,7 @@ and only its fall adds delay.
 
 import numpy as np
 
-from micmesh.dsp.primitives.fft import irfft, rfft
+from micmesh.dsp.primitives.fft import rfft
 from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, Samples, Spectra
 
 WINDOW = 2 * BLOCK
@@ -19,19 +19,12 @@ def _rise(samples: int) -> Samples:
     return np.sin(np.pi / 2 * (np.arange(samples) + 0.5) / samples).astype(np.float32)
 
 
-_ANALYSIS = np.concatenate([_rise(WINDOW - OVERLAP), _rise(OVERLAP)[::-1]]) / np.float32(BLOCK**0.5)
+ANALYSIS = np.concatenate([_rise(WINDOW - OVERLAP), _rise(OVERLAP)[::-1]]) / np.float32(BLOCK**0.5)
 _SHARES = np.concatenate([_rise(OVERLAP), np.ones(BLOCK - OVERLAP, np.float32), _rise(OVERLAP)[::-1]]) ** 2
 FIRST_SHARES = _SHARES[:OVERLAP]  # of those samples that come from the frame's own window
-SYNTHESIS = _SHARES / _ANALYSIS[FRAME_OFFSET:]
+SYNTHESIS = _SHARES / ANALYSIS[FRAME_OFFSET:]
 
 
 def analyse(windows: Samples) -> Spectra:
     """(..., WINDOW) to (..., BINS), scaled so that white noise has its own power in each bin."""
-    return rfft(np.asarray(windows * _ANALYSIS, np.float32))[..., :BINS]
-
-
-def synthesise(spectra: Spectra) -> Samples:
-    """What each spectrum adds to its window's frame, and then to the first `OVERLAP` samples of the next."""
-    whole = np.zeros((*spectra.shape[:-1], WINDOW // 2 + 1), np.complex64)
-    whole[..., :BINS] = spectra
-    return np.asarray(irfft(whole)[..., FRAME_OFFSET:] * SYNTHESIS, np.float32)
+    return rfft(np.asarray(windows * ANALYSIS, np.float32))[..., :BINS]

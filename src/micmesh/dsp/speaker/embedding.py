@@ -14,17 +14,27 @@ from importlib import resources
 from typing import NamedTuple
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
-from scipy.special import expit
 
-from micmesh.dsp.primitives.units import Samples
+from micmesh.dsp.native import aligned_zeros, kernel, layers
+from micmesh.dsp.native.layers import POINTWISE, Layer, Taps
+from micmesh.dsp.primitives.units import Floats, Samples
 from micmesh.dsp.speaker.features import log_mel
 
 DIMENSIONS = 192
 BLOCKS = [(12, 1), (24, 2), (16, 2)]  # the layers of each, and their dilation
 _GROWTH = 32  # channels that each of those layers adds
-_LAYERS_A_SLICE = 12
+_TAPS = {
+    "front": Taps(3, 3),
+    **{f"residual{index}.first": Taps(3, 3, stride=2 - index % 2) for index in range(4)},
+    **{f"residual{index}.second": Taps(3, 3) for index in range(4)},
+    **{f"residual{index}.skip": Taps(stride=2) for index in (0, 2)},
+    "back": Taps(3, 3, stride=2),
+    "delay": Taps(1, 5, stride=2),
+    **{
+        f"block{b}.{it}.local": Taps(1, 3, dilation=gap) for b, (count, gap) in enumerate(BLOCKS) for it in range(count)
+    },
+}
 
 
 class Embedding(NamedTuple):
@@ -36,72 +46,65 @@ class Embedding(NamedTuple):
 class SpeakerNet:
     def __init__(self, weights: Mapping[str, NDArray[np.generic]]) -> None:
         """A matrix `NAME.weight` is (input, output). It is kept as bytes, with a `NAME.step` for each output."""
-        self._weights = {name: np.asarray(weights[name], np.float32) for name in weights if "." in name}
-        for name in [name.removesuffix(".step") for name in self._weights if name.endswith(".step")]:
-            self._weights[f"{name}.weight"] *= self._weights.pop(f"{name}.step")
+        self._arrays = {name: np.asarray(weights[name], "f4") for name in weights if name.endswith(("gain", "offset"))}
+        names = (name.removesuffix(".weight") for name in weights if name.endswith(".weight"))
+        self._layers = {name: _layer(weights, name) for name in names}
 
     def embed(self, sound: Samples) -> Embedding:
         """From a third of a second to two seconds of sound, at any level."""
         return next(filter(None, self.in_slices(sound)))
 
     def in_slices(self, sound: Samples) -> Iterator[Embedding | None]:
-        """Yields None after every two milliseconds or so of work, and then the embedding."""
-        hidden = _relu(self._convolve("front", log_mel(sound)[..., None]))
-        for index, stride in enumerate([2, 1, 2, 1]):
-            skipped = self._linear(f"residual{index}.skip", hidden[:, ::2]) if stride > 1 else hidden
-            hidden = _relu(self._convolve(f"residual{index}.first", hidden, stride))
-            hidden = _relu(skipped + self._convolve(f"residual{index}.second", hidden))
-            yield None
-        hidden = _relu(self._convolve("back", hidden, 2)).reshape(len(hidden), -1)
-        windows = sliding_window_view(np.pad(hidden, ((2, 2), (0, 0))), (5, hidden.shape[1]))[::2, 0]
-        hidden = _relu(self._linear("delay", windows.reshape(len(windows), -1)))
-        for block, (layers, dilation) in enumerate(BLOCKS):
-            first, hidden = hidden.shape[1], np.pad(hidden, ((0, 0), (0, layers * _GROWTH)))
-            for layer, width in enumerate(range(first, hidden.shape[1], _GROWTH)):
-                hidden[:, width : width + _GROWTH] = self._grow(f"block{block}.{layer}", hidden[:, :width], dilation)
-                if (layers - layer) % _LAYERS_A_SLICE == 1:
-                    yield None
-            hidden = self._squeeze(f"transit{block}", hidden)
-        hidden = _relu(hidden)
+        """Yields None after every millisecond or so of work, and then the embedding."""
+        hidden = self._apply("front", log_mel(sound)[..., None])
+        for index in range(4):
+            skipped = hidden if index % 2 else self._apply(f"residual{index}.skip", hidden, relu=False)
+            hidden = self._apply(f"residual{index}.second", self._apply(f"residual{index}.first", hidden), skipped)
+        yield None
+        hidden = self._apply("delay", self._apply("back", hidden).reshape(1, len(hidden), -1))[0]
+        mean = np.full((1, 1, len(hidden)), 1 / len(hidden), np.float32)
+        for block, (count, _) in enumerate(BLOCKS):
+            steps, first = hidden.shape
+            dense = aligned_zeros((steps, first + count * _GROWTH), np.float32)
+            dense[:, :first] = hidden
+            for layer in range(count):  # each is a convolution in time, gated by the mean over the whole sound
+                squeezed = self._squeeze(name := f"block{block}.{layer}", dense, relu=True)[None]
+                gate = self._apply(
+                    f"{name}.gate", self._apply(f"{name}.context", layers.pool(mean, squeezed)), relu=False
+                )
+                _append_gated(dense, self._apply(f"{name}.local", squeezed, relu=False), gate, first + layer * _GROWTH)
+            hidden = self._squeeze(f"transit{block}", dense, relu=block == len(BLOCKS) - 1)
+            if block == 1:
+                yield None
         statistics = np.concatenate([hidden.mean(axis=0), hidden.std(axis=0, ddof=1)])
-        outputs = self._linear("output", statistics)
+        outputs = self._apply("output", statistics[None, None], relu=False)[0, 0]
         yield Embedding(outputs[:-1] / np.linalg.norm(outputs[:-1]), float(outputs[-1]), statistics)
 
-    def _linear(self, layer: str, inputs: Samples) -> Samples:
-        outputs = inputs.reshape(-1, inputs.shape[-1]) @ self._weights[f"{layer}.weight"]
-        outputs += self._weights[f"{layer}.bias"]
-        return outputs.reshape(*inputs.shape[:-1], -1)
+    def _apply(self, layer: str, inputs: Floats, *plus: Floats, relu: bool = True) -> Floats:
+        return layers.apply(self._layers[layer], [inputs], [*plus], relu)
 
-    def _convolve(self, layer: str, inputs: Samples, band_stride: int = 1) -> Samples:
-        """Three by three. Each step's three neighbouring bands are multiplied by all three steps' weights at once."""
-        padded = np.pad(inputs, ((0, 0), (1, 1), (0, 0)))
-        patches = sliding_window_view(padded, (3, inputs.shape[2]), (1, 2))[:, ::band_stride, 0]
-        return _sum_of_taps(self._linear(layer, patches.reshape(*patches.shape[:2], -1)), 1)
-
-    def _squeeze(self, layer: str, inputs: Samples) -> Samples:
-        scaled = inputs * self._weights[f"{layer}.gain"]
-        scaled += self._weights[f"{layer}.offset"]
-        return self._linear(layer, _relu(scaled))
-
-    def _grow(self, layer: str, inputs: Samples, dilation: int) -> Samples:
-        """A convolution in time, gated by the mean over the whole sound."""
-        hidden = _relu(self._squeeze(layer, inputs))
-        gate = self._linear(f"{layer}.gate", _relu(self._linear(f"{layer}.context", hidden.mean(axis=0))))
-        return np.asarray(_sum_of_taps(self._linear(f"{layer}.local", hidden), dilation) * expit(gate))
+    def _squeeze(self, layer: str, dense: Floats, relu: bool) -> Floats:
+        rectified = _rectify(dense, self._arrays[f"{layer}.gain"], self._arrays[f"{layer}.offset"])
+        return self._apply(layer, rectified, relu=relu)[:, 0]
 
 
-def _relu(values: Samples) -> Samples:
-    """In place."""
-    return np.maximum(values, 0, out=values)
+def _layer(weights: Mapping[str, NDArray[np.generic]], name: str) -> Layer:
+    weight, step, bias = (np.asarray(weights.get(f"{name}.{it}", 1), np.float32) for it in ("weight", "step", "bias"))
+    weight = weight * step
+    if (taps := _TAPS.get(name, POINTWISE)).columns == 3:  # the file has the three steps' taps side by side
+        weight, bias = np.vstack(np.hsplit(weight, 3)), np.split(bias, 3)[1]
+    return Layer.of(weight, bias, name not in ("front", "output"), taps)
 
 
-def _sum_of_taps(taps: Samples, dilation: int) -> Samples:
-    """The thirds of the last axis are what each step gives to a later one, to itself, and to an earlier one."""
-    size = taps.shape[-1] // 3
-    total = taps[..., size : 2 * size].copy()
-    total[dilation:] += taps[:-dilation, ..., :size]
-    total[:-dilation] += taps[dilation:, ..., 2 * size :]
-    return total
+@kernel("_blocks")
+def _rectify(dense: Floats, gain: Floats, offset: Floats) -> Floats:
+    """Of the channels that there are so far."""
+    return np.maximum(dense[:, None, : len(gain)] * gain + offset, 0)
+
+
+@kernel("_blocks")
+def _append_gated(dense: Floats, grown: Floats, gate: Floats, first: int) -> None:
+    dense[:, first : first + grown.shape[-1]] = grown / (1 + np.exp(-gate))
 
 
 @cache

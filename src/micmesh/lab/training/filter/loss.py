@@ -12,8 +12,8 @@ from msgspec.structs import asdict
 from torch import Tensor
 from torch.nn.functional import binary_cross_entropy_with_logits, pad, smooth_l1_loss, softplus
 
-from micmesh.dsp.mwf.covariances import power_of
 from micmesh.dsp.mwf.estimate import Estimate, Outlook
+from micmesh.dsp.mwf.frame import power_of
 from micmesh.dsp.mwf.grid import BINS, FIRST_BIN, HZ, JUDGED, smooth
 from micmesh.dsp.mwf.network import MARGINS_DB, PASSTHROUGH, SILENCE
 from micmesh.dsp.mwf.separator import Separator
@@ -65,10 +65,10 @@ class EpisodeLoss:
         scale = seen.amplitude / self._separator.gains[:, None]
         power = powers_of(wiener, outputs)
         voices = torch.zeros(labels.images.shape, dtype=torch.cfloat)
-        if rows:
+        if len(rows):
             voices = voices.index_copy(0, torch.as_tensor(fit.sources[rows]), voices_of(wiener, outputs, power))
         voices = voices * torch.as_tensor(scale)
-        outcome = self._outcome(voices, seen.frame[wiener.references[:-1]] * scale, labels)
+        outcome = self._outcome(voices, seen.frame[wiener.past.references[:-1]] * scale, labels)
 
         usable = np.array([each.outlook is not None and each.reference is not None for each in estimates.values()])
         usable &= labels.is_own

@@ -10,12 +10,18 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from micmesh.dsp.mwf.filter import GROUP_OF_BIN, POWER_RANGE, WienerFilter, post_filter
-from micmesh.dsp.mwf.grid import CELL_OF_BIN
+from micmesh.dsp.mwf import spatial
+from micmesh.dsp.mwf.filter import WienerFilter
+from micmesh.dsp.mwf.frame import PARTS
+from micmesh.dsp.mwf.grid import BINS, CELL_OF_BIN, GROUP_OF_BIN
 from micmesh.dsp.mwf.network import LAYERS, Network
+from micmesh.dsp.mwf.post_filter import mixture
+from micmesh.dsp.mwf.powers import POWER_RANGE
+from micmesh.dsp.native import Indices
 from micmesh.dsp.primitives.units import Floats
 
 _CELL_OF_BIN, _GROUP_OF_BIN = torch.as_tensor(CELL_OF_BIN), torch.as_tensor(GROUP_OF_BIN)
+_ONES = np.ones(BINS, np.float32)
 _BRANCHES = ("rival", "across", "up", "tell", "harmonic", "back")  # layers whose outputs are added to another's
 _RECURRENT = ("whole", "coarse")
 
@@ -48,10 +54,27 @@ class TrainableNetwork(Network):
         """Ends the span over which gradients flow back in time."""
         self.memories = {name: memory.detach() for name, memory in self.memories.items()}
 
-    def _dense(self, name: str, inputs: Tensor) -> Tensor:
-        weight = self._weights[f"{name}.weight"]
-        outputs = torch.addmm(self._weights[f"{name}.bias"], inputs.reshape(-1, len(weight)), weight)
-        return outputs.reshape(*inputs.shape[:-1], weight.shape[1])
+    def _dense(self, name: str, inputs: list[Tensor], plus: list[Tensor], relu: bool = False) -> Tensor:
+        weight, joined = self._weights[f"{name}.weight"], torch.cat(inputs, -1)
+        if name.endswith("across"):
+            padded = torch.nn.functional.pad(joined, (0, 0, 1, 1))
+            joined = torch.cat([padded[:, :-2], joined, padded[:, 2:]], -1)
+        outputs = torch.addmm(self._weights[f"{name}.bias"], joined.reshape(-1, len(weight)), weight)
+        outputs = sum(plus, outputs.reshape(*joined.shape[:-1], weight.shape[1]))
+        return outputs.relu() if relu else outputs
+
+    def _blend(self, name: str, rows: Indices, gates: Tensor, others_forget: bool) -> Tensor:
+        memories, (opening, candidate) = self.memories[name], gates.tanh().chunk(2, -1)
+        blended = memories[rows].lerp(candidate, 0.5 + 0.5 * opening)
+        others = torch.zeros_like(memories) if others_forget else memories
+        self.memories[name] = others.index_copy(0, torch.as_tensor(rows), blended)
+        return blended
+
+    def _most(self, values: Tensor) -> Tensor:
+        return values.amax(0, keepdim=True)
+
+    def _pool(self, weights: Tensor, values: Tensor) -> Tensor:
+        return weights @ values
 
     def _relu(self, values: Tensor) -> Tensor:
         return values.relu()
@@ -66,7 +89,7 @@ def powers_of(wiener: WienerFilter, outputs: Mapping[str, Tensor]) -> Tensor:
     assert wiener.trace
     corrections = outputs["powers"][torch.as_tensor(wiener.trace.fit.sources)].permute(2, 0, 1)
     scales = corrections.clamp(max=25).exp().index_select(-1, _CELL_OF_BIN)
-    return (torch.as_tensor(wiener.trace.base) * scales).clamp(*POWER_RANGE)
+    return (torch.as_tensor(wiener.trace.base[:, wiener.trace.fit.sources]) * scales).clamp(*POWER_RANGE)
 
 
 def voices_of(wiener: WienerFilter, outputs: Mapping[str, Tensor], power: Tensor) -> Tensor:
@@ -75,16 +98,21 @@ def voices_of(wiener: WienerFilter, outputs: Mapping[str, Tensor], power: Tensor
     seen, _, fit, rows, *terms = wiener.trace
     mic_noise = outputs["mic_noise"].exp().index_select(-1, _GROUP_OF_BIN) * torch.as_tensor(seen.present[:, None])
     changes, mic_changes, moves = power - power.detach(), mic_noise - mic_noise.detach(), []
-    for band, solution in zip(wiener.model.bands, fit.bands, strict=True):
-        covariances, whitened = band.covariances, solution.whitened
-        images = np.stack([covariances.spread(source, whitened) for source in fit.sources], 1)
-        references, filters = covariances.references[fit.sources[rows]], []
-        for row, reference in zip(rows, references, strict=True):
-            unit = np.zeros_like(whitened)
-            unit[reference] = 1
-            columns = covariances.spread(fit.sources[row], unit) * solution.power[:, row, None]
-            filters.append(covariances.whiten(columns.sum(0)).conj())
-        weights = np.array(filters).transpose(2, 0, 1)  # (bin, talker, mic)
+    bands, filters = wiener.model.bands, []
+    for row in rows:
+        unit, column = np.zeros((2, *seen.frame.shape), np.complex64)
+        unit[wiener.past.references[fit.sources[row]]] = 1
+        its = fit.sources[[row]], fit.power.take([row], 1)
+        for band in bands:
+            column[band.mics, band.bins] = spatial.images(unit, band, *its, _ONES)[0]
+        filters.append(spatial.refilter(column, bands, *its)[1].conj())
+    alone = np.eye(len(PARTS), dtype=np.float32)[..., None, None] * np.ones_like(
+        fit.power
+    )  # each part, at a power of 1
+    for band in bands:
+        whitened, references = fit.mic_whitened[band.mics, band.bins], band.references[fit.sources[rows]]
+        images = np.stack([spatial.images(fit.mic_whitened, band, fit.sources, part, _ONES) for part in alone])
+        weights = np.array([each[band.mics, band.bins] for each in filters]).transpose(2, 0, 1)  # (bin, talker, mic)
         slopes = -(np.ascontiguousarray(weights) @ images.reshape(-1, *whitened.shape).transpose(2, 1, 0).copy())
         by_part = slopes.reshape(len(slopes), len(rows), *images.shape[:2])
         for talker, (row, reference) in enumerate(zip(rows, references, strict=True)):
@@ -95,4 +123,4 @@ def voices_of(wiener: WienerFilter, outputs: Mapping[str, Tensor], power: Tensor
         moves.append((pairs * inputs[:, None]).sum(-1).T)
     voices = torch.as_tensor(fit.voices[rows]) + torch.complex(*torch.cat(moves, -1).chunk(2))
     gains = outputs["gains"].permute(2, 0, 1).index_select(-1, _CELL_OF_BIN)
-    return torch.as_tensor(post_filter(torch, gains, voices, *map(torch.as_tensor, terms)))
+    return torch.as_tensor(mixture(torch, gains, voices, *map(torch.as_tensor, terms)))
