@@ -102,6 +102,7 @@ def test_paths_are_compared_alike(nodes, sway):
     assert_close(by_node(heard, known), paths_reference.by_node(heard, known), 1e-4)
     for track in known:
         pair = TdoaVector(*heard[0, :2]), TdoaVector(*track[:2])
+        assert tdoa.most_together(pair[1], 300) == paths_reference.most_together(pair[1], 300)
         for name, numbers in {"changes": (), "spread": (), "overlap": (5.0,), "followed": (0.7,)}.items():
             got, expected = (getattr(it, name)(*pair, *numbers) for it in (tdoa, paths_reference))
             np.testing.assert_allclose(got, expected, atol=1e-4)

@@ -66,7 +66,7 @@ INLINE void arrivals(const float *paths, int nodes, float *scaled) {
 /* A signature has a word for each argument. `#` is a number. An array's word is its type, as in `kind_of`; then `<` if
  * it is only read, or `>` if it is written; then a letter or a digit for each axis. Capitals have the fixed lengths
  * below. Axes with the same small letter must be equally long, and a loop finds that length at n['letter'].
- * Only the axes `x`, `y` and `z` may be empty, and no others may be long, since loops keep rows on the stack. */
+ * Only the axes `w` to `z` may be empty, and no others may be long, since loops keep rows on the stack. */
 typedef const int *Sizes;
 typedef double Loop(Sizes n, void **arrays, const double *numbers, void *work);
 enum { MOST_ARGUMENTS = 20, LONGEST_AXIS = 4096, ALIGNMENT = 64 };
@@ -80,7 +80,7 @@ static char kind_of(const Py_buffer *view) {
 static int matches(int *n, const Py_buffer *view, const char *word) {
     if (kind_of(view) != *word || view->ndim != (int)strcspn(word + 2, " ")) return 0;
     EACH(i, view->ndim) {
-        const int axis = word[2 + i], is_free = axis >= 'x';
+        const int axis = word[2 + i], is_free = axis >= 'w';
         if (view->shape[i] < !is_free || view->shape[i] > (is_free ? INT_MAX : LONGEST_AXIS)) return 0;
         if (n[axis] < 0) n[axis] = Py_ISDIGIT(axis) ? axis - '0' : view->shape[i];
         if (n[axis] != view->shape[i]) return 0;

@@ -51,6 +51,20 @@ LOOP(overlap, "f<2n f<2n #", n['n'] * sizeof(float)) {
     return (sum - most) / (sqrtf(ones * others) + 1e-9);
 }
 
+LOOP(most_together, "f<2n #", 0) {
+    const float *delays = arrays[0], *strengths = delays + n['n'], samples = numbers[0];
+    int most = 0;
+    EACH(first, n['n']) if (strengths[first]) {
+        int count = 0;
+        EACH(i, n['n']) {
+            const float later = wrapped(delays[i] - delays[first]);
+            count += (strengths[i] != 0) & (later >= 0) & (later < samples);
+        }
+        if (count > most) most = count;
+    }
+    return most;
+}
+
 /* The second paths become the result. */
 LOOP(follow, "f<2n f>2n #", n['n'] * sizeof(float)) {
     const int nodes = n['n'];
@@ -203,4 +217,4 @@ LOOP(find_precursor, "f<nL f<n f<n f<x2n f>3n", 0) {
 }
 
 MODULE(_paths, prepare_turns(), METHOD(changes), METHOD(spread), METHOD(overlap), METHOD(follow), METHOD(by_node),
-       METHOD(find_precursor))
+       METHOD(most_together), METHOD(find_precursor))

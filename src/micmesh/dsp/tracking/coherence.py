@@ -4,26 +4,27 @@ import numpy as np
 from scipy.sparse.csgraph import shortest_path
 
 from micmesh.dsp.primitives.units import Floats, Spectra
-from micmesh.dsp.tracking.sketch import BINS
+from micmesh.dsp.tracking.sketch import BINS, Sketched
 from micmesh.dsp.tracking.tdoa import power
 
-_BINS = slice(None, None, 6)  # a sixth of them is enough over a minute
+_BINS = np.arange(0, BINS, 6)  # a sixth of them is enough over a minute
 _KEPT = np.float32(0.99)  # at each refresh
 
 
 class CoherenceMatrix:
     def __init__(self) -> None:
-        self._sums: Spectra = np.zeros((len(range(BINS)[_BINS]), 0, 0), np.complex64)
+        self._sums: Spectra = np.zeros((len(_BINS), 0, 0), np.complex64)
         self._counts: Floats = np.zeros((0, 0), np.float32)
 
     def widen(self, nodes: int) -> None:
         more = (0, nodes - len(self._counts))
         self._sums, self._counts = np.pad(self._sums, ((0, 0), more, more)), np.pad(self._counts, more)
 
-    def hear(self, phasors: Spectra) -> None:
-        phasors = np.ascontiguousarray(phasors[_BINS])
+    def hear(self, sketched: Sketched) -> None:
+        phasors = np.ascontiguousarray(sketched.phasors_at(_BINS))
         present = (phasors[0] != 0).astype(np.float32)
-        self._sums = _KEPT * self._sums + phasors.transpose(0, 2, 1) @ phasors.conj()
+        self._sums.view(np.float32)[:] *= _KEPT
+        self._sums += phasors.transpose(0, 2, 1) @ phasors.conj()
         self._counts = _KEPT * self._counts + present.T @ present
 
     def coherence(self) -> Floats:

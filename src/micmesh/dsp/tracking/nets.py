@@ -62,11 +62,16 @@ def same_talker(weights: Weights, nodes: Array, whole: Array) -> Array:
 
 
 def _linear(weights: Weights, name: str, *inputs: Array) -> Array:
-    return sum((each @ weights[f"{name}.{index}"] for index, each in enumerate(inputs)), weights[f"{name}.bias"])
+    total = weights[name + ".bias"]
+    for each, suffix in zip(inputs, (".0", ".1", ".2", ".3"), strict=False):
+        total = total + (each.reshape(-1, each.shape[-1]) @ weights[name + suffix]).reshape(*each.shape[:-1], -1)
+    return total
 
 
 def _layer(weights: Weights, name: str, *inputs: Array) -> Array:
-    return _linear(weights, name, *inputs).clip(min=0)
+    """With a rectifier. This takes numpy a fraction of the time of `clip`."""
+    total = _linear(weights, name, *inputs)
+    return (abs(total) + total) * 0.5
 
 
 def _pooled(members: Array, counts: Array) -> tuple[Array, Array]:

@@ -41,6 +41,12 @@ def overlap(one: TdoaVector, other: TdoaVector, sway: float) -> float:
     )
 
 
+def most_together(paths: TdoaVector, samples: float) -> int:
+    heard = paths.delays[paths.strengths != 0]
+    later = wrapped(heard[:, None] - heard)
+    return int(np.sum((later >= 0) & (later < samples), axis=0).max(initial=0))
+
+
 def followed(before: TdoaVector, after: TdoaVector, weight: float) -> TdoaVector:
     growths, (delays, strengths) = changes(before, after), after
     move = float(spread(before, after))

@@ -32,8 +32,7 @@ _WINDOW = np.sin(np.pi * (np.arange(BLOCK) + 0.5) / BLOCK).astype(np.float32) / 
 _SHORTEST_PERIOD, _LONGEST_PERIOD = 40, 240  # in samples: voices from 400 Hz down to 67 Hz
 _PITCH_BINS = slice(4, 96)
 
-_SIGNS = 1 - 2 * np.unpackbits(np.arange(256, dtype=np.uint8)[:, None], axis=1).astype(np.float32)
-_PHASORS_OF_BYTE = (_SIGNS * np.float32(np.sqrt(0.5))).view(np.complex64)
+_PHASORS = (np.array([1 + 1j, 1 - 1j, -1 + 1j, -1 - 1j]) * np.sqrt(0.5)).astype(np.complex64)  # by their two signs
 
 
 class Sketched(NamedTuple):
@@ -48,7 +47,10 @@ class Sketched(NamedTuple):
     @property
     def phasors(self) -> Spectra:
         """(bin, slot, node), of size 1, or 0 where a sketch is missing. They are made anew each time."""
-        phasors = _PHASORS_OF_BYTE.take(self.phases, axis=0).reshape(*self.peaks_db.shape, BINS)
+        return self.phasors_at(np.arange(BINS))
+
+    def phasors_at(self, bins: NDArray[np.intp]) -> Spectra:
+        phasors: Spectra = _PHASORS.take(self.phases.take(bins // 4, axis=2) >> (6 - bins % 4 * 2).astype(np.uint8) & 3)
         phasors[np.isnan(self.peaks_db)] = 0
         return phasors.transpose(2, 0, 1)
 

@@ -71,6 +71,11 @@ def overlap(one: TdoaVector, other: TdoaVector, sway: float) -> float:
     return _paths.overlap(packed(one), packed(other), sway)
 
 
+def most_together(paths: TdoaVector, samples: float) -> int:
+    """The most paths whose delays are within so many samples of each other."""
+    return int(_paths.most_together(packed(paths), samples))
+
+
 def followed(before: TdoaVector, after: TdoaVector, weight: float) -> TdoaVector:
     """A path that was not heard fades, and gives way to another only if that is stronger."""
     _paths.follow(packed(before), paths := packed(after), weight)

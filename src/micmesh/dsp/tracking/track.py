@@ -1,5 +1,6 @@
 """A track is what is known of one place where somebody speaks. A detection is a track that has been heard once."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Self
@@ -59,13 +60,14 @@ class Track:
         cls, detections: Sequence[Detection], features: Features, judgement: Judgement, slot: int
     ) -> list[Self]:
         """One for each of a window's detections."""
-        tracks = []
+        tracks, present, scores_db = [], features.nodes[0, :, 0], judgement.scores_db
+        ranked_db = np.sort(np.where(present > 0, scores_db, scores_db.min(axis=1, keepdims=True)))
+        scores_db = scores_db - ranked_db[:, -8:].mean(axis=1, keepdims=True)
+        shortfalls_db = np.maximum(judgement.shortfalls_db, 0)
         for rank, detection in enumerate(detections):
             paths, weight = detection.paths, detection.weight
             speech, direct, amplified = judgement.log_odds[rank].tolist()
-            present, scores_db = features.nodes[rank, :, 0], judgement.scores_db[rank]
-            best_db = np.sort(np.where(present > 0, scores_db, scores_db.min()))[-8:].mean()
-            by_node = scores_db - best_db, weight * present, judgement.shortfalls_db[rank].clip(0)
+            by_node = scores_db[rank], weight * present, shortfalls_db[rank]
             evidence = min(speech, _MOST_EVIDENCE)
             track = cls(paths, float(expit(direct)), *by_node, judgement.voice[rank], evidence, weight, slot, slot)
             track.amplified, track.rank, track.twins = float(expit(amplified)), rank, features.coherences(rank)
@@ -130,7 +132,7 @@ class Track:
             self.paths = later.paths if is_first_mouth else followed(self.paths, later.paths, later.weight)
             self.directness = max(later.directness, _MOUTH_KEPT * self.directness)
         self._note_sway(later, move)
-        kept = np.minimum(self.score_weights, _SCORE_MEMORY) * np.exp(-min((move / _STALE_SCORES) ** 2, 6))
+        kept = np.minimum(self.score_weights, _SCORE_MEMORY) * math.exp(-min((move / _STALE_SCORES) ** 2, 6))
         self.score_weights = kept + weights
         self.scores_db = (kept * self.scores_db + weights * later.scores_db) / (self.score_weights + 1e-20)
         self.voice = _VOICE_MEMORY * self.voice + later.voice

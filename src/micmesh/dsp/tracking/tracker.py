@@ -9,12 +9,12 @@ the odds, and `dsp/identity` weighs them with the voice. Nor are two tracks join
 
 import math
 from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import replace
+from copy import copy
 from statistics import median_low
 from typing import NamedTuple
 
 from scipy.optimize import linear_sum_assignment
-from scipy.special import log_expit, softmax
+from scipy.special import log_expit
 
 from micmesh.dsp.primitives.units import SLOT_S, Floats
 from micmesh.dsp.tracking.loudspeakers import holder_among, presenter_among
@@ -101,7 +101,7 @@ class Tracker:
     def update(self, hearings: Sequence[Track], slot: int, may_confirm: bool = True) -> None:
         """`hearings` are a window's detections of speech, one for each talker."""
         self._slot, self.merged = slot, {}
-        before = {serial: replace(track) for serial, track in self.confirmed.items()}
+        before = {serial: copy(track) for serial, track in self.confirmed.items()}
         self._usual_sway = median_low([track.sway for track in before.values()] or [0.0])
         self._assign(list(hearings))
         rows = self._compare()
@@ -163,7 +163,9 @@ class Tracker:
     def _rivals(self, track: Track, log_odds: Mapping[Track, float]) -> dict[Track, float]:
         """The tracks that one may yet be joined to, with the chance of each."""
         placed = [it + self._likeness(track, other) for other, it in log_odds.items()]
-        chances = zip(log_odds, softmax([*placed, 0]).tolist(), strict=False)
+        most = max([0, *placed])
+        total = sum(odds := [math.exp(it - most) for it in (*placed, 0)])
+        chances = zip(log_odds, (it / total for it in odds), strict=False)
         return {other: it for other, it in chances if it > self.thresholds.doubt and not self._is_apart(other, track)}
 
     def _join_one(self, rows: Mapping[Track, Mapping[Track, float]]) -> bool:
