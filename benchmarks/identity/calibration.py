@@ -14,7 +14,8 @@ from scipy.special import log_softmax
 
 from benchmarks.identity.recording import Recording
 from benchmarks.identity.replay import play
-from micmesh.dsp.identity.evidence import Odds, prior_logits
+from micmesh.dsp.identity.evidence import Odds
+from micmesh.dsp.identity.evidence_reference import prior_logits
 from micmesh.dsp.identity.hypotheses import NOBODY, STRANGER
 from micmesh.dsp.identity.seats import Turn
 from micmesh.dsp.identity.talkers import Talkers

@@ -29,7 +29,7 @@ def doubts(
 ) -> tuple[tuple[int, int], ...]:
     """Each is a stream, and a track that does not feed it, where its talker may be speaking or may speak next."""
     found = [
-        *(it for it in _believed(seats, speakers, beliefs) if it[0] > limits.doubt),
+        *_believed(seats, speakers, beliefs, limits),
         *_at_shared_places(seats, speakers, beliefs, limits, news.slot),
         *_at_new_places(seats, speakers, beliefs, limits, news),
     ]
@@ -41,7 +41,9 @@ def doubts(
     return tuple(sorted([*likeliest][:_MOST_DOUBTS]))
 
 
-def _believed(seats: Mapping[int, Seat], speakers: Mapping[int, Talker], beliefs: Beliefs) -> Iterator[_Doubt]:
+def _believed(
+    seats: Mapping[int, Seat], speakers: Mapping[int, Talker], beliefs: Beliefs, limits: Thresholds
+) -> Iterator[_Doubt]:
     """Few hypotheses are kept, and all may have one person as two. So a voice that matches is enough for a doubt.
 
     A turn that is more like its seat's talker must match as that whole voice too: a few seconds can sound like anybody.
@@ -59,10 +61,11 @@ def _believed(seats: Mapping[int, Seat], speakers: Mapping[int, Talker], beliefs
     ratios = np.where(is_the_holders, np.minimum(ratios, theirs.log_likelihood_ratio(holders)), ratios)
     is_heard = np.minimum(theirs.seconds, there.seconds) >= LEAST_MATCHED_S
     by_voice = (is_heard * expit(_ONE_VOICE + ratios)).tolist()
+    by_place = [beliefs.speaks_at.get(track) or beliefs.sits_at.get(track, {}) for track in seats]
     for talker, chances in zip(beliefs.voiceprints, by_voice, strict=True):
-        for (track, seat), sounds in zip(seats.items(), chances, strict=True):
-            believed = beliefs.speaks_at.get(track, {}).get(talker, beliefs.sits_at.get(track, {}).get(talker, 0))
-            yield max(believed, sounds * (talker.track not in seat.rivals)), talker, track
+        for (track, seat), believed, sounds in zip(seats.items(), by_place, chances, strict=True):
+            if (chance := max(believed.get(talker, 0), sounds * (talker.track not in seat.rivals))) > limits.doubt:
+                yield chance, talker, track
 
 
 def _at_shared_places(

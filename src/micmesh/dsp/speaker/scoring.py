@@ -11,7 +11,7 @@ import numpy as np
 from micmesh.dsp.primitives.units import Floats
 from micmesh.dsp.speaker.embedding import DIMENSIONS
 
-_WEIGHTS = np.array([22.1, -17.2, 2.1, 10.6, -1.4])
+SCORE_WEIGHTS = np.array([22.1, -17.2, 2.1, 10.6, -1.4])
 _LEAST_S = 0.1
 
 
@@ -37,7 +37,7 @@ class Voiceprint:
 
     def log_likelihood_ratio(self, other: "Voiceprint") -> Floats:
         """That the two are one person's rather than two people's. It is 0 if either is empty. Arrays broadcast."""
-        return np.asarray(score_features(self, other) @ _WEIGHTS)
+        return np.asarray(score_features(self, other) @ SCORE_WEIGHTS)
 
 
 def score_features(one: Voiceprint, other: Voiceprint) -> Floats:
@@ -46,5 +46,7 @@ def score_features(one: Voiceprint, other: Voiceprint) -> Floats:
     noises = 1 / (abs(one.seconds) + 0.3), 1 / (abs(other.seconds) + 0.3)
     shortness, both_short = np.sqrt(noises[0] + noises[1]), noises[0] * noises[1]
     is_heard = np.minimum(one.seconds, other.seconds) > _LEAST_S
-    features = np.stack([cosine, np.ones_like(cosine), shortness * cosine, shortness, both_short], axis=-1)
+    features = np.empty((*cosine.shape, len(SCORE_WEIGHTS)), cosine.dtype)
+    for index, feature in enumerate((cosine, 1, shortness * cosine, shortness, both_short)):
+        features[..., index] = feature
     return np.asarray(features * is_heard[..., None])
