@@ -29,9 +29,13 @@ class RoomArchive:
         token: str | None = None,
         unix_s: Callable[[], float] = time.time,
         orders: Ledger | StoredOrders | None = None,
+        lender: "RoomArchive | None" = None,
     ) -> None:
-        names = dict[str, str]()
-        self.replicas = [NatsReplica(url, room, token, names) for url in sorted(set(urls))]
+        """With a `lender`, it uses that one's connections, and leaves them open."""
+        names, self._is_lent = dict[str, str](), lender is not None
+        self.replicas: list[NatsReplica] = (
+            lender.replicas if lender else [NatsReplica(url, room, token, names) for url in sorted(set(urls))]
+        )
         self.union = Union(self.replicas, self.gather, unix_s, time.monotonic, orders)
         self.writer = Writer(self.union)
         self._room = room
@@ -54,7 +58,7 @@ class RoomArchive:
     async def aclose(self) -> None:
         """Lets the slowest server finish its writes first."""
         await asyncio.gather(*self._calls, return_exceptions=True)
-        await asyncio.gather(*(replica.close() for replica in self.replicas))
+        await asyncio.gather(*(replica.close() for replica in self.replicas if not self._is_lent))
 
     async def gather(self, calls: Mapping[int, Awaitable[T]], enough: float) -> Mapping[int, T]:
         tasks = {server: asyncio.ensure_future(self._when_connected(call)) for server, call in calls.items()}
