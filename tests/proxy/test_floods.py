@@ -14,19 +14,22 @@ import sys
 import time
 from collections.abc import Callable, Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager, contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 from urllib.parse import quote
 
 import aiohttp
 import pytest
 import uvloop
 
+from micmesh import vital
 from micmesh.client import Client
 from micmesh.proxy.access import tokens
+from micmesh.proxy.copier.__main__ import _Copier
 from micmesh.web import connections
 from micmesh.web.access import Access
 from micmesh.web.connections import file_limit
@@ -117,6 +120,21 @@ def test_bodies_that_all_end_at_once_are_handled_one_to_a_round_of_the_loop(monk
     assert asyncio.run(asyncio.wait_for(story(), 60)) == 1
 
 
+@pytest.fixture
+def _copier_on_this_loop(monkeypatch: pytest.MonkeyPatch) -> None:
+    """It shakes the hands. Here its rounds can be counted, and a whole volley arrives between two of them."""
+
+    @asynccontextmanager
+    async def child(command, *_, pass_fds, **__):
+        channel, sockets = (socket.socket(fileno=os.dup(it)) for it in pass_fds)
+        with sockets:
+            async with vital.alongside(_Copier(sockets, Access(tls_cert=Path(command[-2])).tls()).run(channel)):
+                yield Mock(wait=asyncio.Future)
+
+    monkeypatch.setattr("micmesh.proxy.copier.process.child", child)
+
+
+@pytest.mark.usefixtures("_copier_on_this_loop")
 @LOOPS
 def test_a_volley_of_tls_greetings_is_answered_one_to_a_round_of_the_loop(tmp_path: Path, run: Runner) -> None:
     async def story() -> int:
@@ -206,6 +224,7 @@ AMID_THE_FLOOD = pytest.mark.xfail(
         pytest.param(0, True, 200, id="the operator's own and goes on", marks=AMID_THE_FLOOD),
     ],
 )
+@pytest.mark.usefixtures("_copier_on_this_loop")
 def test_an_operator_does_not_wait_for_a_volley_of_tls_greetings(
     addresses: int, is_known: bool, later: int, tmp_path: Path
 ) -> None:
@@ -239,6 +258,7 @@ def test_an_operator_does_not_wait_for_a_volley_of_tls_greetings(
     assert asyncio.run(story()) < 200, "greetings that were answered first"
 
 
+@pytest.mark.usefixtures("_copier_on_this_loop")
 def test_a_mute_over_a_line_that_is_held_waits_for_no_greeting_from_its_own_address(tmp_path: Path) -> None:
     """The flood has more connections than strangers have seats."""
 

@@ -1,4 +1,4 @@
-"""The proxy's child processes. Heavy work runs in them, so that it can never delay the copying of a live frame."""
+"""The proxy's child processes. Heavy work runs in them, so that it can never delay a mute."""
 
 import asyncio
 import contextlib

@@ -71,6 +71,9 @@ class Turns:
     def ticket(self, address: str) -> Ticket:
         return Ticket(address, next(self._places))
 
+    def knows(self, address: str) -> bool:
+        return address in self._known
+
     def remember(self, address: str) -> None:
         self._known[address] = self._known.pop(address, None)
         if len(self._known) > _MOST_KNOWN_ADDRESSES:

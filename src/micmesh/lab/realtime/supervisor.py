@@ -71,18 +71,20 @@ class Supervisor:
         return exits
 
     def start_metering(self) -> None:
-        self._cpu_s = defaultdict(float, {role: -_cpu_s(pid) for role, pid in (self._pids | self._overseers).items()})
+        self._cpu_s = defaultdict(
+            float, {role: -_cpu_s(role, pid) for role, pid in (self._pids | self._overseers).items()}
+        )
 
     def sample_memory(self) -> None:
         """Slow with many processes, and safe to call from another thread."""
         for role, pid in (self._pids | self._overseers).items():
             with suppress(psutil.Error):
-                memory = psutil.Process(pid).memory_full_info()
-                self._pss_mb[role] = max(self._pss_mb[role], getattr(memory, "pss", memory.rss) / 1e6)
+                memories = (it.memory_full_info() for it in _processes(role, pid))
+                self._pss_mb[role] = max(self._pss_mb[role], sum(getattr(it, "pss", it.rss) for it in memories) / 1e6)
 
     def cpu_s(self) -> dict[Role, float]:
         """Since `start_metering`, over all the lives of each role."""
-        living = {role: _cpu_s(pid) for role, pid in (self._pids | self._overseers).items()}
+        living = {role: _cpu_s(role, pid) for role, pid in (self._pids | self._overseers).items()}
         return {role: self._cpu_s[role] + living.get(role, 0) for role in living | self._cpu_s}
 
     def usage(self, cpu_s: dict[Role, float]) -> list[dict[str, object]]:
@@ -101,6 +103,14 @@ class Supervisor:
         ]
 
 
-def _cpu_s(pid: int) -> float:
-    times = psutil.Process(pid).cpu_times()
-    return times.user + times.system
+def _processes(role: Role, pid: int) -> list[psutil.Process]:
+    """A proxy's children, such as its copier, count as the proxy."""
+    return [process := psutil.Process(pid), *(process.children() if role.kind == "door" else ())]
+
+
+def _cpu_s(role: Role, pid: int) -> float:
+    used_s = 0.0
+    for process in _processes(role, pid):
+        with suppress(psutil.NoSuchProcess):
+            used_s += sum(process.cpu_times()[:2])
+    return used_s

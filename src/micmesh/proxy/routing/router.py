@@ -1,4 +1,4 @@
-"""The proxy's fast path: it passes a connection for a room through to that room's gateway, copying the bytes unread."""
+"""Admits a listener, connects to the room's gateway, and leaves the two to the copier."""
 
 import asyncio
 import re
@@ -6,13 +6,14 @@ import socket
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
-from http.client import responses
 
 from yarl import URL
 
-from micmesh.names import authorities, reaching
+from micmesh.names import reaching
 from micmesh.proxy.access.admission import Admission, Attempt
 from micmesh.proxy.access.tokens import Grant
+from micmesh.proxy.copier.process import Copier
+from micmesh.proxy.copier.transport import CopiedTransport
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.routing.gateways import Gateways
 from micmesh.proxy.routing.slow_readers import SlowReaders
@@ -23,14 +24,6 @@ from micmesh.web.server import HUNG_UP, limit_buffers
 _OWN_SOUND = re.compile(r"/v1/rooms/[^/]+/(meetings/[^/]+/talkers/[^/]+/audio|outputs/[^/]+\.ogg)")
 _FOR_A_GATEWAY = re.compile(r"/v1/rooms/[^/]+/(?:live|(?P<source>stream|node)s/[\w-]+/pcm)")
 _PASSED_ON = re.compile(r"connection|upgrade|sec-websocket-[a-z]+", re.IGNORECASE)
-_STATUS_LINE = re.compile(rb"HTTP/1\.1 (101|[245][0-9][0-9]) ")
-_KEPT_HEADER = re.compile(rb"(?<=\n)(?:content-length|sec-websocket-accept): [a-z0-9+/=]+\r\n", re.IGNORECASE)
-_SWITCHING = b"HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: upgrade\r\n"
-_ONLY_JSON = (
-    b"Content-Type: application/json\r\nX-Content-Type-Options: nosniff\r\nContent-Security-Policy: sandbox\r\n"
-    b"Cache-Control: no-store\r\nConnection: close\r\n"
-)
-_MOST_HEAD_BYTES = 8192
 HOLD_S = 3.0  # a client that comes while its gateway restarts is held, and served as soon as the gateway is up
 _CONNECT_WITHIN_S = 0.5
 _RETRY_S = 0.05
@@ -47,12 +40,14 @@ class Router:
         meetings: Meetings,
         admission: Admission,
         slow_readers: SlowReaders,
+        copier: Copier,
         own: Callable[[], asyncio.Protocol],
     ) -> None:
         self._gateways = gateways
         self._meetings = meetings
         self._admission = admission
         self._slow_readers = slow_readers
+        self._copier = copier
         self._own = own
 
     async def handle(self, connection: Connection, head: Head) -> None:
@@ -73,19 +68,20 @@ class Router:
             if source:  # a client of all streams waits for the room to listen
                 self._admission.require_listening(room)
             history = self._admission.history(attempt.grant, room)
+            client = await self._copier.take_client(connection)
             upstream = await self._connect(room)
-        except (RefusalError, asyncio.CancelledError) as failure:
+        except (RefusalError, OSError, asyncio.CancelledError) as failure:
             self._admission.answered(attempt, failure.status if isinstance(failure, RefusalError) else HUNG_UP)
             raise
-        if connection.transport.is_closing():
+        if client.is_closing():
             upstream.abort()
             return
-        for transport in (connection.transport, upstream):
+        for transport in (client, upstream):
             limit_buffers(transport)
         self._slow_readers.watch(room, connection)
         may_switch = head.headers.get("Upgrade", "").lower() == "websocket"
-        upstream.set_protocol(_Answer(connection.transport, may_switch, partial(self._admission.answered, attempt)))
-        connection.hand_to(_Copier(upstream), self._head_for(head, history, room) + head.rest)
+        request = self._head_for(head, history, room) + head.rest
+        client.join(upstream, request, may_switch, partial(self._admission.answered, attempt))
         if attempt.grant:
             self._close_when_lapsed(attempt.grant, upstream)
 
@@ -106,7 +102,7 @@ class Router:
         if not upstream.is_closing():
             asyncio.get_running_loop().call_later(_RECHECK_S, self._close_when_lapsed, grant, upstream)
 
-    async def _connect(self, room: str) -> asyncio.Transport:
+    async def _connect(self, room: str) -> CopiedTransport:
         problem = "does not answer"
         try:
             async with asyncio.timeout(HOLD_S):
@@ -114,7 +110,7 @@ class Router:
                     gateway = self._gateways.url(room)
                     with suppress(OSError), ExitStack() as unless_ready:
                         async with asyncio.timeout(_CONNECT_WITHIN_S):  # its machine may be gone, and a standby lead
-                            upstream = await _open(gateway)
+                            upstream = await self._open(gateway)
                         unless_ready.callback(upstream.abort)
                         self._gateways.tie(room, upstream)
                         is_briefed = gateway == self._gateways.url(room) and await self._meetings.brief(room)
@@ -126,81 +122,14 @@ class Router:
         except TimeoutError:
             raise RefusalError(503, f"the gateway of room {room!r} {problem}; try again") from None
 
-
-async def _open(gateway: URL) -> asyncio.Transport:
-    """It is probed when quiet: a machine that loses power closes nothing, and a browser cannot ping to find out."""
-    assert gateway.host and gateway.port
-    tls, tls_name = (authorities(), gateway.host) if gateway.scheme == "https" else (None, None)
-    async with reaching(gateway.host) as address:
-        transport, _ = await asyncio.get_running_loop().create_connection(
-            asyncio.Protocol, address, gateway.port, ssl=tls, server_hostname=tls_name
-        )
-    if connection := transport.get_extra_info("socket"):  # unless it has been closed already
-        connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        for name in _PROBING.keys() & dir(socket):
-            connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), _PROBING[name])
-    return transport
-
-
-class _Copier(asyncio.Protocol):
-    """One direction of a connection. It buffers nothing, so a slow reader slows only its own gateway connection."""
-
-    def __init__(self, other: asyncio.Transport) -> None:
-        self._other = other
-
-    def data_received(self, data: bytes) -> None:
-        if not self._other.is_closing():
-            self._other.write(data)
-
-    def pause_writing(self) -> None:
-        if not self._other.is_closing():
-            self._other.pause_reading()
-
-    def resume_writing(self) -> None:
-        if not self._other.is_closing():
-            self._other.resume_reading()
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._other.close()
-
-
-class _Answer(_Copier):
-    """The direction from the gateway. The head is written afresh, since a browser gives this site the staff's tokens.
-
-    Otherwise a stolen gateway could serve a page, or keep the connection open and be sent the browser's next request.
-    """
-
-    def __init__(self, client: asyncio.Transport, may_switch: bool, answered: Callable[[int], None]) -> None:
-        """`may_switch`: the client has asked for a WebSocket. `answered` is given the answer's status."""
-        super().__init__(client)
-        self._may_switch = may_switch
-        self._answered: Callable[[int], None] | None = answered
-        self._received = b""
-
-    def data_received(self, data: bytes) -> None:
-        if not self._answered:
-            super().data_received(data)
-            return
-        self._received += data
-        head, end, body = self._received.partition(b"\r\n\r\n")
-        if not end and len(head) < _MOST_HEAD_BYTES:
-            return
-        self._received, line = b"", _STATUS_LINE.match(head)
-        if not (end and line) or ((status := int(line[1])) == 101 and not self._may_switch):
-            self._report(502)
-            self._other.close()
-            return
-        self._report(status)
-        start = (
-            _SWITCHING if status == 101 else f"HTTP/1.1 {status} {responses.get(status, '')}\r\n".encode() + _ONLY_JSON
-        )
-        super().data_received(b"".join([start, *_KEPT_HEADER.findall(head + b"\r\n"), b"\r\n", body]))
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._report(HUNG_UP)
-        super().connection_lost(exc)
-
-    def _report(self, status: int) -> None:
-        if answered := self._answered:
-            self._answered = None
-            answered(status)
+    async def _open(self, gateway: URL) -> CopiedTransport:
+        """It is probed when quiet: a machine that loses power closes nothing, and a browser cannot ping to find out."""
+        assert gateway.host and gateway.port
+        async with reaching(gateway.host) as address:
+            with socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET) as dialled:
+                dialled.setblocking(False)
+                dialled.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+                for name in _PROBING.keys() & dir(socket):
+                    dialled.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), _PROBING[name])
+                await asyncio.get_running_loop().sock_connect(dialled, (address, gateway.port))
+                return await self._copier.take_gateway(dialled.dup(), gateway.host if gateway.scheme == "https" else "")
