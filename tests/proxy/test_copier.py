@@ -12,6 +12,7 @@ import psutil
 import pytest
 
 from micmesh.client import Client
+from micmesh.events import from_message
 from micmesh.proxy.meetings.archivist_api import ArchivistApi
 from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import ScriptedRoom, free_access, meeting, proxy, until_connected, venue
@@ -130,13 +131,16 @@ def test_history_a_long_answer_and_a_link_are_right_with_tls_on_both_sides(tmp_p
         return aiohttp.web.Response(body=sound)
 
     async def story():
-        async with behind_tls(meeting(), tmp_path) as (outer, tls), aiohttp.ClientSession(outer.url) as session:
+        async with behind_tls(room, tmp_path) as (outer, tls), aiohttp.ClientSession(outer.url) as session:
             listener = await session.ws_connect(f"{LIVE}?from=&since=0", ssl=tls)
-            assert sum([it.type is aiohttp.WSMsgType.BINARY async for it in listener]) == 300
+            frames = (from_message(it.data) async for it in listener if it.type is aiohttp.WSMsgType.BINARY)
+            assert [(await anext(frames)).seq for _ in range(300)] == [*range(300)]
             current = "/v1/rooms/aspen/meetings/current"
             assert await (await session.get(f"{current}/talkers/1/audio", ssl=tls)).read() == sound
             assert (await (await session.get(f"{current}/invitation", ssl=tls)).json())["url"].startswith("https://")
 
+    (room := ScriptedRoom()).begin("1")
+    room.advance(320)
     sound = bytes(range(251)) * 20_000
     monkeypatch.setattr(ArchivistApi, "_audio", clip)
     asyncio.run(story())
