@@ -6,7 +6,6 @@ import math
 import time
 from collections import defaultdict
 from collections.abc import Iterator
-from contextlib import suppress
 
 from micmesh import vital
 from micmesh.archive.spans import Span
@@ -174,17 +173,34 @@ class Custodian:
 
     async def _keep_sharing(self) -> None:
         looked_at_s = dated_at_s = -math.inf
+        refusals = 0
         while True:
-            is_calm = self._liaison.report is not None and not self.room.current
-            if self._shared_at < self.room.ledger.version or time.monotonic() > looked_at_s + _LOOK_EVERY_S[is_calm]:
-                with suppress(InputError):
-                    await self.share()
+            is_calm, now_s = self._liaison.report is not None and not self.room.current, time.monotonic()
+            has_news = self._shared_at < self.room.ledger.version
+            if has_news or now_s > looked_at_s + _LOOK_EVERY_S[is_calm]:
+                try:
+                    await (self.share() if has_news else self.share_only(set()))
+                    refusals = 0
                     self._follow_the_archive()
                     looked_at_s = time.monotonic()
                     if looked_at_s > dated_at_s + _AGAIN_S:
                         told, dated_at_s = await self._archive.agreed_unix_s(self.room.name), looked_at_s
                         self.room.servers_ahead_s = self.room.giver.servers_ahead_s = told and told - time.monotonic()
+                except InputError:
+                    refusals = await self._back_off(refusals, now_s)
             await asyncio.sleep(_STEP_S / 4)
+
+    async def _back_off(self, refusals: int, tried_at_s: float) -> int:
+        """After a failure. Returns how many in a row were refusals, by servers that could be read: they are full.
+
+        Each try on full servers reads the same pages again, so the pauses grow. A new erasure may make room at once.
+        """
+        if self._read_at_s < tried_at_s:
+            return 0
+        erasing_at, until_s = dict(self.room.erasing_at), time.monotonic() + min(2 * refusals * _STEP_S, _AGAIN_S)
+        while time.monotonic() < until_s and erasing_at == self.room.erasing_at:
+            await asyncio.sleep(_STEP_S / 4)
+        return refusals + 1
 
     def _follow_the_archive(self) -> None:
         """With all that it knows."""
@@ -199,18 +215,20 @@ class Custodian:
         room.follow()
 
     async def _keep_sweeping(self) -> None:
-        room, again_at_s = self.room, math.inf
+        room, again_at_s, refusals = self.room, math.inf, 0
         while True:
             due = [id for id, version in room.erasing_at.items() if version > self._swept_at]
             if due or time.monotonic() > again_at_s:
-                version = room.ledger.version
+                version, tried_at_s = room.ledger.version, time.monotonic()
                 try:
                     await self.share()
                     await self._archive.sweep(room.name)
                 except InputError as error:
                     self._wait(due, error)
+                    refusals = await self._back_off(refusals, tried_at_s)
                     await asyncio.sleep(_STEP_S)
                 else:
+                    refusals = 0
                     self._swept_at, again_at_s = (
                         version,
                         time.monotonic() + _AGAIN_S if self.unswept_servers else math.inf,
