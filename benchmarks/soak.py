@@ -112,6 +112,8 @@ class Soak:
                 machine, words = Path(process.environ()["HOME"]).name, process.cmdline()
                 if "nats-server" in words[0]:
                     named[f"{machine} nats-{Path(words[-1]).parent.name[-1]}"] = process
+                elif "micmesh.proxy.copier" in words:
+                    named[f"{machine} copier"] = process
                 elif "micmesh" in words:
                     command, first, *_ = *words[words.index("micmesh") + 1 :], ""
                     named[f"{machine} {command}{f'-{first[-1:]}' * (command in ('node', 'archive-server'))}"] = process

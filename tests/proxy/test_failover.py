@@ -114,6 +114,7 @@ def test_an_unmute_that_a_hung_proxy_reads_at_last_does_not_undo_a_later_mute():
             assert (await send(site.urls[1], "k", "POST", *LATEST, "unmute"))[1]["state"] == "open"
             await Client(site.urls[1], SECRET).request("POST", *LATEST, "mute")
             await asyncio.sleep(1)  # so the first proxy has given its gateway up
+            assert (await send(site.urls[0], "k", "POST", *LATEST, "unmute", try_number=1))[0] == 503
             site.behind[0].mend()
             assert (await send(site.urls[0], "k", "POST", *LATEST, "unmute", try_number=1))[1]["state"] == "muted"
             assert len(site.room.ledger.ranked) == 2

@@ -29,6 +29,7 @@ class RoomArchive:
         token: str | None = None,
         unix_s: Callable[[], float] = time.time,
         orders: Ledger | StoredOrders | None = None,
+        *,
         lender: "RoomArchive | None" = None,
     ) -> None:
         """With a `lender`, it uses that one's connections, and leaves them open."""

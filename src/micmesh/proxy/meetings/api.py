@@ -29,7 +29,7 @@ NO_RETENTION = (
     "0 days could mean for ever, or not at all; to keep the meeting for good give 36500, "
     "and to have it erased a quarter of an hour after its close give 0.01"
 )
-_SEARCHED_AT_ONCE = 100  # meetings; the rooms' frames get a turn in between
+_SEARCHED_AT_ONCE = 100  # meetings; other requests get a turn in between
 
 
 class _Opening(Struct, forbid_unknown_fields=True):
@@ -104,7 +104,10 @@ class MeetingApi:
         is_a_change = (current := room.current) is not None and (current.state == "muted") == (action == "unmute")
         is_surely_new = not key or (request.headers.get(TRY_NUMBER) == "1" and liaison.is_fresh)
         earlier_stops = {*current.facts.all(Stop)} if current and is_a_change else set()
-        if not (is_a_change and is_surely_new):
+        if action == "unmute" and not is_surely_new:
+            if not await liaison.tell():  # it may have been carried out, and the room muted again
+                raise RefusalError(503, f"nothing was done: the gateway of room {room.name!r} does not answer")
+        elif not (is_a_change and is_surely_new):
             await liaison.catch_up()
         if done := room.done_for(key):
             if action != "unmute" and done.state == "open":
