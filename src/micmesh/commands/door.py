@@ -10,21 +10,31 @@ example:
 """
 
 import argparse
+import asyncio
+import logging
 import os
 import subprocess
 import sys
+from collections.abc import Iterable
+from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import uvloop
 
-from micmesh.client.failover import parse_url, parse_urls
+from micmesh.client.failover import parse_urls
 from micmesh.commands.connecting import access_from, add_server_arguments, archive_urls, require_strong
+from micmesh.commands.rooms_file import RoomsFile
 from micmesh.common import InputError, log_as_json
 from micmesh.proxy.server import Venue, serve_proxy
 
+_log = logging.getLogger(__name__)
+
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("rooms", nargs="+", metavar="ROOM=URL", help="a room and its gateway; with a standby, URL,URL")
+    parser.add_argument("rooms", nargs="*", metavar="ROOM=URL", help="a room and its gateway; with a standby, URL,URL")
+    meaning = "in place of those: a line for each room, which may be changed while it runs"
+    parser.add_argument("--rooms-file", type=Path, metavar="FILE", help=meaning)
     parser.add_argument("--state", type=Path, required=True, metavar="DIR", help="for the meetings and the access log")
     parser.add_argument("--archive", required=True, metavar="URL,...", help="its servers, nats:// or tls://HOST:PORT")
     # Another recogniser may have fewer word errors; none was measured. It is off since only the small one is installed.
@@ -37,12 +47,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(arguments: argparse.Namespace) -> int:
-    gateways: dict[str, str] = {}
-    for item in arguments.rooms:
-        room, _, url = item.partition("=")
-        if not room or not url or room in gateways:
-            raise InputError(f"give each room once, as ROOM=URL, not {item!r}")
-        gateways[room] = ",".join(str(parse_url(each)) for each in url.split(","))
+    if bool(arguments.rooms) == bool(arguments.rooms_file):
+        raise InputError("give either the rooms, each as ROOM=URL, or --rooms-file")
+    file = RoomsFile(arguments.rooms_file) if arguments.rooms_file else None
+    gateways = _gateways(map("=".join, file.rooms.items()) if file else arguments.rooms)
     require_strong(arguments.token)
     archive, token = archive_urls(arguments.archive), os.environ.get("MICMESH_ARCHIVE_TOKEN") or None
     if arguments.recogniser:
@@ -50,9 +58,31 @@ def run(arguments: argparse.Namespace) -> int:
     access, port = access_from(arguments), arguments.attendee_port
     port, origins = access.port + 10 if port is None else port, _origins(arguments)
     venue = Venue(gateways, arguments.state, archive, token, arguments.recogniser, port, origins=origins)
+    if file:
+        venue = replace(venue, next_gateways=partial(_next_gateways, file))
     log_as_json()
     uvloop.run(serve_proxy(venue, access))
     return 0
+
+
+def _gateways(items: Iterable[str]) -> dict[str, str]:
+    gateways: dict[str, str] = {}
+    for item in items:
+        room, _, url = item.partition("=")
+        if not room or not url or room in gateways or "/" in room:
+            raise InputError(f"give each room once, as ROOM=URL, not {item!r}")
+        gateways[room] = ",".join(map(str, parse_urls(url)))
+    return gateways
+
+
+async def _next_gateways(file: RoomsFile) -> dict[str, str]:
+    while True:
+        await asyncio.sleep(1)
+        try:
+            if file.has_changed():
+                return _gateways(map("=".join, file.rooms.items()))
+        except InputError as error:
+            _log.warning("the rooms stay as they were: %s", error)
 
 
 def _origins(arguments: argparse.Namespace) -> list[str]:

@@ -66,9 +66,9 @@ class TokenBook:
 
     def _spread(self) -> None:
         """What one room has learnt, all get. A stolen gateway's notes cannot be read, and stay in its own room."""
-        changed = set[str]()
+        changed = set[str]() if len(self._read_at) == len(self._meetings.rooms) else {*self._notes}
         for name, (room, *_) in self._meetings.rooms.items():
-            for id in (it for it in room.ledger.changed_since(self._read_at[name]) if it in self._notes):
+            for id in (it for it in room.ledger.changed_since(self._read_at.get(name, 0)) if it in self._notes):
                 changed.add(id)
                 for note in {*room.ledger.meeting(id).all(Note)} - self._notes[id]:
                     if (text := room.seals.read(note)) is not None:

@@ -61,13 +61,18 @@ class Captioning:
         marks_file: Path | None = None,
     ) -> None:
         self._marks = CaptionMarks(marks_file)
-        self.rooms = {room: RoomCaptions() for room in rooms}
-        for room in self.rooms.values():
-            room.board.is_unsure = True
+        self.rooms: dict[str, RoomCaptions] = {}
+        for room in rooms:
+            self.add(room)
         self._meetings = meetings
         self._recogniser = recogniser
         self._attendees = attendees
         self._access_log = access_log
+
+    def add(self, room: str) -> None:
+        if room not in self.rooms:
+            self.rooms[room] = RoomCaptions()
+            self.rooms[room].board.is_unsure = True
 
     def is_running(self, room: str) -> bool:
         return bool(self._meetings.current(room)) and time.monotonic() - self.rooms[room].read_at_s < _LINGER_S
@@ -77,11 +82,14 @@ class Captioning:
         return self.rooms[room].has_failed and self.is_running(room)
 
     async def run(self) -> None:
-        chores = map(self._recognise_when_read, self.rooms)
-        async with vital.alongside(self._attendees.run(), self._marks.keep_saving(), *chores):
+        served: dict[str, asyncio.Task[None]] = {}
+        async with vital.alongside(self._attendees.run(), self._marks.keep_saving()), asyncio.TaskGroup() as chores:
             while True:
-                self._attendees.publish({room: await self._tick(room) for room in self.rooms})
-                for room in self.rooms:
+                served |= {
+                    it: chores.create_task(self._recognise_when_read(it)) for it in self.rooms if it not in served
+                }
+                self._attendees.publish({room: await self._tick(room) for room in served})
+                for room in served:
                     self._mark(room)
                 await asyncio.sleep(TICK_S)
 

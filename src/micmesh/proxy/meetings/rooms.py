@@ -35,9 +35,17 @@ class Rooms(Mapping[str, Room]):
         former = key_file.read_bytes() if key_file.exists() else None
         self.seals = Seals(key, former if former != key and len(former or b"") == len(key) else None)
         held = (path.name.removesuffix(_SUFFIX) for path in sorted(folder.glob(f"*{_SUFFIX}")))
-        self._rooms = {it: Room(it, path_of(state, it), self.seals) for it in dict.fromkeys([*names, *held])}
+        self._state, self._rooms = state, dict[str, Room]()
+        for name in (*names, *held):
+            self.add(name)
         if former != key:
             self._take_the_new_key(key_file, key)
+
+    def add(self, name: str) -> Room:
+        """Unless it has that one."""
+        if name not in self._rooms:
+            self._rooms[name] = Room(name, path_of(self._state, name), self.seals)
+        return self._rooms[name]
 
     def __getitem__(self, name: str) -> Room:
         return self._rooms[name]

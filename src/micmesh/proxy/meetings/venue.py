@@ -31,10 +31,18 @@ class Meetings:
     def __init__(
         self, rooms: Rooms, gateways: Gateways, archive: Servers, reader: ArchiveReader, access_log: AccessLog
     ) -> None:
-        liaisons = (Liaison(room, gateways) for room in rooms.values())
-        self.rooms = {it.room.name: Parts(it.room, it, Custodian(it, archive, reader, access_log)) for it in liaisons}
-        self._gateways = gateways
+        self.rooms: dict[str, Parts] = {}
+        self._gateways, self._archive, self._reader, self._access_log = gateways, archive, reader, access_log
         self._started_at_s = time.monotonic()
+        self._was_checked = False
+        for room in rooms.values():
+            self.serve(room)
+
+    def serve(self, room: Room) -> None:
+        """For a room that is new, or whose gateways have changed. `run` must not be running."""
+        self._was_checked = bool(self.rooms) and self.is_checked
+        custodian = Custodian(liaison := Liaison(room, self._gateways), self._archive, self._reader, self._access_log)
+        self.rooms = self.rooms | {room.name: Parts(room, liaison, custodian)}  # a search may be reading the old one
 
     def __iter__(self) -> Iterator[Parts]:
         return iter(self.rooms.values())
@@ -52,6 +60,8 @@ class Meetings:
     @property
     def is_checked(self) -> bool:
         """Whether its folder has been held against the other holders. A backup needs the archive's word."""
+        if self._was_checked:
+            return True
         has_read = any(it.liaison.has_read_the_archive for it in self)
         has_heard = any(it.liaison.has_heard for it in self) and not any(it.room.file.may_be_old for it in self)
         has_waited = has_read or all(it.custodian.is_tried for it in self) or not self._is_starting

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -34,21 +35,33 @@ class Gateways:
         self, urls: Mapping[str, str], secret: str | None, session: aiohttp.ClientSession, file: Path | None = None
     ) -> None:
         """A room with a standby has both URLs, with a comma between. The `file` keeps whom it has followed."""
-        self._urls = {room: [URL(url) for url in joined.split(",")] for room, joined in urls.items()}
-        self._leaders = dict.fromkeys(urls, 0)
-        self._terms = {room: [0] * len(its) for room, its in self._urls.items()}  # 0 if it stands by or is away
-        self._followed_terms = dict.fromkeys(urls, 0)
+        self._urls: dict[str, list[URL]] = {}
+        self._leaders: dict[str, int] = {}
+        self._terms: dict[str, list[int]] = {}  # 0 if it stands by or is away
+        self._followed_terms: dict[str, int] = {}
         self._absent: set[tuple[str, int]] = set()
-        self._connections: dict[str, list[asyncio.Transport]] = {room: [] for room in urls}
+        self._connections = defaultdict[str, list[asyncio.Transport]](list)
         self._secret = secret
         self._session = session
-        self._served_until_s = dict.fromkeys(urls, 0.0)  # on the monotonic clock, by its leader's last report
+        self._served_until_s: dict[str, float] = {}  # on the monotonic clock, by its leader's last report
+        self.set_rooms(urls)
         self._file, self._writing = file, asyncio.Lock()
         self._notes: set[asyncio.Task[None]] = set()
         self._noted = _followed_before(file)
         for room, (term, index) in self._noted.items():
             if index in range(len(self._urls.get(room, ()))):
                 self._followed_terms[room], self._leaders[room] = term, index
+
+    def set_rooms(self, urls: Mapping[str, str]) -> list[str]:
+        """Returns those that are new, gone or elsewhere. `follow_the_leaders` must not be running."""
+        before, self._urls = self._urls, {room: [*map(URL, joined.split(","))] for room, joined in urls.items()}
+        changed = [room for room in before | self._urls if before.get(room) != self._urls.get(room)]
+        self._absent = {it for it in self._absent if it[0] not in changed}
+        for room in changed:
+            self._leaders[room], self._followed_terms[room], self._served_until_s[room] = 0, 0, 0.0
+            self._terms[room] = [0] * len(self._urls.get(room, ()))
+            self.cut_clients(room)
+        return changed
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._urls)
@@ -120,6 +133,8 @@ class Gateways:
         at: int | None = None,
     ) -> T | None:
         """Asks the gateway that it follows, or the one `at` that place. None if it gives no proper answer."""
+        if (at or 0) >= len(self._urls.get(room, ())):  # it has just been removed
+            return None
         url = (self.url(room) if at is None else self._urls[room][at]).joinpath("v1", "rooms", room, resource)
         return await self._ask(method, room, url, kind, body)
 

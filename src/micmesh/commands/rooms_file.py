@@ -1,0 +1,47 @@
+"""A file that names a venue's rooms, for commands that follow it while they run."""
+
+import logging
+from pathlib import Path
+
+from micmesh.common import InputError
+
+_log = logging.getLogger(__name__)
+
+
+def read_rooms(path: Path) -> dict[str, str]:
+    """Each line is `ROOM` or `ROOM=URL`, and `#` begins a comment. Gives the URLs by room. Raises InputError."""
+    try:
+        lines = path.read_text(encoding="utf-8-sig").splitlines()
+    except OSError as error:
+        raise InputError(f"cannot read {path}: {error.strerror}") from None
+    except UnicodeError:
+        raise InputError(f"{path} is not UTF-8; save it as that") from None
+    rooms = dict[str, str]()
+    for number, line in enumerate(lines, 1):
+        room, has_url, url = (it.strip() for it in line.partition("#")[0].partition("="))
+        if room in rooms or "," in room or not room.isprintable() or (has_url and not (room and url)):
+            raise InputError(f"line {number} of {path} must name one more room, as ROOM or ROOM=URL, in UTF-8")
+        rooms.update({room: url} if room else {})
+    if not rooms:
+        raise InputError(f"{path} names no room")
+    return rooms
+
+
+class RoomsFile:
+    def __init__(self, path: Path) -> None:
+        """Raises InputError."""
+        self.rooms = self._seen = read_rooms(path)
+        self._path, self._problem = path, ""
+
+    def has_changed(self) -> bool:
+        """Call it every second. A change counts when it has been read twice, since a file may be half written."""
+        try:
+            seen, self._seen, self._problem = self._seen, read_rooms(self._path), ""
+        except InputError as error:
+            if str(error) != self._problem:
+                _log.warning("the rooms stay as they were: %s", error)
+            self._problem = str(error)
+            return False
+        if has_changed := seen == self._seen != self.rooms:
+            self.rooms = seen
+        return has_changed
