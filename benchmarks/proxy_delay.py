@@ -46,6 +46,7 @@ _SECRET = "the secret of a venue that is only measured"
 _PIECE_BYTES, _SLOT_MS = 2600, 64
 _STAMP = struct.Struct("dQ")  # when it was sent, on the monotonic clock, and its number
 _WARM_UP_S = 5.0
+_OPENING = {"title": "Board", "retention_days": 30}
 _UPGRADE = f"Upgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Key: {'A' * 22}==\r\nSec-WebSocket-Version: 13"
 
 
@@ -104,12 +105,15 @@ class _Listener(asyncio.Protocol):
 
 async def _listen(ports: dict[str, int], tls: ssl.SSLContext | None, seconds: float, parent: Connection) -> None:
     loop, delays_s, listeners = asyncio.get_running_loop(), array("d"), dict[str, _Listener]()
-    for room, port in ports.items():
+
+    async def join(room: str, port: int) -> None:
         while room not in listeners:
             transport, listener = await loop.create_connection(partial(_Listener, delays_s), "127.0.0.1", port, ssl=tls)
             head = f"GET /v1/rooms/{room}/live HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {_SECRET}"
             transport.write(f"{head}\r\n{_UPGRADE}\r\n\r\n".encode())
-            listeners |= {room: listener} if await listener.is_served else {}
+            listeners.update({room: listener} if await listener.is_served else {})
+
+    await asyncio.gather(*map(join, ports, ports.values()))
     gc.disable()
     await asyncio.sleep(_WARM_UP_S)
     del delays_s[:]
@@ -124,13 +128,16 @@ async def _staff(url: str, tls: ssl.SSLContext | None, rooms: list[str], is_over
     headers, connector = {"Authorization": f"Bearer {_SECRET}"}, aiohttp.TCPConnector(ssl=tls or True)
     slowest_s, random = 0.0, Random(0)
     async with aiohttp.ClientSession(url, headers=headers, connector=connector) as session:
-        while not is_over and rooms:
-            try:
-                opening = {"title": "Board", "retention_days": 30}
-                async with session.post(f"/v1/rooms/{rooms[0]}/meetings", json=opening) as answer:
-                    rooms = rooms[answer.status in (201, 409) :]
-            except aiohttp.ClientError:
-                await asyncio.sleep(0.1)
+
+        async def open_in(room: str) -> None:
+            while True:
+                with suppress(aiohttp.ClientError):
+                    async with session.post(f"/v1/rooms/{room}/meetings", json=_OPENING) as answer:
+                        if answer.status in (201, 409):
+                            return
+                await asyncio.sleep(0.5)
+
+        await asyncio.gather(*map(open_in, () if is_over else rooms))
         while is_over and not is_over():
             await (await session.get("/v1/rooms")).read()
             asked_at_s = time.monotonic()
