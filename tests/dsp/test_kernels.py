@@ -13,7 +13,7 @@ import pytest
 from micmesh.dsp import native
 from micmesh.dsp.clear.dereverberator import Dereverberator
 from micmesh.dsp.mwf.separator import Separator
-from micmesh.dsp.mwf.spatial import Band
+from micmesh.dsp.mwf.spatial import Band, images
 from micmesh.dsp.speaker.embedding import trained_net
 from tests.dsp.toy_room import room
 
@@ -30,6 +30,8 @@ def play(mics):
         dereverberator.echoes(talkers)
         separator.learn()
         dereverberator.learn()
+    fit = separator.filter.trace.fit
+    images(fit.mic_whitened, separator.filter.model.bands[0], fit.sources, fit.power)  # as training does
     trained_net().embed(scene.mics[0, 20:26].ravel())
 
 

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from micmesh.dsp.mwf.grid import analyse
-from micmesh.dsp.mwf.network import Network, trained_weights
+from micmesh.dsp.mwf.network import Network, Weights, trained_weights
 from micmesh.dsp.mwf.separator import Separator
 from tests.dsp.toy_room import room
 from tests.ports import reserved_port
@@ -43,7 +43,8 @@ noise = 0
 
 
 class Exact(Network):
-    may_round = False
+    def __init__(self) -> None:
+        super().__init__(Weights(trained_weights(), may_round=False))
 
 
 def warmed_up(network: Network) -> Separator:

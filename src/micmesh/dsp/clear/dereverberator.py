@@ -30,11 +30,16 @@ class Dereverberator:
         self._predictor.push(*self._separator.heard())
         with np.errstate(all="ignore"):
             pairs = self._separator.filter_also(self._predictor.predict(), streams) if streams else {}
-        if not all(np.isfinite(echo).all() for _, echo in pairs.values()):  # one NaN would stay in its sums for ever
-            self._predictor, pairs = EchoPredictor(), {}
         tails, self._tails, frames = self._tails, {}, {}
-        for stream, (voice, echo) in pairs.items():
-            samples = synthesise(voice - _no_louder(voice - _TRUST * echo, voice))
+        if not pairs:
+            return {}
+        voices, echoes = np.array([*zip(*pairs.values(), strict=True)])
+        if not np.isfinite(echoes).all():  # one NaN would stay in its sums for ever
+            self._predictor = EchoPredictor()
+            return {}
+        for stream, samples in zip(
+            pairs, synthesise(voices - _no_louder(voices - _TRUST * echoes, voices)), strict=True
+        ):
             samples[:OVERLAP] += tails.get(stream, 0)
             frames[stream], self._tails[stream] = samples[:BLOCK], samples[BLOCK:]
         return frames

@@ -4,9 +4,8 @@
 enum { BINS = 928, LOW_BINS = 192, WIDE = 4, CELLS = 376, GROUP = 8, GROUPS = 47, FIRST_BIN = 8 };
 enum { LONG, SHORT, DIFFUSE, PARTS };
 #define FIXED_AXES N('B') = BINS, N('L') = LOW_BINS, N('C') = CELLS, N('G') = GROUPS
-#include "../native/_kernel.h"
+#include "../native/_matrices.h"
 
-#define LOWER(i, j) ((i) * ((i) + 1) / 2 + (j))
 #define FULL_COHERENCE 32767.f
 
 /* The vector at bin `b` of one row. */
@@ -45,10 +44,12 @@ typedef struct {
 
 static inline Fit take_fit(Call *call) {
     Fit it;
-    it.sources = INDICES("c", N('S')), it.power = READ(float, "3cB"), it.voices = READ(Pair, "cB");
+    it.sources = INDICES("c", N('S')), (void)INDICES("?", N('c'));
+    it.power = READ(float, "3cB"), it.voices = READ(Pair, "cB");
     it.error = READ(float, "cB"), it.observed = READ(float, "3cB"), it.expected = READ(float, "3cB");
     it.whitened = READ(Pair, "cB"), it.precision = READ(float, "cB"), it.mic_whitened = READ(Pair, "MB");
     it.mic_precision = READ(float, "MB"), it.mean_levels = READ(float, "cB");
+    EACH(band, 2) (void)READ(Pair, "???");
     REQUIRE(N('c') > 0);
     return it;
 }

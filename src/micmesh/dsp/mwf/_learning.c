@@ -27,7 +27,9 @@ INLINE void store_long(const Band *band, int source, int tile, const Block *lowe
     }
 }
 
-APART void add_to_short(Bits *scm, int m, Complex *restrict image, Real *restrict kept) {
+/* Adds an image to a SHORT, and the weighted precision to what is gathered. The next tile's are fetched meanwhile. */
+APART void add_frame(Bits *scm, Complex *gathered, const Complex *precision, Real weight, int m, Complex *image, Real *kept) {
+    const int entries = LOWER(m + m % 2, 0);
     EACH(i, m) {
         const Real before = amplitude_of(scm, i) * sqrtf(SHORT_KEEP), after = root(before * before + power_of(image[i]) + 1e-30f);
         const Real scale = (1 - SHORT_LOADING / 2) / after;
@@ -36,8 +38,13 @@ APART void add_to_short(Bits *scm, int m, Complex *restrict image, Real *restric
     EACH(i, m) {
         const Complex left = image[i];
         const Real own = kept[i];
-        Bits *row = scm + LOWER(i, 0);
-        EACH(j, i) row[j] = word_of(plus_product(scaled(coherence_of(row[j]), own * kept[j]), left, conjugate(image[j])));
+        EACH(j, i + 1) {
+            const int e = LOWER(i, j);
+            __builtin_prefetch(scm + entries + e, 1, 2);
+            __builtin_prefetch(&gathered[entries + e].re, 1, 2), __builtin_prefetch(&gathered[entries + e].im, 1, 2);
+            gathered[e] = plus(gathered[e], scaled(precision[e], weight));
+            if (j < i) scm[e] = word_of(plus_product(scaled(coherence_of(scm[e]), own * kept[j]), left, conjugate(image[j])));
+        }
     }
 }
 
@@ -49,6 +56,7 @@ KERNEL(gather) {
     const Index *sources = INDICES("c", N('S'));
     const float *power = READ(float, "3cB"), *observed = READ(float, "3cB"), *expected = READ(float, "3cB");
     const Index *rows = INDICES("r", N('c'));
+    const Pair *images = READ(Pair, "rmb");
     const int count = N('c'), m = band.mic_count, entries = band.entries, bins = N('b');
     Pair *frames = RESULT(Pair, "rmb");
     Complex *u = SCRATCH(Complex, 4 * band.half), *image = u + 2 * band.half;
@@ -66,27 +74,14 @@ KERNEL(gather) {
             Real weight = SUM_OF_PARTS(power, c);
             if (source != band.noise) weight *= at_most(2 * weight / everyone, all(1));
             Complex *gathered = sums + (2 * band.places[source] * band.tiles + t) * entries;
-            EACH(e, LOWER(m, 0)) gathered[e] = plus(gathered[e], scaled(precision[e], weight));
             const Real scale = root(weight * shrink);
-            image_of(&band, source, t, power + c * BINS + b, count * BINS, u, gains, image);
             EACH(i, m) {
                 store_pairs(frames + (r * m + i) * bins + t * LANES, scaled(u[i], scale));
-                image[i] = scaled(image[i], AT(amplitude, 0));
+                image[i] = scaled(load_pairs(images + (r * m + i) * bins + t * LANES), AT(amplitude, 0));
             }
-            add_to_short(scm_of(&band, source, SHORT, t), m, image, gains);
+            add_frame(scm_of(&band, source, SHORT, t), gathered, precision, weight, m, image, gains);
         }
     }
-}
-
-/* Each of `count` rows of blocks, `length` long, gives one block: `left` times its adjoint. */
-APART void multiply_row(const Block *left, const Block *rows, int count, int length, Block *restrict out, Ahead *fetching) {
-    Ahead ahead = *fetching;
-    EACH(j, count) {
-        fetch(&ahead);
-        const Block sum = dot(left, rows + j * length, length);
-        ENTRIES(a, b) out[j].at[a][b] = sum.at[a][b];
-    }
-    *fetching = ahead;
 }
 
 KERNEL(update) {

@@ -1,6 +1,6 @@
 /* One tile of a stored SCM, times a power. spatial.py describes the storage. */
 #pragma once
-#include "_blocks.h"
+#include "_frame.h"
 
 typedef struct { Bits *scm; Real *gains; } Part; /* an entry is its stored coherence times its two mics' gains */
 
@@ -37,16 +37,23 @@ INLINE Block on_diagonal(Part part, int i) {
     return block;
 }
 
-APART void add_image(Part part, int half, const Complex *restrict u, Complex *restrict image) {
-    ADD_HERMITIAN_PRODUCT(j < i ? below_diagonal(part, i, j) : on_diagonal(part, i), half, u, image)
+INLINE Block sum_of(const Part *parts, int count, int i, int j) {
+    Block sum = {0};
+    if (j < i) EACH(p, count) {
+        const Block block = below_diagonal(parts[p], i, j);
+        ENTRIES(a, b) sum.at[a][b] = plus(sum.at[a][b], block.at[a][b]);
+    } else EACH(p, count) {
+        const Block block = on_diagonal(parts[p], i);
+        ENTRIES(a, b) sum.at[a][b] = plus(sum.at[a][b], block.at[a][b]);
+    }
+    return sum;
 }
 
-/* A source as each mic heard it: the sum over its parts of v R u. `powers` are a part apart by `stride`. */
-INLINE void image_of(const Band *band, int source, int tile, const float *powers, int stride, const Complex *u,
-                     Real *gains, Complex *image) {
-    const Bits *scm = scm_of(band, source, LONG, tile);
-    EACH(i, 2 * band->half) image[i] = scaled(u[i], load(powers + DIFFUSE * stride) * amplitude_of(scm, i) * amplitude_of(scm, i));
-    EACH(part, 2) add_image(weigh(band, source, part, tile, load(powers + part * stride), gains), band->half, u, image);
+/* A source as each mic heard it: the sum of v R u over its two stored `parts` and the diffuse one. */
+APART void image_of(const Part parts[2], Real diffuse, int half, const Complex *restrict u, Complex *restrict image) {
+    const Part both[] = {parts[LONG], parts[SHORT]};
+    EACH(i, 2 * half) image[i] = scaled(u[i], diffuse * amplitude_of(both[LONG].scm, i) * amplitude_of(both[LONG].scm, i));
+    ADD_HERMITIAN_PRODUCT(sum_of(both, 2, i, j), half, u, image)
 }
 
 INLINE void load_mics(const Band *band, const Pair *spectra, int b, Complex *x) {

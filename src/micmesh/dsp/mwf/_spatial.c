@@ -11,14 +11,7 @@ INLINE void take_bands(Call *call, Band bands[2]) {
 
 APART void mix(const Part *parts, int count, int half, Block *restrict lower) {
     EACH(i, half) EACH(j, i + 1) {
-        Block sum = {0};
-        if (j < i) EACH(p, count) {
-            const Block block = below_diagonal(parts[p], i, j);
-            ENTRIES(a, b) sum.at[a][b] = plus(sum.at[a][b], block.at[a][b]);
-        } else EACH(p, count) {
-            const Block block = on_diagonal(parts[p], i);
-            ENTRIES(a, b) sum.at[a][b] = plus(sum.at[a][b], block.at[a][b]);
-        }
+        const Block sum = sum_of(parts, count, i, j);
         ENTRIES(a, b) lower[LOWER(i, j)].at[a][b] = sum.at[a][b];
     }
 }
@@ -86,13 +79,20 @@ KERNEL(solve) {
     take_bands(call, bands);
     const Index *sources = INDICES("c", N('S'));
     const float *power = READ(float, "3cB"), *mic_noise = READ(float, "MG");
-    const int is_last = INTEGER(0, 1), count = N('c'), most = 2 * count + 1, mics = N('m');
+    const Index *learners = INDICES("r", N('c'));
+    const int is_last = N('r') > 0, count = N('c'), most = 2 * count + 1, mics = N('m');
+    EACH(c, is_last ? count : 0) REQUIRE(power[(SHORT * count + c) * BINS] != 0);
     Pair *voices = RESULT(Pair, "cB");
     float *error = RESULT(float, "cB"), *observed = RESULT(float, "3cB"), *expected = RESULT(float, "3cB");
     Pair *whitened = RESULT(Pair, "cB");
     float *precision = RESULT(float, "cB");
     Pair *mic_whitened = RESULT(Pair, "MB");
     float *mic_precision = RESULT(float, "MB"), *mean_levels = RESULT(float, "cB");
+    Pair *images[2];
+    EACH(k, 2) {
+        N('i') = k || !is_last ? N('r') : count, N('m') = bands[k].mic_count, N('b') = bands[k].tiles * LANES;
+        images[k] = RESULT(Pair, "imb");
+    }
     Block *matrix = SCRATCH(Block, LOWER(mics / 2, mics / 2)), *rows = matrix + LOWER(mics / 2, 0);
     Real *gains = SCRATCH(Real, most * (2 * mics + 3)), *levels = gains + most * mics, *reaches = levels + most * mics;
     Real *with_u = reaches + most, *with_q = with_u + most;
@@ -157,6 +157,11 @@ KERNEL(solve) {
                 store_pairs(mic_whitened + band.mics[i] * BINS + b, u[i]);
                 x[i] = (Complex){power_of(u[i]), AT(mic_precision, band.mics[i]) = ENTRY(matrix, i, i).re};
             }
+            EACH(row, k || !is_last ? N('r') : count) {
+                const int c = k ? learners[row] : row;
+                image_of((Part[]){parts[c], parts[count + c]}, AT(power, DIFFUSE * count + c), half, u, white);
+                EACH(i, m) store_pairs(images[k] + ((row * m + i) * band.tiles + t) * LANES, white[i]);
+            }
             const Real least = all(1e-9f);
             EACH(c, count) {
                 const int r = band.references[sources[c]], row = DIFFUSE * count + c;
@@ -199,6 +204,11 @@ KERNEL(refilter) {
         const Band *band = bands + k;
         const int b = band->first_bin + t * LANES, half = band->half;
         const Complex *precision = band->precision + t * band->entries;
+        EACH(c, count) EACH(part, 2) {
+            const Bits *scm = scm_of(band, sources[c], part, t);
+            const int r = band->references[sources[c]];
+            EACH(j, 2 * half) __builtin_prefetch(scm + LOWER(j, j), 0, 2), __builtin_prefetch(scm + (j < r ? LOWER(r, j) : LOWER(j, r)), 0, 2);
+        }
         load_mics(band, frame, b, x);
         EACH(i, 2 * half) u[i] = (Complex){0};
         ADD_HERMITIAN_PRODUCT(block_of(precision, i, j), half, x, u)
@@ -220,17 +230,19 @@ KERNEL(images) {
     const Pair *whitened = READ(Pair, "MB");
     const Band band = take_band(call);
     const Index *sources = INDICES("c", N('S'));
-    const float *power = READ(float, "3cB"), *scale = READ(float, "B");
+    const float *power = READ(float, "3cB");
     const int m = band.mic_count, bins = N('b');
     Pair *images = RESULT(Pair, "cmb");
     Complex *u = SCRATCH(Complex, 4 * band.half), *image = u + 2 * band.half;
-    Real *gains = SCRATCH(Real, 2 * band.half);
+    Real *gains = SCRATCH(Real, 4 * band.half);
     BEGIN;
     EACH(c, N('c')) EACH(t, band.tiles) {
         const int b = band.first_bin + t * LANES;
         load_mics(&band, whitened, b, u);
-        image_of(&band, sources[c], t, power + c * BINS + b, N('c') * BINS, u, gains, image);
-        EACH(i, m) store_pairs(images + (c * m + i) * bins + t * LANES, scaled(image[i], AT(scale, 0)));
+        Part parts[2];
+        EACH(p, 2) parts[p] = weigh(&band, sources[c], p, t, AT(power, p * N('c') + c), gains + p * 2 * band.half);
+        image_of(parts, AT(power, DIFFUSE * N('c') + c), band.half, u, image);
+        EACH(i, m) store_pairs(images + (c * m + i) * bins + t * LANES, image[i]);
     }
 }
 

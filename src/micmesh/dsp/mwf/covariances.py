@@ -54,11 +54,11 @@ class SpatialCovariances:
             amplitudes[SHORT][:, band.diagonal[fresh]] = _FIRST_SHORT**0.5
             self._normalise(source)
 
-    def gather(self, fit: Fit, rows: Indices, amplitude: Floats) -> None:
-        """Learns from the last solve: SHORT takes in each row's image, and LONG notes the likelihood's gradient."""
+    def gather(self, fit: Fit, images: Spectra, amplitude: Floats) -> None:
+        """Learns from the last solve: SHORT takes in each learner's image, and LONG notes the likelihood's gradient."""
         figures = fit.sources, fit.power, fit.observed, fit.expected
-        frames = learning.gather(amplitude, fit.mic_whitened, self.band, self._sums, *figures, rows)
-        for source, frame in zip(fit.sources[rows].tolist(), frames, strict=True):
+        frames = learning.gather(amplitude, fit.mic_whitened, self.band, self._sums, *figures, fit.learners, images)
+        for source, frame in zip(fit.sources[fit.learners].tolist(), frames, strict=True):
             self._frames[source].append(frame)
 
     def update(self, source: int, present: NDArray[np.bool_]) -> None:

@@ -98,7 +98,7 @@ class WienerFilter:
         match, clarity = self.steering.match(seen)
         awake = self._wake(match, clarity, wanted)
         guess, shares = powers.guess(seen, past, awake, past.chances[:, 0] > _AUDIBLE_CHANCE)
-        first = self.model.solve(seen, awake, guess, self._first_mic_noise, last=False)
+        first = self.model.solve(seen, awake, guess, self._first_mic_noise, awake[:0])
 
         mic_features = features.mic_features(seen, first.mic_whitened, first.mic_precision, self._innovation)
         base, power_features = features.power_features(seen, past, first, shares, match, clarity)
@@ -110,7 +110,8 @@ class WienerFilter:
         self._quiet_frames = np.where(is_audible, 0, self._quiet_frames + 1)
 
         (sounding,) = is_audible[awake].nonzero()  # among those awake
-        fit = self.model.solve(seen, awake[sounding], powers.correct(base, corrections, sounding), mic_noise, last=True)
+        (learners,) = (past.chances[awake[sounding], 1] > _LEARNING_CHANCE).nonzero()
+        fit = self.model.solve(seen, awake[sounding], powers.correct(base, corrections, sounding), mic_noise, learners)
         rows = np.array([row for row, source in enumerate(fit.sources.tolist()) if source in wanted], np.intp)
         talkers, earlier = fit.sources[rows], sounding[rows]
         mics = past.references[talkers]
@@ -136,7 +137,8 @@ class WienerFilter:
         if not (self._has_unlearned_frame and self.trace and len(rows := self.trace.rows)):
             return {}
         seen, fit = self.trace.seen, self.trace.fit
-        frame, talkers = spectra * (seen.present[:, None] / seen.amplitude), fit.sources[rows]
+        frame, talkers = spectra * (1 / seen.amplitude).astype(np.complex64), fit.sources[rows]
+        frame[~seen.present] *= 0  # what is not finite stays so, for the caller to see
         others, whitened = spatial.refilter(frame, self.model.bands, talkers, fit.power.take(rows, 1))
         mics = self.past.references[talkers]
         own = whitened[mics] * (seen.present[mics, None] / fit.precision[rows])
@@ -150,7 +152,7 @@ class WienerFilter:
             self._has_unlearned_frame = False
             seen, fit = self.trace.seen, self.trace.fit
             powers.remember(seen, self.past, fit)
-            self.model.learn(fit, self.past.chances[fit.sources, 1] > _LEARNING_CHANCE, seen)
+            self.model.learn(fit, seen)
 
     def _wake(self, match: Floats, clarity: Floats, wanted: list[int]) -> Indices:
         """The sources that this frame is solved for. A rival who has been quiet sleeps, and then costs next to nothing.

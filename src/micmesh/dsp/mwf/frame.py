@@ -40,6 +40,7 @@ class Fit(NamedTuple):
     """The model solved for one frame and some of the sources."""
 
     sources: Indices
+    learners: Indices  # the rows that are to learn from it. There are none unless it is the frame's last fit.
     power: Floats  # (part, source, bin), at each source's reference
     voices: Spectra  # (source, bin): the Wiener estimate at each reference
     error: Floats  # (source, bin): roughly, the power by which that estimate is wrong
@@ -50,6 +51,10 @@ class Fit(NamedTuple):
     mic_whitened: Spectra  # (mic, bin), and 1 where a band does not use the microphone
     mic_precision: Floats  # likewise
     mean_levels: Floats  # (source, bin): its mean power over the microphones, when it has 1 at its reference
+    low_images: (
+        Spectra  # (source, mic, bin): the Wiener estimate at each of the band's microphones. Only in a last fit.
+    )
+    high_images: Spectra  # likewise, of the sources that learn
 
 
 def power_of(spectra: NDArray[np.complexfloating]) -> Floats:

@@ -30,19 +30,19 @@ def gather(
     observed: Floats,
     expected: Floats,
     rows: Indices,
+    images: Spectra,
 ) -> Spectra:
-    """Some rows of the last fit learn from it. Returns their weighted u (row, mic, bin), to be kept for `update`.
+    """Some rows of the last fit learn from it and their images. Returns their weighted u, to be kept for `update`.
 
     The frame was divided by `amplitude` (bin,). Putting that back lets loud frames count for more in SHORT.
     """
     total, u = power.sum(0)[:, band.bins], whitened[band.mics, band.bins]
     weights = total * np.minimum(2 * total / total.sum(0), 1)  # least from bins that are another's
     weights[-1] = total[-1]
-    images = np.einsum("psfmn,nf->smf", band.parts(sources, power), u * amplitude[band.bins])
-    for row, source in zip(rows, sources[rows], strict=True):
+    for row, source, image in zip(rows, sources[rows], images * amplitude[band.bins], strict=True):
         sums[band.places[source], _GATHERED] += weights[row].reshape(len(band.precision), 1, 1, -1) * band.precision
         sums[band.places[source], _GATHERED, :, band.diagonal[-1] + 1 :] = 0
-        band.write(source, SHORT, _SHORT_KEEP * band.read(source, SHORT) + _outer(images[row]), _SHORT_LOADING)
+        band.write(source, SHORT, _SHORT_KEEP * band.read(source, SHORT) + _outer(image), _SHORT_LOADING)
     # As in Tyler's estimator, a bin is scaled to the size that the model expected. Only its direction is learned.
     shrink = np.minimum(expected.sum((0, 1)) / observed.sum((0, 1)), 4)[band.bins]
     return np.asarray(np.sqrt(weights[rows] * shrink)[:, None] * u)

@@ -7,7 +7,6 @@ Axes are in the order (part, source, mic, bin). The last source is the noise.
 from collections.abc import Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
 from micmesh.dsp.mwf import learning, spatial
 from micmesh.dsp.mwf.covariances import Former, SpatialCovariances, carry_over
@@ -45,19 +44,18 @@ class SpatialModel:
             learning.start(direct, band, source)
         self._compare(source)
 
-    def solve(self, seen: Observation, sources: Indices, power: Floats, mic_noise: Floats, last: bool) -> Fit:
-        """Only the `last` solve of a frame can be learned from."""
-        solved = spatial.solve(seen.frame, seen.present, self.bands, sources, power, mic_noise, last)
-        return Fit(sources, power, *solved)
+    def solve(self, seen: Observation, sources: Indices, power: Floats, mic_noise: Floats, learners: Indices) -> Fit:
+        solved = spatial.solve(seen.frame, seen.present, self.bands, sources, power, mic_noise, learners)
+        return Fit(sources, learners, power, *solved)
 
-    def learn(self, fit: Fit, is_learning: NDArray[np.bool_], seen: Observation) -> None:
-        """Learns some of the last fit's sources, and updates the one that has waited longest."""
+    def learn(self, fit: Fit, seen: Observation) -> None:
+        """Learns from the last fit, and updates the source that has waited longest."""
         self._unit = self._unit or float(seen.amplitude.mean())
-        (rows,), amplitude = is_learning.nonzero(), seen.amplitude / self._unit
-        for each in self._covariances:
-            each.gather(fit, rows, amplitude)
-        self._pending[fit.sources] += is_learning
-        self.learned_frames[fit.sources] += is_learning
+        learners, amplitude = fit.sources[fit.learners], seen.amplitude / self._unit
+        for each, images in zip(self._covariances, (fit.low_images[fit.learners], fit.high_images), strict=True):
+            each.gather(fit, images, amplitude)
+        self._pending[learners] += 1
+        self.learned_frames[learners] += 1
         overdue = self._pending * (1 + (self.learned_frames < _YOUNG_FRAMES))
         if overdue[source := int(overdue.argmax())] >= _FRAMES_PER_UPDATE:
             self._pending[source] = 0

@@ -10,7 +10,7 @@ Axes are (source, cell or group, feature). The last source is the noise.
 """
 
 from collections.abc import Mapping
-from functools import cache
+from functools import cache, cached_property
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -90,7 +90,22 @@ def load_weights(file: Path) -> dict[str, Floats]:
         return {name: stored[name].astype(np.float32) for name in stored if name != "provenance"}
 
 
-_load_once = cache(load_weights)
+class Weights(dict[str, Floats]):
+    """With their native layers, which are packed once and shared by all the heads on a machine that forks them."""
+
+    def __init__(self, arrays: Mapping[str, Floats], may_round: bool = True) -> None:
+        """The wide layers are rounded to bytes. The risk head's are not, since its small chances are calibrated."""
+        super().__init__(arrays)
+        self.layers = {}
+        for name, sizes in LAYERS.items():
+            is_rounded = may_round and min(sizes) >= _COARSE and not name.startswith("risks")
+            taps = Taps(columns=3) if name.endswith("across") else POINTWISE
+            self.layers[name] = Layer.of(arrays[f"{name}.weight"], arrays[f"{name}.bias"], is_rounded, taps)
+
+
+@cache
+def _load_once(file: Path) -> Weights:
+    return Weights(load_weights(file))
 
 
 # `danse` gives the weights for `--danse`, which gained 0.5 ± 0.4 dB more there than the default's. It is off since that
@@ -100,22 +115,13 @@ def trained_weights(danse: bool = False) -> Mapping[str, Floats]:
     return _load_once(DANSE_WEIGHTS_FILE if danse else WEIGHTS_FILE)
 
 
-def _layer(weights: Mapping[str, Floats], name: str, may_round: bool) -> Layer:
-    """The wide layers are rounded to bytes. Those of the risk head are not, since its small chances are calibrated."""
-    is_rounded = may_round and min(LAYERS[name]) >= _COARSE and not name.startswith("risks")
-    taps = Taps(columns=3) if name.endswith("across") else POINTWISE
-    return Layer.of(weights[f"{name}.weight"], weights[f"{name}.bias"], is_rounded, taps)
-
-
 class Network:
     """One head's copy. Call the heads in their order, once a frame."""
 
     xp: Any = np
-    may_round = True
 
     def __init__(self, weights: Mapping[str, Tensor] | None = None) -> None:
         self._weights: Mapping[str, Tensor] = weights or trained_weights()
-        self._layers: dict[str, Layer] = {}
         self.memories = {name: self._zeros(0, *shape) for name, shape in _MEMORIES.items()}
         self.awake: Indices = np.arange(0)  # the sources of the last frame
         self._frames_without_gains = 0
@@ -134,18 +140,20 @@ class Network:
         comb = dense("powers.harmonic_in", [cells[:, :LOW_BINS]], [])
         harmonics = dense("powers.harmonic", [comb.reshape(sources, 1, -1)], [])
         groups = self._down("powers", cells, [], False)
-        groups = self._relu(groups + dense("powers.rival", [most(groups)], []))
+        groups = self._rectify(groups, dense("powers.rival", [most(groups)], []))
         whole = dense("powers.pool", [self._pool(self._regions, groups).reshape(sources, 1, -1)], [harmonics], True)
         rivals = [most(whole), most(self.memories["powers.whole"][awake])]
-        whole = self._relu(whole + dense("powers.whole_rival", rivals, []))
+        whole = self._rectify(whole, dense("powers.whole_rival", rivals, []))
         memory = self._remember("powers.whole", whole, awake)
         self._whole = whole = dense("powers.settle", [whole, memory, most(memory)[0 * awake]], [], True)
-        groups = self._relu(groups + dense("powers.tell", [whole], []))
+        groups = self._rectify(groups, dense("powers.tell", [whole], []))
         groups = groups + self._remember("powers.coarse", groups, awake)
         rivals = dense("powers.second_rival", [most(groups)], [])
         self._groups = groups = groups + dense("powers.second", [groups], [rivals], True)
         comb = self._zeros(sources, CELLS, _HARMONIC)
-        comb[:, :LOW_BINS] = dense("powers.harmonic_up", [self._relu(harmonics)], []).reshape(sources, LOW_BINS, -1)
+        comb[:, :LOW_BINS] = dense("powers.harmonic_up", [harmonics * (harmonics > 0)], []).reshape(
+            sources, LOW_BINS, -1
+        )
         cells = self._up("powers", groups, dense("powers.harmonic_back", [comb], [cells]))
         self._cells = dense("powers.fine", [cells], [dense("powers.fine_rival", [most(cells)], [])], True)
         self._pooled = self._zeros(sources, 1, POOLINGS * _FINE)
@@ -155,7 +163,7 @@ class Network:
     def mic_noise(self, features: Floats) -> Floats:
         """From (mic, group, feature), the log of each microphone's own noise over the room's level, (mic, group)."""
         groups = self._dense("mic_noise.enter", [self.xp.asarray(features)], [], True)
-        groups = self._relu(groups + self._dense("mic_noise.whole", [self._pool(self.xp.asarray(_MEAN), groups)], []))
+        groups = self._rectify(groups, self._dense("mic_noise.whole", [self._pool(self.xp.asarray(_MEAN), groups)], []))
         return self._output("mic_noise", (3 * self._dense("mic_noise.out", [groups], [])[..., 0] - 6).clip(-11, 5))
 
     def gains(self, talkers: Indices, features: Floats, poolings: Floats) -> Floats:
@@ -210,10 +218,12 @@ class Network:
     def _zeros(self, *shape: int) -> Tensor:
         return self.xp.zeros(shape, dtype=self.xp.float32)
 
+    @cached_property
+    def _layers(self) -> dict[str, Layer]:
+        return (self._weights if isinstance(self._weights, Weights) else Weights(self._weights)).layers
+
     def _dense(self, name: str, inputs: list[Tensor], plus: list[Tensor], relu: bool = False) -> Tensor:
         """Training has its own of this and of the methods below. `layers` says what each computes."""
-        if name not in self._layers:
-            self._layers[name] = _layer(self._weights, name, self.may_round)
         return layers.apply(self._layers[name], inputs, plus, relu)
 
     def _blend(self, name: str, rows: Indices, gates: Tensor, others_forget: bool) -> Tensor:
@@ -225,8 +235,8 @@ class Network:
     def _pool(self, weights: Tensor, values: Tensor) -> Tensor:
         return layers.pool(weights, values)
 
-    def _relu(self, values: Tensor) -> Tensor:
-        return np.maximum(values, 0, out=values)
+    def _rectify(self, values: Tensor, plus: Tensor) -> Tensor:
+        return layers.rectify(values, plus)
 
     def _output(self, head: str, values: Tensor) -> Floats:
         return np.asarray(values)

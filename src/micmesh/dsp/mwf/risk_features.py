@@ -11,7 +11,6 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import expit
 
-from micmesh.dsp.mwf import spatial
 from micmesh.dsp.mwf.covariances import Former, carry_over
 from micmesh.dsp.mwf.features import logs
 from micmesh.dsp.mwf.filter import Separation, WienerFilter
@@ -85,9 +84,8 @@ class RiskFeatures:
     def of(self, wiener: WienerFilter, found: Separation, wanted: Indices) -> Risks:
         assert wiener.trace
         (seen, _, fit, rows, *_), band = wiener.trace, wiener.model.bands[0]
-        scale = seen.amplitude * JUDGED
-        images = spatial.images(fit.mic_whitened, band, fit.sources, fit.power, scale)
-        heard = seen.frame[band.mics, LOW] * scale[LOW].astype(np.complex64)
+        scale = (seen.amplitude * _JUDGED)[LOW]
+        images, heard = fit.low_images * scale, seen.frame[band.mics, LOW] * scale
         low = _LowBand(fit.sources, images, heard, fit.sources[rows], _low_sounds(images[rows]), _low_sounds(heard))
         likeness = wiener.model.likeness, wiener.steering.likeness
         outputs = synthesise(np.array([found.voices, found.references]) * _JUDGED), found.activity, found.error

@@ -96,8 +96,8 @@ def solve(
     sources: Indices,
     power: Floats,
     mic_noise: Floats,
-    is_last: bool,
-) -> tuple[Spectra, Floats, Floats, Floats, Spectra, Floats, Spectra, Floats, Floats]:
+    learners: Indices,
+) -> tuple[Spectra, Floats, Floats, Floats, Spectra, Floats, Spectra, Floats, Floats, Spectra, Spectra]:
     """The rest of a `Fit`. `mic_noise` (mic, group) goes on the diagonal of S. Only the last solve keeps Q."""
     noise, by_band = np.where(present[:, None], mic_noise[:, GROUP_OF_BIN], _MISSING), []
     mic_whitened, mic_precision = np.ones_like(frame), np.ones(frame.shape)
@@ -105,7 +105,7 @@ def solve(
         parts, identity, at = band.parts(sources, power), np.eye(len(band.mics)), band.references[sources]
         mixed = parts[:DIFFUSE].sum((0, 1)) * (1 + 1e-4 * identity) + parts[DIFFUSE].sum(0)
         inverse = np.linalg.inv(mixed + noise[band.mics, band.bins].T[..., None] * identity)
-        if is_last:
+        if len(learners):
             band.precision[:] = pack(inverse, band.scms.shape[-1])
             band.precision[:, -1, 0] += len(band.mics) % 2
         mic_whitened[band.mics, band.bins] = u = np.einsum("fmn,nf->mf", inverse, frame[band.mics, band.bins])
@@ -123,7 +123,9 @@ def solve(
     voices, error, observed, expected, whitened, precision, levels = (
         np.concatenate(each, -1) for each in zip(*by_band, strict=True)
     )
-    return voices, error, observed, expected, whitened, precision, mic_whitened, mic_precision, levels
+    low, high = (_images(mic_whitened, band, sources, power) for band in bands)
+    low, high = low if len(learners) else low[:0], high[learners]
+    return voices, error, observed, expected, whitened, precision, mic_whitened, mic_precision, levels, low, high
 
 
 @kernel("_spatial")
@@ -138,7 +140,10 @@ def refilter(frame: Spectra, bands: tuple[Band, ...], sources: Indices, power: F
 
 
 @kernel("_spatial")
-def images(whitened: Spectra, band: Band, sources: Indices, power: Floats, scale: Floats) -> Spectra:
-    """(source, mic, bin), in one band: the Wiener estimate at every microphone, v R u, times `scale` (bin,)."""
-    u = whitened[band.mics, band.bins] * scale[band.bins]
-    return np.asarray(np.einsum("psfmn,nf->smf", band.parts(sources, power), u))
+def images(whitened: Spectra, band: Band, sources: Indices, power: Floats) -> Spectra:
+    """(source, mic, bin), in one band: the sum of each source's v R u."""
+    return _images(whitened, band, sources, power)
+
+
+def _images(whitened: Spectra, band: Band, sources: Indices, power: Floats) -> Spectra:
+    return np.asarray(np.einsum("psfmn,nf->smf", band.parts(sources, power), whitened[band.mics, band.bins]))

@@ -23,7 +23,9 @@ class Windows:
     @property
     def arrived_samples(self) -> Samples:
         """(row, sample), with zeros where a block did not arrive."""
-        return (self._blocks * self._arrived[..., None]).reshape(len(self._blocks), -1)
+        blocks = self._blocks.copy()
+        blocks[~self._arrived] = 0
+        return blocks.reshape(-1, 2 * BLOCK)
 
     def rearrange(self, rows: list[int]) -> None:
         """Takes each channel's former row, or -1 if it is new."""

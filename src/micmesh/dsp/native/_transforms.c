@@ -50,10 +50,11 @@ INLINE Complex untangle(Complex bin, Complex mirror, Complex root) {
 }
 
 KERNEL(analyse) {
-    const float *sounds = READ(float, "st"), *window = READ(float, "w");
+    const Py_buffer *sounds = STRIDED(float, "st");
+    const float *window = READ(float, "w");
     const int size = N('w'), half = size / 2, hop = INTEGER(1, INT_MAX), first = INTEGER(0, half);
     const int bins = N('b') = INTEGER(0, half - first), frames = N('f') = (N('t') - size) / hop + 1;
-    REQUIRE(size >= LEAST_SIZE && MOST_SIZE % size == 0 && N('t') >= size && bins % 8 == 0);
+    REQUIRE(size >= LEAST_SIZE && MOST_SIZE % size == 0 && N('t') >= size && bins % 8 == 0 && sounds->strides[1] == sizeof(float));
     Pair *spectra = RESULT(Pair, "sfb");
     Complex *x = SCRATCH(Complex, half);
     fill_tables();
@@ -64,7 +65,7 @@ KERNEL(analyse) {
         Real rows[LANES];
         EACH(l, LANES) {
             const int index = lesser(signal + l, count - 1);
-            from[l] = sounds + index / frames * N('t') + index % frames * hop;
+            from[l] = (const float *)((char *)sounds->buf + index / frames * sounds->strides[0]) + index % frames * hop;
         }
         BY_VECTOR(t, size) {
             UNROLLED(l, LANES) rows[l] = load(from[l] + t) * (load(window + t) / 2);

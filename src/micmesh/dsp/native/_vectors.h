@@ -22,6 +22,7 @@
 
 #define EACH(i, n) for (int i = 0; i < (n); i++)
 #define UNROLLED(i, n) _Pragma("GCC unroll 16") EACH(i, n) /* so that an array of sums lives in registers */
+#define ROLLED(i, n) _Pragma("GCC unroll 1") EACH(i, n)
 #define BY_VECTOR(i, n) _Pragma("GCC unroll 1") for (int i = 0; i < (n); i += LANES)
 #define INLINE static inline __attribute__((always_inline))
 #define APART static __attribute__((noinline, unused)) /* a loop that needs all the registers */

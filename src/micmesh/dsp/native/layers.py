@@ -68,6 +68,11 @@ def apply(layer: Layer, inputs: list[Floats], plus: list[Floats], relu: bool) ->
 
 
 @kernel("_layers")
+def rectify(values: Floats, plus: Floats) -> Floats:
+    return np.maximum(values + plus, 0)
+
+
+@kernel("_layers")
 def blend(memories: Floats, rows: Indices, gates: Floats, others_forget: bool) -> Floats:
     """Moves some `rows` of a minimal gated recurrent unit on (Zhou et al. 2016), in place, and returns them."""
     opening, candidate = np.split(np.tanh(gates), 2, -1)

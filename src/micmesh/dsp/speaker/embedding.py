@@ -43,12 +43,26 @@ class Embedding(NamedTuple):
     statistics: Samples  # from which both were read
 
 
+class _Squeeze(NamedTuple):
+    """Normalises, rectifies and mixes the channels that a block has so far."""
+
+    gain: Floats
+    offset: Floats
+    layer: Layer
+
+
 class SpeakerNet:
     def __init__(self, weights: Mapping[str, NDArray[np.generic]]) -> None:
         """A matrix `NAME.weight` is (input, output). It is kept as bytes, with a `NAME.step` for each output."""
-        self._arrays = {name: np.asarray(weights[name], "f4") for name in weights if name.endswith(("gain", "offset"))}
         names = (name.removesuffix(".weight") for name in weights if name.endswith(".weight"))
         self._layers = {name: _layer(weights, name) for name in names}
+        self._squeezes = {
+            name: _Squeeze(
+                np.asarray(weights[f"{name}.gain"], "f4"), np.asarray(weights[f"{name}.offset"], "f4"), layer
+            )
+            for name, layer in self._layers.items()
+            if f"{name}.gain" in weights
+        }
 
     def embed(self, sound: Samples) -> Embedding:
         """From a third of a second to two seconds of sound, at any level."""
@@ -62,18 +76,14 @@ class SpeakerNet:
             hidden = self._apply(f"residual{index}.second", self._apply(f"residual{index}.first", hidden), skipped)
         yield None
         hidden = self._apply("delay", self._apply("back", hidden).reshape(1, len(hidden), -1))[0]
-        mean = np.full((1, 1, len(hidden)), 1 / len(hidden), np.float32)
         for block, (count, _) in enumerate(BLOCKS):
             steps, first = hidden.shape
             dense = aligned_zeros((steps, first + count * _GROWTH), np.float32)
             dense[:, :first] = hidden
-            for layer in range(count):  # each is a convolution in time, gated by the mean over the whole sound
-                squeezed = self._squeeze(name := f"block{block}.{layer}", dense, relu=True)[None]
-                gate = self._apply(
-                    f"{name}.gate", self._apply(f"{name}.context", layers.pool(mean, squeezed)), relu=False
-                )
-                _append_gated(dense, self._apply(f"{name}.local", squeezed, relu=False), gate, first + layer * _GROWTH)
-            hidden = self._squeeze(f"transit{block}", dense, relu=block == len(BLOCKS) - 1)
+            for name in (f"block{block}.{layer}" for layer in range(count)):
+                context, gate, local = (self._layers[name + it] for it in (".context", ".gate", ".local"))
+                _grow(dense, self._squeezes[name], context, gate, local)
+            hidden = _squeeze(dense, self._squeezes[f"transit{block}"], block == len(BLOCKS) - 1)
             if block == 1:
                 yield None
         statistics = np.concatenate([hidden.mean(axis=0), hidden.std(axis=0, ddof=1)])
@@ -82,10 +92,6 @@ class SpeakerNet:
 
     def _apply(self, layer: str, inputs: Floats, *plus: Floats, relu: bool = True) -> Floats:
         return layers.apply(self._layers[layer], [inputs], [*plus], relu)
-
-    def _squeeze(self, layer: str, dense: Floats, relu: bool) -> Floats:
-        rectified = _rectify(dense, self._arrays[f"{layer}.gain"], self._arrays[f"{layer}.offset"])
-        return self._apply(layer, rectified, relu=relu)[:, 0]
 
 
 def _layer(weights: Mapping[str, NDArray[np.generic]], name: str) -> Layer:
@@ -97,14 +103,18 @@ def _layer(weights: Mapping[str, NDArray[np.generic]], name: str) -> Layer:
 
 
 @kernel("_blocks")
-def _rectify(dense: Floats, gain: Floats, offset: Floats) -> Floats:
-    """Of the channels that there are so far."""
-    return np.maximum(dense[:, None, : len(gain)] * gain + offset, 0)
+def _squeeze(dense: Floats, by: _Squeeze, relu: bool) -> Floats:
+    # Rounded once, as a fused multiply-add is.
+    rectified = np.maximum(dense[:, None, : len(by.gain)].astype(float) * by.gain + by.offset, 0).astype(np.float32)
+    return layers.apply(by.layer, [rectified], [], relu)[:, 0]
 
 
 @kernel("_blocks")
-def _append_gated(dense: Floats, grown: Floats, gate: Floats, first: int) -> None:
-    dense[:, first : first + grown.shape[-1]] = grown / (1 + np.exp(-gate))
+def _grow(dense: Floats, by: _Squeeze, context: Layer, gate: Layer, local: Layer) -> None:
+    """Fills a block's next channels with a convolution in time, gated by the mean over the whole sound."""
+    squeezed = _squeeze(dense, by, True)[None]
+    logits = layers.apply(gate, [layers.apply(context, [squeezed.mean(1, keepdims=True)], [], True)], [], False)
+    dense[:, len(by.gain) :][:, :_GROWTH] = layers.apply(local, [squeezed], [], False) / (1 + np.exp(-logits))
 
 
 @cache

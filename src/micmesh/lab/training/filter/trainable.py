@@ -13,7 +13,7 @@ from torch import Tensor
 from micmesh.dsp.mwf import spatial
 from micmesh.dsp.mwf.filter import WienerFilter
 from micmesh.dsp.mwf.frame import PARTS
-from micmesh.dsp.mwf.grid import BINS, CELL_OF_BIN, GROUP_OF_BIN
+from micmesh.dsp.mwf.grid import CELL_OF_BIN, GROUP_OF_BIN
 from micmesh.dsp.mwf.network import LAYERS, Network
 from micmesh.dsp.mwf.post_filter import mixture
 from micmesh.dsp.mwf.powers import POWER_RANGE
@@ -21,7 +21,6 @@ from micmesh.dsp.native import Indices
 from micmesh.dsp.primitives.units import Floats
 
 _CELL_OF_BIN, _GROUP_OF_BIN = torch.as_tensor(CELL_OF_BIN), torch.as_tensor(GROUP_OF_BIN)
-_ONES = np.ones(BINS, np.float32)
 _BRANCHES = ("rival", "across", "up", "tell", "harmonic", "back")  # layers whose outputs are added to another's
 _RECURRENT = ("whole", "coarse")
 
@@ -76,8 +75,8 @@ class TrainableNetwork(Network):
     def _pool(self, weights: Tensor, values: Tensor) -> Tensor:
         return weights @ values
 
-    def _relu(self, values: Tensor) -> Tensor:
-        return values.relu()
+    def _rectify(self, values: Tensor, plus: Tensor) -> Tensor:
+        return (values + plus).relu()
 
     def _output(self, head: str, values: Tensor) -> Floats:
         self.outputs[head] = values
@@ -104,14 +103,14 @@ def voices_of(wiener: WienerFilter, outputs: Mapping[str, Tensor], power: Tensor
         unit[wiener.past.references[fit.sources[row]]] = 1
         its = fit.sources[[row]], fit.power.take([row], 1)
         for band in bands:
-            column[band.mics, band.bins] = spatial.images(unit, band, *its, _ONES)[0]
+            column[band.mics, band.bins] = spatial.images(unit, band, *its)[0]
         filters.append(spatial.refilter(column, bands, *its)[1].conj())
     alone = np.eye(len(PARTS), dtype=np.float32)[..., None, None] * np.ones_like(
         fit.power
     )  # each part, at a power of 1
     for band in bands:
         whitened, references = fit.mic_whitened[band.mics, band.bins], band.references[fit.sources[rows]]
-        images = np.stack([spatial.images(fit.mic_whitened, band, fit.sources, part, _ONES) for part in alone])
+        images = np.stack([spatial.images(fit.mic_whitened, band, fit.sources, part) for part in alone])
         weights = np.array([each[band.mics, band.bins] for each in filters]).transpose(2, 0, 1)  # (bin, talker, mic)
         slopes = -(np.ascontiguousarray(weights) @ images.reshape(-1, *whitened.shape).transpose(2, 1, 0).copy())
         by_part = slopes.reshape(len(slopes), len(rows), *images.shape[:2])

@@ -2,11 +2,12 @@
  * registers and need half the loads. A matrix is held as its lower triangle of blocks, and inverted in place, so that
  * for 24 rows it stays in the first-level cache. */
 #pragma once
-#include "_frame.h"
+#include "_kernel.h"
 
 typedef struct { Complex at[2][2]; } Block;
 enum { PLAIN, ADJOINT };
 
+#define LOWER(i, j) ((i) * ((i) + 1) / 2 + (j))
 #define ENTRIES(i, j) UNROLLED(i, 2) UNROLLED(j, 2)
 #define ENTRY(blocks, i, j) (blocks)[LOWER((i) >> 1, (j) >> 1)].at[(i) & 1][(j) & 1]
 
@@ -111,4 +112,15 @@ INLINE Block block_of(const Complex *packed, int i, int j) {
 INLINE void put_with_mirror(Block *whole, int half, int i, int j, Block block) {
     ENTRIES(a, b) whole[j * half + i].at[b][a] = conjugate(block.at[a][b]);
     ENTRIES(a, b) whole[i * half + j].at[a][b] = block.at[a][b];
+}
+
+/* Each of `count` rows of blocks, `length` long, gives one block: `left` times its adjoint. */
+APART void multiply_row(const Block *left, const Block *rows, int count, int length, Block *restrict out, Ahead *fetching) {
+    Ahead ahead = *fetching;
+    EACH(j, count) {
+        fetch(&ahead);
+        const Block sum = dot(left, rows + j * length, length);
+        ENTRIES(a, b) out[j].at[a][b] = sum.at[a][b];
+    }
+    *fetching = ahead;
 }
