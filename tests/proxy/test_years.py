@@ -32,6 +32,24 @@ def test_each_seconds_work_does_not_grow_with_the_meetings_that_are_over(tmp_pat
     assert calls(2000) < 1.1 * calls(200)
 
 
+def test_an_orders_work_grows_little_with_the_meetings_earlier_orders(tmp_path: Path) -> None:
+    async def calls(mutes: int) -> int:
+        with cProfile.Profile() as profile:
+            for action in ("mute", "unmute") * mutes:
+                venue.room.now = venue.room.clock()
+                assert await venue.switch(action) == 200
+                await asyncio.sleep(1)
+        return sum(it.callcount for it in profile.getstats())
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        await venue.open()
+        first, _, last = await calls(8), await calls(32), await calls(8)
+        assert last < 3 * first
+
+    (venue := VirtualVenue(tmp_path)).play(story)
+
+
 @pytest.mark.parametrize("ends_by", ["deletion", "expiry"])
 def test_a_meeting_that_has_long_been_left_alone_is_still_destroyed(ends_by: str, tmp_path: Path) -> None:
     async def story() -> None:

@@ -23,6 +23,7 @@ from micmesh.orders.verdict import Verdicts, frames_touching
 
 _TRIES = 4  # to write a document that others are writing too
 _AGED_IN_TURN = 2  # documents, at each look
+_LAST_ORDERS = 16
 _LAG_S, _LAG_SHARE = 5.0, 0.1  # by which the ages on a server may be behind, since it counts no time itself
 _UNFILED = Filed(digest=Meeting("", ()).digest)  # a part with no facts need not be stored
 
@@ -179,7 +180,8 @@ class StoredOrders:
     def _age_s(self, id: str) -> float:
         """Of its newest order, or else of its newest fact that has one."""
         meeting = self.ledger.meeting(id)
-        return min(map(self.ledger.age_s, meeting.orders or (it for it in meeting.facts if it.is_timed)), default=0.0)
+        newest = meeting.orders[-_LAST_ORDERS:] or (it for it in meeting.facts if it.is_timed)
+        return min(map(self.ledger.age_s, newest), default=0.0)
 
     def _note_what_is_gone(self) -> None:
         for id in self.ledger.changed_since(self._gone_version):

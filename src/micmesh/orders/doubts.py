@@ -43,13 +43,14 @@ class Doubt(NamedTuple):
 def candidates(verdicts: Verdicts, meeting: Meeting) -> list[Doubt]:
     """Each is a doubt if the archive has sound in it. None reaches across an order."""
     found = list[Doubt]()
-    for take, piece in verdicts.pieces_of(meeting):
+    for take, piece in (it for it in verdicts.pieces_of(meeting) if it[0].extent):
         by_streams = defaultdict[str, list[tuple[str, str, Moments]]](list)
         for reason, cover in _doubtful(take, piece):
             by_streams[cover.only].append((reason, cover.cause, take.left_of(cover) & [piece.span]))
         for only, parts in sorted(by_streams.items()):
             places = Moments(span for *_, its in parts for span in its) - _sliver(piece)
-            for span in (it for between in pairwise(_edges(verdicts, piece)) for it in places & [between]):
+            edges = _edges(verdicts, piece) if places else []
+            for span in (it for between in pairwise(edges) for it in places & [between]):
                 near = [(reason, cause) for reason, cause, its in parts if its.overlap(*span)]
                 found.append(Doubt(meeting.id, take.id, only, span, _REASONS[near[0][0]], tuple(it for _, it in near)))
     return found

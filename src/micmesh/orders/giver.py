@@ -7,7 +7,7 @@ surely came before it. If anything else turns up, it switches nothing on, and th
 import math
 import secrets
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import TypeVar
 
@@ -57,6 +57,7 @@ class Giver:
         self._started_at_version = ledger.version
         self._unreconciled: set[str] = set()  # meetings
         self._given: dict[str, list[Order]] = {}  # by each document whose clocks may need their floors
+        self._clocks: dict[str, Sequence[Clock]] = {}  # likewise: those on which it last placed them all
         self._wishes = deque[Listen | Stop](maxlen=_WISHES + 1)  # a person's last orders
         self._to_listen: Listen | None = None  # the very last, while it may have to be given again
         self._overruled: set[tuple[Listen | Stop, Listen]] = set()  # each wish, with what it has stopped
@@ -117,8 +118,9 @@ class Giver:
         """Writes its orders' floors on the clocks that it has learnt of. Call it after each merge."""
         changed = self._ledger.changed_since(self._placed_at_version)
         for id in (it for it in changed if it in self._given):
-            for order in self._given[id]:
-                self._place(order, self._ledger.meeting(id).all(Clock))
+            earlier, self._clocks[id] = self._clocks.get(id), self._ledger.meeting(id).all(Clock)
+            for order in self._given[id][-_WISHES if earlier == self._clocks[id] else 0 :]:
+                self._place(order, self._clocks[id])
         for id in (it.meeting for it in self._ledger.ranked[-1:]):  # a clock's age may have risen, which is no change
             for order in self._given.get(id, [])[-1:]:
                 self._place(order, self._ledger.meeting(id).all(Clock))

@@ -5,10 +5,10 @@ the greater stands. Time in flight, on a disk or switched off is not counted, so
 """
 
 import math
-from bisect import bisect_right
+from bisect import bisect_right, insort
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable, Mapping
-from itertools import islice, takewhile
+from collections.abc import Callable, Collection, Hashable, Mapping
+from itertools import takewhile
 from typing import TypeVar
 
 from msgspec import Struct
@@ -27,7 +27,6 @@ from micmesh.orders.facts import (
     Note,
     OfATake,
     Order,
-    Placement,
     Seconds,
     Stop,
     Voice,
@@ -65,20 +64,16 @@ class Ledger:
         self.listens: dict[str, Listen] = {}  # by label
         self.learnt: dict[Listen | Stop, int] = {}  # in order, each with the version that brought it
         self._accepts = accepts
-        self._facts: dict[str, dict[Hashable, Fact]] = {}  # by document and slot
         self._born_s: dict[str, float] = {}  # by id, on the steady clock
         self._views: dict[str, Meeting] = {}
         self._holders = defaultdict[str, set[str]](set)  # by take, the documents that speak of it
         self._in_step_with: dict[int, int] = {}  # by term
         self._ranked: list[Listen] | None = []
+        self._top_rank = 0
 
     def meeting(self, id: str) -> Meeting:
         """One of which nothing is known has no facts."""
-        if id not in self._facts:
-            return Meeting(id, ())
-        if id not in self._views:
-            self._views[id] = Meeting(id, self._facts[id].values())
-        return self._views[id]
+        return self._views.get(id) or Meeting(id, ())
 
     def changed_since(self, version: int) -> list[str]:
         """The documents, the last to change first."""
@@ -130,7 +125,7 @@ class Ledger:
         return listen.meeting if (listen := self.listens.get(label_of(take))) else ROOM
 
     def of_take(self, take: str, kind: type[F]) -> list[F]:
-        return [it for id in sorted(self.documents_of(take)) for it in self.meeting(id).all(kind) if it.take == take]
+        return [it for id in sorted(self.documents_of(take)) for it in self.meeting(id).where(kind, "take", take)]
 
     def family(self, term: int) -> int:
         """The first of the terms whose clocks are in step with this one's."""
@@ -161,12 +156,16 @@ class Ledger:
         """Another meeting's first order to listen that outranks this one, unless it was obeyed before that term."""
 
         def is_earlier(other: Listen) -> bool:
-            placed = self.meeting(other.meeting).all(Placement)
-            return any(it.listen == other.label and it.stop < LAST and term_of_take(it.take) < term for it in placed)
+            placed = self.meeting(other.meeting).placements(other)
+            return any(it.stop < LAST and term_of_take(it.take) < term for it in placed)
 
-        later = islice(self.ranked, bisect_right(self.ranked, (listen.rank, listen.label), key=_rank), None)
-        others = (it for it in later if it.meeting != listen.meeting and not is_earlier(it))
-        return next(others, None) if listen.rank else None
+        ranked, own = self.ranked, self.meeting(listen.meeting).listens
+        first = bisect_right(ranked, _rank(listen), key=_rank)
+        after_all = bisect_right(ranked, _rank(own[-1]), key=_rank)
+        if ranked[first:after_all] == own[len(own) - (after_all - first) :]:  # so no other meeting's lies between
+            first = after_all
+        later = (ranked[at] for at in range(first, len(ranked)) if listen.rank)
+        return next((it for it in later if it.meeting != listen.meeting and not is_earlier(it)), None)
 
     def add(self, *facts: Fact, age_s: float = 0.0) -> None:
         """This holder's own. They must be true, since nothing takes them back."""
@@ -174,40 +173,41 @@ class Ledger:
             self.merge(Document(fact.meeting, (fact,), {fact.id: age_s}))
 
     def export(self, id: str, *, with_facts: bool = True) -> Document:
-        facts = self.meeting(id).facts
-        return Document(id, tuple(facts) * with_facts, {it.id: self.age_s(it) for it in facts if it.is_timed})
+        meeting, now_s = self.meeting(id), self.steady_s()
+        ages = {it: max(now_s - self._born_s[it], 0.0) for it in sorted(meeting.timed)}
+        return Document(id, tuple(meeting.facts if with_facts else ()), ages)
 
     def merge(self, document: Document) -> None:
         id, now_s = document.meeting, self.steady_s()
         if news := self._news_in(document):
-            self._take(id, news, now_s)
-        for fact in self.meeting(id).facts if document.ages else ():
-            if fact.is_timed and (born_s := now_s - document.ages.get(fact.id, 0.0)) < self._born_s[fact.id]:
-                self.unsaved.update([id] if born_s < self._born_s[fact.id] - _LEAP_S else ())
-                self._born_s[fact.id] = born_s
+            self._take(id, news.values(), now_s)
+        for fact in self.meeting(id).timed.intersection(document.ages):
+            if (born_s := now_s - document.ages[fact]) < self._born_s[fact]:
+                self.unsaved.update([id] if born_s < self._born_s[fact] - _LEAP_S else ())
+                self._born_s[fact] = born_s
 
     def _news_in(self, document: Document) -> dict[Hashable, Fact]:
-        held, news = self._facts.get(document.meeting, {}), dict[Hashable, Fact]()
-        for fact in document.facts:
-            known = news.get(fact.slot) or held.get(fact.slot)
-            if fact != known and _belongs(fact, document.meeting) and self._accepts(fact):
+        held, news = self.meeting(document.meeting), dict[Hashable, Fact]()
+        for fact in (it for it in document.facts if it not in held.ids):
+            known = news.get(fact.slot) or held.in_the_slot_of(fact)
+            if _belongs(fact, document.meeting) and self._accepts(fact):
                 joined = known.joined(fact) if known else fact  # type: ignore[arg-type]  # one slot, so one kind
                 news |= {} if joined == known else {fact.slot: joined}
         return news
 
-    def _take(self, id: str, news: Mapping[Hashable, Fact], now_s: float) -> None:
-        held = self._facts.get(id, {})
-        merged = {it.slot: it for it in _worth_keeping(Meeting(id, (held | dict(news)).values()))}
-        if merged == held:
+    def _take(self, id: str, news: Collection[Fact], now_s: float) -> None:
+        merged = Meeting(id, news, held := self.meeting(id))
+        if dropped := _not_worth_keeping(merged):
+            merged = Meeting(id, (), merged, without=dropped)
+        if not (taken := [it for it in news if it not in dropped]):
             return
-        for fact in (it for slot, it in held.items() if it.is_timed and merged.get(slot) != it):
-            del self._born_s[fact.id]
-        for fact in (it for slot, it in news.items() if slot in merged):
+        for replaced in held.timed - merged.timed:
+            del self._born_s[replaced]
+        for fact in taken:
             self._index(fact, now_s)
         self.version += 1
         self.changed.pop(id, None)
-        self._facts[id], self.changed[id] = merged, self.version
-        self._views.pop(id, None)
+        self._views[id], self.changed[id] = merged, self.version
         self.unsaved.add(id)
 
     def _index(self, fact: Fact, now_s: float) -> None:
@@ -216,10 +216,14 @@ class Ledger:
         if isinstance(fact, Listen | Stop):
             self.learnt[fact] = self.version + 1
         if isinstance(fact, Listen):
-            self.listens[fact.label] = max(
-                fact, self.listens.get(fact.label, fact), key=lambda it: (it.rank > 0, it.id)
-            )
-            self._ranked = None
+            known = self.listens.get(fact.label, fact)
+            self.listens[fact.label] = max(fact, known, key=lambda it: (it.rank > 0, it.id))
+            self._top_rank = max(self._top_rank, fact.rank)
+            if known is not fact or self._top_rank > _FREE_RANKS:
+                self._ranked = None
+            elif self._ranked is not None and fact.rank:
+                self._ranked = self._ranked.copy()
+                insort(self._ranked, fact, key=_rank)
         elif isinstance(fact, Clock) and fact.in_step_with:
             self._in_step_with[fact.term] = fact.in_step_with
         elif isinstance(fact, OfATake):
@@ -251,7 +255,7 @@ def _is_erased(key: str, meeting: Meeting) -> bool:
     return (len(key), key) < (len(current), current)
 
 
-def _worth_keeping(meeting: Meeting) -> Iterable[Fact]:
+def _not_worth_keeping(meeting: Meeting) -> set[Fact]:
     """A deleted meeting has no text and no talkers, whoever still holds them."""
     dropped: set[Fact] = {*sorted(meeting.all(Voice), key=lambda it: (it.began_at, it.stream))[MOST_VOICES:]}
     dropped.update(sorted(meeting.all(Link), key=lambda it: (-it.merge, it.plan, it.into))[MOST_VOICES:])
@@ -260,4 +264,4 @@ def _worth_keeping(meeting: Meeting) -> Iterable[Fact]:
         dropped.update(meeting.all(Voice), meeting.all(Link), meeting.all(Note))
     horizons = {it.take: it.until for it in meeting.all(Horizon)}
     dropped.update(it for it in meeting.all(Mark) if it.until <= horizons.get(it.take, -math.inf))
-    return (it for it in meeting.facts if it not in dropped)
+    return dropped

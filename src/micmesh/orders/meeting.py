@@ -2,10 +2,11 @@
 
 import hashlib
 import math
+from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Hashable, Iterable, Sequence
 from functools import cached_property
-from typing import Literal, TypeVar, cast
+from typing import Any, Literal, TypeVar
 
 from micmesh.orders.facts import (
     Ceiling,
@@ -29,45 +30,100 @@ NAME = "name/"
 BY_DATE = "date"  # as the cause of a `Release`: the meeting's dates were wrong, and count from its span's
 
 
-class Meeting:
-    def __init__(self, id: str, facts: Iterable[Fact]) -> None:
-        self.id = id
-        self.facts = list(facts)
-        self._by_kind = defaultdict[type, list[Fact]](list)
+class _Table:
+    """A document's facts of one kind. Later views share it, with its indexes, until that kind changes."""
+
+    def __init__(self, by_slot: dict[Hashable, Fact]) -> None:
+        self.by_slot = by_slot
+        self.facts: list[Any] = [*by_slot.values()]
+        self._indexes: dict[str, dict[Hashable, list[Any]]] = {}
+
+    def where(self, field: str, value: Hashable) -> Sequence[Any]:
+        if field not in self._indexes:
+            index = self._indexes[field] = defaultdict(list)
+            for fact in self.facts:
+                index[getattr(fact, field)].append(fact)
+        return self._indexes[field].get(value, ())
+
+
+class _History:
+    """A document's orders. Later views share it until there is another."""
+
+    def __init__(self, orders: list[Order]) -> None:
+        self.orders = sorted(orders, key=lambda it: (sum(dict(it.seen).values()), it.id))
+        self.listens = sorted((it for it in orders if isinstance(it, Listen)), key=lambda it: (it.rank, it.label))
+        self._stops = {it: place for place, it in enumerate(self.orders) if isinstance(it, Stop)}
+        self.closes = [it for it in self._stops if it.closes]
         self._enders: dict[Listen, list[Stop]] = {}
-        for fact in self.facts:
-            self._by_kind[type(fact)].append(fact)
+        self._chains: list[list[Stop]] = []  # in which each has seen the one before. There is one, unless stops cross.
+        for stop in self._stops:
+            if (own := next((it for it in self._chains if stop.has_seen(it[-1])), None)) is None:
+                self._chains.append(own := [])
+            own.append(stop)
+
+    def enders(self, listen: Listen) -> list[Stop]:
+        if listen not in self._enders:
+            unseen = (it[bisect_left(it, True, key=lambda stop: not listen.has_seen(stop)) :] for it in self._chains)
+            found = self._enders[listen] = list[Stop]()
+            for stop in sorted((it[0] for it in unseen if it), key=self._stops.__getitem__):
+                found += [] if any(map(stop.has_seen, found)) else [stop]
+        return self._enders[listen]
+
+
+_NO_FACTS, _NO_ORDERS = _Table({}), _History([])
+
+
+class Meeting:
+    def __init__(
+        self, id: str, facts: Iterable[Fact], earlier: "Meeting | None" = None, without: Iterable[Fact] = ()
+    ) -> None:
+        """It also has the facts of an `earlier` view, but for those whose slots are taken, and those `without`."""
+        self.id = id
+        self.ids: dict[Fact, str] = earlier.ids.copy() if earlier else {}
+        self.timed: set[str] = earlier.timed.copy() if earlier else set()  # the ids of the facts that have an age
+        self._tables: dict[type, _Table] = earlier._tables.copy() if earlier else {}
+        changed = dict[type, dict[Hashable, Fact]]()
+        for fact, stays in (dict.fromkeys(without, False) | dict.fromkeys(facts, True)).items():
+            if type(fact) not in changed:
+                changed[type(fact)] = self._tables.get(type(fact), _NO_FACTS).by_slot.copy()
+            if old := changed[type(fact)].get(fact.slot):
+                self.timed.discard(self.ids.pop(old))
+            if stays:
+                changed[type(fact)][fact.slot], self.ids[fact] = fact, fact.id
+                self.timed.update([fact.id] if fact.is_timed else ())
+            else:
+                del changed[type(fact)][fact.slot]
+        self._tables |= {kind: _Table(its) for kind, its in changed.items()}
+        self._history: _History = earlier._history if earlier else _NO_ORDERS
+        if any(issubclass(it, Order) for it in changed):
+            self._history = _History([*self.all(Listen), *self.all(Stop), *self.all(Forget), *self.all(Delete)])
+        self.facts = [*self.ids]
+        self.orders = self._history.orders  # each after all that it has seen
+        self.listens, self.closes = self._history.listens, self._history.closes
 
     def all(self, kind: type[F]) -> Sequence[F]:
-        return cast(list[F], self._by_kind.get(kind, []))
+        return self._tables.get(kind, _NO_FACTS).facts
+
+    def where(self, kind: type[F], field: str, value: Hashable) -> Sequence[F]:
+        return self._tables.get(kind, _NO_FACTS).where(field, value)
+
+    def in_the_slot_of(self, fact: F) -> F | None:
+        return self._tables.get(type(fact), _NO_FACTS).by_slot.get(fact.slot)  # type: ignore[return-value]  # one kind
 
     @cached_property
     def digest(self) -> bytes:
-        return _digest(self.facts)
+        return _digest(self.ids.values())
 
     @cached_property
     def digests(self) -> tuple[bytes, bytes]:
         """Of all but its text, and of that."""
-        return _digest(it for it in self.facts if not is_text(it)), _digest(filter(is_text, self.all(Note)))
-
-    @cached_property
-    def orders(self) -> list[Order]:
-        """Each after all that it has seen."""
-        orders: list[Order] = [*self.all(Listen), *self.all(Stop), *self.all(Forget), *self.all(Delete)]
-        return sorted(orders, key=lambda it: (sum(number for _, number in it.seen), it.id))
+        text = {it.id for it in self.all(Note) if is_text(it)}
+        return _digest({*self.ids.values()} - text), _digest(text)
 
     @cached_property
     def seen(self) -> tuple[tuple[str, int], ...]:
         """For an order that is given now."""
         return tuple(dict(sorted(one for it in self.orders for one in (*it.seen, (it.giver, it.number)))).items())
-
-    @cached_property
-    def listens(self) -> list[Listen]:
-        return sorted(self.all(Listen), key=lambda it: (it.rank, it.label))
-
-    @cached_property
-    def closes(self) -> list[Stop]:
-        return [it for it in self.orders if isinstance(it, Stop) and it.closes]
 
     @property
     def is_deleted(self) -> bool:
@@ -92,14 +148,10 @@ class Meeting:
 
     def enders(self, listen: Listen) -> list[Stop]:
         """The stops that it has not seen, but for those that are known to come after another such."""
-        if listen not in self._enders:
-            found = self._enders[listen] = list[Stop]()
-            for stop in (it for it in self.orders if isinstance(it, Stop) and not listen.has_seen(it)):
-                found += [] if any(map(stop.has_seen, found)) else [stop]
-        return self._enders[listen]
+        return self._history.enders(listen)
 
     def placements(self, listen: Listen) -> Sequence[Placement]:
-        return [it for it in self.all(Placement) if it.listen == listen.label]
+        return self.where(Placement, "listen", listen.label)
 
     def closes_of(self, listen: Listen) -> list[Stop]:
         """Those that surely came after it, so that its retention counts from them."""
@@ -113,7 +165,7 @@ class Meeting:
         closes = self.closes_of(listen)
         if self.is_deleted or not closes:
             return math.inf
-        dates = [date for it in self.all(Release) if it.cause == BY_DATE for date, _ in it.spans]
+        dates = [date for it in self.where(Release, "cause", BY_DATE) for date, _ in it.spans]
         for close in (it for it in closes if not any(map(it.has_seen, closes))):
             floor = max(self.floors(close).values(), default=math.inf) if by_any_clock else math.inf
             dates.append(min(close.date, floor))
@@ -134,19 +186,11 @@ class Meeting:
 
     def floors(self, order: Order) -> dict[int, float]:
         """By term."""
-        return self._bounds.get((Floor, order.id), {})
+        return {it.term: it.at for it in self.where(Floor, "order", order.id)}
 
     def ceilings(self, order: Order) -> dict[int, float]:
-        return self._bounds.get((Ceiling, order.id), {})
-
-    @cached_property
-    def _bounds(self) -> dict[tuple[type, str], dict[int, float]]:
-        bounds = defaultdict[tuple[type, str], dict[int, float]](dict)
-        both: list[Floor | Ceiling] = [*self.all(Floor), *self.all(Ceiling)]
-        for it in both:
-            bounds[type(it), it.order][it.term] = it.at
-        return bounds
+        return {it.term: it.at for it in self.where(Ceiling, "order", order.id)}
 
 
-def _digest(facts: Iterable[Fact]) -> bytes:
-    return hashlib.blake2b("".join(sorted(it.id for it in facts)).encode(), digest_size=8).digest()
+def _digest(ids: Iterable[str]) -> bytes:
+    return hashlib.blake2b("".join(sorted(ids)).encode(), digest_size=8).digest()

@@ -5,7 +5,7 @@ destroys any of it for a stop, since only it knows whether some proxy was still 
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -37,6 +37,8 @@ SHOWN_FOR_S = 4.0  # a page may say "Listening" for so long after its proxy last
 _READ_EVERY_S = 15.0  # its clock, for the floors of orders that it may never hear of
 _CLOSE_S = 0.1  # two places that are nearer are one
 _MOST_SPANS = 256  # more than an announcement can name
+_NEW_SPANS = 16  # each step works these out anew, and the earlier ones only now and then
+_REVISED_EVERY_S = 15.0
 
 
 class Span(NamedTuple):
@@ -54,6 +56,7 @@ class Recorder:
         self._ledger, self._verdicts = ledger, Verdicts(ledger)
         self._term, self._in_step_with, self._horizon_s = term, in_step_with, horizon_s
         self._version, self._step_at, self._true_from = -1, -math.inf, -math.inf
+        self._revise_at = -math.inf
         self._learnt_at: dict[str, float] = {}  # these two are by order
         self._ceilings: dict[str, float] = {}
         self._vouched_at: dict[str, float] = {}  # by label
@@ -84,7 +87,7 @@ class Recorder:
             label, end = label_of(take), captured_at + FRAME_S
             self._reach[label] = max(self._reach.get(label, -math.inf), end)
             if any(it.stop < end and it.listen.label == label for it in self.spans):
-                self._step_at = -math.inf
+                self._step_at = self._revise_at = -math.inf
 
     def note_link(self, stream: str, earlier: str) -> None:
         if plan_id_of(stream) != plan_id_of(earlier):
@@ -97,11 +100,16 @@ class Recorder:
             return
         self._true_from = true_from
         self._ledger.add(*self._readings(now, [it.meeting for it in self._ledger.ranked[-1:]] or [ROOM]))
-        self.spans = self._spans(now)
+        is_late = any(self._ledger.age_s(it) > SLIVER_S for it in self._ledger.learnt_since(self._version))
+        settled = {it: index for index, it in enumerate(self.spans[:-_NEW_SPANS])}
+        if is_late or now >= self._revise_at:
+            settled, self._revise_at = {}, now + _REVISED_EVERY_S
+        new = self._spans(now, settled)
+        self.spans = [*self.spans[: settled.get(new[0], 0) if new else 0], *new][-_MOST_SPANS:]
         meetings = list(dict.fromkeys(it.listen.meeting for it in self.spans))
         self._ledger.add(*self._readings(now, meetings))
-        for index, span in enumerate(self.spans):
-            self._write_take(span, self.spans[index + 1 :], now)
+        for index, span in enumerate(new):
+            self._write_take(span, new[index + 1 :], now)
         for forget in (it for id in meetings for it in self._ledger.meeting(id).all(Forget)):
             self._ledger.add(Ceiling(forget.meeting, forget.id, self._term, max(self._ceiling(forget, now), true_from)))
         self._list_talkers(now)
@@ -114,14 +122,14 @@ class Recorder:
             if last is None or (live and live.meeting == id and now > last + _READ_EVERY_S):
                 yield Clock(id, self._term, now, bounded(self._true_from), self._in_step_with)
 
-    def _spans(self, now: float) -> list[Span]:
-        """Backwards from the latest, since each must end before the next begins."""
+    def _spans(self, now: float, settled: Container[Span]) -> list[Span]:
+        """Backwards, since each must end before the next begins, until one comes out as it has `settled`."""
         spans = list[Span]()
         for listen in reversed(self._ledger.ranked):
             if spans and (len(spans) == _MOST_SPANS or self._is_long_over(listen)):
                 break
             start, stop = self._start(listen, now), self._cut(listen, now)
-            if spans and start > spans[-1].start and not self._was_obeyed(listen):
+            if spans and start > spans[-1].start and not self._ledger.meeting(listen.meeting).placements(listen):
                 continue  # a proxy that was behind gave it under too low a rank
             if spans:
                 later = spans[-1]
@@ -133,7 +141,7 @@ class Recorder:
                     later = later._replace(stop=max(resumes, later.stop))
                 spans[-1] = later._replace(start=min(resumes, later.stop))
                 stop = min(stop, resumes) if is_stale or self._is_a_pause(listen, spans[-1]) else resumes
-                if stop < now - self._horizon_s:
+                if stop < now - self._horizon_s or spans[-1] in settled:
                     break
             spans.append(Span(listen, min(start, stop), stop))
         return spans[::-1]
@@ -141,11 +149,8 @@ class Recorder:
     def _is_long_over(self, listen: Listen) -> bool:
         """Or is from before the upgrade, when ages may not have been counted."""
         meeting = self._ledger.meeting(listen.meeting)
-        is_old = bool(meeting.closes) and any(it.take == UNLABELLED for it in meeting.all(Placement))
+        is_old = bool(meeting.closes) and any(meeting.where(Placement, "take", UNLABELLED))
         return is_old or any(self._ledger.age_s(it) > self._horizon_s for it in meeting.enders(listen))
-
-    def _was_obeyed(self, listen: Listen) -> bool:
-        return any(it.listen == listen.label for it in self._ledger.meeting(listen.meeting).all(Placement))
 
     def _start(self, listen: Listen, now: float) -> float:
         ceiling, floor = self._ceiling(listen, now), self._ledger.floor(listen, self._term)
@@ -198,8 +203,8 @@ class Recorder:
     def _inherited(self, listen: Listen, near: float) -> Placement | None:
         """As the last gateway placed it, if its clock is in step, or if nodes have dated that sound by its clock."""
         ledger, found = self._ledger, list[Placement]()
-        for it in ledger.meeting(listen.meeting).all(Placement):
-            if it.listen == listen.label == label_of(it.take) and (term := term_of_take(it.take)) != self._term:
+        for it in ledger.meeting(listen.meeting).placements(listen):
+            if listen.label == label_of(it.take) and (term := term_of_take(it.take)) != self._term:
                 is_before_a_cut = near <= self._true_from and it.start < self._true_from
                 found += [it] * (is_before_a_cut or ledger.family(term) == ledger.family(self._term))
         return max(found, key=lambda it: term_of_take(it.take), default=None)
@@ -235,7 +240,7 @@ class Recorder:
     def _write(self, take: str, span: Span, reach: float) -> None:
         listen = span.listen
         new = Placement(listen.meeting, take, listen.label, bounded(span.start), bounded(span.stop), bounded(reach))
-        old = next((it for it in self._ledger.meeting(listen.meeting).all(Placement) if it.slot == new.slot), None)
+        old = self._ledger.meeting(listen.meeting).in_the_slot_of(new)
         if old is None or replace(old, version=0) != new:
             self._ledger.add(replace(new, version=old.version + 1 if old else 0))
 

@@ -90,9 +90,7 @@ class Piece:
 
     @cached_property
     def placement(self) -> Placement | None:
-        return next(
-            (it for it in self.meeting.all(Placement) if (it.take, it.listen) == (self.take, self._label)), None
-        )
+        return next((it for it in self.meeting.where(Placement, "listen", self._label) if it.take == self.take), None)
 
     @cached_property
     def successor(self) -> Listen | None:
@@ -315,7 +313,8 @@ class Verdicts:
         ledger, changed = self.ledger, set(self.ledger.changed_since(self._version))
         self._version = ledger.version
         is_reranked, self._listens = self._listens != len(ledger.listens), len(ledger.listens)
-        self._takes = {id: it for id, it in self._takes.items() if not is_reranked and changed.isdisjoint(it.documents)}
+        kept = () if is_reranked else (it for it in self._takes.values() if it.pieces[0].meeting.id not in changed)
+        self._takes = {it.id: it for it in kept if changed.isdisjoint(it.documents)}
 
 
 def every_stream_of(plan_id: int) -> str:
@@ -333,4 +332,4 @@ def touched_by(places: Moment) -> Moment:
 
 
 def _released(meeting: Meeting, take: str, cause: str) -> list[Moment]:
-    return [span for it in meeting.all(Release) if (it.take, it.cause) == (take, cause) for span in it.spans]
+    return [span for it in meeting.where(Release, "take", take) if it.cause == cause for span in it.spans]
