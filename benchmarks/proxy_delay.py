@@ -1,6 +1,6 @@
 """How long live sound takes through one proxy that serves many rooms.
 
-    python -m benchmarks.proxy_delay 100 [--tls] [--direct]
+    python -m benchmarks.proxy_delay 100 [--listeners N] [--tls] [--direct]
 
 The proxy and three archive servers are real. Each room has an open meeting, a scripted gateway that exchanges the
 orders, and one listener. In place of frames, a room sends 1 to 7 stamped pieces of 2,600 bytes every 64 ms: on average
@@ -103,23 +103,26 @@ class _Listener(asyncio.Protocol):
         self._held = held[whole:]
 
 
-async def _listen(ports: dict[str, int], tls: ssl.SSLContext | None, seconds: float, parent: Connection) -> None:
-    loop, delays_s, listeners = asyncio.get_running_loop(), array("d"), dict[str, _Listener]()
+async def _listen(
+    ports: dict[str, int], tls: ssl.SSLContext | None, arguments: argparse.Namespace, parent: Connection
+) -> None:
+    loop, delays_s, listeners = asyncio.get_running_loop(), array("d"), list[_Listener]()
 
     async def join(room: str, port: int) -> None:
-        while room not in listeners:
+        while True:
             transport, listener = await loop.create_connection(partial(_Listener, delays_s), "127.0.0.1", port, ssl=tls)
             head = f"GET /v1/rooms/{room}/live HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {_SECRET}"
             transport.write(f"{head}\r\n{_UPGRADE}\r\n\r\n".encode())
-            listeners.update({room: listener} if await listener.is_served else {})
+            if await listener.is_served:
+                return listeners.append(listener)
 
-    await asyncio.gather(*map(join, ports, ports.values()))
+    await asyncio.gather(*(join(*it) for it in [*ports.items()] * arguments.listeners))
     gc.disable()
     await asyncio.sleep(_WARM_UP_S)
     del delays_s[:]
     parent.send("measuring")
-    await asyncio.sleep(seconds)
-    broken = sum(bool(it.wrong) or it.heard_at_s < time.monotonic() - 2 for it in listeners.values())
+    await asyncio.sleep(seconds := arguments.seconds)
+    broken = sum(bool(it.wrong) or it.heard_at_s < time.monotonic() - 2 for it in listeners)
     parent.send((1000 * np.percentile(delays_s or [np.nan], [50, 99, 99.9, 100]), len(delays_s) / seconds, broken))
 
 
@@ -185,10 +188,11 @@ def _measure(arguments: argparse.Namespace, folder: Path, stack: ExitStack) -> N
     tls = ssl.create_default_context(cafile=pem) if pem else None
     staff = partial(_staff, Access(port=door, tls_cert=pem).url, tls, [*ports])
     uvloop.run(staff(None))
+    print("The meetings are open.", file=sys.stderr)
 
     results, to_parent = multiprocessing.Pipe()
     way = (ports, None) if arguments.direct else (dict.fromkeys(ports, door), tls)
-    fork(lambda: uvloop.run(_listen(*way, arguments.seconds, to_parent)))
+    fork(lambda: uvloop.run(_listen(*way, arguments, to_parent)))
     if not results.poll(120):
         sys.exit("the listeners were not all served within two minutes")
     results.recv()
@@ -206,6 +210,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("rooms", type=int)
     parser.add_argument("--seconds", type=float, default=20)
+    parser.add_argument("--listeners", type=int, default=1, help="of each room")
     parser.add_argument("--tls", action="store_true", help="between the proxy and its clients")
     parser.add_argument("--direct", action="store_true")
     arguments = parser.parse_args()
