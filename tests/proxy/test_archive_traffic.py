@@ -3,9 +3,11 @@
 import asyncio
 from unittest.mock import patch
 
+from micmesh import vital
 from micmesh.archive.nats_replica import NatsReplica
 from micmesh.archive.stores import Servers
 from micmesh.common import InputError
+from micmesh.proxy.pacing import Pacer
 from tests.archive.servers import TOKEN
 from tests.proxy.virtual_venue import VirtualVenue
 
@@ -19,9 +21,27 @@ def test_connections_are_kept_and_are_made_anew_when_the_servers_have_restarted(
                 for _ in range(3):
                     await archive.share("aspen")
             assert not connect.called
+            for index in range(3):
+                servers.kill(index)
             await servers.restart(0, 1, 2)
             await archive.share("aspen")
 
+    asyncio.run(story())
+
+
+def test_routine_jobs_begin_one_to_a_round_of_the_loop_though_none_ends():
+    async def job(pacer):
+        await pacer.turn()
+        begun.append(True)
+        await asyncio.Future()
+
+    async def story():
+        async with vital.alongside(*map(job, [Pacer(0.0)] * 100)):
+            while (before := len(begun)) < 100:
+                await asyncio.sleep(0)
+                assert len(begun) <= before + 1
+
+    begun = []
     asyncio.run(story())
 
 

@@ -24,6 +24,7 @@ from micmesh.proxy.meetings import search
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.meetings.liaison import Liaison
 from micmesh.proxy.meetings.view import MeetingView
+from micmesh.proxy.pacing import Pacer
 
 _STEP_S = 1.0
 _LOOK_EVERY_S = 2.0, 10.0  # while a meeting is open or no gateway answers, and otherwise
@@ -90,8 +91,8 @@ class Custodian:
             elif time.monotonic() > since_s + _PATIENCE_S:
                 yield f"an erasure of meeting {meeting.id} is held up: {why}"
 
-    async def run(self) -> None:
-        async with vital.alongside(self._keep_sharing(), self._keep_sweeping(), self._keep_watching()):
+    async def run(self, pacer: Pacer) -> None:
+        async with vital.alongside(self._keep_sharing(pacer), self._keep_sweeping(), self._keep_watching()):
             while True:
                 self._follow_the_ages()
                 self.room.file.counts_every_s = _OPEN_COUNT_S if self.room.current else COUNT_EVERY_S
@@ -171,13 +172,14 @@ class Custodian:
             (self._overdue.add if self.doubt(meeting) else self._overdue.discard)(meeting.id)
         room.follow()
 
-    async def _keep_sharing(self) -> None:
+    async def _keep_sharing(self, pacer: Pacer) -> None:
         looked_at_s = dated_at_s = -math.inf
         refusals = 0
         while True:
             is_calm, now_s = self._liaison.report is not None and not self.room.current, time.monotonic()
             has_news = self._shared_at < self.room.ledger.version
             if has_news or now_s > looked_at_s + _LOOK_EVERY_S[is_calm]:
+                await pacer.turn()
                 try:
                     await (self.share() if has_news else self.share_only(set()))
                     refusals = 0

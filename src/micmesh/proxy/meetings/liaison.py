@@ -18,6 +18,7 @@ from micmesh.protocol.messages.listening import MOST_SPANS
 from micmesh.protocol.timing import SPOOL_S
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.view import CONFIRMED, SAVED, MeetingView
+from micmesh.proxy.pacing import Pacer
 from micmesh.proxy.routing.gateways import Gateways
 from micmesh.web.access import RefusalError
 from micmesh.web.status import ListeningReport, Telling
@@ -123,8 +124,8 @@ class Liaison:
         ages_s = map(self.room.ledger.age_s, meeting.facts.enders(meeting.facts.listens[-1]))
         return max(ages_s, default=0) > CONFIRM_WITHIN_S and not self.is_in_effect(meeting)
 
-    async def run(self) -> None:
-        async with vital.alongside(*map(self._keep_telling, range(len(self._each)))):
+    async def run(self, pacer: Pacer) -> None:
+        async with vital.alongside(*(self._keep_telling(at, pacer) for at in range(len(self._each)))):
             await asyncio.Future()
 
     async def tell(self) -> bool:
@@ -169,8 +170,9 @@ class Liaison:
     def _leader(self) -> _Gateway | None:
         return self._each[self._gateways.leader(self.room.name)] if self._each else None
 
-    async def _keep_telling(self, at: int) -> None:
+    async def _keep_telling(self, at: int, pacer: Pacer) -> None:
         while True:
+            await pacer.turn()
             is_settled = await self._tell(at)
             await asyncio.sleep(_TELL_EVERY_S if is_settled and self.report and self.report.leads else _TELL_AGAIN_S)
 

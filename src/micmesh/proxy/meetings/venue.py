@@ -14,11 +14,13 @@ from micmesh.proxy.meetings.liaison import Liaison
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.rooms import Rooms
 from micmesh.proxy.meetings.view import MeetingView
+from micmesh.proxy.pacing import Pacer
 from micmesh.proxy.routing.gateways import Gateways
 from micmesh.web.access import RefusalError
 
 _READ_WITHIN_S = 1.0  # of the start. No request waits for longer, since it may be a mute.
 _POLL_S = 0.025
+_SHARING_WAITS_S = 0.03  # for each room, in a busy proxy: the gateways come first
 
 
 class Parts(NamedTuple):
@@ -54,7 +56,10 @@ class Meetings:
         return self.rooms[room]
 
     async def run(self) -> None:
-        async with vital.alongside(*(it.run() for parts in self for it in (parts.liaison, parts.custodian))):
+        telling, sharing = Pacer(0.0), Pacer(_SHARING_WAITS_S)
+        async with vital.alongside(
+            *(it for parts in self for it in (parts.liaison.run(telling), parts.custodian.run(sharing)))
+        ):
             await asyncio.Future()
 
     @property
