@@ -245,7 +245,7 @@ def test_a_deleted_span_is_gone_and_the_rest_still_reads(
 def test_verifying_tells_a_segment_on_its_way_from_one_that_stays_away(
     later: bytes, status: int, server: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    passes = [Findings(3, 9, {("b", name)}) for name in (b"newest", later)]
+    passes = [Findings(servers=3, segments=9, lacking={("b", name)}) for name in (b"newest", later)]
     monkeypatch.setattr(Servers, "scrub", AsyncMock(side_effect=passes))
     monkeypatch.setattr("micmesh.commands.archive._ON_ITS_WAY_S", 0)
     store(server, room := f"live-{status}", meeting(room).requests)

@@ -294,20 +294,20 @@ def test_a_server_that_takes_no_writes_does_not_stop_the_scrub_of_the_others() -
 def test_copies_that_someone_else_erases_while_they_are_read_are_not_taken_for_rot() -> None:
     """Each time that the gateway has listed a page, another sweeper replaces one more of its segments."""
     rig = _scrubbed_room()
-    listing, other = rig.union.listing, rig.archive.open("fir")
+    listing, other = rig.union.hot_listing, rig.archive.open("fir")
     at_once(publish(other, erasure(0, rig.now, "2")))
     page = rig.archive.servers[0].segments("fir")[100].label.page
     lacking = at_once(diagnose(other, page, deep=False)).lacking[:9]
 
-    async def listing_and_then_erasing(number: int) -> Listing:
-        listed = await listing(number)
+    async def listing_and_then_erasing(number: int) -> tuple[Listing, set[int]]:
+        listed, moved = await listing(number)
         for server, segment in lacking[:3] if number == page else ():
             await other.replicas[server].put(segment)
             await other.replicas[server].remove(by_name({server: listed[server]})[segment.label.name][0].handle)
         del lacking[: 3 * (number == page)]
-        return listed
+        return listed, moved
 
-    with patch.object(rig.union, "listing", listing_and_then_erasing):
+    with patch.object(rig.union, "hot_listing", listing_and_then_erasing):
         rig.scrub_for(10)
     assert not lacking and rig.scrubber.rot_found_at < 0 and not rig.scrubber.lost
 

@@ -59,7 +59,7 @@ class Maker:
         self.manifest["meetings"] = {what: lasting(self.ask("GET", it)) for what, it in self.meetings.items()}
         self.manifest["made_at"] = time.time()
         self.venue.kill(*self.venue.processes)
-        _pack(self.venue.folder, out / "venue.tar.xz")
+        pack(self.venue.folder, out / "venue.tar.xz")
         self.sort_the_frames()
         (out / "manifest.json").write_text(json.dumps(self.manifest, ensure_ascii=False) + "\n", "utf-8")
 
@@ -275,7 +275,7 @@ class Maker:
         return numbers
 
 
-def _pack(folder, file):
+def pack(folder, file):
     """Without the reserves of disk, which are made again, or the name of the folder that it ran in."""
     for settings in folder.glob("archive-*/server.conf"):
         settings.write_text(settings.read_text().replace(str(folder.resolve()), "."))

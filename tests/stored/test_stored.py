@@ -22,6 +22,7 @@ from micmesh import durable
 from micmesh.archive.nats_replica import NatsReplica
 from micmesh.devices.ledger_file import LedgerFile
 from micmesh.upgrade.rooms import Upgrade
+from tests.stored.moving import move_everything
 from tests.stored.sound import BEN
 from tests.stored.venue import ASPEN, BIRCH, CEDAR, GATEWAYS, MEETINGS, NODES, REVOKED, Venue, facts_in, lasting, until
 
@@ -131,6 +132,8 @@ class Inspection:
         self._expect_equal("the roster", venue.roster(), self._manifest["roster"])
         self._expect_none("a revoked node is heard", {REVOKED} & {*venue.living_nodes()})
         self._judge("the archive, at the end,", venue.archived(), self._kept)
+        move_everything(venue)
+        self._judge("the store", venue.archived(), self._kept)
         return self._failures
 
     def _check_the_room_with_no_proxy(self):

@@ -1,6 +1,7 @@
 """Makes every server hold each segment of a page once, intact, and without the frames that have been deleted.
 
-Catching a server up, erasing and scrubbing are this same work, on different pages.
+Catching a server up, erasing and scrubbing are this same work, on different pages. It is all within NATS, and gives
+a server nothing back of a page that it has moved. `tiers/mending.py` is for the stores.
 """
 
 from collections import Counter
@@ -52,7 +53,7 @@ async def diagnose(union: Union, page: int, *, deep: bool, spares: Iterable[Segm
 
 
 async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, Segment]) -> Diagnosis:
-    listing = await union.listing(page)
+    listing, moved = await union.hot_listing(page)
     diagnosis, named = Diagnosis(set(listing)), by_name(listing)
     held = [(server, handle, label) for server, labels in listing.items() for handle, label in labels.items()]
     labels = {name: it.label for name, it in spares.items()} | {name: its[0].label for name, its in named.items()}
@@ -62,7 +63,9 @@ async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, 
     kept = set[tuple[int, Handle]]()
     for name in sorted(kept_names):
         copies, wanted = named.get(name, []), None
-        is_even = [it.server for it in copies] == sorted(listing) and len({it.label.unstamped for it in copies}) == 1
+        holders = [it.server for it in copies]
+        servers = [it for it in listing if it not in moved or it in holders or name in spares]
+        is_even = holders == sorted(servers) and len({it.label.unstamped for it in copies}) == 1
         if deep or not is_even or copies[0].label.may_have_gone_frames(union.verdicts):
             fetched = {copy: await union.fetch(copy) for copy in copies}
             intact = [segment for segment in (*fetched.values(), spares.get(name)) if segment]
@@ -75,7 +78,7 @@ async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, 
             wanted = min(intact, key=lambda it: it.label.frames).erased(union.verdicts).stored(stored_at)
             copies = [it for it in diagnosis.intact[name] if it.label.unstamped == wanted.label.unstamped]
         diagnosis.labels[name] = wanted.label if wanted else copies[0].label
-        for server in listing:
+        for server in servers:
             # Everyone keeps a server's newest good copy, so two who mend at once never remove each other's.
             if newest := max((copy.handle for copy in copies if copy.server == server), default=None):
                 kept.add((server, newest))

@@ -13,7 +13,7 @@ import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -23,13 +23,21 @@ from micmesh.archive.summary import FRAME_S, Record, Summary
 from micmesh.common import MALFORMED
 from micmesh.dsp.codec.pcm import pcm_of
 from micmesh.events import Frame, Gap, Saved
-from micmesh.orders.verdict import Verdict, Verdicts
+from micmesh.orders.verdict import Verdict
 
 PAGE_S = 15
 PAGES_A_DAY = 86_400 // PAGE_S
 LAST_PAGE = 2**40
 _CRC_BYTES = 4
 _CHECKED_FIELDS = 8  # of a label
+
+
+class Judge(Protocol):
+    """What erasing needs of `Verdicts`."""
+
+    def of(self, stream: str, captured_at: float, /) -> Verdict | None: ...
+
+    def gone(self, stream: str, first: float, last: float, /) -> Sequence[object]: ...
 
 
 class Run(NamedTuple):
@@ -77,7 +85,7 @@ class Label(Struct, array_like=True, frozen=True):
     def has_any_of(self, streams: Set[str]) -> bool:
         return not streams.isdisjoint([*self.audible, *(run.stream for run in self.settled)])
 
-    def may_have_gone_frames(self, verdicts: Verdicts) -> bool:
+    def may_have_gone_frames(self, verdicts: Judge) -> bool:
         return any(verdicts.gone(stream, self.earliest, self.latest) for stream in self.audible)
 
 
@@ -157,7 +165,7 @@ class Segment:
         """Coded frames are still without their samples."""
         return _decode(zlib.decompress(self.body[_CRC_BYTES:]))
 
-    def erased(self, verdicts: Verdicts) -> "Segment":
+    def erased(self, verdicts: Judge) -> "Segment":
         """Without the frames that are gone."""
         if not self.label.may_have_gone_frames(verdicts):
             return self

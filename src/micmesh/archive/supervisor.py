@@ -38,14 +38,22 @@ _log = logging.getLogger(__name__)
 
 
 class Supervisor:
-    def __init__(self, command: Callable[[Supervision], Sequence[str]], folder: Path, most_memory_bytes: int) -> None:
-        """`command` writes the server's settings, and gives its command line."""
+    def __init__(
+        self,
+        command: Callable[[Supervision], Sequence[str]],
+        folder: Path,
+        most_memory_bytes: int,
+        has_changed: Callable[[], bool] = bool,
+    ) -> None:
+        """`command` writes the server's settings, and gives its command line. `has_changed` asks for them anew."""
+        self._has_changed, self._is_outdated = has_changed, False
         self._command = command
         self._folder = folder
         self._reserve = folder / "reserve"
         self._most_memory_bytes = most_memory_bytes
-        self._stored_bytes = sum(path.stat().st_size for path in folder.rglob("*.blk"))  # until the server says
+        self._stored_bytes = sum(path.stat().st_size for path in folder.glob("jetstream/**/*.blk"))
         self._allowed_bytes = self._port = 0
+        self._tend_the_reserve()
 
     def run(self) -> int:
         """Returns the exit status, once the server has ended by itself or by a signal to this process."""
@@ -106,10 +114,12 @@ class Supervisor:
     def _allow_more(self, server: subprocess.Popen[bytes]) -> None:
         """A running server's limit can only be raised."""
         share_bytes, left_bytes = self._share_bytes, self._allowed_bytes - self._stored_bytes
-        if share_bytes > max(2 * left_bytes, _LEAST_RAISE_BYTES):
+        self._is_outdated |= self._has_changed()
+        if self._is_outdated or share_bytes > max(2 * left_bytes, _LEAST_RAISE_BYTES):
+            allowed_bytes = self._stored_bytes + max(share_bytes, left_bytes)
             with suppress(OSError):
-                self._command(Supervision(self._port, self._stored_bytes + share_bytes))
-                self._allowed_bytes = self._stored_bytes + share_bytes
+                self._command(Supervision(self._port, allowed_bytes))
+                self._allowed_bytes, self._is_outdated = allowed_bytes, False
                 server.send_signal(signal.SIGHUP)
 
     def _tend_the_reserve(self) -> None:

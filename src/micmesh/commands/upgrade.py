@@ -1,6 +1,6 @@
-"""Moves what 0.3 or 0.3.1 stored to today's format. It rewrites no sound, and can be stopped and run again.
+"""Converts what an earlier version stored, and moves older sound to the store. It can be stopped and run again.
 
-Stop the rooms' gateways and their proxy first, and leave all three archive servers running. The venue's secret goes in
+Stop the gateways and the proxy first, and restart all three archive servers on this version. The venue's secret goes in
 MICMESH_TOKEN, and the archive's in MICMESH_ARCHIVE_TOKEN. `micmesh host` does this by itself.
 
 example:
@@ -10,11 +10,13 @@ example:
 import argparse
 import asyncio
 import os
+from functools import partial
 from pathlib import Path
 
 from micmesh.archive.union import REPLICAS
 from micmesh.commands.connecting import archive_urls
 from micmesh.common import InputError
+from micmesh.upgrade.moving import move_to_the_stores
 from micmesh.upgrade.rooms import Upgrade
 
 _A_PROXYS = "meetings", "orders", "tokens.json", "access.jsonl", "uptime.json"
@@ -35,5 +37,7 @@ def run(arguments: argparse.Namespace) -> int:
     if len(urls := set(archive_urls(arguments.archive))) < REPLICAS:
         raise InputError(f"name all {REPLICAS} of the archive's servers, since each may know of a deletion")
     token, secret = (os.environ.get(it) or None for it in ("MICMESH_ARCHIVE_TOKEN", "MICMESH_TOKEN"))
-    asyncio.run(Upgrade(arguments.state, sorted(urls), token, secret).run(arguments.rooms, print))
+    say = partial(print, flush=True)
+    for room in asyncio.run(Upgrade(arguments.state, sorted(urls), token, secret).run(arguments.rooms, say)):
+        asyncio.run(move_to_the_stores(sorted(urls), token, room, say))
     return 0

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Iterator
 from contextlib import AbstractAsyncContextManager, suppress
 
@@ -9,21 +10,26 @@ from micmesh import vital
 from micmesh.archive.expiry import Expiry
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.scrub import REST_S, Scrubber
+from micmesh.archive.tiers.mending import Tally, scrub_day
+from micmesh.archive.tiers.requests import Status
 from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.web.alarms import Alarm, Alarms
 
 _BEHIND_SEGMENTS = 64
 _ROT_SHOWN_S = 600.0
 _EXPIRE_EVERY_S = 15.0
+_ASK_MOVERS_EVERY_S = 5.0
+_MEND_AGAIN_AFTER_S = 60.0  # a day that could not be put right
 
 _log = logging.getLogger(__name__)
 
 
 def caring(archive: RoomArchive, alarms: Alarms) -> AbstractAsyncContextManager[None]:
-    return vital.alongside(_care(archive, alarms), _expire(archive, alarms))
+    days = set[int]()  # in which the stores should be compared
+    return vital.alongside(_care(archive, alarms, days), _expire(archive, alarms), _mend_stores(archive, alarms, days))
 
 
-async def _care(archive: RoomArchive, alarms: Alarms) -> None:
+async def _care(archive: RoomArchive, alarms: Alarms, days: set[int]) -> None:
     scrubber = Scrubber(archive.union, archive.writer)
     while True:
         try:
@@ -31,6 +37,8 @@ async def _care(archive: RoomArchive, alarms: Alarms) -> None:
         except Exception:  # live audio must not depend on the scrub
             _log.exception("the scrub failed")
             scrubber, rest_s = Scrubber(archive.union, archive.writer), 10 * REST_S
+        days |= scrubber.uneven_days
+        scrubber.uneven_days.clear()
         for alarm, text in _troubles(archive, scrubber):
             alarms.report(alarm, text, archive.union.unix_s())
         await asyncio.sleep(rest_s)
@@ -45,6 +53,37 @@ async def _expire(archive: RoomArchive, alarms: Alarms) -> None:
             if await expiry.is_held_up():
                 text = "sound is kept that only dates say has expired; check them, then run `archive retain`"
                 alarms.report(Alarm.ERASURE_HELD, text, archive.union.unix_s(), 2 * _EXPIRE_EVERY_S)
+
+
+async def _mend_stores(archive: RoomArchive, alarms: Alarms, days: set[int]) -> None:
+    union, mended_at_s = archive.union, dict[int, float]()
+    async with vital.alongside(_watch_movers(archive, alarms, days)):
+        while True:
+            await asyncio.sleep(1)
+            for day in sorted(days, reverse=True):
+                if union.steady_s() > mended_at_s.get(day, -math.inf) + _MEND_AGAIN_AFTER_S:
+                    try:
+                        with suppress(ArchiveUnreachableError):
+                            await scrub_day(union, union.views, day, Tally(), deep=False, repair=True)
+                    except Exception:
+                        _log.exception("the scrub of the stores failed")
+                    days.discard(day)
+                    mended_at_s[day] = union.steady_s()
+
+
+async def _watch_movers(archive: RoomArchive, alarms: Alarms, days: set[int]) -> None:
+    union, troubled = archive.union, set[int]()
+    while True:
+        await asyncio.sleep(_ASK_MOVERS_EVERY_S)
+        replies = await union.movers.ask(servers := union.with_movers(union.views), Status())
+        before, troubled = troubled, union.movers.problems.keys() & servers
+        if lasting := before & troubled:  # a mover that is starting does not answer yet
+            alarms.report(Alarm.STORE_DOWN, union.movers.explain(lasting), union.unix_s(), 3 * _ASK_MOVERS_EVERY_S)
+        for server, reply in replies.items():
+            days.update(reply.flawed_days)
+            if reply.flawed_days:
+                text = f"the store of {archive.replicas[server].name} has lost or damaged sound; run `archive verify`"
+                alarms.report(Alarm.ARCHIVE_DAMAGED, text, union.unix_s(), _ROT_SHOWN_S)
 
 
 def _troubles(archive: RoomArchive, scrubber: Scrubber) -> Iterator[tuple[Alarm, str]]:

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from micmesh import durable
 from micmesh.archive.expiry import sound_before
 from micmesh.archive.jetstream import RoomArchive
-from micmesh.archive.replica import FORMAT, Replica, State, View
+from micmesh.archive.replica import FORMAT, WITH_TOMBSTONES, Replica, State, View
 from micmesh.archive.segment import LAST_PAGE, PAGE_S, page_of
 from micmesh.archive.stores import Servers, heard_in
 from micmesh.archive.summary import FRAME_S
@@ -45,7 +45,7 @@ class Upgrade:
     def __init__(self, state: Path, urls: Sequence[str], token: str | None, secret: str | None) -> None:
         self._state, self._urls, self._token, self._secret = state, urls, token, secret
 
-    async def run(self, rooms: Sequence[str], say: Callable[[str], None]) -> None:
+    async def run(self, rooms: Sequence[str], say: Callable[[str], None]) -> Sequence[str]:
         """Those rooms, or with none all that the folder or the archive has. Raises InputError and OSError."""
         meetings = format_2.read_meetings(self._state)
         every = {*await Servers(self._urls, self._token).rooms(), *(it.room for it in meetings.values())}
@@ -68,6 +68,7 @@ class Upgrade:
                 (self._state / name).unlink(missing_ok=True)
             shutil.rmtree(self._state / "meetings", ignore_errors=True)
             durable.sync(self._state)
+        return rooms or sorted(every)
 
     def _note_the_key(self) -> None:
         """So that the proxy can read the titles and names, even if this was given another secret than it has."""
@@ -86,7 +87,7 @@ class Upgrade:
             views = [View(it.boot, State(), 0, orders_at=1) for it in archive.replicas]
             for replica, view in zip(archive.replicas, views, strict=True):
                 await archive.union.orders.read(replica, view)
-            is_old = any(it.format == FORMAT - 1 for it in states)
+            is_old = any(it.format == WITH_TOMBSTONES for it in states)
             if not any(it.key == _WHOLE for it in room.ledger.meeting(ROOM).all(Note)) and (is_old or meetings):
                 say(f"{name}: reading {len(meetings)} meetings, and the archive ...")
                 await self._convert(room, archive, meetings)
@@ -98,7 +99,7 @@ class Upgrade:
                 if not archive.union.orders.has(replica, view, room.ledger.changed):
                     raise ArchiveUnreachableError(f"{replica.name} does not take the orders ({replica.problem})")
             for replica, state in zip(archive.replicas, states, strict=True):
-                if state.format == FORMAT - 1 and not await replica.put_note("state", await _renewed(replica)):
+                if state.format == WITH_TOMBSTONES and not await replica.put_note("state", await _renewed(replica)):
                     raise ArchiveUnreachableError(f"{replica.name} does not take the change ({replica.problem})")
         say(f"{name}: format {FORMAT}, with {sum(1 for it in room if not it.facts.is_deleted)} meetings")
 

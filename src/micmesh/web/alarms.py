@@ -29,6 +29,7 @@ class Alarm(StrEnum):
     ARCHIVE_SERVER_DOWN = auto()
     ARCHIVE_SERVER_BEHIND = auto()
     ARCHIVE_DAMAGED = auto()
+    STORE_DOWN = auto()
     SAVING_BEHIND = auto()
     MUTE_UNCONFIRMED = auto()
     CAPTIONS_DOWN = auto()

@@ -4,7 +4,9 @@ import asyncio
 import shutil
 from asyncio.subprocess import PIPE
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
+from tempfile import mkdtemp
 from zipfile import ZipFile
 
 import msgspec
@@ -17,6 +19,7 @@ from micmesh.proxy.meetings.watch import EditionWatch
 from micmesh.proxy.programs import MICMESH, job
 from micmesh.web.access import RefusalError
 
+_AT_ONCE = 4
 _NICENESS = 19
 _CHUNK_BYTES = 65_536
 _STUCK_S = 30.0
@@ -25,7 +28,7 @@ _GATES = {"on": (), "off": ("--ungated",)}
 
 
 class Exporter:
-    """One export at a time: each takes a core, and room on the disk for the whole meeting twice."""
+    """A few exports at a time: each takes a core, and room on the disk for the whole meeting twice."""
 
     def __init__(self, scratch: Path, urls: Sequence[str], token: str | None, recogniser: str | None) -> None:
         shutil.rmtree(scratch, ignore_errors=True)  # what a crash left must not outlive its meeting
@@ -33,7 +36,7 @@ class Exporter:
         self._source = ",".join(urls)
         self._secrets = {"MICMESH_ARCHIVE_TOKEN": token} if token else {}
         self._options = ["--transcript", *(["--recogniser", recogniser] if recogniser else [])]
-        self._turn = asyncio.Lock()
+        self._turn = asyncio.Semaphore(_AT_ONCE)
 
     async def send(self, request: web.Request, meeting: MeetingView, watch: EditionWatch) -> web.StreamResponse:
         """Making and sending can take many minutes, so nothing more goes once the watch refuses it."""
@@ -43,10 +46,11 @@ class Exporter:
             raise RefusalError(400, "gate must be on or off")
         async with self._turn, watch.watching():
             self._scratch.mkdir(mode=0o700, exist_ok=True)
+            scratch = Path(mkdtemp(dir=self._scratch))
             try:
                 # Or an erased voice would stay on this disk.
                 async with vital.alongside(_keep_requiring(watch.require_allowed)):
-                    packed = await self._make(meeting, gate)
+                    packed = await self._make(meeting, gate, scratch)
                 await watch.look()
                 watch.require_allowed()
                 response = web.StreamResponse(headers={"Content-Disposition": f'attachment; filename="{packed.name}"'})
@@ -62,11 +66,13 @@ class Exporter:
                         assert request.transport is not None
                         request.transport.abort()
             finally:
-                shutil.rmtree(self._scratch, ignore_errors=True)
+                shutil.rmtree(scratch, ignore_errors=True)
+                with suppress(OSError):  # another export has its own folder in it
+                    self._scratch.rmdir()
         return response
 
-    async def _make(self, meeting: MeetingView, gate: Sequence[str]) -> Path:
-        folder, meeting_file = self._scratch / f"meeting-{meeting.id}", self._scratch / "meeting.json"
+    async def _make(self, meeting: MeetingView, gate: Sequence[str], scratch: Path) -> Path:
+        folder, meeting_file = scratch / f"meeting-{meeting.id}", scratch / "meeting.json"
         numbers = {stream: str(number) for number, it in meeting.talkers.items() for stream in it.streams}
         start, stop = meeting.span[0], None if meeting.state == "open" else meeting.span[1]
         about = MeetingFile(meeting.room, meeting.id, start, stop, meeting.names, numbers, meeting.is_saving)

@@ -1,0 +1,143 @@
+"""Compares the servers' stores, and copies what one lacks straight into it. None of that is stored in NATS."""
+
+from collections import defaultdict
+from collections.abc import AsyncIterator, Iterable, Mapping
+from dataclasses import dataclass, field
+
+from micmesh.archive.segment import LAST_PAGE, Label
+from micmesh.archive.tiers.objects import CHUNK_BYTES
+from micmesh.archive.tiers.requests import Add, Block, Check, Entry, Merge, Reply, Request, Survey, Sweep, has_moved
+from micmesh.archive.tiers.slots import (
+    PAGES_A_BLOCK,
+    SOUNDLESS,
+    Erasures,
+    counts_of,
+    day_of,
+    greatest,
+    pages_of,
+    time_of,
+    time_of_day,
+)
+from micmesh.archive.union import ArchiveUnreachableError, Union, by_name
+from micmesh.orders.spans import Moments
+
+_ERASURES_A_REQUEST = 500
+
+
+@dataclass(slots=True)
+class Tally:
+    segments: int = 0
+    lacking: set[tuple[str, bytes]] = field(default_factory=set)  # servers, and segments with no good copy there
+    lost: int = 0  # segments with no good copy anywhere
+    flaws: set[tuple[str, str]] = field(default_factory=set)  # servers, and what is wrong with an object of theirs
+
+
+async def sweeping(union: Union, time: Moments, servers: set[int]) -> AsyncIterator[None]:
+    """Has those servers' movers erase what is gone in that time. One that fails is taken out of the set."""
+    if not (asked := union.with_movers(servers)):
+        return
+    erasures, days = [*Erasures.by(union.verdicts, time)], await union.days()
+    for first in range(0, len(erasures), _ERASURES_A_REQUEST):
+        replies = dict[int, Reply]()
+        async for _ in union.movers.asking(asked, Sweep(erasures[first : first + _ERASURES_A_REQUEST], days), replies):
+            yield
+        servers -= {*asked} - replies.keys()
+
+
+async def behind(union: Union, day: int, catalogues: Mapping[int, list[Entry]]) -> dict[int, int]:
+    """By server, about how many segments it lacks that others have moved. It reads only catalogues, and no store."""
+    found = defaultdict[int, int](int)
+    if not (entries := sorted({it for its in catalogues.values() for it in its if it.slot.tag != SOUNDLESS})):
+        return found
+    counts = await union.counts(day)
+    for server in catalogues.keys() & counts.keys():
+        own = {it.slot: it.counts for it in catalogues[server]}
+        for it in entries:
+            for page, owed, held in zip(
+                pages_of(it.slot.block), it.counts, own.get(it.slot, counts_of([])), strict=False
+            ):
+                if owed > held + counts[server].get(page, 0):
+                    found[server] += owed - held
+    return found
+
+
+async def scrub_day(
+    union: Union,
+    among: Iterable[int],
+    day: int,
+    findings: Tally,
+    *,
+    deep: bool,
+    repair: bool,
+    pages: tuple[int, int] = (0, LAST_PAGE),
+) -> None:
+    """`deep` reads every object. Otherwise their names are believed. Raises ArchiveUnreachableError."""
+    if not (servers := union.with_movers(among)):
+        return
+    if repair:
+        async for _ in sweeping(union, time_of_day(day), {*servers}):
+            pass
+    survey = Survey(day, [*(erasures := Erasures.by(union.verdicts, time_of_day(day)))])
+    replies, wanted = await union.movers.ask(servers, survey), range(*(it // PAGES_A_BLOCK for it in pages))
+    blocks = sorted({it for reply in replies.values() for it in reply.blocks if wanted.start <= it <= wanted.stop})
+    if deep and blocks:
+        for block in blocks:
+            await _ask_all(union, [*replies], Check(block))
+        replies = await _ask_all(union, [*replies], survey)
+    moved = {it.slot.block for catalogue in (await union.catalogues(day)).values() for it in catalogue}
+    known = Moments(span for take in union.orders.ledger.takes for span in union.verdicts.take(take).extent)
+    for block in blocks:
+        held = {server: reply.blocks.get(block, Block()) for server, reply in replies.items()}
+        findings.flaws |= {(union.replicas[server].name, flaw) for server, it in held.items() for flaw in it.flaws}
+        findings.segments += _owed(held) * (block in moved)
+        is_odd = len({frozenset(it.digests) for it in held.values()}) > 1 or not known & time_of(pages_of(block))
+        if (is_odd and block in moved) or any(it.flaws for it in held.values()):
+            await _mend(union, block, held, erasures, findings, repair)
+    if repair:
+        await _ask_all(union, [*replies], survey)
+    if failed := {*servers} - replies.keys():
+        raise ArchiveUnreachableError(union.movers.explain(failed))
+
+
+async def _mend(
+    union: Union, block: int, held: Mapping[int, Block], erasures: Erasures, findings: Tally, repair: bool
+) -> None:
+    await union.look_if_due()
+    catalogues = await union.catalogues(day_of(block))
+    found, due = 0, {server for server, it in held.items() if it.flaws}
+    for page in pages_of(block):
+        if failed := held.keys() - (listing := await union.listing(page)).keys():
+            raise ArchiveUnreachableError(union.movers.explain(failed) or "an archive server stopped answering")
+        moved = {server for server, catalogue in catalogues.items() if has_moved(catalogue, page)}
+        batches = defaultdict[int, list[tuple[Label, bytes]]](list)
+        for name, copies in by_name(listing).items():
+            if erasures.is_void(copies[0].label):
+                continue
+            found += 1
+            union.orders.widen(copies[0].label)  # in case every holder has lost that
+            owing = held.keys() if any(it.handle.object for it in copies) else held.keys() & moved
+            lacking = owing - {it.server for it in copies}
+            findings.lacking |= {(union.replicas[server].name, name) for server in lacking}
+            if repair and lacking and (segment := await union.fetch_any(copies)):
+                segment, due = segment.erased(union.verdicts), due | lacking
+                for server in lacking:
+                    if sum(len(body) for _, body in batches[server]) + len(segment.body) > CHUNK_BYTES:
+                        await _ask_all(union, [server], Add(batches.pop(server)))
+                    batches[server].append((segment.label, segment.body))
+        for server, batch in batches.items():
+            await _ask_all(union, [server], Add(batch))
+    findings.lost += max(_owed(held) - found, 0)
+    if repair:
+        await _ask_all(union, sorted(due), Merge(block))
+
+
+def _owed(held: Mapping[int, Block]) -> int:
+    """How many segments the block is known to have had."""
+    tags = {tag for it in held.values() for tag in it.owed}
+    return sum(sum(greatest(it.owed[tag] for it in held.values() if tag in it.owed)) for tag in tags)
+
+
+async def _ask_all(union: Union, servers: list[int], request: Request) -> dict[int, Reply]:
+    if failed := {*servers} - (replies := await union.movers.ask(servers, request)).keys():
+        raise ArchiveUnreachableError(union.movers.explain(failed))
+    return replies

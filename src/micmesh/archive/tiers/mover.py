@@ -1,0 +1,365 @@
+"""A mover keeps one room of one server in two tiers. It knows no other server, and reads no orders.
+
+NATS leaves the bytes of a purged message in its file, so sound leaves NATS a whole file at a time. Before a file is
+emptied, each segment in it is gone, or has been put into NATS again, or has been read back from the store and entered
+in the catalogue. So a mover can be stopped at any point.
+"""
+
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import replace
+from functools import partial
+from typing import NamedTuple, Protocol, TypeVar
+
+import msgspec
+
+from micmesh.archive.replica import FORMAT, Handle, Replica
+from micmesh.archive.segment import PAGE_S, Label, Segment
+from micmesh.archive.tiers import requests
+from micmesh.archive.tiers.objects import Name
+from micmesh.archive.tiers.requests import UNKNOWN, Block, Entry, Reply, Request, read_catalogue
+from micmesh.archive.tiers.room_store import Day, Offer, RoomStore
+from micmesh.archive.tiers.slots import (
+    PAGES_A_BLOCK,
+    SOUNDLESS,
+    Erasure,
+    Erasures,
+    Slot,
+    day_of,
+    greatest,
+    mask_of,
+    pages_of,
+    time_of_day,
+)
+from micmesh.archive.tiers.store import StoreError
+from micmesh.archive.writer import RECENT_PAGES
+from micmesh.common import MALFORMED
+
+T = TypeVar("T")
+
+_FILES_A_STEP = 8
+_MOST_ADDED_BYTES = 256 << 20
+_NEWEST_DAYS = 3  # are surveyed at each start
+
+
+class File(NamedTuple):
+    """One of those in which NATS keeps a room's segments."""
+
+    number: int
+    first: int  # the sequence of its first message
+    stop: int | None  # that of the next file's, unless this one still grows
+    size_bytes: int
+    age_s: float  # since it was last written
+    is_begun: bool = False  # it has been partly emptied
+
+
+class Files(Protocol):
+    """Methods give None or False if the server fails."""
+
+    async def files(self) -> list[File]:
+        """Oldest first."""
+
+    async def close_file(self) -> bool | None:
+        """Later messages go into a new one."""
+
+    async def labels_in(self, file: File) -> dict[Handle, Label | None] | None: ...
+
+    async def empty(self, file: File, last: Handle) -> bool | None:
+        """Removes its messages up to that one, without overwriting them."""
+
+
+class _RefusedError(StoreError):
+    """NATS answers, but takes no writes."""
+
+
+class Mover:
+    """Coroutines raise StoreError. Run one at a time, but for `answer` to one of `requests.READS`."""
+
+    def __init__(self, replica: Replica, files: Files, store: RoomStore, kept_pages: int = RECENT_PAGES) -> None:
+        """The newest `kept_pages` stay in NATS, so that a gateway starts and saves without the store."""
+        self.problem = ""  # why its own work last failed, for `Status`
+        self._replica, self._files, self._store, self._kept_pages = replica, files, store, kept_pages
+        self._copied: set[tuple[int, int]] = set()  # files, by number and size
+        self._added: list[Segment] = []
+        self._flawed_days: set[int] = set()
+        self._untended: list[int] = []  # days
+        self._started_for = ""  # the server's boot
+
+    async def answer(self, request: Request) -> Reply:
+        """Does not raise StoreError."""
+        try:
+            return await self._answer(request) or Reply()
+        except StoreError as error:
+            return Reply(problem=str(error))
+        except (zlib.error, *MALFORMED) as error:  # a stolen gateway can write anything to its own room
+            return Reply(problem=f"the archive holds something that is malformed ({error})")
+
+    async def _answer(self, request: Request) -> Reply | None:
+        store = self._store
+        match request:
+            case requests.Labels(page):
+                return Reply(labels=await store.labels(page))
+            case requests.Bodies(text, position) if name := Name.parse(text):
+                return Reply(bodies=await store.bodies(name, position))
+            case requests.Status():
+                days = self._flawed_days.union(it.slot.day for it in store.damaged)
+                return Reply(problem=self.problem, flawed_days=sorted(days))
+            case requests.Sweep(erasures, every_day):
+                await self._sweep(Erasures(erasures), every_day)
+            case requests.Survey(day, erasures):
+                return Reply(blocks=await self._survey(await store.day(day), erasures))
+            case requests.Check(block):
+                await store.check(it for it in (await store.day(day_of(block))).names if it.slot.block == block)
+            case requests.Add(segments):
+                self._added = self._added if sum(len(it.body) for it in self._added) < _MOST_ADDED_BYTES else []
+                self._added += (Segment(*it) for it in segments)
+            case requests.Merge(block):
+                await self._merge_added(block)
+            case requests.Move():
+                return Reply(left_bytes=await self.move(0, 0))
+        return None
+
+    async def move(self, copy_after_s: float, leave_after_s: float) -> int:
+        """Empties a few of the files that are old enough, or else copies a few. Returns how many bytes are left."""
+        self._store.forget_listings()
+        with suppress(_RefusedError):
+            await self._rewrite([it for it in await self._files.files() if it.is_begun], Erasures())
+        await self._start()
+        files = await self._files.files()
+        self._copied &= {(it.number, it.size_bytes) for it in files}
+        due = [it for it in files if it.age_s >= copy_after_s and (it.number, it.size_bytes) not in self._copied]
+        leaving = await self._without_the_newest([it for it in files if it.age_s >= leave_after_s])
+        for first in range(0, len(leaving), _FILES_A_STEP):
+            if await self._evict(leaving[first : first + _FILES_A_STEP]):
+                return sum(it.size_bytes for it in {*due, *leaving}.difference(leaving[: first + _FILES_A_STEP]))
+        held = [_sure(await self._files.labels_in(it)) for it in due[:_FILES_A_STEP]]
+        for block in sorted({slot.block for its in held for slot in _by_slot(its)}):
+            await self._copy(block, {}, believes=True)
+        self._copied.update((it.number, it.size_bytes) for it in due[:_FILES_A_STEP])
+        return sum(it.size_bytes for it in due[_FILES_A_STEP:])
+
+    async def tend(self, checked: int | None = None) -> None:
+        """Sweeps and surveys the next day in turn. Any number as `checked` picks an object, which is read whole."""
+        await self._start()
+        self._untended = self._untended or sorted(await self._store.days() | _sure(await self._replica.days()))
+        if self._untended:
+            day = await self._sweep_day(self._untended.pop(), Erasures())
+            if checked is not None and day.names:
+                await self._store.check([day.names[checked % len(day.names)]])
+
+    async def _start(self) -> None:
+        """A server that has lost its disk finds again what its store has."""
+        if (boot := _sure(await self._replica.look()).boot) != self._started_for:
+            days, self._copied = await self._store.days(), set()
+            for day in sorted({*sorted(days)[-_NEWEST_DAYS:], *(days - _sure(await self._replica.days()))}):
+                await self._sweep_day(day, Erasures())
+            self._started_for = boot
+
+    async def _newest_pages(self, count: int) -> list[int]:
+        pages = list[int]()
+        for day in sorted(_sure(await self._replica.days()), reverse=True):
+            if len(pages) >= count:
+                break
+            pages += sorted(_sure(await self._replica.pages(day)), reverse=True)
+        return pages[:count]
+
+    async def _without_the_newest(self, files: list[File]) -> list[File]:
+        kept = await self._labels(await self._newest_pages(self._kept_pages)) if files else {}
+        return [it for it in files if not _has_any(it, kept)]
+
+    async def _labels(self, pages: Iterable[int]) -> dict[Handle, Label | None]:
+        return {handle: it for page in pages for handle, it in _sure(await self._replica.labels(page)).items()}
+
+    async def _labels_of(self, block: int) -> dict[Handle, Label | None]:
+        return await self._labels(sorted(_sure(await self._replica.pages(day_of(block))).keys() & pages_of(block)))
+
+    async def _fetch(self, handle: Handle, label: Label) -> Segment | None:
+        return await _if_intact(Segment(label, _sure(await self._replica.get(handle))))
+
+    async def _closed(self, files: list[File]) -> list[File]:
+        if all(it.stop is not None for it in files):
+            return files
+        await self._files.close_file()
+        numbers = {it.number for it in files}
+        return [it for it in await self._files.files() if it.number in numbers and it.stop is not None]
+
+    async def _copy(
+        self, block: int, held: Mapping[Handle, Label | None], added: Sequence[Segment] = (), *, believes: bool = False
+    ) -> dict[Slot, Name | None]:
+        """Gives the store all that NATS has of a block."""
+        offers = defaultdict[Slot, list[Offer]](list)
+        for slot, labels in _by_slot({**held, **await self._labels_of(block)}).items():
+            offers[slot] += ((it, partial(self._fetch, handle, it)) for handle, it in labels.items())
+        for segment in added:
+            offers[Slot.of(segment.label)].append((segment.label, partial(_if_intact, segment)))
+        slots = sorted((it for it in offers if it.block == block), key=lambda it: (it.tag == SOUNDLESS, it))
+        return {slot: await self._store.merge(slot, offers[slot], believes=believes) for slot in slots}
+
+    async def _evict(self, files: list[File]) -> bool:
+        """Returns whether they had anything."""
+        listed = {file: _sure(await self._files.labels_in(file)) for file in await self._closed(files)}
+        every, kept = {handle: it for held in listed.values() for handle, it in held.items()}, dict[Slot, Name | None]()
+        for file, held in listed.items():
+            entries = list[Entry]()
+            for slot, labels in _by_slot(held).items():
+                if slot not in kept:
+                    kept |= await self._copy(slot.block, every)
+                if name := kept[slot]:
+                    entries.append(Entry(slot, mask_of(it.page for it in labels.values()), name.counts))
+            for handle in held:  # a full server takes not even a note, until a few segments have made room
+                with suppress(_RefusedError):
+                    await self._enter(entries)
+                    _taken(await self._files.empty(file, max(held)))
+                    break
+                _taken(await self._replica.remove(handle))
+            else:
+                await self._enter(entries)
+        return bool(every)
+
+    async def _merge_added(self, block: int) -> None:
+        added = [it for it in self._added if Slot.of(it.label).block == block]
+        self._added = [it for it in self._added if Slot.of(it.label).block != block]
+        kept = await self._copy(block, {}, added)
+        places = {(Slot.of(it.label), it.label.page) for it in added}
+        await self._enter([Entry(slot, mask_of([page]), it.counts) for slot, page in places if (it := kept[slot])])
+
+    async def _enter(self, entries: Sequence[Entry]) -> None:
+        for day in sorted({it.slot.day for it in entries}):
+            old = _sure(await read_catalogue(self._replica, day))
+            await self._write_catalogue(day, old, [*old, *(it for it in entries if it.slot.day == day)])
+
+    async def _write_catalogue(self, day: int, old: list[Entry], entries: Iterable[Entry]) -> None:
+        replica, new = self._replica, dict[Slot, Entry]()
+        for it in sorted(entries):
+            other = new.get(it.slot, it)
+            new[it.slot] = Entry(it.slot, it.mask | other.mask, greatest([it.counts, other.counts]))
+        if [*new.values()] != old:
+            if (view := _sure(await replica.look())).state.format != FORMAT:  # an older version would miss what moves
+                _taken(bool(await replica.put_state(view, msgspec.structs.replace(view.state, format=FORMAT))))
+            self._store.forget_listings()
+            _taken(await replica.put_note(f"moved.{day}", msgspec.msgpack.encode([*new.values()])))
+        if new and day not in _sure(await replica.days()):
+            _taken(await replica.put_note(f"days.{day}", b""))
+
+    async def _catalogue(self, day: Day) -> list[Entry]:
+        """It loses what is gone, and gains the pages of which the store has more than NATS."""
+        old, hot = _sure(await read_catalogue(self._replica, day.number)), _sure(await self._replica.pages(day.number))
+        entries = [it for it in old if it.slot.tag != UNKNOWN and not day.is_gone(it.slot, it.mask)]
+        hot = {} if any(it.slot.tag == UNKNOWN for it in old) else hot
+        stored = Counter[int]()
+        for name in {it.slot: it for it in day.names}.values():
+            stored.update(dict(zip(pages_of(name.slot.block), day.erasures.owed(name.slot, name.counts), strict=True)))
+        for name in day.names:
+            if mask := mask_of(it for it in pages_of(name.slot.block, name.mask) if stored[it] > hot.get(it, 0)):
+                entries.append(Entry(name.slot, mask, name.counts))
+        entries = [it._replace(counts=day.erasures.owed(it.slot, it.counts)) for it in entries]
+        with suppress(_RefusedError):
+            await self._write_catalogue(day.number, old, entries)
+        self._store.forget_listings()
+        return entries
+
+    async def _survey(self, day: Day, erasures: Sequence[Erasure] = ()) -> dict[int, Block]:
+        entries, blocks, store = await self._catalogue(day), defaultdict[int, Block](Block), self._store
+        day = replace(day, erasures=day.erasures | erasures)
+        for name in day.names:
+            (block := blocks[name.slot.block]).digests.add(name.digest)
+            if name in store.damaged:
+                block.flaws.append(f"{store.path(name)} is damaged")
+            elif erasures and day.is_unswept(name) and await store.has_any(name, day.erasures):
+                block.flaws.append(f"{store.path(name)} still has erased sound")
+        for slot in sorted({it.slot for it in entries} | {it.slot for it in day.names}):
+            held = day.erasures.owed(slot, greatest(it.counts for it in day.in_slot(slot)))
+            owed = day.erasures.owed(slot, greatest([held, *(it.counts for it in entries if it.slot == slot)]))
+            blocks[slot.block].owed[slot.tag] = owed
+            if owed != held:
+                blocks[slot.block].flaws.append(f"{store.pattern(slot)} is lost, or is an old version")
+        (self._flawed_days.add if any(it.flaws for it in blocks.values()) else self._flawed_days.discard)(day.number)
+        return dict(blocks)
+
+    async def _sweep(self, erasures: Erasures, days: Iterable[int]) -> None:
+        with suppress(_RefusedError):  # whoever sweeps goes through the pages next, and a full server allows that
+            await self._sweep_nats(erasures)
+        await self._start()
+        time, unswept = erasures.time, list[Name]()
+        for number in sorted(_sure(await self._replica.days()).union(days)):
+            if time & time_of_day(number):
+                day = await self._sweep_day(number, erasures.within(time_of_day(number)))
+                unswept += (it for it in day.names if it in self._store.damaged and day.is_unswept(it))
+        if unswept := [it for it in unswept if erasures.in_slot(it.slot)]:
+            path = self._store.path(unswept[0])
+            raise StoreError(f"the store's {path} is damaged, so it cannot be erased in part; scrub it, or remove it")
+        await self._rewrite([it for it in await self._files.files() if it.is_begun], erasures)
+
+    async def _sweep_day(self, number: int, erasures: Erasures) -> Day:
+        """NATS has a note of the day's erasures too, so either tier may be rolled back."""
+        noted, packed = Erasures(), _sure(await self._replica.get_note(f"erased.{number}"))
+        with suppress(zlib.error, *MALFORMED):  # zlib is for its checksum
+            noted = Erasures(msgspec.msgpack.decode(zlib.decompress(packed), type=list[Erasure]))
+        day = await self._store.sweep(number, noted | erasures)
+        if day.erasures.digest != noted.digest:
+            packed = zlib.compress(msgspec.msgpack.encode([*day.erasures]))
+            _sure(await self._replica.put_note(f"erased.{number}", packed))
+        await self._survey(day)
+        return day
+
+    async def _sweep_nats(self, erasures: Erasures) -> None:
+        """NATS writes a whole file for each message that it overwrites. This writes each file's other segments once."""
+        time, blocks = erasures.time, set[int]()
+        for day in _sure(await self._replica.days()):
+            pages = _sure(await self._replica.pages(day)) if time & time_of_day(day) else {}
+            blocks.update(it // PAGES_A_BLOCK for it in pages if time.overlap(it * PAGE_S, (it + 1) * PAGE_S))
+        newest = await self._newest_pages(2 * bool(blocks))  # they have the room's summary
+        touched, dropped = set[Handle](), set[Handle]()
+        for block in sorted(blocks):
+            for slot, labels in _by_slot(await self._labels_of(block)).items():
+                goes_whole = erasures.take_all(slot, mask_of(it.page for it in labels.values()))
+                void = erasures.void_pages(slot).difference(newest) if slot.tag != SOUNDLESS else set()
+                for handle, label in labels.items():
+                    if await self._has_gone_frames(handle, label, erasures):
+                        touched.add(handle)
+                        dropped.update([handle] * (label.page in void and (goes_whole or not label.has_notices)))
+        await self._rewrite([it for it in await self._files.files() if _has_any(it, touched)], erasures, dropped)
+
+    async def _has_gone_frames(self, handle: Handle, label: Label, erasures: Erasures) -> bool:
+        """Only a segment at the edge of an erasure has to be read."""
+        spans = [span for stream in label.audible for span in erasures.gone(stream, label.earliest, label.latest)]
+        if not spans or any(start <= label.earliest and label.latest < stop for start, stop, _ in spans):
+            return bool(spans)
+        return (segment := await self._fetch(handle, label)) is not None and segment.erased(erasures) is not segment
+
+    async def _rewrite(self, files: list[File], erasures: Erasures, dropped: Iterable[Handle] = ()) -> None:
+        for file in await self._closed(files):
+            for handle, label in (held := _sure(await self._files.labels_in(file))).items():
+                if label and handle not in dropped and (segment := await self._fetch(handle, label)):
+                    _taken(await self._replica.put(segment.erased(erasures)))
+            if held:
+                _taken(await self._files.empty(file, max(held)))
+
+
+def _by_slot(held: Mapping[Handle, Label | None]) -> dict[Slot, dict[Handle, Label]]:
+    slots = defaultdict[Slot, dict[Handle, Label]](dict)
+    for handle, label in held.items():
+        if label:
+            slots[Slot.of(label)][handle] = label
+    return slots
+
+
+def _has_any(file: File, handles: Iterable[Handle]) -> bool:
+    return any(file.first <= it.sequence and (file.stop is None or it.sequence < file.stop) for it in handles)
+
+
+async def _if_intact(segment: Segment) -> Segment | None:
+    return segment if segment.is_intact else None
+
+
+def _sure(answer: T | None) -> T:
+    if answer is None:
+        raise StoreError("NATS does not answer its mover")
+    return answer
+
+
+def _taken(answer: bool | None) -> None:
+    if not _sure(answer):
+        raise _RefusedError("NATS refuses its mover's writes; its disk may be full")

@@ -1,0 +1,121 @@
+"""A mover's way into the NATS server beside it, whose files it can see. It changes them only through the server."""
+
+import asyncio
+import os
+import ssl
+import struct
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from nats.aio.msg import Msg
+from nats.js import JetStreamContext
+from nats.js.errors import NotFoundError
+
+from micmesh import durable
+from micmesh.archive.nats_replica import TIMEOUT_S, NatsReplica
+from micmesh.archive.replica import Handle
+from micmesh.archive.segment import Label
+from micmesh.archive.tiers.mover import File
+
+_FILE_BYTES = 8 << 20  # NATS begins a new file for a message that would take the last one beyond this
+_RECORD = struct.Struct("<IQ")  # each begins with its length and its sequence
+_HAS_HEADERS, _OVERWRITTEN, _TOMBSTONE = 1 << 31, 1 << 63, 1 << 62
+
+
+class NatsFiles(NatsReplica):
+    def __init__(self, url: str, room: str, token: str | None, folder: Path, tls: ssl.SSLContext | None = None) -> None:
+        """`folder` is the server's."""
+        super().__init__(url, room, token, tls=tls)
+        account, stream = f"room-{room}" if token else "$G", self._stream("segments")
+        self._messages = folder / "jetstream" / account / "streams" / stream / "msgs"
+        self._begun = folder / f"{stream}.emptying"  # has the numbers of the files that may be partly emptied
+        self._firsts: dict[tuple[str, int], int] = {}  # by a file's name and the time of its last write
+        self._subscribed: object = None  # the connection
+
+    async def listen(self, answer: Callable[[Msg], Awaitable[None]]) -> None:
+        """For requests to the mover, if it has connected since it last did so."""
+
+        async def listen(_: JetStreamContext) -> None:
+            if (client := self._client) and client is not self._subscribed:
+                await client.subscribe(self._mover_subject, cb=answer)
+                self._subscribed = client
+
+        await self._call(listen)
+
+    async def files(self) -> list[File]:
+        return await asyncio.to_thread(self._read_files)
+
+    async def close_file(self) -> bool | None:
+        """With a message that does not fit into it, and is removed at once."""
+        filler = bytes(max(_FILE_BYTES - sum(it.size_bytes for it in (await self.files())[-1:]), 1))
+        boot = self.boot
+        if not (sequence := await self._publish(f"{self._room}.segments.filler", filler, None, boot)):
+            return False
+        return await self._call(lambda _: self._drop(sequence), boot)
+
+    async def labels_in(self, file: File) -> dict[Handle, Label | None] | None:
+        async def labels_in(jetstream: JetStreamContext) -> dict[Handle, Label | None]:
+            return self._labelled(self.boot, await self._messages_in(jetstream, file.first, file.stop))
+
+        return await self._call(labels_in)
+
+    async def empty(self, file: File, last: Handle) -> bool | None:
+        async def empty(jetstream: JetStreamContext) -> bool:
+            stream, pages = self._stream("segments"), defaultdict[str, list[int]](list)
+            for message in await self._messages_in(jetstream, file.first, last.sequence + 1):
+                pages[message.subject].append(message.metadata.sequence.stream)
+            for subject, sequences in pages.items():
+                with suppress(NotFoundError):
+                    oldest = await jetstream.get_msg(stream, 1, subject, direct=True, next=True)
+                    if oldest.seq == sequences[0] and not {"*", ">"} & {*subject.split(".")}:
+                        await jetstream.purge_stream(stream, sequences[-1] + 1, subject)
+                    else:  # a purge would reach into another file
+                        for sequence in sequences:
+                            await self._drop(sequence)
+            return True
+
+        begun = [file.number, *(it.number for it in await self.files() if it.is_begun)]
+        await asyncio.to_thread(durable.replace_file, self._begun, " ".join(map(str, begun)).encode())
+        return await self._call(empty, last.boot)
+
+    async def _messages_in(self, jetstream: JetStreamContext, first: int, stop: int | None) -> list[Msg]:
+        most = None if stop is None else max(stop - first, 1)
+        listed = await self._list(jetstream, "segments", f"{self._room}.segments.>", first - 1, most)
+        return [it for it in listed if stop is None or it.metadata.sequence.stream < stop]
+
+    async def _drop(self, sequence: int) -> bool:
+        """nats-py can only overwrite."""
+        if client := self._client:
+            request = msgspec.json.encode({"seq": sequence, "no_erase": True})
+            await client.request(f"$JS.API.STREAM.MSG.DELETE.{self._stream('segments')}", request, TIMEOUT_S)
+        return client is not None
+
+    def _read_files(self) -> list[File]:
+        begun = self._begun.read_bytes().split() if self._begun.exists() else []
+        paths = sorted(self._messages.glob("[0-9]*.blk"), key=lambda it: int(it.stem), reverse=True)
+        found, known, firsts = list[File](), self._firsts, dict[tuple[str, int], int]()
+        for path in paths:
+            with suppress(FileNotFoundError):
+                key = path.name, (status := path.stat()).st_mtime_ns
+                first = firsts[key] = known.get(key) or next(_sequences_in(path), 0)
+                if first:
+                    stop = (
+                        found[-1].first if found else None if path == paths[0] else max(first, *_sequences_in(path)) + 1
+                    )
+                    age_s = abs(time.time() - status.st_mtime)  # a wrong date only makes sound move sooner or later
+                    found.append(File(int(path.stem), first, stop, status.st_size, age_s, path.stem.encode() in begun))
+        self._firsts = firsts
+        return found[::-1]
+
+
+def _sequences_in(path: Path) -> Iterator[int]:
+    with path.open("rb") as file:
+        while len(head := file.read(_RECORD.size)) == _RECORD.size:
+            length, sequence = _RECORD.unpack(head)
+            if sequence and not sequence & (_TOMBSTONE | _OVERWRITTEN):
+                yield sequence
+            file.seek(max((length & ~_HAS_HEADERS) - _RECORD.size, 0), os.SEEK_CUR)

@@ -1,0 +1,164 @@
+"""Runs the movers of all of one server's rooms, and takes requests to them from each room's own account in NATS."""
+
+import asyncio
+import itertools
+import logging
+import math
+import random
+import shutil
+import ssl
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import AsyncExitStack, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import nats
+from nats.aio.msg import Msg
+
+from micmesh import vital
+from micmesh.archive.nats_replica import NatsReplica, escaped, rooms_of
+from micmesh.archive.tiers.mover import File, Mover
+from micmesh.archive.tiers.nats_files import NatsFiles
+from micmesh.archive.tiers.objects import Keys
+from micmesh.archive.tiers.requests import READS, Reply, Request
+from micmesh.archive.tiers.room_store import RoomStore
+from micmesh.archive.tiers.store import Store, StoreError
+from micmesh.common import MALFORMED
+
+_QUIET_S = 300.0  # after a file's last write, its blocks are whole
+_TURN_S = 30.0  # between servers, so that only the first writes to a store that they share
+_MOVE_EVERY_S, _TEND_EVERY_S = 10.0, 60.0
+_TENDS_A_CHECK = 10
+_DIAL_EVERY_S = 0.25
+_REPLY_WITHIN_S = 0.05  # or it says that it is busy, so no client waits for a slow store unless it wants to
+_REPLY_KEPT_S = 30.0
+_ROOMS_AT_ONCE = 2
+
+_log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, slots=True)
+class Settings:
+    url: str  # of the server
+    index: int
+    folder: Path
+    token: str | None
+    certificate: Path | None  # the server's, which alone is trusted
+    store: Store
+    keys: Keys
+    hot_s: float  # for how long sound stays in NATS,
+    hot_bytes: int  # unless all rooms together have more than this
+
+
+class Service:
+    def __init__(self, settings: Settings, rooms: Callable[[], Sequence[str]]) -> None:
+        """A server with no token takes any room, so then it is asked which it has."""
+        self.settings, self._rooms = settings, rooms
+        self.files: dict[str, list[File]] = {}  # by room
+        self.turns = asyncio.Semaphore(_ROOMS_AT_ONCE)
+        self.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self.tls.check_hostname, self.tls.verify_flags = False, ssl.VERIFY_X509_PARTIAL_CHAIN
+
+    async def run(self) -> None:
+        settings, running = self.settings, dict[str, asyncio.Task[None]]()
+        venue = NatsReplica(settings.url, "", None, tls=self.tls)
+        async with asyncio.TaskGroup() as group:
+            while True:
+                if settings.certificate:
+                    with suppress(OSError):  # it may be renewed at any time
+                        self.tls.load_verify_locations(settings.certificate)
+                rooms = {*self._rooms()}
+                if not settings.token:
+                    venue.dial()
+                    rooms.update(running, rooms_of(await venue.stream_names() or []))
+                for room in rooms - running.keys():
+                    running[room] = group.create_task(_Room(self, room).run())
+                for room in running.keys() - rooms:
+                    running.pop(room).cancel()
+                    self.files.pop(room, None)
+                await asyncio.sleep(_DIAL_EVERY_S)
+
+    def ages_s(self) -> tuple[float, float]:
+        """At which a file is copied, and at which it is emptied. If space is needed, the oldest of all rooms go."""
+        settings, files = self.settings, sorted((it.age_s, it.size_bytes) for its in self.files.values() for it in its)
+        totals = [*itertools.accumulate(size for _, size in files)]
+        allowed_bytes = min(settings.hot_bytes, shutil.disk_usage(settings.folder).free // 4)
+        beyond_s = next((it[0] for it, total in zip(files, totals, strict=True) if total > allowed_bytes), math.inf)
+        copy_after_s = _QUIET_S + settings.index * _TURN_S
+        return copy_after_s, min(settings.hot_s, max(beyond_s, copy_after_s))
+
+
+class _Room:
+    def __init__(self, service: Service, room: str) -> None:
+        self._service, self._room, settings = service, room, service.settings
+        self._nats = NatsFiles(settings.url, room, settings.token, settings.folder, service.tls)
+        store = RoomStore(settings.store, escaped(room), settings.keys, asyncio.to_thread)
+        self._mover = Mover(self._nats, self._nats, store)
+        self._lock = asyncio.Lock()
+        self._jobs: dict[str, asyncio.Task[Reply]] = {}
+
+    async def run(self) -> None:
+        async with AsyncExitStack() as stack, vital.alongside(self._keep_moving()):
+            stack.push_async_callback(self._nats.close)
+            while True:
+                if dialling := self._nats.dial():
+                    await asyncio.wait([dialling])
+                await self._nats.listen(self._receive)
+                await asyncio.sleep(_DIAL_EVERY_S)
+
+    async def _keep_moving(self) -> None:
+        service, mover, tends, tend_at_s = self._service, self._mover, itertools.count(1), 0.0
+        rest_s = min(_MOVE_EVERY_S, max(service.settings.hot_s, 1.0))
+
+        async def step() -> Reply:
+            nonlocal tend_at_s
+            left_bytes = await mover.move(*service.ages_s())
+            if time.monotonic() >= tend_at_s:
+                await mover.tend(None if next(tends) % _TENDS_A_CHECK else random.getrandbits(32))
+                tend_at_s = time.monotonic() + _TEND_EVERY_S * rest_s / _MOVE_EVERY_S
+            return Reply(left_bytes=left_bytes)
+
+        while True:
+            while await self._nats.look() is None:  # it is starting, or has yet to be upgraded
+                await asyncio.sleep(_DIAL_EVERY_S)
+            service.files[self._room] = await self._nats.files()
+            async with service.turns, self._lock:
+                reply = await self._guarded(step())
+            if reply.problem and not mover.problem:
+                _log.warning("older sound of %s cannot move: %s", self._room, reply.problem)
+            mover.problem = reply.problem
+            await asyncio.sleep(_REPLY_WITHIN_S if reply.left_bytes else rest_s)
+
+    async def _guarded(self, work: Awaitable[Reply]) -> Reply:
+        try:
+            return await work
+        except (StoreError, OSError) as error:
+            return Reply(problem=str(error))
+        except Exception as error:  # saving must not depend on the mover
+            _log.exception("the mover of %s failed", self._room)
+            return Reply(problem=f"the mover failed: {error!r}")
+
+    async def _receive(self, message: Msg) -> None:
+        with suppress(*MALFORMED):
+            id, request = msgspec.msgpack.decode(message.data, type=tuple[str, Request])
+            if id not in self._jobs:
+                self._jobs[id] = asyncio.create_task(self._work(id, request))
+            self._jobs[message.reply] = asyncio.create_task(self._reply(message, id, self._jobs[id]))
+
+    async def _work(self, id: str, request: Request) -> Reply:
+        async with asyncio.Lock() if isinstance(request, READS) else self._lock:
+            reply = await self._guarded(self._mover.answer(request))
+        asyncio.get_running_loop().call_later(_REPLY_KEPT_S, self._jobs.pop, id, None)
+        return reply
+
+    async def _reply(self, message: Msg, id: str, job: asyncio.Task[Reply]) -> Reply:
+        reply = Reply(is_busy=True)
+        if (await asyncio.wait([job], timeout=_REPLY_WITHIN_S))[0]:
+            reply = job.result()
+            self._jobs.pop(id, None)
+        with suppress(nats.errors.Error, OSError, RuntimeError):
+            await message.respond(msgspec.msgpack.encode(reply))
+        self._jobs.pop(message.reply, None)
+        return reply

@@ -1,0 +1,162 @@
+"""What a mover needs of a store, and the two kinds that there are: a folder, and a bucket of an S3 service."""
+
+import asyncio
+import os
+import shutil
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager, suppress
+from datetime import timedelta
+from pathlib import Path
+from typing import Protocol, TypeVar
+from urllib.parse import unquote, urlsplit
+
+from micmesh import durable
+from micmesh.common import InputError
+
+T = TypeVar("T")
+
+_TIMEOUT_S = 10.0
+_WHOLE_TIMEOUT_S = 120.0  # for all of an object
+_LEFT_FREE_BYTES = 64 << 20  # NATS may be on the same disk
+_SECRETS = "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"
+
+
+class StoreError(Exception):
+    """A mover cannot do its work just now. The message is for a technician."""
+
+
+class Store(Protocol):
+    """Every method raises StoreError. What one has done is durable when it returns, and every later call sees it."""
+
+    async def names(self, folder: str) -> list[str]:
+        """Of the objects and the folders directly in it."""
+
+    async def get(self, path: str, part: tuple[int, int] | None = None) -> bytes | None:
+        """None if there is no such object. A part is cut at the object's end."""
+
+    async def put(self, path: str, data: bytes) -> None: ...
+
+    async def delete(self, path: str) -> None: ...
+
+
+@asynccontextmanager
+async def _failing(store: object, timeout_s: float, kind: type[Exception] = OSError) -> AsyncIterator[None]:
+    try:
+        async with asyncio.timeout(timeout_s):
+            yield
+    except TimeoutError:
+        raise StoreError(f"the store {store} did not answer within {timeout_s:g} s") from None
+    except (OSError, kind) as error:
+        raise StoreError(
+            f"the store {store} fails: {' '.join(str(error).partition('Debug source')[0].split())[:400]}"
+        ) from None
+
+
+class Folder:
+    """It never makes its root, so a disk that is not mounted is away, and not empty."""
+
+    def __init__(self, root: Path) -> None:
+        self._root = root
+        self._threads = ThreadPoolExecutor(8)  # its own, since a dead mount keeps them for ever
+
+    async def names(self, folder: str) -> list[str]:
+        return await self._if_there(lambda: [it.name for it in (self._root / folder).iterdir()]) or []
+
+    async def get(self, path: str, part: tuple[int, int] | None = None) -> bytes | None:
+        def get() -> bytes:
+            with (self._root / path).open("rb") as file:
+                size = os.fstat(file.fileno()).st_size
+                start, stop = part or (0, size)
+                file.seek(start)
+                return file.read(max(min(stop, size) - start, 0))
+
+        return await self._if_there(get, _TIMEOUT_S if part else _WHOLE_TIMEOUT_S)
+
+    async def put(self, path: str, data: bytes) -> None:
+        def put() -> None:
+            if shutil.disk_usage(self._root).free < min(_LEFT_FREE_BYTES, 64 * len(data)) + len(data):
+                raise OSError("its disk is full")  # but an erasure's few bytes may still go in, and make room
+            for folder in reversed(Path(path).parents[:-1]):
+                (self._root / folder).mkdir(mode=0o700, exist_ok=True)
+                durable.sync((self._root / folder).parent)
+            durable.replace_file(self._root / path, data)
+
+        await self._run(put, _WHOLE_TIMEOUT_S)
+
+    async def delete(self, path: str) -> None:
+        def delete() -> None:
+            (self._root / path).unlink()
+            durable.sync((self._root / path).parent)
+
+        await self._if_there(delete)
+
+    async def _if_there(self, work: Callable[[], T], timeout_s: float = _TIMEOUT_S) -> T | None:
+        def attempt() -> T | None:
+            with suppress(FileNotFoundError):
+                return work()
+            self._root.stat()
+            return None
+
+        return await self._run(attempt, timeout_s)
+
+    async def _run(self, work: Callable[[], T], timeout_s: float) -> T:
+        async with _failing(self._root, timeout_s):
+            return await asyncio.get_running_loop().run_in_executor(self._threads, work)
+
+
+class Bucket:
+    """It talks only to the address that it is given, and looks for credentials only in the environment."""
+
+    def __init__(self, url: str) -> None:
+        from obstore.exceptions import BaseError  # only an archive server with a bucket needs to load this
+        from obstore.store import S3Store
+
+        try:
+            parts = urlsplit(url)
+            bucket, _, prefix = unquote(parts.path).strip("/").partition("/")
+            if parts.scheme not in ("http", "https") or not (parts.hostname and bucket) or parts.port == 0:
+                raise ValueError
+            if parts.username or parts.query or parts.fragment or " " in parts.netloc:
+                raise ValueError
+            if not all(map(os.environ.get, _SECRETS)):
+                raise InputError(f"set {' and '.join(_SECRETS)} for the store {url}")
+            self._url, self._error = url, BaseError
+            self._bucket = S3Store(
+                bucket,
+                prefix=prefix or None,
+                endpoint=f"{parts.scheme}://{parts.netloc}",
+                access_key_id=os.environ[_SECRETS[0]].strip(),
+                secret_access_key=os.environ[_SECRETS[1]].strip(),
+                client_options={"allow_http": True, "timeout": timedelta(seconds=_WHOLE_TIMEOUT_S)},
+                retry_config={"max_retries": 2},
+            )
+        except (ValueError, BaseError):
+            raise InputError("write --store as a folder, or as https://HOST[:PORT]/BUCKET[/PREFIX]") from None
+
+    async def names(self, folder: str) -> list[str]:
+        async with _failing(self._url, _TIMEOUT_S, self._error):
+            listed = await self._bucket.list_with_delimiter_async(folder)
+        paths = [*listed["common_prefixes"], *(it["path"] for it in listed["objects"])]
+        return [path.rpartition("/")[2] for path in paths]
+
+    async def get(self, path: str, part: tuple[int, int] | None = None) -> bytes | None:
+        async with _failing(self._url, _TIMEOUT_S if part else _WHOLE_TIMEOUT_S, self._error):
+            with suppress(FileNotFoundError):
+                try:
+                    answer = await self._bucket.get_async(path, options={"range": part} if part else {})
+                except self._error:
+                    if part and (await self._bucket.head_async(path))["size"] <= part[0]:
+                        return b""
+                    raise
+                return bytes(await answer.bytes_async())
+        return None
+
+    async def put(self, path: str, data: bytes) -> None:
+        async with _failing(self._url, _WHOLE_TIMEOUT_S, self._error):
+            await self._bucket.put_async(path, data, use_multipart=False)  # no erasure would find a part left behind
+
+    async def delete(self, path: str) -> None:
+        async with _failing(self._url, _TIMEOUT_S, self._error):
+            with suppress(FileNotFoundError):
+                await self._bucket.delete_async(path)
