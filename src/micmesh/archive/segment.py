@@ -22,7 +22,7 @@ from msgspec.structs import astuple, replace
 from micmesh.archive.summary import FRAME_S, Record, Summary
 from micmesh.common import MALFORMED
 from micmesh.dsp.codec.pcm import pcm_of
-from micmesh.events import Frame, Gap, Saved
+from micmesh.events import Frame, Gap, SameTalker, Saved
 from micmesh.orders.verdict import Verdict
 
 PAGE_S = 15
@@ -194,7 +194,7 @@ def cut(
 ) -> list[Segment]:
     """One segment for each page, in order. A summary is filed by the time at which it is stored."""
     pages, times = defaultdict[int, list[Record]](list), defaultdict[int, list[float]](list)
-    for filed_at, record in filed(records):
+    for filed_at, record in (*_early_takeovers(records), *filed(records)):
         pages[page_of(filed_at)].append(record)
         times[page_of(filed_at)].append(filed_at)
     if summary is not None:
@@ -205,6 +205,14 @@ def cut(
         for page in sorted(times)
     }
     return [Segment.of(it, times[page]) for page, it in contents.items()]
+
+
+def _early_takeovers(records: Sequence[Record]) -> Iterator[tuple[float, Record]]:
+    """A takeover is also filed with its successor's first frame, since a writer may die between two pages."""
+    begins_at = {it.stream: it.captured_at for _, it in records if isinstance(it, Frame) and it.seq == 0}
+    for at, event in records if begins_at else ():
+        if isinstance(event, SameTalker) and event.takeover and page_of(begins_at.get(event.stream, at)) < page_of(at):
+            yield begins_at[event.stream], (at, event)
 
 
 def filed(records: Sequence[Record]) -> Iterator[tuple[float, Record]]:
