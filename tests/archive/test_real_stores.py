@@ -11,6 +11,7 @@ import pytest
 from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.spans import stamp
+from micmesh.archive.stores import Servers as Archivist
 from micmesh.archive.tiers.requests import Status
 from micmesh.events import Frame
 from micmesh.gateway.archive_care import caring
@@ -66,7 +67,7 @@ def test_sound_moves_to_folders_and_is_read_erased_and_repaired_there(tmp_path, 
         for index in range(3):
             servers.objects(index)[0].unlink()
         assert archive_command("verify", servers) == 1
-        assert "no server has a good copy of 240 segments" in capsys.readouterr().out
+        assert "no server has a good copy of 210 segments" in capsys.readouterr().out, "those of 14 pages"
 
 
 def test_what_is_erased_before_it_moves_leaves_the_files_of_nats(tmp_path):
@@ -152,6 +153,8 @@ def test_a_room_is_added_and_removed_while_the_servers_run(tmp_path):
         assert not takes("café")
         file.write_bytes("\ufeff# the new wing\r\ncafé = https://gateway:8700\r\n".encode())
         assert eventually(lambda: takes("café") and not takes("fir"))
+        assert asyncio.run(Archivist(servers.urls, TOKEN).rooms()) == ["café"]
         file.write_text("fir\ncafé")
         assert eventually(lambda: takes("fir")) and seqs_read(servers) == [*segments]
+        assert asyncio.run(Archivist(servers.urls, TOKEN).rooms()) == ["café", "fir"]
         assert all(map(psutil.pid_exists, pids))

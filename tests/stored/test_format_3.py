@@ -31,7 +31,7 @@ def test_a_venue_of_format_3_opens_whole(tmp_path):
         venue.start_the_nodes(ASPEN)
         assert venue.roster() == manifest["roster"]
         assert [venue.call("GET", it["path"])[0] for it in manifest["gone"]] == [404]
-        for stored in manifest["meetings"].values():
+        for stored in reversed(manifest["meetings"].values()):
             path = f"{MEETINGS}/{stored['id']}"
             assert lasting(venue.ask("GET", path)) == stored
             assert venue.call("GET", f"{path}/export")[0] == 200

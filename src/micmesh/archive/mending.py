@@ -7,10 +7,12 @@ a server nothing back of a page that it has moved. `tiers/mending.py` is for the
 from collections import Counter
 from collections.abc import AsyncIterator, Iterable, Mapping
 from dataclasses import dataclass, field
+from functools import cache
 from itertools import groupby
 
 from micmesh.archive.replica import Handle
 from micmesh.archive.segment import Label, Segment
+from micmesh.archive.tiers.slots import Erasures, time_of
 from micmesh.archive.union import ArchiveUnreachableError, Copy, Union, by_name
 from micmesh.orders.takes import take_of
 
@@ -60,11 +62,14 @@ async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, 
     for label in labels.values():
         union.orders.widen(label)  # in case every holder has lost that
     kept_names = labels.keys() - _expired(union, labels)
+    erasures = cache(lambda: Erasures.by(union.verdicts, time_of([page])))
     kept = set[tuple[int, Handle]]()
     for name in sorted(kept_names):
         copies, wanted = named.get(name, []), None
         holders = [it.server for it in copies]
         servers = [it for it in listing if it not in moved or it in holders or name in spares]
+        if (excused := {*union.with_movers(servers)} - {*holders}) and erasures().is_void(labels[name]):
+            servers = [it for it in servers if it not in excused]
         is_even = holders == sorted(servers) and len({it.label.unstamped for it in copies}) == 1
         if deep or not is_even or copies[0].label.may_have_gone_frames(union.verdicts):
             fetched = {copy: await union.fetch(copy) for copy in copies}
