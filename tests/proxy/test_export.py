@@ -220,20 +220,23 @@ def test_an_export_is_withheld_if_its_sound_is_deleted_from_the_archive_while_it
 def test_an_erased_voice_leaves_the_proxys_disk_though_its_export_is_far_from_made(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    meeting, flac = ("rooms", "aspen", "meetings", "b0a2d"), tmp_path / "state/exports/talker-Ada.flac"
+    meeting = "rooms", "aspen", "meetings", "b0a2d"
 
-    async def make(*_: object) -> None:
-        flac.write_bytes(b"what Ada said")
+    def is_on_disk() -> bool:
+        return any((tmp_path / "state").rglob("talker-Ada.flac"))
+
+    async def make(*arguments: Any) -> None:
+        (arguments[-1] / "talker-Ada.flac").write_bytes(b"what Ada said")
         await asyncio.Future()
 
     async def story(settings: dict[str, Any]) -> None:
         async with venue(ScriptedRoom(), **settings) as access:
             export = asyncio.create_task(Client(access.url).download(BytesIO(), *meeting, "export"))
-            await until(flac.exists)
+            await until(is_on_disk)
             await Client(access.url).request("DELETE", *meeting, "talkers", "1")
             with pytest.raises(InputError, match="erased"):
                 await asyncio.wait_for(export, 30)
-            assert not flac.exists()
+            assert not is_on_disk()
 
     monkeypatch.setattr(Exporter, "_make", make)
     with archived_meeting(tmp_path) as settings:
