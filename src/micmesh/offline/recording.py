@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import cache
 from typing import Self
 
 import numpy as np
@@ -31,7 +32,7 @@ class Recording:
         """None if it is silent. Its level is that of its differences, so that an offset or a rumble does not count."""
         for step in BLOCK * max(1, len(samples) // BLOCK // _EXCERPTS), BLOCK:
             starts = range(0, len(samples) - 1, step)
-            if levels := [*filter(None, (np.diff(samples[at : at + BLOCK].astype(float)).std() for at in starts))]:
+            if levels := [*filter(None, (_level(samples[at : at + BLOCK]) for at in starts))]:
                 return cls(name, samples, _USUAL_RMS / 3 / float(np.median(levels)), [range(len(samples))])
         return None
 
@@ -56,11 +57,22 @@ class Recording:
         return read_at(heard * np.float32(self.gain), start - first, step, count)
 
 
+def _level(excerpt: Samples) -> float:
+    steps = np.subtract(excerpt[1:], excerpt[:-1], dtype=float)
+    steps -= steps.sum() / len(steps)
+    return math.sqrt(steps @ steps / len(steps))
+
+
 def stft(sound: Samples, window: int) -> Spectra:
     """(frame, bin), with frames that overlap by half."""
     frames = sliding_window_view(sound, window)[:: window // 2]
-    return np.asarray(fft.rfft(frames * np.hanning(window).astype(np.float32)), np.complex64)
+    return np.asarray(fft.rfft(frames * _hann(window)), np.complex64)
+
+
+@cache
+def _hann(window: int) -> Samples:
+    return np.hanning(window).astype(np.float32)
 
 
 def phases(spectrum: Spectra) -> Spectra:
-    return spectrum / (np.abs(spectrum) + np.float32(1e-12))
+    return spectrum * (1 / (np.abs(spectrum) + np.float32(1e-12)))

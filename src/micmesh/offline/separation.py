@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 from numpy.typing import ArrayLike
+from threadpoolctl import threadpool_limits
 
 from micmesh.dsp.primitives.polyphase import resampled
 from micmesh.dsp.primitives.resample import read_at
@@ -16,6 +17,7 @@ from micmesh.offline.programme import Programme, play
 from micmesh.offline.recording import SHORTEST_S, Recording
 from micmesh.offline.redundancy import among_channels
 from micmesh.offline.takes import Piece, Take
+from micmesh.offline.threads import for_each
 from micmesh.offline.timeline import timelines
 
 _LEAST_S = 1
@@ -52,7 +54,8 @@ def separate(
     if not (heard := {number: sound for number, sound in enumerate(sounds) if np.ptp(sound)}):
         return np.zeros((0, len(sounds[0])), np.float32)
     length = len(next(iter(heard.values())))
-    programme = _programme({n: resampled(it[None], rate_hz, RATE_HZ)[0] for n, it in heard.items()}, in_step)
+    with threadpool_limits(1):
+        programme = _programme(for_each(heard, lambda it: resampled(heard[it][None], rate_hz, RATE_HZ)[0]), in_step)
     voices = play(programme, caution, lambda _: None)
     talkers = np.zeros((len(voices), length), np.float32)
     for talker, voice in zip(talkers, voices, strict=True):
@@ -88,7 +91,7 @@ def _programme(sounds: dict[int, Samples], in_step: bool | None) -> Programme:
         return _on_one_clock(recordings, np.zeros(len(recordings)))
     if min(lengths) < SHORTEST_S * RATE_HZ:
         raise ValueError(f"it takes {SHORTEST_S} s from each microphone to put them in step")
-    takes = [Take.of({0: recording}) for recording in recordings]
+    takes = [*for_each(recordings, lambda recording: Take.of({0: recording})).values()]
     pieces = max(timelines(takes), key=lambda its: len({piece.take for piece in its}))
     pieces = sorted((replace(it, device=takes.index(it.take)) for it in pieces), key=lambda piece: piece.device)
     if may_share_a_clock and (lags := _lags_on_one_clock(pieces, len(takes))) is not None:

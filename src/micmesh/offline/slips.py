@@ -7,20 +7,27 @@ each lag is summed by CUSUM (Page 1954, "Continuous inspection schemes").
 """
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from concurrent.futures import Executor
+from functools import partial
+from itertools import chain
+from statistics import median
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 from scipy import fft
-from scipy.ndimage import maximum_filter1d
 
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Spectra
 from micmesh.offline.alignment import Alignment, Pair
 from micmesh.offline.recording import Recording, phases
+from micmesh.offline.threads import pool
 
+_Item = TypeVar("_Item")
+
+_BATCH = 4  # transforms, which scipy does side by side in its vectors
 _SIZE = 2**15  # a second, and as much again of zeros
 _BINS = slice(200, 6150)  # 100 Hz to 3 kHz
 _LAGS = np.arange(-RATE_HZ // 2, RATE_HZ // 2)
-_IN_STEP = abs(_LAGS) < 32  # this much may be a device that was nudged
+_IN_STEP = slice(RATE_HZ // 2 - 31, RATE_HZ // 2 + 32)  # this much may be a device that was nudged
 _BEYOND_ANY_PATH = abs(_LAGS) > 800  # 17 m
 _MEMORY_S = 30
 # In standard deviations of chance:
@@ -38,15 +45,18 @@ class _Templates:
     def __init__(self) -> None:
         self._templates: dict[Pair, Spectra] = {}
 
-    def matches(self, crosses: dict[Pair, Spectra]) -> dict[Pair, Floats]:
+    def matches(self, crosses: dict[Pair, Spectra], threads: Executor) -> dict[Pair, Floats]:
         """For each pair, (lag,): how like its template this second is, if the second device is that much late."""
-        found = {}
-        for pair in filter(self._templates.__contains__, crosses):
-            product = np.zeros(_SIZE // 2 + 1, np.complex64)
-            product[_BINS] = crosses[pair] * self._templates[pair].conj()
-            if norm := float(np.linalg.norm(product)):
-                found[pair] = fft.irfft(product)[_LAGS] * (_SIZE / 2 / norm)
-        return found
+        pairs = [*filter(self._templates.__contains__, crosses)]
+        return {pair: it for some in threads.map(partial(self._match, crosses), _batches(pairs)) for pair, it in some}
+
+    def _match(self, crosses: dict[Pair, Spectra], pairs: Sequence[Pair]) -> list[tuple[Pair, Floats]]:
+        products = np.zeros((len(pairs), _SIZE // 2 + 1), np.complex64)
+        products[:, _BINS] = [crosses[pair] * self._templates[pair].conj() for pair in pairs]
+        norms = np.linalg.norm(products[:, _BINS], axis=1).tolist()
+        curves = fft.irfft(products)
+        found = zip(pairs, np.hstack([curves[:, _LAGS[0] :], curves[:, : _LAGS[-1] + 1]]), norms, strict=True)
+        return [(pair, curve * (_SIZE / 2 / norm)) for pair, curve, norm in found if norm]
 
     def learn(self, pair: Pair, cross: Spectra) -> None:
         self._templates[pair] = self._templates.get(pair, 0 * cross) * np.float32(1 - 1 / _MEMORY_S) + cross
@@ -58,25 +68,52 @@ class _Cusum:
     def __init__(self, device: int) -> None:
         self.sums = np.zeros(len(_LAGS))
         self.since = np.zeros(len(_LAGS), int)  # the common time at which each sum was last 0
+        self.most = 0.0  # of the sums
         self._device = device
 
-    def add(self, matches: dict[Pair, Floats], start: int) -> None:
+    def add(self, matches: dict[Pair, Floats], in_step: dict[Pair, float], start: int) -> None:
+        """`in_step` is the best of each match at the lags that are in step."""
         me = self._device
         own = [match if b == me else np.roll(match[::-1], 1) for (a, b), match in matches.items() if me in (a, b)]
-        others = [match[_IN_STEP].max() for pair, match in matches.items() if me not in pair]
+        others = [best for pair, best in in_step.items() if me not in pair]
         if not own:
             return
-        agreed = np.sort(own, axis=0)[(len(own) - 1) // 2]  # what most of its pairs show
-        gains = (agreed + maximum_filter1d(agreed, 5)) / 2 - max(agreed[_IN_STEP].max(), _CHANCE)
-        may_tell = _BEYOND_ANY_PATH | (bool(others) and np.median(others) > _KNOWN_SOURCE)
+        agreed = _low_median(own)  # what most of its pairs show
+        nearby = agreed.copy()
+        for shift in 1, 2:
+            np.maximum(nearby[shift:], agreed[:-shift], out=nearby[shift:])
+            np.maximum(nearby[:-shift], agreed[shift:], out=nearby[:-shift])
+        gains = (agreed + nearby) / 2 - max(agreed[_IN_STEP].max(), _CHANCE)
+        lags = np.flatnonzero((gains > 0) | (self.sums > 0))  # at nearly all, the sum stays 0
+        may_tell = _BEYOND_ANY_PATH[lags] | (bool(others) and median(others) > _KNOWN_SOURCE)
         if len(matches) == 1:  # either of two devices may have slipped, and dropping is by far the commoner
-            may_tell &= _LAGS < 0
-        self.since[self.sums == 0] = start
-        self.sums = np.maximum(self.sums + np.minimum(gains, np.where(may_tell, _SURE / 2, 0)), 0)
+            may_tell &= _LAGS[lags] < 0
+        self.since[lags[self.sums[lags] == 0]] = start
+        self.sums[lags] = np.maximum(self.sums[lags] + np.minimum(gains[lags], np.where(may_tell, _SURE / 2, 0)), 0)
+        self.most = float(self.sums[lags].max(initial=0))
+
+
+def _low_median(rows: Sequence[Floats]) -> Floats:
+    """By an insertion sort of whole rows, which for a few is many times as fast as `np.sort`."""
+    least: list[Floats] = []
+    for row in rows:
+        for rank, held in enumerate(least):
+            least[rank], row = np.minimum(held, row), np.maximum(held, row)
+        least = [*least, row][: (len(rows) + 1) // 2]
+    return least[-1]
+
+
+def _batches(items: Sequence[_Item]) -> list[Sequence[_Item]]:
+    return [items[first : first + _BATCH] for first in range(0, len(items), _BATCH)]
 
 
 def find_slips(recordings: Sequence[Recording], alignment: Alignment) -> list[list[Slip]]:
     """For each recording, in order."""
+    with pool() as threads:
+        return _find(recordings, alignment, threads)
+
+
+def _find(recordings: Sequence[Recording], alignment: Alignment, threads: Executor) -> list[list[Slip]]:
     templates, cusums = _Templates(), dict[int, _Cusum]()
     slips: list[list[Slip]] = [[] for _ in recordings]
     spans = {
@@ -88,16 +125,19 @@ def find_slips(recordings: Sequence[Recording], alignment: Alignment) -> list[li
     for start in range(min(edges, default=0), max(edges, default=0), RATE_HZ):
         cusums = {it: cusums.get(it) or _Cusum(it) for it, (first, last) in spans.items() if first <= start <= last}
         shifts = {device: sum(slip.missing for slip in slips[device]) for device in cusums}
-        spectra = {device: _phases(recordings, alignment, device, start - shifts[device]) for device in cusums}
+        starts = _batches([(device, start - shift) for device, shift in shifts.items()])
+        spectra = dict(zip(cusums, chain(*threads.map(partial(_phases, recordings, alignment), starts)), strict=True))
         crosses = {(a, b): spectra[b] * spectra[a].conj() for a, b in alignment.pairs if a in cusums and b in cusums}
-        matches = templates.matches(crosses)
+        matches = templates.matches(crosses, threads)
+        in_step = {pair: float(match[_IN_STEP].max()) for pair, match in matches.items()}
         for cusum in cusums.values():
-            cusum.add(matches, start)
+            cusum.add(matches, in_step, start)
         for pair, cross in crosses.items():
-            if all(cusums[device].sums.max() < _SURE / 4 for device in pair):
+            if all(cusums[device].most < _SURE / 4 for device in pair):
                 templates.learn(pair, cross)
         for device, cusum in cusums.items():
-            if cusum.sums[best := cusum.sums.argmax()] > _SURE:
+            if cusum.most > _SURE:
+                best = cusum.sums.argmax()
                 position = round(alignment.position(device, cusum.since[best] - shifts[device]))
                 _note(slips[device], Slip(position, -int(_LAGS[best])))
                 cusums[device] = _Cusum(device)
@@ -112,6 +152,7 @@ def _note(slips: list[Slip], slip: Slip) -> None:
         slips.append(slip)
 
 
-def _phases(recordings: Sequence[Recording], alignment: Alignment, device: int, start: int) -> Spectra:
-    spectrum = fft.rfft(alignment.read(recordings, device, start, RATE_HZ), _SIZE)[_BINS]
-    return phases(np.asarray(spectrum, np.complex64))
+def _phases(recordings: Sequence[Recording], alignment: Alignment, starts: Sequence[tuple[int, int]]) -> Spectra:
+    """Of a second of some devices, each from its own start."""
+    sounds = np.array([alignment.read(recordings, device, start, RATE_HZ) for device, start in starts])
+    return phases(np.asarray(fft.rfft(sounds, _SIZE)[:, _BINS], np.complex64))

@@ -12,6 +12,7 @@
 #define PER_CPU
 #endif
 
+enum { LONG_BYTES = 1 << 15 }; /* of output, during which other threads may run */
 enum { RUN = 16, PARTS = RUN / LANES, PHASES = 32, TAPS = 41, TERMS = 4, SPAN = RUN + TAPS - 1 };
 enum { ORDER = 32, MOST_PREDICTED = 1024, SUMS = 16 };
 
@@ -90,7 +91,9 @@ static PyObject *interpolate(PyObject *module, PyObject *arguments) {
     double start, step;
     if (!PyArg_ParseTuple(arguments, "y*y*ddw*", &expansions, &samples, &start, &step, &out)) return NULL;
     const int fits = expansions.len == sizeof(Expansion[PHASES + 1]) && fabs(start) + fabs(step) * out.len < 1e15;
+    PyThreadState *thread = out.len > LONG_BYTES ? PyEval_SaveThread() : NULL;
     if (fits) read_runs(expansions.buf, samples.buf, samples.len / 4, start, step, out.buf, out.len / 4);
+    if (thread) PyEval_RestoreThread(thread);
     PyBuffer_Release(&expansions), PyBuffer_Release(&samples), PyBuffer_Release(&out);
     return fits ? Py_NewRef(Py_None) : refuse();
 }
