@@ -5,8 +5,11 @@ The stages need some seconds of a talker to find and learn them. So only what th
 
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
+from copy import deepcopy
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import chain, starmap
+from typing import NamedTuple
 
 import numpy as np
 from threadpoolctl import threadpool_limits
@@ -14,8 +17,9 @@ from threadpoolctl import threadpool_limits
 from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, RATE_HZ, Floats, Samples
 from micmesh.offline.alignment import Advance, Alignment
 from micmesh.offline.recording import Recording
-from micmesh.offline.stages import Heard, Stages
+from micmesh.offline.stages import Cue, Heard, Stages
 from micmesh.offline.tape import Allocate, Sound, in_memory
+from micmesh.offline.threads import overlapped
 
 _REHEARSAL = 90 * RATE_HZ
 _BACKFILL = 2 * RATE_HZ  # of a talker whom the rehearsal did not meet: what they said before they were found
@@ -25,6 +29,15 @@ _SEAM = RATE_HZ // 5  # a shorter gap is not worth that
 _LEAST_STRETCH_S = 3
 _ONSET_FRAMES, _ONSET_SHARE = 4, 0.1  # speech begins when so many frames have this share of a voice's mean energy
 _SPEECH_SEGMENTS, _SPEECH_SHARE = 30, 0.3  # either makes a voice a talker's
+
+
+class _Slot(NamedTuple):
+    """One that the stages have had."""
+
+    start: int
+    sounds: Samples  # (microphone, 1, sample), from there on
+    frames: dict[int, Heard]
+    cue: Cue
 
 
 @dataclass
@@ -123,10 +136,11 @@ def play(programme: Programme, caution: float, advance: Advance, allocate: Alloc
     share = 1 / (len(rehearsal) + 2 * len(performance))
     with threadpool_limits(1):
         rehearsed = set[int]()
-        for _, frames in _frames(programme, rehearsal, stages, is_twice=False):
-            rehearsed |= frames.keys()
-            advance(share)
-        for start, frames in _frames(programme, performance, stages, is_twice=True):
+        for starts, sounds in _read(programme, rehearsal):
+            for start in starts:
+                rehearsed |= _push(programme, stages, start, sounds[..., start - starts[0] :]).keys()
+                advance(share)
+        for start, frames in _perform(programme, performance, stages):
             for stream, (samples, microphone) in frames.items():
                 reference = (programme.recordings_at(microphone, start, BLOCK) or programme.microphones[microphone])[0]
                 gain, at = programme.recordings[reference].gain, start - span.start + programme.lags.get(reference, 0)
@@ -164,20 +178,39 @@ def onset(voice: Voice) -> int:
     return int(np.argmax(lately >= min(_ONSET_SHARE * each.sum() / max(np.count_nonzero(each), 1), lately.max())))
 
 
-def _frames(
-    programme: Programme, slots: range, stages: Stages, is_twice: bool
-) -> Iterator[tuple[int, dict[int, Heard]]]:
-    """For the slots that start at those samples, and if `is_twice` those between them: frames, and where they start."""
-    pushes = {0: stages.push, BLOCK // 2: stages.push_between} if is_twice else {0: stages.push}
-    for first in range(0, len(slots), _SLOTS_A_READ):
-        starts = slots[first : first + _SLOTS_A_READ]
-        count = (len(starts) + 1) * BLOCK
-        sounds = [programme.read(index, starts[0], count)[None] for index in range(len(programme.microphones))]
-        for start in starts:
-            stages.away = programme.away(start)
-            for offset, push in pushes.items():
-                at = start + offset
-                yield at - BLOCK + FRAME_OFFSET, push([it[:, at - starts[0] :][:, :BLOCK] for it in sounds])
+def _read(programme: Programme, slots: range) -> Iterator[tuple[range, Samples]]:
+    """Some slots at a time: their starts, and their sound with a block more, as (microphone, 1, sample)."""
+
+    def read(starts: range) -> tuple[range, Samples]:
+        microphones, count = range(len(programme.microphones)), (len(starts) + 1) * BLOCK
+        return starts, np.array([programme.read(it, starts[0], count)[None] for it in microphones])
+
+    return overlapped(read, (slots[first : first + _SLOTS_A_READ] for first in range(0, len(slots), _SLOTS_A_READ)))
+
+
+def _push(programme: Programme, stages: Stages, start: int, sounds: Samples) -> dict[int, Heard]:
+    stages.away = programme.away(start)
+    return stages.push([*sounds[..., :BLOCK]])
+
+
+def _perform(programme: Programme, slots: range, stages: Stages) -> Iterator[tuple[int, dict[int, Heard]]]:
+    """For the slots that start at those samples, and those half way between them: frames, and where they start.
+
+    Those between go to a second filter, which starts with all that the first has learned. The two filters' errors
+    differ, so the mean of their frames is better than either. Nothing is decided from the second, so it runs behind.
+    """
+    second = deepcopy(stages.filter)
+
+    def lead(starts: range, sounds: Samples) -> list[_Slot]:
+        each = ((start, sounds[..., start - starts[0] :]) for start in starts)
+        return [_Slot(start, its, _push(programme, stages, start, its), stages.cue) for start, its in each]
+
+    def follow(led: list[_Slot]) -> list[tuple[_Slot, dict[int, Heard]]]:
+        return [(it, second.follow(it.cue, [*it.sounds[..., BLOCK // 2 :][..., :BLOCK]])) for it in led]
+
+    for slot, between in chain.from_iterable(overlapped(follow, starmap(lead, _read(programme, slots)))):
+        yield slot.start - BLOCK + FRAME_OFFSET, slot.frames
+        yield slot.start - BLOCK // 2 + FRAME_OFFSET, between
 
 
 def _place(piece: Samples, samples: Sound, start: int) -> None:

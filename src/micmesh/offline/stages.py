@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Mapping, Sequence, Set
-from copy import deepcopy
 from dataclasses import replace
 from itertools import count
 from typing import NamedTuple
@@ -14,7 +13,7 @@ from micmesh.dsp.identity.segments import Segmenter
 from micmesh.dsp.identity.talkers import Talkers
 from micmesh.dsp.mwf.desk import DeskFeed
 from micmesh.dsp.mwf.estimate import Channel, Estimate
-from micmesh.dsp.mwf.separator import Separator
+from micmesh.dsp.mwf.separator import Paths, Separator
 from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.dsp.speaker.embedding import trained_net
 from micmesh.dsp.tracking.places import PlaceFinder
@@ -35,7 +34,23 @@ class Heard(NamedTuple):
     reference: int  # the device at whose first microphone the voice is estimated
 
 
-class _Filter:
+class _Arrangement(NamedTuple):
+    channels: Sequence[Channel]
+    plan: Plan
+    moved: Set[int]  # tracks
+    paths: Paths
+
+
+class Cue(NamedTuple):
+    """All that the stages have decided for one slot."""
+
+    arrangement: _Arrangement | None = None  # if there is a new one
+    groups: Sequence[Group] = ()
+    streams: Mapping[int, int] = {}  # by track: the first stream of its talker
+    is_inseparable: bool = False
+
+
+class Filter:
     """One filter for all groups, and a guard for each."""
 
     def __init__(self, caution: float) -> None:
@@ -44,21 +59,36 @@ class _Filter:
         self._caution = caution
         self._guards: dict[int, Guard] = {}
 
-    def arrange(self, channels: Sequence[Channel], plan: Plan, finder: PlaceFinder) -> None:
-        references = {group.track: (group.room_reference, 0) for group in plan.groups}
-        self._feed.arrange(*plan.feed)
-        for track in finder.news.moved:
+    def follow(self, cue: Cue, devices: Sequence[Samples]) -> dict[int, Heard]:
+        """The frames of other blocks than those that the cue was decided from."""
+        if cue.arrangement:
+            self.arrange(cue.arrangement)
+        return self.frames(cue, self.push(devices))
+
+    def arrange(self, arrangement: _Arrangement) -> None:
+        references = {group.track: (group.room_reference, 0) for group in arrangement.plan.groups}
+        self._feed.arrange(*arrangement.plan.feed)
+        for track in arrangement.moved:
             self._separator.forget(track)
-        self._separator.arrange(channels, references, references)
-        self._separator.aim({track: paths_in(finder.snapshot(track)) for track in references})
+        self._separator.arrange(arrangement.channels, references, references)
+        self._separator.aim(arrangement.paths)
         self._guards = {it: self._guards.get(it) or Guard(self._caution, silent_rests=True) for it in references}
 
     def push(self, devices: Sequence[Samples]) -> dict[int, Estimate]:
         blocks = {(device, mic): block for device, its in enumerate(devices) for mic, block in enumerate(its)}
         return self._feed.push(blocks, {}) if self._guards else {}
 
-    def guarded(self, track: int, estimate: Estimate) -> Samples | None:
-        return None if estimate.reference is None else self._guards[track].decide(estimate).samples
+    def frames(self, cue: Cue, estimates: Mapping[int, Estimate]) -> dict[int, Heard]:
+        frames = {}
+        if cue.is_inseparable:  # the one stream is everybody's, so it is a microphone, as at a head
+            active = max((it.active for it in estimates.values()), default=0.0)
+            estimates = {track: replace(it, outlook=None, active=active) for track, it in estimates.items()}
+        for group in cue.groups:
+            estimate = estimates[group.track]
+            samples = None if estimate.reference is None else self._guards[group.track].decide(estimate).samples
+            if samples is not None and group.track in cue.streams:
+                frames[cue.streams[group.track]] = Heard(samples, group.reference)
+        return frames
 
 
 class Stages:
@@ -69,8 +99,7 @@ class Stages:
             raise ValueError(f"caution must be a number, 0 or more, not {caution!r}")
         serials = count(1)
         self._finder, self._talkers = PlaceFinder(serials.__next__), Talkers(serials.__next__)
-        self._filter = _Filter(caution)
-        self._filter_between: _Filter | None = None
+        self.filter, self.cue = Filter(caution), Cue()  # that of the last slot
         self._segmenters: dict[int, Segmenter] = {}
         self._groups: tuple[Group, ...] = ()
         self._slot = self._regrouped_slot = 0
@@ -82,15 +111,15 @@ class Stages:
         for device, data in enumerate(sketch(np.array([blocks[0] for blocks in devices]))):
             if device not in self.away or devices[device].any():
                 self._finder.add(device, self._slot, data)
-        self._slot += 1
+        self._slot, arrangement = self._slot + 1, None
         if self._slot % REFRESH_SLOTS == 0 and self._slot >= WINDOW_SLOTS:
             self._finder.most_nodes = len(devices) - len(self.away)
             self._finder.refresh(self._slot, self._talkers.two_people())
             self._talkers.follow(self._finder.news)
             self._finder.keep(self._talkers.seats)
             self._regroup(len(devices))
-            self._arrange(devices)
-        estimates = self._filter.push(devices)
+            self.filter.arrange(arrangement := self._arrange(devices))
+        estimates = self.filter.push(devices)
         for track, estimate in estimates.items():
             self._segmenters[track].push(self._slot - 2, estimate.voice, estimate.active)
             while self._segmenters[track].has_work:
@@ -98,27 +127,9 @@ class Stages:
                     self._talkers.hear(track, segment)
                     if talker := self._talkers.speakers.get(track):
                         self.segments[talker.first_stream, segment.speech_log_odds > 0] += 1
-        return self._frames(self._filter, estimates)
-
-    def push_between(self, devices: Sequence[Samples]) -> dict[int, Heard]:
-        """As `push`, for blocks half a slot later than its last. They go to a second filter, with the same references.
-
-        The two filters' errors differ, so the mean of their frames is better than either. The second starts with all
-        that the first has learned.
-        """
-        self._filter_between = self._filter_between or deepcopy(self._filter)
-        return self._frames(self._filter_between, self._filter_between.push(devices))
-
-    def _frames(self, source: _Filter, estimates: Mapping[int, Estimate]) -> dict[int, Heard]:
-        frames = {}
-        if self._talkers.separability.is_lost:  # the one stream is everybody's, so it is a microphone, as at a head
-            active = max((it.active for it in estimates.values()), default=0.0)
-            estimates = {track: replace(it, outlook=None, active=active) for track, it in estimates.items()}
-        for group in self._groups:
-            samples = source.guarded(group.track, estimates[group.track])
-            if samples is not None and (talker := self._talkers.speakers.get(group.track)):
-                frames[talker.first_stream] = Heard(samples, group.reference)
-        return frames
+        streams = {track: talker.first_stream for track, talker in self._talkers.speakers.items()}
+        self.cue = Cue(arrangement, self._groups, streams, self._talkers.separability.is_lost)
+        return self.filter.frames(self.cue, estimates)
 
     def _regroup(self, devices: int) -> None:
         tracks, known = sorted(self._talkers.streams), {it.track: it for it in grouping.without_desk(self._groups)}
@@ -134,12 +145,12 @@ class Stages:
             self._regrouped_slot = self._slot
         self._groups = grouping.with_desk(groups, self._finder.desk, self._finder.holder)
 
-    def _arrange(self, devices: Sequence[Samples]) -> None:
+    def _arrange(self, devices: Sequence[Samples]) -> _Arrangement:
         plan = Plan(0, 0, 0, self._groups)
         ranked = [device for device in by_rank(plan) if device != plan.feed[0]]
         channels = sorted(
             ((device, mic) for device in ranked for mic in range(len(devices[device]))), key=lambda it: it[1]
         )
-        for each in filter(None, (self._filter, self._filter_between)):
-            each.arrange(channels[: grouping.SENDERS], plan, self._finder)
         self._segmenters = {it.track: self._segmenters.get(it.track) or Segmenter(trained_net()) for it in plan.groups}
+        paths = {it.track: paths_in(self._finder.snapshot(it.track)) for it in plan.groups}
+        return _Arrangement(channels[: grouping.SENDERS], plan, self._finder.news.moved, paths)

@@ -1,8 +1,8 @@
 """Threads, for work on long arrays, during which numpy and the kernels let go of the interpreter's lock."""
 
 import os
-from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
 _Item = TypeVar("_Item")
@@ -20,3 +20,14 @@ def for_each(items: Iterable[_Item], work: Callable[[_Item], _Result]) -> dict[_
     """The results, in the order of the items."""
     with pool() as threads:
         return dict(threads.map(lambda item: (item, work(item)), items))
+
+
+def overlapped(work: Callable[[_Item], _Result], items: Iterable[_Item]) -> Iterator[_Result]:
+    """As `map`, but one other thread does the work, while the caller makes the next item and uses the last result."""
+    with ThreadPoolExecutor(1) as thread:
+        begun: list[Future[_Result]] = []
+        for item in items:
+            begun.append(thread.submit(work, item))
+            if len(begun) > 1:
+                yield begun.pop(0).result()
+        yield from (it.result() for it in begun)
