@@ -1,0 +1,27 @@
+"""Changing the sample rate."""
+
+import numpy as np
+import pytest
+from scipy import signal
+
+from micmesh.dsp import native
+from micmesh.dsp.primitives.polyphase import Resampler, resampled
+
+RATES = pytest.mark.parametrize(("from_hz", "to_hz"), [(48_000, 16_000), (16_000, 44_100), (44_100, 16_000)])
+SOUND = np.random.default_rng(0).standard_normal((2, 70_000), np.float32)
+
+
+@pytest.mark.parametrize(("from_hz", "up", "down"), [(48_000, 1, 3), (44_100, 160, 441), (8_000, 2, 1)])
+def test_the_result_is_scipys(from_hz, up, down):
+    taps = signal.firwin(48 * max(up, down) + 1, 1 / max(up, down), window=("kaiser", 7.5))
+    expected = signal.resample_poly(SOUND, up, down, axis=1, window=taps)
+    np.testing.assert_allclose(resampled(SOUND, from_hz, 16_000), expected, atol=1e-5)
+
+
+@RATES
+def test_the_twin_in_blocks_of_any_size_gives_what_the_kernel_does_at_once(from_hz, to_hz, monkeypatch):
+    whole, resampler = resampled(SOUND, from_hz, to_hz), Resampler(from_hz, to_hz)
+    monkeypatch.setattr(native, "natives", native.twins)
+    got = np.hstack([resampler.push(block) for block in np.hsplit(SOUND[:, :9000], [0, 1, 2, 50, 51, 700, 5000])])
+    assert got.shape[1] > 0.98 * 9000 * to_hz / from_hz
+    np.testing.assert_allclose(got, whole[:, : got.shape[1]], atol=1e-5)
