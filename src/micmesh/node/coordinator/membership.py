@@ -1,5 +1,6 @@
 """Membership, as the coordinator sees it: which nodes are alive, and which follow it."""
 
+import math
 from collections import Counter
 
 from micmesh.dsp.primitives.units import SLOT_S
@@ -21,28 +22,35 @@ def _has_sound(report: Sketches) -> bool:
 class Membership:
     def __init__(self, now_s: float) -> None:
         self._opened_at_s = now_s
-        self._heard_at_s: dict[int, float] = {}
+        self._sketched_at_s: dict[int, float] = {}  # of the nodes whose last word was not a signal
+        self._sent_at_s: dict[int, float] = {}  # the last word of the others, which may be sketches sent with it
         self._signalled_at_s: dict[int, float] = {}
         self._empty_batches = Counter[int]()  # in a row, while most nodes had sound
+        self._alive: dict[tuple[float, float, bool], frozenset[int]] = {}  # the last answer: a step asks many times
         self._reported_dead_at_s: dict[int, float] = {}
         self.reports: dict[int, Sketches] = {}
         self.jammed = False
         self.slack_s = 0.0  # see `Starvation`
 
     def note(self, heard: Heard) -> None:
-        if isinstance(message := heard.message, Sketches):
-            self.reports[heard.sender] = message
-            is_alone = not _has_sound(message) and self._most_have_sound(heard.at_s)
-            self._empty_batches[heard.sender] = self._empty_batches[heard.sender] + 1 if is_alone else 0
-        elif isinstance(message, Signal):
-            self._empty_batches[heard.sender] = 0
-            self._signalled_at_s[heard.sender] = heard.at_s
-        elif isinstance(message, DeadReference):
-            self._reported_dead_at_s[message.node] = heard.at_s
-            return
+        node, at_s = heard.sender, heard.at_s
+        if isinstance(message := heard.message, Signal):
+            self._signalled_at_s[node], is_alone = at_s, False
+        elif isinstance(message, Sketches):
+            self.reports[node] = message
+            is_alone = not _has_sound(message) and self._most_have_sound(at_s)
         else:
+            if isinstance(message, DeadReference):
+                self._reported_dead_at_s[message.node] = at_s
             return
-        self._heard_at_s[heard.sender] = max(heard.at_s, self._heard_at_s.get(heard.sender, heard.at_s))
+        if is_alone:
+            self._empty_batches[node] += 1
+        else:
+            self._empty_batches.pop(node, 0)
+        at_s = max(at_s, self._sent_at_s.pop(node, at_s), self._sketched_at_s.pop(node, at_s))
+        is_sending = at_s - self._signalled_at_s.get(node, -math.inf) < SLOT_S
+        (self._sent_at_s if is_sending else self._sketched_at_s)[node] = at_s
+        self._alive.clear()
 
     def is_taken(self, now_s: float) -> bool:
         """Whether every living node has had the time to be heard."""
@@ -50,13 +58,13 @@ class Membership:
 
     def alive(self, now_s: float) -> frozenset[int]:
         """A node whose last word was a signal is missed sooner. On a jammed channel, silence means less."""
-        patience = 3 if self.jammed else 1
-        return frozenset(
-            node
-            for node, at_s in self._heard_at_s.items()
-            if now_s - at_s - self.slack_s
-            < patience * (_SENDER_SILENCE_S if self._was_sending(node) else _SPARE_SILENCE_S)
-        )
+        if (question := (now_s, self.slack_s, self.jammed)) not in self._alive:
+            patience, nodes = 3 if self.jammed else 1, []
+            for heard_at_s, silence_s in (self._sent_at_s, _SENDER_SILENCE_S), (self._sketched_at_s, _SPARE_SILENCE_S):
+                since_s = now_s - self.slack_s - patience * silence_s
+                nodes += [node for node, at_s in heard_at_s.items() if at_s > since_s]
+            self._alive = {question: frozenset(nodes)}
+        return self._alive[question]
 
     @property
     def soundless(self) -> set[int]:
@@ -68,11 +76,10 @@ class Membership:
         return {node for node, at_s in self._reported_dead_at_s.items() if now_s < at_s + _REPORTED_DEAD_S}
 
     def following(self, coordinator: int, now_s: float) -> int:
-        return sum(self.reports[node].follows == coordinator for node in self.alive(now_s) & self.reports.keys())
+        return len(
+            self.alive(now_s).intersection([node for node, it in self.reports.items() if it.follows == coordinator])
+        )
 
     def _most_have_sound(self, now_s: float) -> bool:
         alive = self.alive(now_s) & self.reports.keys()
         return 2 * sum(_has_sound(self.reports[node]) for node in alive) >= len(alive) > 0
-
-    def _was_sending(self, node: int) -> bool:
-        return node in self._signalled_at_s and self._heard_at_s[node] - self._signalled_at_s[node] < SLOT_S
