@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from itertools import count
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -415,3 +416,14 @@ def test_noise_that_is_taken_for_speech_in_a_long_silence_does_not_make_a_room_i
         hiss = np.eye(1, DIMENSIONS, 3 + step % 100, dtype=np.float32)[0]
         room.talkers.hear(1, Segment(room.slot - 7, room.slot, 8, False, 1, hiss))
     assert not room.talkers.separability.is_lost and room.streams == {1: FIRST, 2: SECOND}
+
+
+@pytest.mark.parametrize(("voice", "answers"), [(ANN, 0), (BOB, 1)])
+def test_only_a_segment_that_is_plainly_its_talkers_waits_for_the_next_refresh(
+    room: Room, voice: int, answers: int
+) -> None:
+    room.talk({1: ANN})
+    segment = Segment(room.slot + 1, room.slot + 8, 8, False, 6, np.eye(1, DIMENSIONS, voice, np.float32)[0])
+    with patch.object(room.talkers, "answer") as answer:
+        room.talkers.hear(1, segment)
+    assert answer.call_count == answers
