@@ -5,7 +5,7 @@ import pytest
 from scipy import signal
 
 from micmesh.dsp import native
-from micmesh.dsp.primitives.polyphase import Resampler, resampled
+from micmesh.dsp.native.polyphase import Resampler, resampled
 
 RATES = pytest.mark.parametrize(("from_hz", "to_hz"), [(48_000, 16_000), (16_000, 44_100), (44_100, 16_000)])
 SOUND = np.random.default_rng(0).standard_normal((2, 70_000), np.float32)

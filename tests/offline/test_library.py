@@ -16,7 +16,7 @@ from scipy.io import wavfile
 import micmesh
 from micmesh.common import RATE_HZ, Samples, to_pcm16
 from micmesh.dsp.identity.separability import Separability
-from micmesh.dsp.primitives.polyphase import Resampler, resampled
+from micmesh.dsp.native.polyphase import Resampler, resampled
 from micmesh.lab.rooms import render
 from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 from threadpoolctl import threadpool_limits
 
-from micmesh.dsp.primitives.polyphase import resampled
+from micmesh.dsp.native.polyphase import resampled
 from micmesh.dsp.primitives.resample import read_at
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples
 from micmesh.offline.alignment import Alignment, align

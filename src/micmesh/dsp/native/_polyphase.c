@@ -1,5 +1,5 @@
 /* The kernel of polyphase.py. */
-#include "../native/_kernel.h"
+#include "_kernel.h"
 
 KERNEL(filtered) {
     const float *phases = READ(float, "ut"), *sound = READ(float, "rs");
