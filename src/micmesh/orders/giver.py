@@ -220,15 +220,16 @@ class Giver:
         """It is given again if it overrules all that it missed. If not, it stops, unless the room already obeys it."""
         ledger, own = self._ledger, self._ledger.meeting(wish.meeting)
         live = ledger.live if ledger.live and ledger.live.meeting == own.id else None
-        reviewed, is_overtaken = {own.id, *self._last_meetings()}, False
-        for missed in (it for it in ledger.learnt_since(ledger.learnt[wish]) if it.meeting in reviewed):
-            if self._overrules(wish, missed):
-                self._follow_the_clocks(wish, missed.meeting)
-            else:
-                is_overtaken |= not self.has_given(missed) and _is_against(own, missed)
+        reviewed = {own.id, *self._last_meetings()}
+        learnt = ledger.learnt_since(ledger.learnt[wish])
+        missed = {it for it in learnt if it.meeting in reviewed and not self.has_given(it)}
+        overruled = {it for it in missed if self._overrules(wish, it)}
+        is_overtaken = any(_is_against(own, it) for it in missed - overruled)
+        for id in sorted({it.meeting for it in overruled}):
+            self._follow_the_clocks(wish, id)
         if own.state == "closed":
             self._to_listen = None
-        elif not (live or is_overtaken):
+        elif overruled and not (live or is_overtaken):
             self._listen_again(own)
         elif live and is_overtaken and self.has_given(live) and all(it.stop < LAST for it in own.placements(live)):
             self.presume(own, closes=False)

@@ -187,7 +187,7 @@ class Custodian:
                     looked_at_s = time.monotonic()
                     if looked_at_s > dated_at_s + _AGAIN_S:
                         told, dated_at_s = await self._archive.agreed_unix_s(self.room.name), looked_at_s
-                        self.room.servers_ahead_s = self.room.giver.servers_ahead_s = told and told - time.monotonic()
+                        self.room.giver.servers_ahead_s = told and told - time.monotonic()
                 except InputError:
                     refusals = await self._back_off(refusals, now_s)
             await asyncio.sleep(_STEP_S / 4)

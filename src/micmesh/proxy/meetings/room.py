@@ -35,7 +35,6 @@ class Room:
         self.stopped_at = 0  # the ledger's version when it last gained a stop
         self.erasing_at: dict[str, int] = {}  # likewise by meeting, for the facts that take back its past
         self.unsaved: set[str] = set()  # the meetings that `is_saving`
-        self.servers_ahead_s: float | None = None  # the archive's date, of the steady clock
         self._views: dict[str, MeetingView] = {}
         self._counts: dict[str, tuple[int, int]] = {}  # by meeting, of those two kinds of fact
         self._followed_at = 0
@@ -65,7 +64,8 @@ class Room:
     @property
     def dates(self) -> list[float]:
         """Today's, by this machine and by the archive's servers."""
-        return [time.time(), *(() if self.servers_ahead_s is None else [time.monotonic() + self.servers_ahead_s])]
+        ahead_s = self.giver.servers_ahead_s
+        return [time.time(), *(() if ahead_s is None else [time.monotonic() + ahead_s])]
 
     @property
     def hiding_at(self) -> int:
