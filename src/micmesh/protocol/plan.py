@@ -83,7 +83,7 @@ class Group(Struct, array_like=True, frozen=True):
         return self.nodes[self.has_desk and len(self.nodes) > 1]
 
 
-class Plan(Struct, array_like=True, frozen=True, dict=True):
+class Plan(Struct, array_like=True, frozen=True, dict=True, cache_hash=True):
     epoch: Serial
     from_slot: Slot
     coordinator: NodeId

@@ -13,13 +13,16 @@ _BLOCKS_KEPT = 8  # of each sender, over all its boots: two gateways can be aliv
 class ReplayFilter:
     def __init__(self) -> None:
         # By sender, then by boot and block, the last heard last: a bit for each count.
-        self._seen: defaultdict[int, dict[tuple[bytes, int], int]] = defaultdict(dict)
+        self._seen: defaultdict[int, dict[tuple[bytes, int], bytearray]] = defaultdict(dict)
+        self.last_blocks: dict[int, tuple[bytes, int, bytearray]] = {}  # each sender's last heard, for `_link.c`
 
     def admits(self, sender: int, boot: bytes, count: int) -> bool:
         """True at most once for each recent count. Ask only about datagrams that were sealed with the room key."""
-        blocks, (block, bit) = self._seen[sender], divmod(count, BLOCK)
-        seen = blocks.pop((boot, block), 0)
-        blocks[boot, block] = seen | 1 << bit
+        blocks, block, byte, bit = self._seen[sender], count // BLOCK, count % BLOCK // 8, 1 << count % 8
+        blocks[boot, block] = seen = blocks.pop((boot, block), None) or bytearray(BLOCK // 8)
+        self.last_blocks[sender] = boot, block, seen
         if len(blocks) > _BLOCKS_KEPT:
             del blocks[next(iter(blocks))]
-        return not seen >> bit & 1
+        is_new = not seen[byte] & bit
+        seen[byte] |= bit
+        return is_new

@@ -1,6 +1,7 @@
 """What a station refuses even from a proven member, because one such message could harm the room for good."""
 
 import math
+from functools import lru_cache
 
 from micmesh.protocol.messages import (
     Archived,
@@ -36,6 +37,7 @@ GATEWAY_ONLY = (
     Replicate,
     Takeover,
 )
+NAMING_EPOCHS = (Heartbeat, HighestEpoch, LastPlan, Outdated)  # `is_allowed` reads no other message's content
 
 FREE_COUNTER = 2**23  # half of all: over a year of ten plans a minute
 _HEADROOM = 4096
@@ -70,15 +72,15 @@ class Twins:
 
     def __init__(self) -> None:
         self.heard_at_s: dict[int, float] = {}  # when each such node's other machine was last refused
-        self._boots: dict[int, dict[bytes, list[float]]] = {}  # by node: when each boot was first and last heard
+        self.boots: dict[int, dict[bytes, list[float]]] = {}  # by node: when each boot was first and last heard
 
     def admits(self, node: int, boot: bytes, at_s: float, is_proven: bool) -> bool:
-        boots = self._boots.setdefault(node, {})
+        boots = self.boots.setdefault(node, {})
         if is_proven:
             boots.setdefault(boot, [at_s, at_s])[1] = at_s
         if len(boots) < 2 or boot not in boots:
             return True
-        self._boots[node] = alive = {each: span for each, span in boots.items() if at_s - span[1] < _TWIN_GONE_S}
+        self.boots[node] = alive = {each: span for each, span in boots.items() if at_s - span[1] < _TWIN_GONE_S}
         if any(other < boot and last_s > boots[boot][0] + _TWINS_AFTER_S for other, (_, last_s) in alive.items()):
             self.heard_at_s[node] = at_s
             return False
@@ -98,6 +100,7 @@ def is_allowed(sender: int, message: Message, at_s: float, epochs: EpochCeiling)
     return not isinstance(message, GATEWAY_ONLY)
 
 
+@lru_cache(maxsize=1)
 def _is_well_formed(plan: Plan) -> bool:
     streams, nodes = [group.stream for group in plan.groups], [node for group in plan.groups for node in group.nodes]
     return len({*streams}) == len(streams) and len({*nodes}) == len(nodes)
