@@ -15,7 +15,7 @@ from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.protocol.messages.timesync import MOST_HOLD_MS, Beacon, HeldBeacon
 
 _LINGERS_S = 5.0  # a hold counts for so long after it was last seen or told of, while the clocks settle
-_RISE_S = 0.025  # of the delay, from one beacon to the next, which parts two clumps
+RISE_S = 0.025  # of the delay, from one beacon to the next, which parts two clumps
 _LEAST_SPAN_S = 0.95 * SLOT_S  # a narrow channel bunches the beacons of each slot, behind its signals
 _SQUEEZE = 0.6  # a clump arrives in under this share of the time in which it was sent
 _JUDGED_RUNS, _FEWEST_CLUMPS, _WITHIN_S = 8, 5, 4.0  # a queue that drains makes one clump
@@ -50,18 +50,18 @@ class Clumps:
 
     def __init__(self, first: Reading) -> None:
         self.hold = Hold()
-        self._first = self._last = first
+        self._first = self.last = first
         self._runs = deque[tuple[float, float]](maxlen=_JUDGED_RUNS)  # when each began, and its hold if it was a clump
 
     @property
     def smooth_for_s(self) -> float:
-        return self._last.at_s - self._first.at_s
+        return self.last.at_s - self._first.at_s
 
     def take(self, beacon: Reading) -> Reading | None:
         """Returns what the beacon tells of the time: itself, unless it came in a clump."""
-        first, last, self._last = self._first, self._last, beacon
+        first, last, self.last = self._first, self.last, beacon
         is_held = self.hold.at(beacon.at_s) > 0
-        if (beacon.at_s - last.at_s) - (beacon.count_s - last.count_s) > _RISE_S:
+        if (beacon.at_s - last.at_s) - (beacon.count_s - last.count_s) > RISE_S:
             self._first = beacon
             if self._judge(first, last, beacon.at_s) and is_held:
                 return Reading(first.at_s, last.count_s)

@@ -11,6 +11,8 @@ queues the filter coasts.
 import math
 from dataclasses import dataclass
 
+from micmesh.protocol.timesync._kalman import add_ordinary
+
 _LEAST_NOISE_S = 20e-6
 _NOISE_GAIN = 0.05
 _NOISE_DECAY = 2e-4  # a noise estimate that is far too large sees no overshoot to correct it
@@ -26,6 +28,8 @@ _WINDOW_STDS = 8.0
 _SURPRISE = 5.0  # standard deviations above the envelope that show it to have moved
 _LONGEST_PATIENCE_S = 15.0  # for an envelope that has sunk out of the window: a full queue is best waited out
 _MISSES = 200
+_NOISE_TUNING = _NOISE_GAIN, _NOISE_DECAY, _MEAN_OVERSHOOT, _WANDER, _SEARCH_STD_S
+_TUNING = *_NOISE_TUNING, _WINDOW_NOISE_STDS, _WINDOW_STDS, _SURPRISE, _MISSES
 
 
 @dataclass(slots=True)
@@ -70,7 +74,7 @@ class MinDelayKalman:
         self._covariance = _Covariance(_SEARCH_STD_S**2, _FIRST_DRIFT_STD**2, _FIRST_TREND_STD**2)
         self._offset_std_s = _SEARCH_STD_S
         self._noise_s = self._least_noise_s = _LEAST_NOISE_S
-        self._misses = self._near_misses = 0
+        self._misses = self._near_misses = 0.0
         self._surprises = 0.0
         self._unprimed: MinDelayKalman | None = None
 
@@ -129,6 +133,20 @@ class MinDelayKalman:
         height = (under_s - self._offset_std_s**2 / window_s) / spread_s
         hazard = math.sqrt(2 / math.pi) * math.exp(-(height**2) / 2) / math.erfc(-height / math.sqrt(2))
         self._correct(hazard / spread_s - 1 / window_s, hazard * (hazard + height) / spread_s**2)
+
+    def add_all(self, readings: list[tuple[float, float]]) -> None:
+        """The same as `add` for each, in one native call for as long as they are ordinary."""
+        taken, it = 0, self._covariance
+        if not self._unprimed:
+            estimate = self._at_s, self._offset_s, self._drift, self._trend, self._offset_std_s
+            record = self._noise_s, self._least_noise_s, self._misses, self._near_misses, self._surprises
+            covariance = it.offset, it.drift, it.trend, it.offset_drift, it.offset_trend, it.drift_trend
+            taken, state = add_ordinary(_TUNING, estimate + record + covariance, readings)
+            self._at_s, self._offset_s, self._drift, self._trend, self._offset_std_s = state[:5]
+            self._noise_s, _, self._misses, self._near_misses, self._surprises = state[5:10]
+            it.offset, it.drift, it.trend, it.offset_drift, it.offset_trend, it.drift_trend = state[10:]
+        for reading in readings[taken:]:
+            self.add(*reading)
 
     def _check_against(self, unprimed: "MinDelayKalman") -> None:
         if unprimed.drift_std > _TELLING_DRIFT_STD:
