@@ -19,6 +19,7 @@ from tests.gateway.test_catch_up import ON_TIME
 def test_the_fallback_for_a_single_lost_frame_is_on_time_at_a_client_that_is_so_far_away(way_s):
     with StubbedRoom(nodes=6, talkers=1, loss=0) as room:
         room.run(3)
+        room.gateway.link.open = room.gateway.link.open_in_full
         room.gateway.link.passes_over = lambda message, _: isinstance(message, Frame) and message.slot % 8 == 0
         room.gateway.punctuality.note_round_trip("client", 2 * way_s, room.now)
         since = room.now

@@ -20,7 +20,7 @@ class Witness:
         self._heard_unix_s: float | None = None  # the time in the last announcement that was no recording
         self._heard_local_s = 0.0  # when that came
         self._link = link
-        self._missed: ReplicaSet | None = None  # by a leader; it is told again until one has gone on from it
+        self.missed: ReplicaSet | None = None  # by a leader; it is told again until one has gone on from it
         self._highest = Superseded(0, b"")
 
     @property
@@ -53,12 +53,12 @@ class Witness:
         if last and last.rank >= replica_set.rank:
             return False
         is_new_term = last is not None and last.term < replica_set.term
-        known = (self._missed, last if is_new_term else None)
-        self._missed = next(
+        known = (self.missed, last if is_new_term else None)
+        self.missed = next(
             (it for it in known if it and it.is_news_to(replica_set.inherited, replica_set.origin)), None
         )
-        if self._missed and (is_new_term or (self._link.me + replica_set.number) % _TURNS == 0):
-            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, True, self._missed))
+        if self.missed and (is_new_term or (self._link.me + replica_set.number) % _TURNS == 0):
+            self._link.send(_TO_GATEWAY, TakeoverReply(self.term, True, self.missed))
         self.replica_set = replica_set
         if replica_set.progress.room_s and self.dating.is_fresh(replica_set, local_s):
             self._heard_unix_s, self._heard_local_s = replica_set.progress.at, local_s

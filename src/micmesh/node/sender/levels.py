@@ -27,6 +27,10 @@ class JamLevels:
         self._term = self._told = 0
         self._attended_at_s = self._told_at_s = -math.inf
 
+    @property
+    def has_more_to_tell(self) -> bool:
+        return bool(self._pages)
+
     def note(self, sent: Sketches) -> None:
         if sent.level_db is None:
             if sent.sketches and not self._was_blind:
