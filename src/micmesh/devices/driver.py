@@ -52,10 +52,10 @@ class Driver:
         devices = self._devices
         for effect in effects:
             match effect:
-                case Send(topic, _, restamp) if restamp:
-                    devices.radio.send(Send(topic, restamp(devices.clock.now_s())))
-                case Send():
+                case Send() if not effect.restamp:
                     devices.radio.send(effect)
+                case Send() if effect.restamp:
+                    devices.radio.send(Send(effect.topic, effect.restamp(devices.clock.now_s())))
                 case Tune():
                     devices.radio.tune(effect)
                 case Append():

@@ -19,6 +19,7 @@ class PlanFollower:
     def __init__(self, link: Link) -> None:
         self._link = link
         self._plans: deque[Plan] = deque(maxlen=32)
+        self.newest: Plan | None = None
         self.following = 0  # how many nodes follow the newest plan's author
         self._most_following: dict[int, int] = {}  # by epoch, of the plans that it remembers
         self._protested_at_s = self._vouched_at_s = -math.inf
@@ -31,10 +32,6 @@ class PlanFollower:
         self.blind_from: int | None = None  # see `Heartbeat`
         self.missed_opening: int | None = None  # a meeting's first slot, if the last one's streams outlasted that
         link.listen(self, lazy=[Topic.HEARTBEATS], urgent=[Topic.NEWS])
-
-    @property
-    def newest(self) -> Plan | None:
-        return self._plans[-1] if self._plans else None
 
     @property
     def silence_s(self) -> float:
@@ -94,6 +91,7 @@ class PlanFollower:
     def _append(self, plan: Plan) -> None:
         if self.newest is None or plan.epoch > self.newest.epoch:
             self._plans.append(plan)
+            self.newest = plan
             self._most_following = {it: self._most_following.get(it, 0) for it in self.epochs}
             groups = {str(group.stream): list(group.nodes) for group in plan.published}
             heads = {str(group.stream): group.head for group in plan.published}
