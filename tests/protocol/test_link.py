@@ -8,11 +8,13 @@ from msgspec.structs import replace
 
 from micmesh.dsp.codec import MAX_BYTES
 from micmesh.lab.emulation.keys import LabKeys
+from micmesh.protocol._link import open_routine
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import (
     Echo,
     FrameRecord,
     Frontier,
+    Heartbeat,
     Message,
     Progress,
     ReplicaSet,
@@ -20,8 +22,10 @@ from micmesh.protocol.messages import (
     Signal,
     TimeRequest,
     Topic,
+    inbox_topic,
+    signal_topic,
 )
-from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.plan import GATEWAY_ID, Group, Plan
 from micmesh.protocol.security.anti_replay import ReplayFilter
 from micmesh.protocol.security.keyring import Keyring
 from micmesh.protocol.station import MAX_DATAGRAM_BYTES, Arrival, Note, Send
@@ -172,3 +176,30 @@ def test_the_largest_record_can_be_replicated_just_after_the_keepers_have_change
         gateway.send(Topic.REPLICATION, Replicate(2**51, 10**6, ((each, 0),)))
         (send,) = gateway.flush()
         assert isinstance(send, Send) and hears(booted(8), send.datagram) and not hears(booted(1), send.datagram)
+
+
+@pytest.mark.parametrize("me", [2, 3, GATEWAY_ID])
+def test_the_short_cut_changes_nothing_that_is_heard(me: int) -> None:
+    """Node 2 is a head and a keeper. Node 1 has a twin, and node 4 also sends in the names of others."""
+    random, plan = Random(me), Plan(1, 5, 5, (Group(7, 5, (1, 4), 2),))
+    senders = [booted(1), booted(4), booted(5), booted(GATEWAY_ID)]
+    rare = [booted(1, life=1), booted(5, keys=keys_of(4)), booted(GATEWAY_ID, keys=keys_of(4))]
+    said = [(signal_topic(1), SIGNAL), (Topic.TIME, TimeRequest(1)), (Topic.REPLICATION, Replicate(1, 1, ()))]
+    said += [(inbox_topic(it), message) for it in (me, 9) for message in (Echo(1, False), Replicate(1, 1, ()))]
+    naming = [(senders[2], Heartbeat(plan, 3)), (senders[3], ReplicaSet(1, 1, (2,)))]
+    quick, full, datagrams, taken = booted(me), booted(me), [], 0
+    for turn in range(12_000):
+        now_s = turn / 1000
+        for link in (*senders, *rare, quick, full):
+            link.keep_time(TIME_BASE, 1000 + now_s)
+        for sender, message in naming if turn % 3000 == 500 else ():
+            datagram = seal(sender, message)
+            assert sum(hears(link, datagram) for link in (*senders, quick, full)) >= 5
+        (sender := random.choice(senders + rare * (5 < now_s < 7))).send(*random.choice(said))
+        datagrams.append(fresh := sender.flush()[0].datagram)
+        flipped = (int.from_bytes(fresh) ^ 1 << random.randrange(8 * len(fresh))).to_bytes(len(fresh))
+        for datagram in random.sample([fresh, flipped, fresh[: random.randrange(40)], random.choice(datagrams)], 3):
+            arrival = Arrival(datagram, now_s)
+            taken += bool(heard := open_routine(quick, arrival))
+            assert (heard or quick.open_in_full(arrival)) == full.open_in_full(arrival)
+    assert taken > 2000 and quick.twins.boots == full.twins.boots

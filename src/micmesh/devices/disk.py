@@ -31,6 +31,7 @@ class FolderDisk:
         self._results: deque[list[Synced]] = deque()
         self._wake_reader, self._wake_writer = os.pipe()
         os.set_blocking(self._wake_reader, False)
+        self._unread_bytes = 0  # of that pipe, for results that have been taken
         self._writer: threading.Thread | None = None  # most nodes never write, and so never pay for a thread
         self._listed: set[str] = set()  # files whose entry in the folder is known to be synced
 
@@ -55,11 +56,12 @@ class FolderDisk:
 
     def finished(self) -> list[Synced]:
         finished: list[Synced] = []
-        if self._writer is not None:
-            with suppress(BlockingIOError):  # a result is queued before its byte is written
-                os.read(self._wake_reader, 4096)
         while self._results:
             finished += self._results.popleft()
+            self._unread_bytes += 1
+        if self._unread_bytes:
+            with suppress(BlockingIOError):  # a result is queued before its byte is written
+                self._unread_bytes -= len(os.read(self._wake_reader, self._unread_bytes))
         return finished
 
     def _submit(self, job: _Job) -> None:
