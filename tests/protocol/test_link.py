@@ -187,7 +187,7 @@ def test_the_short_cut_changes_nothing_that_is_heard(me: int) -> None:
     said = [(signal_topic(1), SIGNAL), (Topic.TIME, TimeRequest(1)), (Topic.REPLICATION, Replicate(1, 1, ()))]
     said += [(inbox_topic(it), message) for it in (me, 9) for message in (Echo(1, False), Replicate(1, 1, ()))]
     naming = [(senders[2], Heartbeat(plan, 3)), (senders[3], ReplicaSet(1, 1, (2,)))]
-    quick, full, datagrams, taken = booted(me), booted(me), [], 0
+    quick, full, datagrams, taken = booted(me, life=1), booted(me, life=1), [], 0
     for turn in range(12_000):
         now_s = turn / 1000
         for link in (*senders, *rare, quick, full):
