@@ -5,7 +5,9 @@ They are opened after all if the gateway falls silent or a successor asks, so ev
 """
 
 import math
+from collections import deque
 from collections.abc import Iterator
+from contextlib import suppress
 
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Message, ReplicaSet, Takeover
@@ -14,7 +16,7 @@ from micmesh.protocol.timing import REPLICA_SET_EVERY_S
 
 _READ_EVERY_S = 3.7 * REPLICA_SET_EVERY_S
 _SILENT_S = 1.8 * REPLICA_SET_EVERY_S  # a link refuses what is two seconds old
-_MOST_SET_ASIDE = 8
+_MOST_SET_ASIDE, _REMEMBERED = 8, 32
 
 
 def _gist(it: ReplicaSet) -> tuple[object, ...]:
@@ -22,8 +24,10 @@ def _gist(it: ReplicaSet) -> tuple[object, ...]:
 
 
 class Skimmer:
-    def __init__(self, link: Link) -> None:
-        self._link = link
+    def __init__(self, me: int) -> None:
+        self.may_skim = False
+        self._me = me
+        self._seen = deque[bytes](maxlen=_REMEMBERED)  # since the replay filter never sees those that are skipped
         self._last: ReplicaSet | None = None
         self._read_at_s = -math.inf
         self._set_aside: list[Arrival] = []
@@ -32,10 +36,15 @@ class Skimmer:
     def sets_aside(self, message: Message, arrival: Arrival) -> bool:
         """For `Link.passes_over`."""
         last = self._last
-        if type(message) is not ReplicaSet or not last or not 0 < arrival.at_s - self._read_at_s < _READ_EVERY_S:
+        if type(message) is not ReplicaSet:
+            return False
+        if arrival.datagram in self._seen:
+            return True
+        self._seen.append(arrival.datagram)
+        if not (self.may_skim and last and 0 < arrival.at_s - self._read_at_s < _READ_EVERY_S):
             return False
         needs_more = not 0 < last.progress.needed_from_slot <= message.progress.needed_from_slot
-        is_news = needs_more or _gist(message) != _gist(last) or self._link.me in last.keepers + last.former
+        is_news = needs_more or _gist(message) != _gist(last) or self._me in last.keepers + last.former
         if is_news or len(self._set_aside) == _MOST_SET_ASIDE:
             return False
         self._highest = max(self._highest * bool(self._set_aside), message.number)
@@ -54,10 +63,12 @@ class Skimmer:
             return self._last is not None and (message.term != self._last.term or message.number < self._highest)
         return isinstance(message, Takeover)
 
-    def catch_up(self, now_s: float = math.inf) -> Iterator[Heard]:
+    def catch_up(self, link: Link, now_s: float = math.inf) -> Iterator[Heard]:
         """Those that were set aside, unless the gateway was still announcing at that time."""
         if self._set_aside and now_s > self._set_aside[-1].at_s + _SILENT_S:
             arrivals, self._set_aside = self._set_aside, []
             for arrival in arrivals:
                 self._last = None
-                yield from filter(None, [self._link.open(arrival)])
+                with suppress(ValueError):
+                    self._seen.remove(arrival.datagram)
+                yield from filter(None, [link.open(arrival)])

@@ -33,6 +33,7 @@ class Blindness:
         self.from_slot = plans.blind_from  # None once all who may have spoken in it have their streams
         self.awaited_nodes = 0.0  # by the tracker
         self._plans = plans
+        self._timed_at_s = math.inf  # when the coordinator last had room time
         self._sketched_at_s: dict[int, float] = {}
         self._covered_until: dict[int, int] = {}  # by node: the slot up to which an orphan's stream has its sound
         self._saw_at_s = plans.heard_at_s  # when this coordinator or the last could last find anyone
@@ -44,7 +45,8 @@ class Blindness:
             self._sketched_at_s[heard.sender] = heard.at_s
 
     def lacks_sketches(self, now_s: float) -> bool:
-        sketching = self._sketching(now_s)
+        """None is of any use to a coordinator that has lost room time."""
+        sketching = self._sketching(now_s) * (now_s <= self._timed_at_s)
         least = 1 if self._is_alone or now_s - self._waits_since_s >= _AWAITED_S else 2
         return sketching < least or are_too_few(sketching, max(len(self._sketched_at_s), self.awaited_nodes))
 
@@ -59,6 +61,7 @@ class Blindness:
         return len(self._sketched_at_s)
 
     def step(self, slot: int, has_orphans: bool, hears_someone: bool, now_s: float) -> None:
+        self._timed_at_s = now_s
         if self._saw_at_s == -math.inf:
             self._saw_at_s = now_s
         if max(self.from_slot or 0, self._until_slot - _NOTICED_SLOTS) > slot + _NOTICED_SLOTS:  # time has begun anew
