@@ -38,10 +38,10 @@ def main() -> int:
             write_scenario(out / "scenario.toml", settings, tables, [] if options.calm else faults)
         if not (out / "run").exists():
             if options.virtual:
-                system.run_on_virtual_time(out)
+                system.run_on_virtual_time(out, options.heads)
             else:
                 chaired = not options.calm and not options.aimed
-                system.run_and_listen(out, names, options.seconds, options.seed, chaired, options.aimed)
+                system.run_and_listen(out, names, options.seconds, options.seed, chaired, options.aimed, options.heads)
         verdicts = dict(zip(names, pool.map(_judge_room, repeat(out), names), strict=True))
     (out / "verdict.json").write_text(json.dumps({name: asdict(v) for name, v in verdicts.items()}, indent=1))
     _print(verdicts)
@@ -55,6 +55,7 @@ def _parse_arguments() -> argparse.Namespace:
     parser.add_argument("--out", type=Path, help="default: runs/audit-SEED; a run found there is only judged again")
     parser.add_argument("--rooms", type=int, default=4, help="each takes about 2 cores and 1.5 GB of disk")
     parser.add_argument("--seconds", type=int, default=180)
+    parser.add_argument("--heads", choices=["auto", "each", "2"], default="auto", help="as for micmesh run")
     # It brings back the faults behind known bugs, which random ones seldom draw; how much more it finds was not
     # counted. It is off since it takes the place of the random rooms. `make audit` runs both. See
     # journal/promise-checks.md.

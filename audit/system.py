@@ -33,15 +33,21 @@ def check(run: Path) -> int:
     return subprocess.run([_MICMESH, "check", run]).returncode
 
 
-def run_on_virtual_time(out: Path) -> None:
-    subprocess.run([_MICMESH, "run", out / "scenario.toml", "--out", out / "run", "--virtual"], check=True)
+def run_on_virtual_time(out: Path, heads: str) -> None:
+    subprocess.run(
+        [_MICMESH, "run", out / "scenario.toml", "--out", out / "run", "--virtual", "--heads", heads], check=True
+    )
 
 
-def run_and_listen(out: Path, rooms: list[str], duration_s: float, seed: int, chaired: bool, aimed: bool) -> None:
+def run_and_listen(
+    out: Path, rooms: list[str], duration_s: float, seed: int, chaired: bool, aimed: bool, heads: str
+) -> None:
     """Each client is a process of its own, so that one that reads history cannot make another's frames late."""
     port = _free_port()
     set_clock()
-    lab = subprocess.Popen([_MICMESH, "run", out / "scenario.toml", "--out", out / "run", "--port", str(port)])
+    lab = subprocess.Popen(
+        [_MICMESH, "run", out / "scenario.toml", "--out", out / "run", "--port", str(port), "--heads", heads]
+    )
     while lab.poll() is None and not _is_open(port):
         time.sleep(0.1)
     clients = [_start(listen, port, room, habit, duration_s, out / room) for room in rooms for habit in HABITS]

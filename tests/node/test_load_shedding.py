@@ -3,11 +3,14 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
+from micmesh.node.coordinator.head_choice import HeadChoice
 from micmesh.node.coordinator.load_shedding import LoadShedder
 from micmesh.protocol.grouping import Limits, Situation, improve
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Overloaded, OverloadLevel
+from micmesh.protocol.pairing import serving
 from micmesh.protocol.plan import Group, Plan
 
 NODES = range(40)
@@ -17,10 +20,10 @@ SCORES_DB = {stream: {node: -2.0 * abs(node - 5 * stream) for node in NODES} for
 class Room:
     """Eight talkers along a table. A standby head is ready a second after it is named."""
 
-    def __init__(self) -> None:
+    def __init__(self, heads="each") -> None:
         self.now_s = 0.0
         self.alive = set(NODES)
-        self.staffing = LoadShedder(None, 0)
+        self.staffing = LoadShedder(HeadChoice(heads, None, 0), 0)
         self.plan = Plan(1, 0, 0, tuple(Group(stream, 0, (), None) for stream in SCORES_DB))
         self.play(1)
 
@@ -37,7 +40,8 @@ class Room:
             situation = Situation(
                 SCORES_DB, self.alive, ready, limits=self.staffing.limits, relieved=self.staffing.relieved
             )
-            self.plan = Plan(1, 0, 0, improve(self.plan.groups, situation))
+            groups = improve(self.plan.groups, situation)
+            self.plan = Plan(1, 0, 0, groups, pair=tuple(serving(groups)) if situation.limits.is_paired else ())
         return starved_s
 
     @property
@@ -45,7 +49,7 @@ class Room:
         return sorted(Counter(group.head for group in self.plan.groups).values())
 
 
-def test_heads_are_halved_down_to_two_that_already_know_the_room_and_share_it_evenly() -> None:
+def test_heads_are_cut_to_two_that_already_know_the_room_and_share_it_evenly() -> None:
     room = Room()
     heads = room.plan.filterers
     room.play(6, most_heads=0, level=OverloadLevel.SLOW)
@@ -68,6 +72,9 @@ def test_a_dead_head_is_replaced_by_one_node_and_not_by_one_for_each_of_its_stre
     room = Room()
     room.play(6, most_heads=2)
     room.alive.remove(dead := min(room.plan.filterers))
+    (survivor,) = room.plan.filterers - {dead}
+    room.play(1)
+    assert {group.head for group in room.plan.groups} == {survivor}  # until its new partner has learned the talkers
     room.play(1)
     assert room.loads == [4, 4]
     assert dead not in room.plan.filterers
@@ -76,7 +83,7 @@ def test_a_dead_head_is_replaced_by_one_node_and_not_by_one_for_each_of_its_stre
 def test_a_room_settles_at_what_fits_and_tries_for_more_ever_less_often() -> None:
     room = Room()
     room.play(600, most_heads=5)
-    assert len(room.plan.filterers) == 4
+    assert len(room.plan.filterers) == 2
     assert 0 < room.play(2000, most_heads=5) <= 2
 
 
@@ -93,14 +100,14 @@ def test_heads_that_are_merely_slow_get_some_senders_back_but_not_all() -> None:
     room = Room()
     room.play(12, most_heads=0)
     room.play(60, most_heads=0, level=OverloadLevel.SLOW)
-    assert room.staffing.limits == Limits(heads=2, senders=16)
+    assert room.staffing.limits == Limits(is_paired=True, senders=16)
 
 
 def test_a_new_coordinator_does_not_put_every_head_back_to_work() -> None:
     room = Room()
-    assert LoadShedder(room.plan, room.now_s).limits == Limits()
+    assert not HeadChoice("each", room.plan, room.now_s).is_paired
     room.play(6, most_heads=2)
-    assert LoadShedder(room.plan, room.now_s).limits.heads == 2
+    assert HeadChoice("each", room.plan, room.now_s).is_paired
 
 
 def test_a_head_that_gives_up_goes_on_sending_and_others_filter_its_stream_for_a_while() -> None:
@@ -143,3 +150,46 @@ def test_streams_leave_a_crowded_machine_for_nodes_that_have_time(talkers: int, 
             room.staffing.note(Heard(head, Overloaded(OverloadLevel.RESTING, served_s[head] > 5), room.now_s))
         room.play(1)
     assert min(room.plan.filterers) >= crowded
+
+
+def test_by_default_a_room_begins_with_a_pair_and_leaves_it_in_seconds_if_it_has_time_to_spare() -> None:
+    room = Room("auto")
+    room.play(8)
+    assert room.loads == [4, 4]
+    room.play(5)
+    assert room.loads == [1] * 8 and not room.plan.pair
+
+
+def test_a_room_that_was_told_to_have_two_heads_keeps_them() -> None:
+    room = Room("2")
+    room.play(20)
+    before = room.plan
+    room.play(700)
+    assert room.plan == before and len(before.pair) == 2
+
+
+@pytest.mark.parametrize("sign", ["nodes wake late", "a head is slow"])
+def test_a_room_with_little_time_to_spare_keeps_its_pair_through_a_later_lull(sign: str) -> None:
+    room = Room("auto")
+    for second in range(90):
+        room.staffing.late_share = 0.2 * (sign == "nodes wake late" and second < 20)
+        if sign == "a head is slow" and second < 20:
+            room.staffing.note(Heard(0, Overloaded(None), room.now_s))
+        room.play(1)
+        assert room.loads == [4, 4] and len(room.plan.senders) == 24
+
+
+def test_a_machine_that_only_the_pair_leaves_calm_is_seldom_tried_again() -> None:
+    room, tried_at_s = Room("auto"), []
+    for _ in range(3000):
+        room.staffing.late_share = 0.0 if room.plan.pair else 0.5
+        room.play(1)
+        tried_at_s += [] if room.plan.pair else [room.now_s]
+    assert len(tried_at_s) == 2 and tried_at_s[1] > 600
+
+
+def test_a_new_coordinator_does_not_unsettle_an_old_rooms_pair() -> None:
+    plan = replace(Room("2").plan, from_slot=10_000)
+    choice = HeadChoice("auto", plan, 0)
+    choice.review(plan, is_strained=False, late_share=0, now_s=60)
+    assert choice.is_paired

@@ -20,6 +20,7 @@ from tempfile import TemporaryDirectory
 
 from micmesh.commands.folders import require_unused
 from micmesh.commands.run import DEFAULT_PORT, summarise
+from micmesh.commands.stations import add_heads_argument
 from micmesh.lab import scenario as scenarios
 from micmesh.lab.check.report import check_run
 from micmesh.lab.check.summary import headlines, verdict
@@ -48,6 +49,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--speech", type=Path, metavar="DIR", help="speech in LibriSpeech layout (default: synthetic voices)")
     add("--port", type=int, help=f"of the page (default: {DEFAULT_PORT}, or any that is free)")
     add("--seconds", type=float, default=60, help="for how long the room talks (default: 60)")
+    add_heads_argument(parser)
     stays = "go on after the report (default: only at a terminal, so that a script does not wait for ever)"
     add("--stay", action=argparse.BooleanOptionalAction, default=sys.stdin.isatty(), help=stays)
 
@@ -64,7 +66,7 @@ def run(arguments: argparse.Namespace) -> int:
         f"With {cores} cores here, the room has {room.nodes} nodes and {room.talkers} talkers (a full one: 60 and 8)."
     )
     print("Halfway through, the node that is filtering the loudest talker will be killed.", flush=True)
-    job = Job(scenario, render(scenario, arguments.speech), NodeSettings(), folder)
+    job = Job(scenario, render(scenario, arguments.speech), NodeSettings(heads=arguments.heads), folder)
     placement = on_one_machine(scenario, arguments.port or (DEFAULT_PORT if is_free(LOOPBACK, DEFAULT_PORT) else None))
     if failure := summarise(run_real(job, placement), folder):
         return failure

@@ -14,14 +14,17 @@ import os
 import traceback
 from collections import Counter
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 
 from threadpoolctl import threadpool_limits
 from tqdm import tqdm
 
+from micmesh.commands.stations import add_heads_argument
 from micmesh.common import InputError
 from micmesh.lab.fuzz import lasting, schedule, splits
 from micmesh.lab.fuzz.trial import Verdict, play
+from micmesh.node.settings import Heads
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -36,6 +39,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     # after any change to takeovers. See journal/bugs/L13-what-the-checkers-did-not-see.md and
     # journal/bugs/Y2-an-end-after-a-takeover.md.
     kinds.add_argument("--splits", action="store_true", help="draw splits with a gateway and nodes on each side")
+    add_heads_argument(parser)
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), metavar="N")
 
 
@@ -46,7 +50,7 @@ def run(arguments: argparse.Namespace) -> int:
     draw = lasting.draw if arguments.lasting else splits.draw if arguments.splits else schedule.draw
     totals, failures = Counter[str](), 0
     with multiprocessing.get_context("spawn").Pool(min(arguments.jobs, len(seeds)), threadpool_limits, (1,)) as pool:
-        verdicts = pool.imap_unordered(partial(_play, draw), seeds)
+        verdicts = pool.imap_unordered(partial(_play, draw, arguments.heads), seeds)
         for verdict in tqdm(verdicts, total=len(seeds), unit="schedule", disable=None):
             totals += verdict.counts
             failures += bool(verdict.broken)
@@ -57,8 +61,8 @@ def run(arguments: argparse.Namespace) -> int:
     return 1 if failures else 0
 
 
-def _play(draw: Callable[[int], schedule.Schedule], seed: int) -> Verdict:
+def _play(draw: Callable[[int], schedule.Schedule], heads: Heads, seed: int) -> Verdict:
     try:
-        return play(draw(seed))
+        return play(replace(draw(seed), heads=heads))
     except Exception:  # a station that crashes is a finding like any other
         return Verdict(seed, [f"crash: {traceback.format_exc()}"], Counter(), [])

@@ -33,14 +33,14 @@ class Nodes:
         self,
         parts: Parts,
         disk: Path,
-        radio: Sequence[str],
+        options: Sequence[str],
         gateway: str | None,
         owner: Callable[[], Client] | None,
         room: str,
     ) -> None:
         """`gateway` is the fingerprint that new ones trust. With an `owner`, they are approved at once."""
         self._parts, self._disk, self._room = parts, disk, room
-        self._options = [*radio, *(["--trust", gateway] if gateway else [])]
+        self._options = [*options, *(["--trust", gateway] if gateway else [])]
         self._gateway, self._owner = gateway, owner
         self._machine = socket.gethostname().partition(".")[0][:30]
         self._numbers = CardNumbers(disk)

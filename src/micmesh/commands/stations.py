@@ -5,12 +5,13 @@ import logging
 import re
 from collections.abc import Callable
 from functools import partial
+from typing import get_args
 
 from micmesh import vital
 from micmesh.common import InputError
 from micmesh.devices.multicast import DEFAULT_PORT, FIRST_GROUP, MulticastRadio
 from micmesh.devices.network import keep_awake
-from micmesh.node.settings import NodeSettings
+from micmesh.node.settings import Heads, NodeSettings
 from micmesh.protocol.station import Note
 
 _log = logging.getLogger("micmesh.station")
@@ -39,7 +40,13 @@ def room_name(arguments: argparse.Namespace) -> str:
     return room
 
 
+def add_heads_argument(parser: argparse.ArgumentParser) -> None:
+    meaning = "a head for each group, or 2 that filter for all; auto has 2 unless the nodes have time to spare (auto)"
+    parser.add_argument("--heads", choices=get_args(Heads), default="auto", help=meaning)
+
+
 def add_settings(parser: argparse.ArgumentParser) -> None:
+    add_heads_argument(parser)
     # The guard is on. 0.4 gained 0.9 ± 0.2 dB more, but two scenarios then missed the 1 dB promise. Lower it only where
     # gain matters more than the promise. What 0 gains is in journal/guard-on-the-mesh.md, and the choice of 1 in
     # journal/day.md.
@@ -58,7 +65,11 @@ def add_settings(parser: argparse.ArgumentParser) -> None:
 def settings_from(arguments: argparse.Namespace) -> NodeSettings:
     if not 0 <= arguments.caution < 1000:
         raise InputError("--caution must be 0 or more; 1 keeps the promise")
-    return NodeSettings(arguments.caution, silent_rests=arguments.rests == "silent", danse=arguments.danse)
+    if arguments.danse and arguments.heads == "2":
+        raise InputError("--danse needs a head for each group, so it cannot go with --heads 2")
+    return NodeSettings(
+        arguments.caution, silent_rests=arguments.rests == "silent", danse=arguments.danse, heads=arguments.heads
+    )
 
 
 def log_level(arguments: argparse.Namespace) -> int:

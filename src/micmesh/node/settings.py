@@ -1,6 +1,9 @@
 """What an operator may choose for a room's nodes."""
 
 from dataclasses import dataclass
+from typing import Literal, TypeAlias
+
+Heads: TypeAlias = Literal["auto", "each", "2"]
 
 
 @dataclass(frozen=True)
@@ -19,4 +22,10 @@ class NodeSettings:
     # and the survey 7.9 dB and 23. It is off since a node cannot know its card's delay. Give it, to all nodes, if the
     # delays have been measured. See journal/late-cards.md.
     card_delay_ms: int | None = None  # how late this node's sound card is; None leaves that to the survey
+    heads: Heads = "auto"  # a head for each group, or two for all; the coordinator's setting counts. See `HeadChoice`.
     listens_from_boot: bool = True  # as in the lab, whose meeting is always open; `micmesh node` waits for one
+
+    @property
+    def wanted_heads(self) -> Heads:
+        """DANSE between groups is between their own heads."""
+        return "each" if self.danse else self.heads

@@ -11,7 +11,8 @@ _BLOCKS_KEPT = 4  # of each node: a repaired block comes after its successor
 
 
 class Fallbacks:
-    def __init__(self) -> None:
+    def __init__(self, most_bytes: float = MAX_BYTES) -> None:
+        self._most_bytes = most_bytes
         self._blocks: defaultdict[int, dict[int, bytes]] = defaultdict(dict)  # by node, then slot
 
     def hear(self, node: int, sound: Signal | BackfillFrame) -> Iterator[tuple[int, bytes]]:
@@ -27,4 +28,4 @@ class Fallbacks:
             frames = [(slot, pair(blocks[slot], blocks[slot + 1])) for slot in slots]
             if len(blocks) > _BLOCKS_KEPT:
                 del blocks[next(iter(blocks))]
-        return (frame for frame in frames if len(frame[1]) <= MAX_BYTES)
+        return (frame for frame in frames if len(frame[1]) <= self._most_bytes)

@@ -2,7 +2,7 @@
 
 A filter takes many seconds of speech to learn, so a node keeps its place until another is clearly better, and a head
 keeps its stream until its successor has learned the room. When a head dies, a neighbouring group's head stands in:
-its filter already knows every talker.
+its filter already knows every talker. Where a pair of nodes runs all the filters, `pairing` appoints the heads.
 """
 
 import math
@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from micmesh.protocol import pairing
 from micmesh.protocol.plan import Group
 
 SENDERS = 24
@@ -30,7 +31,7 @@ _WAITING_DB = 200.0  # off the bids of a waiting stream, which so takes one node
 class Limits(NamedTuple):
     """Tightened while processors are short."""
 
-    heads: int | None = None  # standby heads included
+    is_paired: bool = False  # two heads serve all the groups
     senders: int = SENDERS
 
 
@@ -107,11 +108,20 @@ def _references(groups: Sequence[Group], situation: Situation) -> "_Seating":
 def improve(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
     """Shares all the senders evenly among the talkers, however few they are: every head filters with all of them."""
     seats = _references(groups, situation)
-    seats.keep_heads()
+    if situation.limits.is_paired:
+        seats.keep_the_pair()
+    else:
+        seats.keep_heads()
     for size in range(2, math.ceil(situation.limits.senders / max(sum(not it.is_waiting for it in groups), 1)) + 1):
         seats.fill(size, _MEMBER_MARGIN_DB, [group.nodes[:size] for group in groups])
     staffed = [replace(group, nodes=tuple(nodes)) for group, nodes in zip(groups, seats.nodes, strict=True)]
-    led = {it.stream: it for it in _appoint_heads([it for it in staffed if not it.is_waiting], situation)}
+    filtered = [it for it in staffed if not it.is_waiting]
+    if situation.limits.is_paired:
+        able = {node for group in staffed for node in group.nodes if node not in situation.relieved}
+        headed = pairing.share(filtered, pairing.choose_pair(filtered, able), situation.ready)
+    else:
+        headed = _appoint_heads(filtered, situation)
+    led = {it.stream: it for it in headed}
     # A waiting stream goes to the head that knows best when its place sounds.
     heads = {it.track: it.head for it in led.values()}
     return tuple(led.get(it.stream) or replace(it, head=heads.get(it.place) if it.nodes else None) for it in staffed)
@@ -151,6 +161,17 @@ class _Seating:
             if group.head in self._free and group.head in group.nodes and not relieved:
                 self._seat(index, group.head)
 
+    def keep_the_pair(self) -> None:
+        """Each stays a sender, however badly it hears: its signal tells its partner that it lives."""
+        groups = {index: it for index, it in enumerate(self._groups) if self.nodes[index] and not it.is_waiting}
+        for node in pairing.serving(self._groups)[:2]:
+            if groups and node in self._free and node not in self._situation.relieved:
+                bids = (
+                    (node in it.nodes, self._situation.scores_db.get(it.stream, {}).get(node, _UNRANKED_DB), index)
+                    for index, it in groups.items()
+                )
+                self._seat(max(bids)[-1], node)
+
     def _seat(self, index: int, node: int) -> None:
         self.nodes[index].append(node)
         self._free.remove(node)
@@ -158,17 +179,16 @@ class _Seating:
 
 def _appoint_heads(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
     seated = {node for group in groups for node in group.nodes if node not in situation.relieved}
-    most_heads = situation.limits.heads or _MOST_HEADS
     serving = Counter(group.head for group in groups if group.head is not None and group.head in seated)
-    load = Counter(dict(serving.most_common(most_heads)))
-    most_streams = max(_STREAMS_PER_HEAD, math.ceil(len(groups) / most_heads))
+    load = Counter(dict(serving.most_common(_MOST_HEADS)))
+    most_streams = max(_STREAMS_PER_HEAD, math.ceil(len(groups) / _MOST_HEADS))
     heads: list[int | None] = []
     for group in groups:
         own = next((node for node in group.nodes if node in seated), None)  # its reference, unless that is relieved
         is_due = group.head is None or (group.stream, own) in situation.ready
         if not group.nodes:
             head = None
-        elif len(load) < most_heads and is_due and own is not None:
+        elif len(load) < _MOST_HEADS and is_due and own is not None:
             head = own
             load[head] += 1
         elif group.head in load:
@@ -185,7 +205,7 @@ def _appoint_heads(groups: Sequence[Group], situation: Situation) -> tuple[Group
     appointed = []
     for group, head in zip(groups, heads, strict=True):
         studies = group.nodes and group.reference in seated - {head}
-        studies = studies and len(filterers | {group.reference}) <= most_heads
+        studies = studies and len(filterers | {group.reference}) <= _MOST_HEADS
         appointed.append(replace(group, head=head, standby=group.reference if studies else None))
         filterers |= {group.reference} if studies else set()
     return tuple(appointed)

@@ -92,6 +92,11 @@ class Plan(Struct, array_like=True, frozen=True, dict=True, cache_hash=True):
     links: tuple[tuple[Serial, Serial], ...] = ()  # the last few streams that go on from earlier ones, and from which
     inseparable: bool = False  # people cannot be told apart, so one stream has the whole room
     scores_db: tuple[ScoreDb | None, ...] = ()  # for each group: how far its reference stands out, if that is known
+    pair: Annotated[tuple[NodeId, ...], Meta(max_length=2)] = ()  # its only heads, if they cover for each other
+
+    def partner_of(self, head: int | None) -> int | None:
+        """The node that filters that head's streams too, and may send their frames in its place."""
+        return self.pair[head == self.pair[0]] if len(self.pair) == 2 and head in self.pair else None
 
     @property
     def is_dated(self) -> bool:

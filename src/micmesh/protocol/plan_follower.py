@@ -55,10 +55,12 @@ class PlanFollower:
         return 0 < 2 * self._most_following.get(plan.epoch, 0) <= self.following
 
     def authorises(self, sender: int, frame: Frame) -> bool:
-        """Whether a plan made that sender the stream's head, and gave it the nodes that the frame names."""
+        """Whether a plan made that sender the stream's head or its partner, and gave it the frame's nodes."""
         plan = next((plan for plan in reversed(self._plans) if plan.epoch == frame.epoch), None)
         return plan is not None and any(
-            (group.stream, group.head) == (frame.stream, sender) and {*frame.nodes} <= {*group.nodes}
+            group.stream == frame.stream
+            and sender in (group.head, plan.partner_of(group.head))
+            and {*frame.nodes} <= {*group.nodes}
             for group in plan.published
         )
 
@@ -95,7 +97,7 @@ class PlanFollower:
             self._most_following = {it: self._most_following.get(it, 0) for it in self.epochs}
             groups = {str(group.stream): list(group.nodes) for group in plan.published}
             heads = {str(group.stream): group.head for group in plan.published}
-            roles = {"coordinator": plan.coordinator, "heads": heads}
+            roles = {"coordinator": plan.coordinator, "heads": heads, "pair": list(plan.pair)}
             self._link.emit(Note("plan", {"epoch": plan.epoch, "groups": groups, **roles}))
 
     def _consider(self, beat: Heartbeat, at_s: float) -> None:

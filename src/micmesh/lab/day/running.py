@@ -68,7 +68,7 @@ class Day:
     def conditions(self) -> Conditions:
         speech, noises = (folder.resolve().name if folder else None for folder in (self.speech, self.noises))
         settings = self.settings
-        mesh = settings.caution, self.room_keys, settings.danse, settings.silent_rests
+        mesh = settings.caution, self.room_keys, settings.danse, settings.silent_rests, settings.heads
         return Conditions(self.real, speech, noises, self.words, *mesh)
 
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from micmesh.lab.fuzz.stubs import ScriptedTalker
 from micmesh.lab.scenario import Fault
+from micmesh.node.settings import Heads
 
 # A fault waits for its moment: a node adopts a plan, a keeper writes, or the gateway replicates, appends or recovers.
 Moment: TypeAlias = Literal["now", "plan", "sync", "replication", "append", "recovery"]
@@ -40,6 +41,7 @@ class Schedule:
     cast: tuple[ScriptedTalker, ...] = (ScriptedTalker(-math.inf, math.inf, math.inf),) * 2
     # `standby_gateway` is off, as in a scenario, whose comment says what it gains and when (journal/live-path.md).
     standby_gateway: bool = False
+    heads: Heads = "auto"
 
 
 def draw(seed: int) -> Schedule:

@@ -177,14 +177,15 @@ class _ScriptedHead:
             assert plan is not None
             if group.head == self._link.me and (group.is_candidate or slot % 32 == 0):
                 self._reports += [_voice(group.track, talker, slot) for talker in self._snapshots.get(group.track, b"")]
-            if group.head == self._link.me and not group.is_candidate:
+            if self._link.me in (group.head, plan.partner_of(group.head)) and not group.is_candidate:
                 frame = Frame(
                     group.stream, slot, plan.epoch, group.reference, group.nodes, (), self._audio(group, slot)
                 )
-                self._emitted[group.stream, slot] = frame
-                self._judged.append((group.stream, slot, frame.active_percent))
-                self._link.send(Topic.FRAMES, frame)
-            elif group.standby == self._link.me and slot % 16 == 0:
+                self._emitted[group.stream, slot] = frame  # a partner sends it only if it is asked
+                if group.head == self._link.me:
+                    self._judged.append((group.stream, slot, frame.active_percent))
+                    self._link.send(Topic.FRAMES, frame)
+            if group.standby == self._link.me and slot % 16 == 0:
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
 
     def _audio(self, group: Group, slot: int) -> bytes:

@@ -138,7 +138,8 @@ class Trial:
     def _make_station(self, boot: Boot) -> Station:
         self._planned.pop(boot.me, None)
         if boot.me < GATEWAY_ID:
-            self._nodes[boot.me] = Node(boot.me, boot.key, boot.random, NodeSettings(), boot.files)
+            settings = NodeSettings(heads=self._schedule.heads)
+            self._nodes[boot.me] = Node(boot.me, boot.key, boot.random, settings, boot.files)
             return self._nodes[boot.me]
         standby = self._schedule.standby_gateway
         machine = Gateways(boot, self.world, self.archive.memory, self._client, self.promises.see_told, standby)

@@ -42,6 +42,7 @@ class Pace:
         """It goes on from what its predecessor said."""
         self.shortage, self.slack_s = starvation.shortage, starvation.slack_s
         self._own = starvation.oversleeps
+        self.late_share = 0.0  # of the nodes, which have lately been woken late at all
         self.hold_s = 0.0  # for which the access point holds multicast back
         self.rests_until_s = -math.inf  # the tracker
         self._starved = _Spell(self.shortage >= Shortage.STARVED, now_s)
@@ -80,6 +81,7 @@ class Pace:
         """Before each heartbeat. No other is sent during a refresh, so followers are told to wait that out."""
         reports = [members.reports[node] for node in members.alive(now_s) & members.reports.keys()]
         late_s = median_low([report.late_ms / 1000 for report in reports] or [self._own.worst_s])
+        self.late_share = sum(report.late_ms > 0 for report in reports) / max(len(reports), 1)
         is_severe = self._severe.lasts(late_s > _SEVERELY_LATE_S, now_s)
         self.shortage = Shortage(self._starved.lasts(late_s > LATE_S or is_severe, now_s) + is_severe)
         self._refreshes.forget_old(now_s)

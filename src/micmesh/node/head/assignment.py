@@ -13,7 +13,7 @@ _LIGHT_NODES = 10  # about half the cost
 @dataclass(frozen=True)
 class Assignment:
     emits: tuple[Group, ...] = ()
-    standby_for: tuple[Group, ...] = ()
+    standby_for: tuple[Group, ...] = ()  # it filters and guards these too: to take them over, or to cover its partner
     nodes: tuple[int, ...] = ()  # whose signals it needs, most needed first; `group_source` for a fused one
 
     @property
@@ -26,12 +26,13 @@ class Assignment:
 def assignment_of(me: int, plan: Plan, light: bool = False, danse: bool = False) -> Assignment:
     staffed = [group for group in plan.groups if group.nodes]
     emits = tuple(group for group in staffed if group.head == me)
-    standby_for = tuple(group for group in staffed if group.standby == me)
+    standby_for = tuple(group for group in staffed if me in (group.standby, plan.partner_of(group.head)))
     if not emits and not standby_for:
         return Assignment()
     # Every talker's reference, then this node's own group, then the other groups a rank at a time.
     references = [group.reference for group in (*emits, *standby_for, *staffed)]
     references += [group.room_reference for group in staffed if group.has_desk]
+    references += plan.pair
     own = [node for group in staffed if me in group.nodes for node in group.nodes]
     own += [node for group in emits for node in group.nodes[1:2]]
     wanted = list(dict.fromkeys([me, *references, *own, *by_rank(plan)]))

@@ -26,6 +26,7 @@ from micmesh.protocol.messages import (
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.rate_control import BITRATE_PROFILES
+from micmesh.protocol.send_schedule import by_rank
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _READY_EVERY_SLOTS = 16
@@ -58,12 +59,15 @@ class Emitter:
         self._moves: dict[int, int] = {}
         self._asked_slots: dict[int, int] = {}  # when each reference was last asked for detail
         self._emitted: dict[tuple[int, int], Frame] = {}  # by stream and slot
+        self._reserve: dict[tuple[int, int], tuple[Plan, Group, int, Estimate, GuardDecision]] = {}  # its partner's
+        self._wanted_slots: dict[int, int] = {}  # by stream: the last for which the gateway asked
+        self._partner_spoke_slot = 0
         self.judged: list[tuple[int, int, int]] = []  # stream, slot and `active_percent`, for the node's log
         self.reports: list[DeadReference] = []  # for the coordinator, until the head takes them
 
     def arrange(self, plan: Plan, assignment: Assignment) -> None:
         """A guard lasts as long as its track is among the assignment, and stays put."""
-        self._assignment = assignment
+        self._assignment, self._wanted_slots = assignment, {}
         if assignment.groups:
             self._forget_the_moved(plan)
         tracks = [group.track for group in assignment.groups]
@@ -79,6 +83,8 @@ class Emitter:
         """A standby head's guard judges too, so that it knows the talker by the time that it matters."""
         remote = [it for it in plan.groups if it.nodes and it.head != it.reference and not it.is_waiting]
         are_few = len(remote) <= _FEW_REMOTE_REFERENCES
+        partner, self._reserve = plan.partner_of(self._link.me), {}
+        is_alone = partner is not None and self._has_fallen_silent(partner, plan, slot)
         for group in self._assignment.groups:
             estimate, emits = estimates[group.track], group.head == self._link.me
             if plan.inseparable and not group.is_candidate:  # the stream is everybody's
@@ -88,10 +94,15 @@ class Emitter:
                 self.judged.append((group.stream, slot, round(100 * estimate.active)))
             if (decision := self._decide(group, slot, estimate)) is None:  # the gateway will send a degraded frame
                 continue
-            if emits and not (on_probation or group.is_candidate) and self._may_send(group, slot, decision):
-                self._emitted[group.stream, slot] = frame = self._frame(plan, group, slot, estimate, decision)
-                self._link.send(Topic.FRAMES, frame)
-            elif not emits and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.track):
+            emits |= partner is not None and (is_alone or self._wanted_slots.get(group.stream) == slot)
+            is_published = not (on_probation or group.is_candidate)
+            if is_published and emits:
+                self._send(plan, group, slot, estimate, decision)
+            elif is_published and partner is not None:
+                self._reserve[group.stream, slot] = plan, group, slot, estimate, decision
+                self._partner_spoke_slot = slot if estimate.active > 0.5 else self._partner_spoke_slot
+            is_learning = group.standby == self._link.me
+            if is_learning and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.track):
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
             if emits and group.reference != self._link.me and (are_few or estimate.active > _MAYBE_SPEAKING):
                 self._ask_for_detail(group.reference, slot)
@@ -104,10 +115,30 @@ class Emitter:
         if frame := self._emitted.get((wanted.stream, wanted.slot)):
             self._link.send(Topic.FRAMES, frame)
 
+    def cover(self, wanted: FrameRequest) -> None:
+        """Sends its own version of a frame of its partner's, now or as soon as it has one."""
+        if any(group.stream == wanted.stream for group in self._assignment.standby_for):
+            self._wanted_slots[wanted.stream] = wanted.slot
+        if judged := self._reserve.pop((wanted.stream, wanted.slot), None):
+            self._send(*judged)
+
     def move_on(self, slot: int) -> None:
         self._emitted = {key: frame for key, frame in self._emitted.items() if frame.slot > slot - _KEPT_SLOTS}
+        has_speech = slot < self._partner_spoke_slot + _KEPT_SLOTS or any(
+            it.has_speech for it in self._emitted.values()
+        )
         # With DANSE, other heads depend on this one's members even while its own talker is silent.
-        self._jitter_buffer.note_speech(self._settings.danse or any(it.has_speech for it in self._emitted.values()))
+        self._jitter_buffer.note_speech(self._settings.danse or has_speech)
+
+    def _has_fallen_silent(self, partner: int, plan: Plan, slot: int) -> bool:
+        """It may have died, and the plan that says so takes half a second."""
+        should_send = partner in by_rank(plan, BITRATE_PROFILES[self._plans.congestion_level].depth)
+        return should_send and partner in self._assignment.nodes and not self._jitter_buffer.signals(partner, slot)
+
+    def _send(self, plan: Plan, group: Group, slot: int, estimate: Estimate, decision: GuardDecision) -> None:
+        if self._may_send(group, slot, decision):
+            self._emitted[group.stream, slot] = frame = self._frame(plan, group, slot, estimate, decision)
+            self._link.send(Topic.FRAMES, frame)
 
     def _decide(self, group: Group, slot: int, estimate: Estimate) -> GuardDecision | None:
         guard = self._guards[group.track]
@@ -162,10 +193,13 @@ class Emitter:
                 self._guards.pop(track, None)
 
     def _is_too_thin(self, group: Group, estimate: Estimate) -> bool:
-        """Burst loss has left an acting head with few of this talker's nodes, and the guard might miss the risk."""
+        """Burst loss has left an acting head with few of this talker's nodes, and the guard might miss the risk.
+
+        One of a pair leaves it to the guard: one spell would make all its streams plain, which costs over 1 dB.
+        """
         all_send = BITRATE_PROFILES[self._plans.congestion_level].depth is None
         is_thin = estimate.missing_channels > max(len(self._assignment.nodes) / 3, 2)
-        return all_send and group.reference != self._link.me and is_thin
+        return all_send and group.reference != self._link.me and is_thin and not self._jitter_buffer.serves_all
 
     def _may_be_elsewhere(self, group: Group) -> bool:
         """Doubts go with the newest plan, which may already have sent the stream to another track."""

@@ -90,6 +90,7 @@ class Head:
             if not crossed:
                 self._emitter.send_again(wanted)
                 self._clear.send_again(wanted)
+            self._emitter.cover(wanted)
         elif isinstance(wanted, GroupSignalsRequest):
             self._fuser.send_again(wanted.slots, self._time.room_s(heard.at_s))
         elif isinstance(wanted, ClearWanted):
@@ -158,10 +159,12 @@ class Head:
             self._jitter_buffer.move_on(slot, repairs=0)
 
     def _complain(self, room_s: float) -> None:
+        if room_s <= self._complained_s + _COMPLAIN_EVERY_S or not (plan := self._plans.newest):
+            return
         level, gives_up = self.overload.level(room_s), self.overload.gives_up(room_s)
-        if (level or gives_up) and room_s > self._complained_s + _COMPLAIN_EVERY_S and self._plans.newest:
+        if level or gives_up or (plan.pair and not self.overload.can_spare(room_s)):
             self._complained_s = room_s
-            self._link.send(inbox_topic(self._plans.newest.coordinator), Overloaded(level, gives_up))
+            self._link.send(inbox_topic(plan.coordinator), Overloaded(level, gives_up))
 
     def _tune(self) -> None:
         """Listens for a coming plan's signals as soon as it is known."""
@@ -224,6 +227,7 @@ class Head:
         me = self._link.me
         self._plan, self._assignment, self._tuned_epoch = plan, assignment_of(me, plan, self._light, self._danse), -1
         self._emitter.arrange(plan, self._assignment)
+        self._jitter_buffer.serves_all = me in plan.pair
         self._feed.arrange(*plan.feed)
         self._waiting.arrange(self._assignment.groups)
         if wanted := [group.place for group in self._assignment.groups]:

@@ -87,6 +87,7 @@ class JitterBuffer:
         self._link = link
         self._arrivals = ArrivalEstimator()
         self._work_s = 0.0
+        self.serves_all = False  # as one of a pair: a thin window then spoils many streams, and few others ask for air
         self._signals: defaultdict[int, dict[int, Signal]] = defaultdict(dict)  # by slot, then node
         self._members: defaultdict[int, dict[int, tuple[int, ...]]] = defaultdict(dict)  # by slot, then reference
         self._taken: defaultdict[int, set[int]] = defaultdict(set)
@@ -130,7 +131,8 @@ class JitterBuffer:
         if not missing:
             return None
         arrivals, end_s, is_talking = self._arrivals, (slot + 1) * SLOT_S, self._silent_slots < _HANGOVER_SLOTS
-        major = nodes[: _MAJOR_NODES + max(len(vital) - 1, 0)] if is_talking else vital
+        most = None if self.serves_all else _MAJOR_NODES + max(len(vital) - 1, 0)
+        major = nodes[:most] if is_talking else vital
         since_s = room_s - end_s
         give_up_s = self._give_up_s(missing.keys(), major, vital)
         usual_s, due_s = arrivals.usual_s, since_s - arrivals.margin_s
