@@ -15,6 +15,7 @@ from micmesh.protocol.timing import RTT_S
 
 BATCH_SLOTS = 4  # a node sends its sketches once in this many slots
 STARVED_BATCHES = 2  # go together in a starved room, since most of a spare node's work is waking up
+USUAL_CODED_BYTES = 320
 _BYTES_A_SECOND = 500_000
 _SIGNAL_BYTES = 400  # on the air, with one MAC
 _MAC_BYTES = 4
@@ -54,6 +55,11 @@ def group_offsets_s(plan: Plan) -> Mapping[int, float]:
     first_s = max(signal_offsets_s(plan).values(), default=0) + RTT_S / 2
     turn_s = (_SIGNAL_BYTES + _MAC_BYTES * len(plan.filterers)) / _BYTES_A_SECOND
     return {node: first_s + turn * turn_s for turn, node in enumerate(fusing) if len(plan.filterers) > 1}
+
+
+def overrun_s(coded: bytes) -> float:
+    """By how much a signal outlasts its turn, as a fine one does."""
+    return max(len(coded) - USUAL_CODED_BYTES, 0) / _BYTES_A_SECOND
 
 
 def sketch_offset(node: int) -> tuple[int, float]:

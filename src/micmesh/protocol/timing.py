@@ -46,6 +46,7 @@ SPLICE_NACK_AGE_S = SPLICE_GIVE_UP_AGE_S - _TIMEOUT_S - RTT_S
 # hop to the gateway, and for the gateway's own repairs.
 HEAD_BUDGET_S = EMIT_BY_S - RECORDED_AGE_S - FILTER_S - 2.5 * RTT_S
 HEAD_DUE_S = EMIT_BY_S - RECORDED_AGE_S - 3 * RTT_S  # a later frame has no time left for a busy radio or gateway
+HAND_OVER_S = SLOT_S - 1.5 * RTT_S  # one of a pair asks its partner for frames, which then beat the next signals
 HEAD_STALE_S = FALLBACK_AGE_S - RECORDED_AGE_S - RTT_S / 2  # a later one could not be on time, so it is skipped
 
 LAST_CALL_EVERY_S = RTT_S / 2  # between the NACKs of a gateway that may be in a burst of loss, just before it gives up

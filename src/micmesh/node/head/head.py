@@ -39,9 +39,10 @@ from micmesh.protocol.rate_control import BITRATE_PROFILES
 from micmesh.protocol.send_schedule import by_rank, group_offsets_s, signal_offsets_s
 from micmesh.protocol.station import Note
 from micmesh.protocol.timesync.timekeeper import Timekeeper
-from micmesh.protocol.timing import HEAD_DUE_S, HEAD_STALE_S
+from micmesh.protocol.timing import HAND_OVER_S, HEAD_DUE_S, HEAD_STALE_S
 
 _COMPLAIN_EVERY_S = 0.25
+_FEW_LACKING = 3
 
 
 class Head:
@@ -75,6 +76,7 @@ class Head:
         self._assignment = Assignment()
         self._pushed_slot: int | None = None
         self._tuned_epoch = -1
+        self._handed_slot = 0
         self.overload = OverloadDetector(Random(link.boot))
         self._light = False
         self._rearranged = False  # in the last slot: that takes time, so it says little about the head's speed
@@ -181,9 +183,23 @@ class Head:
         sending = by_rank(self._plan, BITRATE_PROFILES[self._plans.congestion_level].depth) if self._plan else []
         nodes = [source for source in self._assignment.nodes if channel_of(source)[0] in sending]
         look_at_s = self._jitter_buffer.wait(slot, nodes, [group.reference for group in self._assignment.emits], room_s)
+        if self._plan and (partner := self._plan.partner_of(self._link.me)) is not None and slot > self._handed_slot:
+            if look_at_s is not None and room_s < (hand_over_at_s := (slot + 1) * SLOT_S + HAND_OVER_S):
+                look_at_s = min(look_at_s, hand_over_at_s + 1e-4)
+            else:
+                self._hand_over(partner, slot, nodes)
         if self._danse and (due_s := self._fuser.send(slot, self._own[slot][0], room_s)):
             return min(due_s, look_at_s or due_s)
         return look_at_s
+
+    def _hand_over(self, partner: int, slot: int, nodes: list[int]) -> None:
+        """Asks for the frames that it may lack the signals for. A node in a spell of loss can still be heard."""
+        self._handed_slot = slot
+        lacking = {node for node in nodes if self._jitter_buffer.missing(node, slot)}
+        for group in self._assignment.emits if lacking else ():
+            is_thin = len(lacking) > _FEW_LACKING and self._separator.speaking_chance(group.track) > 0.5
+            if (is_thin or group.reference in lacking) and not group.is_candidate:
+                self._link.send(inbox_topic(partner), FrameRequest(group.stream, slot - 1))
 
     def _filter(self, slot: int, own: Samples) -> None:
         """The block of one slot completes the frame of the slot before."""

@@ -131,7 +131,7 @@ class JitterBuffer:
         if not missing:
             return None
         arrivals, end_s, is_talking = self._arrivals, (slot + 1) * SLOT_S, self._silent_slots < _HANGOVER_SLOTS
-        most = None if self.serves_all else _MAJOR_NODES + max(len(vital) - 1, 0)
+        most = None if self.serves_all and not self._is_loss_routine else _MAJOR_NODES + max(len(vital) - 1, 0)
         major = nodes[:most] if is_talking else vital
         since_s = room_s - end_s
         give_up_s = self._give_up_s(missing.keys(), major, vital)
