@@ -18,8 +18,8 @@ def fault_at(at_s: float, do: Any, target: Any, for_s: float, moment: Moment = "
     return ScheduledFault(at_s, Fault(at_s=at_s, do=do, target=target, for_s=for_s, **details), moment)
 
 
-def trial(*faults: ScheduledFault, nodes: int = 6, loss: float = 0.02) -> Trial:
-    return Trial(Schedule(1, faults, nodes, loss))
+def trial(*faults: ScheduledFault, nodes: int = 6, loss: float = 0.02, heads="auto") -> Trial:
+    return Trial(Schedule(1, faults, nodes, loss, heads=heads))
 
 
 def frames_of(played: Trial, start_s: float = -9, stop_s: float = 99) -> list[Frame]:

@@ -78,7 +78,8 @@ def test_a_standing_queue_does_until_one_answer_is_quick() -> None:
 
 
 def test_once_a_head_has_fallen_silent_its_fallbacks_do_not_wait_for_the_last_moment() -> None:
-    degraded = [frame for frame in frames_of(trial(fault_at(1, "kill", "head", 1), loss=0), 1, 2) if frame.degraded]
+    played = trial(fault_at(1, "kill", "head", 1), loss=0, heads="each")  # so that no partner covers for it
+    degraded = [frame for frame in frames_of(played, 1, 2) if frame.degraded]
     assert len(degraded) > 4 and max(map(delay_s, degraded[2:])) < 0.21
 
 

@@ -33,6 +33,7 @@ _READY_EVERY_SLOTS = 16
 _DETAIL_EVERY_SLOTS = 6
 _FEW_REMOTE_REFERENCES = 2  # the air allows so many to send finely all the time, and so be ready for a turn's start
 _MAYBE_SPEAKING = 0.1
+_RESERVED_SLOTS = 2  # the jitter buffer has their signals for no longer
 _KEPT_SLOTS = 4  # in case the gateway asks again
 
 
@@ -61,7 +62,6 @@ class Emitter:
         self._emitted: dict[tuple[int, int], Frame] = {}  # by stream and slot
         self._reserve: dict[tuple[int, int], tuple[Plan, Group, int, Estimate, GuardDecision]] = {}  # its partner's
         self._wanted_slots: dict[int, int] = {}  # by stream: the last for which the gateway asked
-        self._partner_spoke_slot = 0
         self.judged: list[tuple[int, int, int]] = []  # stream, slot and `active_percent`, for the node's log
         self.reports: list[DeadReference] = []  # for the coordinator, until the head takes them
 
@@ -83,7 +83,7 @@ class Emitter:
         """A standby head's guard judges too, so that it knows the talker by the time that it matters."""
         remote = [it for it in plan.groups if it.nodes and it.head != it.reference and not it.is_waiting]
         are_few = len(remote) <= _FEW_REMOTE_REFERENCES
-        partner, self._reserve = plan.partner_of(self._link.me), {}
+        partner = plan.partner_of(self._link.me)
         is_alone = partner is not None and self._has_fallen_silent(partner, plan, slot)
         for group in self._assignment.groups:
             estimate, emits = estimates[group.track], group.head == self._link.me
@@ -100,7 +100,6 @@ class Emitter:
                 self._send(plan, group, slot, estimate, decision)
             elif is_published and partner is not None:
                 self._reserve[group.stream, slot] = plan, group, slot, estimate, decision
-                self._partner_spoke_slot = slot if estimate.active > 0.5 else self._partner_spoke_slot
             is_learning = group.standby == self._link.me
             if is_learning and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.track):
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
@@ -122,11 +121,11 @@ class Emitter:
         if judged := self._reserve.pop((wanted.stream, wanted.slot), None):
             self._send(*judged)
 
-    def move_on(self, slot: int) -> None:
+    def move_on(self, slot: int, others_speak: bool) -> None:
+        """`others_speak` in streams that it may have to cover."""
         self._emitted = {key: frame for key, frame in self._emitted.items() if frame.slot > slot - _KEPT_SLOTS}
-        has_speech = slot < self._partner_spoke_slot + _KEPT_SLOTS or any(
-            it.has_speech for it in self._emitted.values()
-        )
+        self._reserve = {key: judged for key, judged in self._reserve.items() if key[1] >= slot - _RESERVED_SLOTS}
+        has_speech = others_speak or any(it.has_speech for it in self._emitted.values())
         # With DANSE, other heads depend on this one's members even while its own talker is silent.
         self._jitter_buffer.note_speech(self._settings.danse or has_speech)
 

@@ -77,6 +77,7 @@ class Head:
         self._pushed_slot: int | None = None
         self._tuned_epoch = -1
         self._handed_slot = 0
+        self._speaking: set[int] = set()  # in a pair: the references whose talkers spoke in the last frame
         self.overload = OverloadDetector(Random(link.boot))
         self._light = False
         self._rearranged = False  # in the last slot: that takes time, so it says little about the head's speed
@@ -182,7 +183,8 @@ class Head:
     def _wait(self, slot: int, room_s: float) -> float | None:
         sending = by_rank(self._plan, BITRATE_PROFILES[self._plans.congestion_level].depth) if self._plan else []
         nodes = [source for source in self._assignment.nodes if channel_of(source)[0] in sending]
-        look_at_s = self._jitter_buffer.wait(slot, nodes, [group.reference for group in self._assignment.emits], room_s)
+        vital = {*(group.reference for group in self._assignment.emits), *self._speaking}
+        look_at_s = self._jitter_buffer.wait(slot, nodes, vital, room_s, self._speaking)
         if self._plan and (partner := self._plan.partner_of(self._link.me)) is not None and slot > self._handed_slot:
             if look_at_s is not None and room_s < (hand_over_at_s := (slot + 1) * SLOT_S + HAND_OVER_S):
                 look_at_s = min(look_at_s, hand_over_at_s + 1e-4)
@@ -197,7 +199,7 @@ class Head:
         self._handed_slot = slot
         lacking = {node for node in nodes if self._jitter_buffer.missing(node, slot)}
         for group in self._assignment.emits if lacking else ():
-            is_thin = len(lacking) > _FEW_LACKING and self._separator.speaking_chance(group.track) > 0.5
+            is_thin = len(lacking) > _FEW_LACKING and group.reference in self._speaking
             if (is_thin or group.reference in lacking) and not group.is_candidate:
                 self._link.send(inbox_topic(partner), FrameRequest(group.stream, slot - 1))
 
@@ -220,10 +222,13 @@ class Head:
         repaired = self._blocks(slot - 1)
         estimates = self._feed.push(blocks, repaired) | self._waiting.push(blocks, repaired)
         self._jitter_buffer.move_on(slot, BITRATE_PROFILES[self._plans.congestion_level].repairs)
-        self._emitter.move_on(slot)
+        self._emitter.move_on(slot, bool(self._speaking))
         if self._danse:
             self._fuser.take(slot, estimates)
             estimates = {track: self._naming_members(estimate) for track, estimate in estimates.items()}
+        self._speaking = {
+            it.reference for it in self._assignment.groups if plan.pair and estimates[it.track].active >= 0.5
+        }
         self._voices.push(slot - 1, self._assignment, estimates)
         if plan.from_slot < slot:
             self._emitter.deliver(plan, slot - 1, estimates, self.overload.on_probation)

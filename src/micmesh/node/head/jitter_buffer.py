@@ -122,10 +122,13 @@ class JitterBuffer:
                 self._first_sent[node] = signal.slot
                 self._arrivals.note(node, room_s - (signal.slot + 1) * SLOT_S)
 
-    def wait(self, slot: int, nodes: Sequence[int], vital: Collection[int], room_s: float) -> float | None:
+    def wait(
+        self, slot: int, nodes: Sequence[int], vital: Collection[int], room_s: float, speaking: Collection[int] = ()
+    ) -> float | None:
         """The room time at which to look again, or None if the filter should go ahead with what there is.
 
-        `nodes` come most needed first. There is no frame at all without the `vital` ones.
+        `nodes` come most needed first. There is no frame at all without the `vital` ones. The `speaking` ones among
+        those are worth holding up all the other frames for.
         """
         missing = {node: slots for node in nodes if (slots := self.missing(node, slot))}
         if not missing:
@@ -134,7 +137,7 @@ class JitterBuffer:
         most = None if self.serves_all and not self._is_loss_routine else _MAJOR_NODES + max(len(vital) - 1, 0)
         major = nodes[:most] if is_talking else vital
         since_s = room_s - end_s
-        give_up_s = self._give_up_s(missing.keys(), major, vital)
+        give_up_s = self._give_up_s(missing.keys(), major, missing.keys() & speaking or vital)
         usual_s, due_s = arrivals.usual_s, since_s - arrivals.margin_s
         late = {node: slots if usual_s[node] < due_s else slots[: slots[0] < slot] for node, slots in missing.items()}
         overdue = {node: slots for node, slots in late.items() if slots}
@@ -188,7 +191,7 @@ class JitterBuffer:
 
     def move_on(self, slot: int, repairs: float) -> None:
         """Forgets all that a frame made with this slot does not need, and earns some repairs."""
-        for by_slot, slots in (self._signals, 1), (self._taken, 1), (self._members, 2):
+        for by_slot, slots in (self._signals, 2), (self._taken, 1), (self._members, 2):
             for old in [old for old in by_slot if old < slot - slots]:
                 del by_slot[old]
         self._has_lost, self._loss_share = False, self._loss_share + (self._has_lost - self._loss_share) / 64
