@@ -80,7 +80,7 @@ def test_a_head_sends_its_partners_frames_once_that_has_fallen_silent() -> None:
 
 
 def test_or_when_the_gateway_asks_whether_before_or_after_it_has_made_them() -> None:
-    assert covered_slots(asked={6: 5, 9: 9, 13: 11}) == [5, 9]
+    assert covered_slots(asked={6: 5, 9: 9, 13: 11, 15: 12}) == [5, 9, 11]  # the last is too old
 
 
 def test_the_gateway_asks_the_partner_for_a_frame_that_its_head_has_not_made() -> None:

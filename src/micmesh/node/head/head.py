@@ -197,6 +197,8 @@ class Head:
     def _hand_over(self, partner: int, slot: int, nodes: list[int]) -> None:
         """Asks for the frames that it may lack the signals for. A node in a spell of loss can still be heard."""
         self._handed_slot = slot
+        if self._plans.starvation.is_starved or self._jitter_buffer.meets_a_queue:
+            return  # the signals are late for the partner too, and more frames would make them later
         lacking = {node for node in nodes if self._jitter_buffer.missing(node, slot)}
         for group in self._assignment.emits if lacking else ():
             is_thin = len(lacking) > _FEW_LACKING and group.reference in self._speaking

@@ -33,6 +33,7 @@ _REPAIRS_SAVED, _REPAIRS_FOR_VITAL = 32, 8  # the last few are kept for the refe
 _HANGOVER_SLOTS = 8
 _ROUTINE_LOSS_SHARE = 0.3  # of slots, as on Wi-Fi: then waiting for one or two signals would delay most frames
 _LEAST_S = 0.003
+_QUEUE_S = 0.008  # more than fine signals make
 _OVERDUE_SPREADS = 6.0
 
 
@@ -47,7 +48,7 @@ class ArrivalEstimator:
         self.turns_s: Mapping[int, float] = {}  # of the nodes that are listened to
         self.usual_s: dict[int, float] = {}  # of those that have been heard
         self.spread_s = 0.002
-        self._queued_s = 0.0  # how much later than usual the last signal was
+        self.queued_s = 0.0  # how much later than usual the last signal was
 
     @property
     def transit_s(self) -> float:
@@ -57,7 +58,7 @@ class ArrivalEstimator:
 
     @property
     def round_trip_s(self) -> float:
-        return 2 * (self.transit_s + self._queued_s)
+        return 2 * (self.transit_s + self.queued_s)
 
     @property
     def all_in_s(self) -> float:
@@ -66,7 +67,7 @@ class ArrivalEstimator:
     @property
     def margin_s(self) -> float:
         """A signal that is later than usual by more than this is most likely lost."""
-        return max(_OVERDUE_SPREADS * self.spread_s, _LEAST_S) + self._queued_s
+        return max(_OVERDUE_SPREADS * self.spread_s, _LEAST_S) + self.queued_s
 
     def expect(self, turns_s: Mapping[int, float]) -> None:
         """A node whose turn has moved is expected that much sooner or later."""
@@ -76,7 +77,7 @@ class ArrivalEstimator:
 
     def note(self, node: int, came_s: float) -> None:
         error_s = came_s - self.usual_s.setdefault(node, came_s)
-        self._queued_s = max(error_s - 2 * self.spread_s, 0)
+        self.queued_s = max(error_s - 2 * self.spread_s, 0)
         limit_s = 4 * self.spread_s + _LEAST_S  # one stall must not make the next slots late
         self.usual_s[node] += min(error_s, limit_s) / 8
         self.spread_s += (min(abs(error_s), limit_s) - self.spread_s) / 128
@@ -99,6 +100,10 @@ class JitterBuffer:
         self._silent_slots = 0
         self._first_sent: dict[int, int] = {}  # each node's last slot that came without a NACK
         self._has_lost, self._loss_share = False, 0.0  # in this slot; of the recent slots
+
+    @property
+    def meets_a_queue(self) -> bool:
+        return self._arrivals.queued_s > _QUEUE_S
 
     def tune(self, turns_s: Mapping[int, float]) -> None:
         """Listens to these nodes, each with its turn."""
