@@ -36,6 +36,11 @@ class Orders:
     def spans(self) -> list[Span]:
         return self._recorder.spans if self._recorder else []
 
+    @property
+    def has_news(self) -> bool:
+        """The ledger has changed since `follow`."""
+        return self._version != self.ledger.version
+
     def lead(self, term: int, in_step_with: int, now_s: float) -> None:
         """See `Clock` for `in_step_with`."""
         self.term, self._recorder, self._version = term, Recorder(self.ledger, term, in_step_with, SPOOL_S), -1
@@ -83,4 +88,5 @@ class Orders:
                 self.note_frame(event.stream, event.captured_at)
             elif isinstance(event, SameTalker) and self._recorder:
                 self._recorder.note_link(event.stream, event.earlier)
-        self.follow(now_s)
+        if self.has_news:
+            self.follow(now_s)

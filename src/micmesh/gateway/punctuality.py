@@ -1,15 +1,19 @@
-"""When a gateway must act for its frames to be on time at a client, and how seldom a starved one may."""
+"""When a gateway must act for its frames to be on time at a client, and how seldom it may step."""
 
 import math
+from collections.abc import Sequence
 
 from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.protocol.timing import CLIENT_S
+from micmesh.protocol.timing import CLIENT_S, HEADLESS_AGE_S, RTT_S
 
 _MOST_OVERSLEEP_S, _MOST_DELIVERY_S, _MEMORY_S = 0.014, 0.018, 4.0
 STARVED_FALLBACK_AGE_S = 0.224
 # Just after the references' signals make a fallback, twice for the heads' frames, and in time to give those up.
 _STARVED_AGES_S = (0.176, 0.192, 0.21, STARVED_FALLBACK_AGE_S + 0.001)
+_MOST_GATHERING_S = RTT_S  # a stream waits so long for the others, so that one step serves them all
+_GATHERS_UNTIL_AGE_S, _LOOK_EVERY_S = HEADLESS_AGE_S, 0.004
+_CHORES_AGE_S = 0.144  # half a slot from those steps, so that the keepers' answers have come
 
 
 class FadingWorst:
@@ -57,6 +61,23 @@ class Punctuality:
         self._delivery_s = min((it.worst_s for it in self._deliveries.values()), default=0.0)
 
 
+def gathered_wake_s(wakes_s: Sequence[float], captured_at: float, now_s: float) -> float:
+    """When a steady gateway next looks for frames. Its streams ask for `wakes_s`, and await none from before then."""
+    if (until_s := captured_at + _GATHERS_UNTIL_AGE_S) > now_s + _LOOK_EVERY_S:
+        return min(max(wakes_s), min(wakes_s) + _MOST_GATHERING_S, until_s)
+    return min(*wakes_s, now_s + _LOOK_EVERY_S)
+
+
+def chores_rest_s(room_s: float) -> float:
+    """Until a steady gateway does all that no frame waits for. That is once a slot."""
+    return _until_age_s(_CHORES_AGE_S, room_s)
+
+
 def starved_rest_s(room_s: float) -> float:
     """Until the next of four steps a slot. A step costs more than what it handles, and all streams keep one beat."""
-    return min((frame_start_s(0) + age_s - room_s - 0.002) % SLOT_S for age_s in _STARVED_AGES_S) + 0.002
+    return min(_until_age_s(age_s, room_s) for age_s in _STARVED_AGES_S)
+
+
+def _until_age_s(age_s: float, room_s: float) -> float:
+    """Until some slot's frames are so old, and at least 2 ms."""
+    return (frame_start_s(0) + age_s - room_s - 0.002) % SLOT_S + 0.002
