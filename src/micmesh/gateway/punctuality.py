@@ -5,14 +5,14 @@ from collections.abc import Sequence
 
 from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.protocol.timing import CLIENT_S, HEADLESS_AGE_S, RTT_S
+from micmesh.protocol.timing import CLIENT_S, RTT_S
 
 _MOST_OVERSLEEP_S, _MOST_DELIVERY_S, _MEMORY_S = 0.014, 0.018, 4.0
 STARVED_FALLBACK_AGE_S = 0.224
 # Just after the references' signals make a fallback, twice for the heads' frames, and in time to give those up.
 _STARVED_AGES_S = (0.176, 0.192, 0.21, STARVED_FALLBACK_AGE_S + 0.001)
 _MOST_GATHERING_S = RTT_S  # a stream waits so long for the others, so that one step serves them all
-_GATHERS_UNTIL_AGE_S, _LOOK_EVERY_S = HEADLESS_AGE_S, 0.004
+_GATHERS_UNTIL_AGE_S, _LOOK_EVERY_S = 0.18, 0.004
 _CHORES_AGE_S = 0.144  # half a slot from those steps, so that the keepers' answers have come
 
 
