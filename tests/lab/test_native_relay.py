@@ -7,10 +7,14 @@ import msgspec
 import pytest
 
 from micmesh.lab.emulation.channel import STAMP_NOISE_S, Channel, Conditions, Partition
+from micmesh.lab.emulation.equipment import UnixClockModel
+from micmesh.lab.emulation.inbox import Inbox
+from micmesh.lab.realtime._inbox import SocketInbox
 from micmesh.lab.realtime.placement import LOOPBACK
 from micmesh.lab.realtime.relay import NativeRelay, Relay
 from micmesh.lab.realtime.wire import DOWNLINK, Imposed, Port, RelayContact, Resting, Sent
 from micmesh.lab.scenario import Radio
+from micmesh.protocol.station import Arrival
 
 CONTACT = RelayContact((LOOPBACK, 0), LOOPBACK, b"our run")
 STATIONS, TOPICS = (3, 0, 200, 1023, 1024), (0, 4, 130, 1030, 3071)
@@ -91,6 +95,27 @@ def test_each_setting_of_the_plain_radio_is_among_those_faults() -> None:
     """So a setting that is added to the Python channel alone fails here."""
     radios = [msgspec.structs.asdict(it.radio) for it in FAULTS.values()]
     assert {key for key in radios[0] if len({it[key] for it in radios}) == 1} == {"wifi"}
+
+
+@pytest.mark.parametrize("patience_s", [0.0, 0.05])
+def test_the_native_inbox_gives_what_that_of_virtual_time_does(patience_s: float) -> None:
+    random, ports, clock = Random(2), [Port(CONTACT, 10**6) for _ in range(2)], UnixClockModel(0)
+    clock.local_s = lambda true_s: 500 + 1.0001 * true_s
+    native, twin = SocketInbox(*(it.socket.fileno() for it in ports), CONTACT.mark, Arrival), Inbox(clock)
+    twin.patience_s, count = patience_s, 0
+    for now_s in (step / 100 for step in range(500)):
+        times_s = [now_s + random.uniform(-0.05, 0.05) for _ in range(random.randrange(20))]
+        sent = [(it, it + 1e-5, random.random() < 0.01, random.randbytes(random.randrange(400))) for it in times_s]
+        address = ports[not any(it[2] for it in sent)].socket.getsockname()
+        ports[0].socket.sendto(CONTACT.mark + msgspec.msgpack.encode(sent[:1])[:-1], address)  # it is cut short
+        ports[0].send(sent, address)
+        twin.deliveries += sent
+        got, expected = native.take(now_s, clock.local_s(now_s), 1.0001, patience_s), twin.take(now_s)
+        assert [it.datagram for it in got] == [it.datagram for it in expected]
+        assert [it.at_s for it in got] == pytest.approx([it.at_s for it in expected], abs=1e-9, rel=0)
+        assert native.rings_at_s() == twin.rings_at_s()
+        count += len(got)
+    assert count > 4000
 
 
 def test_damaged_packets_leave_the_native_relay_working() -> None:

@@ -52,9 +52,6 @@ typedef struct {
     uint8_t **hears;          /* by topic, then index: DEAF, LAZY or URGENT */
 } Air;
 
-#define EACH(Type, it, buffer) \
-    for (Type *it = (Type *)(buffer).data; it && it < (Type *)((buffer).data + (buffer).size); it++)
-
 /* SplitMix64 (Steele, Lea and Flood 2014), in [0, 1). */
 static double uniform(Air *air) {
     uint64_t z = air->random += 0x9e3779b97f4a7c15;

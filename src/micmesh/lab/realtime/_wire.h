@@ -90,6 +90,9 @@ typedef struct {
     size_t size, capacity;
 } Buffer;
 
+#define EACH(Type, it, buffer) \
+    for (Type *it = (Type *)(buffer).data; it && it < (Type *)((buffer).data + (buffer).size); it++)
+
 /* Room for so many more bytes, or NULL with an exception set. */
 static inline void *extend(Buffer *buffer, size_t count) {
     if (!buffer->data || buffer->size + count > buffer->capacity) {

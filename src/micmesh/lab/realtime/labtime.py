@@ -16,7 +16,7 @@ class LabTime:
     def __init__(self, path: Path) -> None:
         self._path = path
         with path.open("r+b") as file:
-            self._offset = memoryview(mmap.mmap(file.fileno(), 8)).cast("d")
+            self.offset_s = memoryview(mmap.mmap(file.fileno(), 8)).cast("d")
 
     @staticmethod
     def create(path: Path) -> "LabTime":
@@ -26,7 +26,7 @@ class LabTime:
         return lab_time
 
     def unix_s(self) -> float:
-        return time.monotonic() + self._offset[0]
+        return time.monotonic() + self.offset_s[0]
 
     def host_ahead_s(self) -> float:
         """By the quickest of several readings, since a busy host may stop this process between its two clocks."""
@@ -34,7 +34,7 @@ class LabTime:
         return min((after_s - before_s, host_s - after_s) for before_s, host_s, after_s in readings)[1]
 
     def adjust(self, by_s: float) -> None:
-        self._offset[0] += by_s
+        self.offset_s[0] += by_s
 
     def __reduce__(self) -> tuple[type["LabTime"], tuple[Path]]:
         return LabTime, (self._path,)
@@ -49,7 +49,8 @@ class RunTime:
         self._latest_s = -math.inf
 
     def now_s(self) -> float:
-        self._latest_s = max(self._latest_s, self.lab.unix_s() - self.started_at)
+        if (now_s := time.monotonic() + self.lab.offset_s[0] - self.started_at) > self._latest_s:
+            self._latest_s = now_s
         return self._latest_s
 
 

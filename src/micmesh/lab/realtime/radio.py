@@ -6,9 +6,9 @@ Datagrams carry their true send and arrival times, so how late the host runs a p
 import math
 
 from micmesh.lab.emulation.equipment import ClockModel
-from micmesh.lab.emulation.inbox import Inbox
+from micmesh.lab.realtime._inbox import SocketInbox
 from micmesh.lab.realtime.labtime import RunTime
-from micmesh.lab.realtime.wire import DOWNLINK, Port, RelayContact, Resting, Sent
+from micmesh.lab.realtime.wire import Port, RelayContact, Resting, Sent
 from micmesh.protocol.station import Arrival, Send, Tune
 
 
@@ -26,30 +26,31 @@ class LabRadio:
         self._tune = Tune(frozenset(), frozenset())
         self._told: tuple[float, Tune] | None = None
         self._outgoing: list[Sent | Resting] = []
-        self._inbox = Inbox(clock_model)
+        self._inbox = SocketInbox(self.fileno(), self._quiet.socket.fileno(), contact.mark, Arrival)
+        self._rated_at_s, self._rate = -math.inf, 1.0
 
     def fileno(self) -> int:
         return self._bell.socket.fileno()
 
     def receive(self) -> list[Arrival]:
         now_s = self._run_time.now_s()
-        for port in (self._bell,) if self._inbox.is_patient_at(now_s) else (self._bell, self._quiet):
-            for deliveries, _ in port.drain(DOWNLINK):
-                self._inbox.deliveries += deliveries
-        return self._inbox.take(now_s)
+        local_s = self._clock_model.local_s(now_s)
+        if now_s > self._rated_at_s + 1:  # over a second or so, a clock is straight to nanoseconds
+            self._rated_at_s, self._rate = now_s, self._clock_model.local_s(now_s + 1) - local_s
+        return self._inbox.take(now_s, local_s, self._rate, self._tune.patience_s)
 
     def send(self, send: Send) -> None:
         self._outgoing.append(Sent(self._me, self._run_time.now_s(), send.topic, send.datagram))
 
     def tune(self, tune: Tune) -> None:
         self._tune = tune
-        self._inbox.patience_s = tune.patience_s
 
     def rest(self, until_s: float) -> float:
         if self._told != (until_s, self._tune):
             self._told = (until_s, self._tune)
             listens_s = self._clock_model.true_s(until_s)
-            listens_s += self._tune.patience_s * self._inbox.is_patient_at(listens_s)
+            if listens_s < self._inbox.taken_at_s + self._tune.patience_s:
+                listens_s += self._tune.patience_s
             self._outgoing.append(Resting(self._me, listens_s, self._quiet_port, self._tune.lazy, self._tune.urgent))
         if self._outgoing:
             self._bell.send(self._outgoing, self._relay)
