@@ -10,6 +10,8 @@ from micmesh.dsp.identity.seats import Turn
 from micmesh.dsp.speaker.embedding import DIMENSIONS
 from micmesh.dsp.speaker.scoring import Voiceprint
 
+pytestmark = pytest.mark.usefixtures("each_variant")
+
 TRACKS = [2**53 - 1 - it for it in range(6)]
 
 
@@ -56,5 +58,5 @@ def test_each_loop_matches_its_reference(seed, monkeypatch):
 def test_a_person_who_is_not_there_is_refused_and_not_read():
     among = Hypotheses()
     among.occupants[1] = np.array([5])
-    with pytest.raises(ValueError, match="expected contiguous arrays"):
+    with pytest.raises(ValueError, match="expected"):
         among.homes()

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from micmesh.dsp.primitives.units import BLOCK
-from micmesh.dsp.tracking import _features, _paths, features_reference, paths_reference, residual_reference, tdoa
+from micmesh.dsp.tracking import features_reference, paths_reference, residual_reference, tdoa
 from micmesh.dsp.tracking.detection import detect
 from micmesh.dsp.tracking.features import describe
 from micmesh.dsp.tracking.levels import LevelHistory, quantile
@@ -13,6 +13,8 @@ from micmesh.dsp.tracking.precursor import find_precursor
 from micmesh.dsp.tracking.residual import Residual
 from micmesh.dsp.tracking.sketch import sketch, unpack
 from micmesh.dsp.tracking.tdoa import TdoaVector, packed
+
+pytestmark = pytest.mark.usefixtures("each_variant")
 
 ANY_WIDTH = pytest.mark.parametrize("nodes", [3, 8, 21, 60])
 
@@ -116,14 +118,21 @@ def test_quantiles_are_the_same_with_ties_and_gaps(axis, share):
     np.testing.assert_array_equal(quantile(values, share, axis), features_reference.quantile(values, share, axis))
 
 
-@pytest.mark.parametrize(
-    "wrong", [np.ones((2, 4), "f4"), np.ones((2, 5)), np.ones((2, 5), "i4"), np.ones((2, 10), "f4")[:, ::2], None]
-)
-def test_an_array_of_the_wrong_form_is_refused_and_not_overrun(wrong):
-    with pytest.raises(ValueError, match="expected contiguous arrays"):
-        _paths.spread(np.ones((2, 5), "f4"), wrong)
+def test_a_source_explains_the_same_pairs():
+    window, sources = room(21)
+    got, lags = Residual(window).pair_peaks()
+    before, expected = got.copy(), got.copy()
+    tdoa.explain(sources[0], lags, got)
+    paths_reference.explain(sources[0], lags, expected)
+    assert np.array_equal(got, expected) and not np.array_equal(got, before)
 
 
-def test_a_number_out_of_range_is_refused():
-    with pytest.raises(ValueError, match="expected contiguous arrays"):
-        _features.quantile(np.ones((1, 5, 1), "f4"), np.ones((1, 1), "f4"), 2)
+@pytest.mark.parametrize("widths", [(5, 4), (0, 0), (10**6, 10**6)])
+def test_paths_of_the_wrong_width_are_refused_and_not_overrun(widths):
+    with pytest.raises(ValueError, match="expected"):
+        tdoa.spread(*(TdoaVector(*np.ones((2, it))) for it in widths))
+
+
+def test_a_share_out_of_range_is_refused():
+    with pytest.raises(ValueError, match="expected"):
+        quantile(np.ones(5), 2)

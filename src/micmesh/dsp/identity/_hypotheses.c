@@ -1,6 +1,6 @@
 /* Arithmetic on every person of every hypothesis. hypotheses_reference.py and evidence_reference.py say the same in
  * numpy, and document each function. The persons come as their bytes. */
-#include "../tracking/_arrays.h"
+#include "../tracking/_numbers.h"
 
 enum { DIMENSIONS = 192, VACANT = -1, USUAL_PERSONS = 8, HANDOVER_SLOTS = 32 };
 static const double SLOT_S = 0.064, AT_ONCE_S = 1, LEAST_MATCHED_S = 1.5, LEAST_COMPARED_S = 3, LESS_SURE = -3;
@@ -16,17 +16,19 @@ typedef struct {
     double nobody, nobody_taken, unheard, speech, voiceless, length, at_once, sharer, deserted, leak, twin, alike, unlike;
 } Odds;
 
-#define READ_PERSONS \
-    const int count = n['p']; \
-    if ((size_t)n['z'] != count * sizeof(Person)) return NAN; \
-    const Person (*persons)[count] = arrays[0]
+/* Takes the persons, as `everyone`. */
+#define TAKE_PERSONS \
+    N('z') = sizeof(Person); \
+    const void *everyone = READ(int8_t, "hpz"); \
+    const int count = N('p'); \
+    REQUIRE_SOME('p')
 
-INLINE int are_persons(const int64_t *numbers, size_t size, int count) {
+INLINE int are_persons(const Index *numbers, size_t size, int count) {
     for (size_t i = 0; i < size; i++) if (numbers[i] < VACANT || numbers[i] >= count) return 0;
     return 1;
 }
 
-INLINE int place_of(int64_t track, const int64_t *tracks, int count) {
+INLINE int place_of(int64_t track, const Index *tracks, int count) {
     EACH(i, count) if (tracks[i] == track) return i;
     return -1;
 }
@@ -36,7 +38,7 @@ INLINE double within(double value, double least, double most) { return fmin(fmax
 
 /* `Voiceprint.log_likelihood_ratio`. */
 INLINE double ratio(const Person *one, const Person *other, const double *weights) {
-    if (lesser(one->seconds, other->seconds) <= 0.1f) return 0;
+    if (smaller(one->seconds, other->seconds) <= 0.1f) return 0;
     float parts[3][16] = {0};
     double sums[3] = {0};
     for (int first = 0; first < DIMENSIONS; first += 16) _Pragma("GCC unroll 1") EACH(i, 16) {
@@ -49,28 +51,36 @@ INLINE double ratio(const Person *one, const Person *other, const double *weight
     return weights[0] * cosine + weights[1] + (weights[2] * cosine + weights[3]) * shortness + weights[4] * noises[0] * noises[1];
 }
 
-LOOP(homes, "B<hz q<x q<hx q>hp", 0) {
-    READ_PERSONS;
-    const int64_t *tracks = arrays[1], *occupant = arrays[2];
-    int64_t (*found)[count] = memset(arrays[3], 0, n['h'] * sizeof *found);
-    if (!are_persons(occupant, (size_t)n['h'] * n['x'], count)) return NAN;
-    EACH(h, n['h']) for (int t = 0; t < n['x']; t++, occupant++)
+KERNEL(homes) {
+    TAKE_PERSONS;
+    const Index *tracks = READ(Index, "x"), *occupant = READ(Index, "hx");
+    REQUIRE(are_persons(occupant, N('h') * N('x'), count));
+    void *homes = RESULT(Index, "hp");
+    BEGIN;
+    const Person (*persons)[count] = everyone;
+    Index (*found)[count] = memset(homes, 0, N('h') * sizeof *found);
+    EACH(h, N('h')) for (int t = 0; t < N('x'); t++, occupant++)
         if (*occupant != VACANT && persons[h][*occupant].home == tracks[t]) found[h][*occupant] = tracks[t];
-    return 0;
 }
 
 /* The numbers are the turn's track, its first and last slots, and the log odds of a change and of nobody. */
-LOOP(weigh, "B<hz q<hp q<h q<x d<x d<v d<o d<5 d>hw # # # # #", 0) {
-    READ_PERSONS;
-    const int64_t (*homes)[count] = arrays[1], *occupants = arrays[2], track = numbers[0];
-    const double *kins = arrays[4], *sums = arrays[5], change = numbers[3];
-    if (n['v'] != DIMENSIONS + 1 || n['o'] * sizeof(double) != sizeof(Odds) || n['w'] != count + 2) return NAN;
-    if (!are_persons(occupants, n['h'], count)) return NAN;
-    const Odds odds = *(Odds *)arrays[6];
+KERNEL(weigh) {
+    TAKE_PERSONS;
+    N('v') = DIMENSIONS + 1, N('o') = sizeof(Odds) / sizeof(double), N('w') = count + 2;
+    const Index *seats = READ(Index, "hp"), *occupants = READ(Index, "h"), *kin_tracks = READ(Index, "x");
+    const double *kins = READ(double, "x"), *sums = READ(double, "v"), *given_odds = READ(double, "o");
+    const double *weights = READ(double, "5"), *numbers = READ(double, "5");
+    REQUIRE(are_persons(occupants, N('h'), count));
+    double *results = RESULT(double, "hw");
+    BEGIN;
+    const Person (*persons)[count] = everyone;
+    const Index (*homes)[count] = (const void *)seats, track = within(numbers[0], 0, 0x1p62);
+    const double change = numbers[3];
+    const Odds odds = *(const Odds *)given_odds;
     Person turn = {.seconds = sums[DIMENSIONS]};
     EACH(i, DIMENSIONS) turn.voice[i] = sums[i];
-    EACH(h, n['h']) {
-        double *logits = (double *)arrays[8] + h * (count + 2), ratios[count], leak = -INFINITY, likest = -INFINITY;
+    EACH(h, N('h')) {
+        double *logits = results + h * (count + 2), ratios[count], leak = -INFINITY, likest = -INFINITY;
         int is_swapping[count], known = 0;
         const int is_taken = place_of(track, homes[h], count) >= 0, is_left = occupants[h] != VACANT && !is_taken;
         double nobody = numbers[4] + odds.nobody_taken * is_taken, stranger = change * is_taken + odds.left * is_left;
@@ -78,7 +88,7 @@ LOOP(weigh, "B<hz q<hp q<h q<x d<x d<v d<o d<5 d>hw # # # # #", 0) {
         EACH(p, count) known += persons[h][p].turns != 0;
         EACH(p, count) {
             const Person *person = persons[h] + p;
-            const int at = place_of(homes[h][p], arrays[3], n['x']), is_sitting = homes[h][p] == track;
+            const int at = place_of(homes[h][p], kin_tracks, N('x')), is_sitting = homes[h][p] == track;
             const int is_homeless = !homes[h][p], has_sat = p == occupants[h] || person->home == track;
             const double kin = at < 0 ? 0 : within(kins[at], -10, 6);
             const double silence_s = SLOT_S * (numbers[1] - fmin(person->spoke_slot, numbers[2]));
@@ -90,7 +100,7 @@ LOOP(weigh, "B<hz q<hp q<h q<x d<x d<v d<o d<5 d>hw # # # # #", 0) {
             logit += odds.at_once * within(-silence_s - AT_ONCE_S, 0, 2) + odds.sharer * (person->home == track && is_homeless);
             logit -= log(fmax((double)known / USUAL_PERSONS, 1));
             logits[p] = !person->turns ? -INFINITY : is_sitting ? 0 : logit, total += exp(logits[p]);
-            ratios[p] = ratio(person, &turn, arrays[7]), likest = fmax(likest, ratios[p]);
+            ratios[p] = ratio(person, &turn, weights), likest = fmax(likest, ratios[p]);
             if (!is_sitting && silence_s < -AT_ONCE_S / 2)
                 leak = fmax(leak, ratios[p] + (is_taken ? odds.leak : odds.twin + odds.kin * fmin(kin, 0)));
         }
@@ -102,37 +112,43 @@ LOOP(weigh, "B<hz q<hp q<h q<x d<x d<v d<o d<5 d>hw # # # # #", 0) {
         EACH(p, count) logits[p] += odds.deserted * (is_left - is_swapping[p]) - total;
         logits[count] = nobody + odds.deserted * is_left, logits[count + 1] = stranger + odds.deserted * is_left;
     }
-    return 0;
 }
 
-LOOP(reunions, "B<hz q<hp q<h q<x q<y d<5 d>hp", 0) {
-    READ_PERSONS;
-    const int64_t (*homes)[count] = arrays[1], *speakers = arrays[2], *rivals = arrays[3], *far_seats = arrays[4];
-    double (*ratios)[count] = arrays[6];
-    if (!are_persons(speakers, n['h'], count)) return NAN;
-    EACH(h, n['h']) EACH(p, count) {
+KERNEL(reunions) {
+    TAKE_PERSONS;
+    const Index *seats = READ(Index, "hp"), *speakers = READ(Index, "h"), *rivals = READ(Index, "x"), *far_seats = READ(Index, "y");
+    const double *weights = READ(double, "5");
+    REQUIRE(are_persons(speakers, N('h'), count));
+    void *results = RESULT(double, "hp");
+    BEGIN;
+    const Person (*persons)[count] = everyone;
+    const Index (*homes)[count] = (const void *)seats;
+    double (*ratios)[count] = results;
+    EACH(h, N('h')) EACH(p, count) {
         ratios[h][p] = -INFINITY;
         if (speakers[h] == VACANT || speakers[h] == p) continue;
         const Person *person = persons[h] + p, *speaker = persons[h] + speakers[h];
-        const float seconds = lesser(person->seconds, speaker->seconds);
+        const float seconds = smaller(person->seconds, speaker->seconds);
         const int has_spoken_since = person->spoke_slot > speaker->first_slot + HANDOVER_SLOTS;
-        if (seconds <= LEAST_MATCHED_S || (has_spoken_since && place_of(person->home, rivals, n['x']) >= 0)) continue;
-        const int reasons = (seconds <= LEAST_COMPARED_S) + !!homes[h][p] + (place_of(homes[h][p], far_seats, n['y']) >= 0);
-        ratios[h][p] = ratio(person, speaker, arrays[5]) + LESS_SURE * fmin(reasons, 2);
+        if (seconds <= LEAST_MATCHED_S || (has_spoken_since && place_of(person->home, rivals, N('x')) >= 0)) continue;
+        const int reasons = (seconds <= LEAST_COMPARED_S) + !!homes[h][p] + (place_of(homes[h][p], far_seats, N('y')) >= 0);
+        ratios[h][p] = ratio(person, speaker, weights) + LESS_SURE * fmin(reasons, 2);
     }
-    return 0;
 }
 
-LOOP(first_alike, "B<hz q<hx q<hy d<hwp q>h", (size_t)n['h'] * ((size_t)n['x'] + n['y'] + n['w']) * sizeof(int64_t[2])) {
-    READ_PERSONS;
-    const size_t tracks = n['x'], turns = n['y'], roles = tracks + turns + n['w'];
-    const int64_t *occupants = arrays[1], *speakers = arrays[2];
-    const double (*carried_s)[count] = arrays[3];
-    if (roles > LONGEST_AXIS || !are_persons(occupants, n['h'] * tracks, count)) return NAN;
-    if (!are_persons(speakers, n['h'] * turns, count)) return NAN;
-    int64_t *firsts = arrays[4], (*states)[2] = work, first_roles[count + 1];
-    EACH(h, n['h']) {
-        int64_t (*state)[2] = states + h * roles;
+KERNEL(first_alike) {
+    TAKE_PERSONS;
+    const Index *occupants = READ(Index, "hx"), *speakers = READ(Index, "hy");
+    const void *table = READ(double, "hwp");
+    const size_t tracks = N('x'), turns = N('y'), roles = tracks + turns + N('w');
+    REQUIRE(are_persons(occupants, N('h') * tracks, count) && are_persons(speakers, N('h') * turns, count));
+    Index *firsts = RESULT(Index, "h"), (*states)[2] = (void *)SCRATCH(Index, 2 * N('h') * roles);
+    BEGIN;
+    const Person (*persons)[count] = everyone;
+    const double (*carried_s)[count] = table;
+    Index first_roles[count + 1];
+    EACH(h, N('h')) {
+        Index (*state)[2] = states + h * roles;
         EACH(p, count + 1) first_roles[p] = -1;
         for (size_t role = 0; role < roles; role++) {
             int64_t owner = role < tracks ? *occupants++ : role < tracks + turns ? *speakers++ : VACANT;
@@ -146,7 +162,6 @@ LOOP(first_alike, "B<hz q<hx q<hy d<hwp q>h", (size_t)n['h'] * ((size_t)n['x'] +
         }
         for (firsts[h] = 0; memcmp(states + firsts[h] * roles, state, roles * sizeof *state);) firsts[h]++;
     }
-    return 0;
 }
 
-MODULE(_hypotheses, , METHOD(homes), METHOD(weigh), METHOD(reunions), METHOD(first_alike))
+KERNELS(METHOD(homes), METHOD(weigh), METHOD(reunions), METHOD(first_alike))

@@ -9,11 +9,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from micmesh.dsp.identity import _hypotheses
 from micmesh.dsp.identity.hypotheses import Hypotheses, as_numbers
 from micmesh.dsp.identity.seats import Turn
+from micmesh.dsp.native.modules import Kernels
 from micmesh.dsp.primitives.units import SLOT_S, Floats
 from micmesh.dsp.speaker.scoring import SCORE_WEIGHTS
+
+_hypotheses = Kernels("identity._hypotheses")
 
 
 class Odds(NamedTuple):
@@ -51,12 +53,11 @@ class Odds(NamedTuple):
 
 def weigh(turn: Turn, among: Hypotheses, odds: Odds) -> Floats:
     """The log of each column's prior chance, times the likelihood ratio of the voice against a stranger's."""
-    logits = np.empty((len(among.persons), among.persons.shape[1] + 2))
-    seating = among.persons.view(np.uint8), among.homes(), among.occupant(turn.track)
+    seating = among.person_bytes, among.homes(), among.occupant(turn.track)
     heard = as_numbers(turn.kin), np.array([*turn.kin.values()], float), turn.voiceprint.sums
     numbers = turn.track, turn.first_slot, turn.last_slot, of_a_change(turn, odds), of_nobody(turn, odds)
-    _hypotheses.weigh(*seating, *heard, np.array(odds, float), SCORE_WEIGHTS, logits, *numbers)
-    return logits
+    weights = np.array(odds, float), SCORE_WEIGHTS
+    return np.asarray(_hypotheses.weigh(*seating, *heard, *weights, np.array(numbers, float)))
 
 
 def of_a_change(turn: Turn, odds: Odds) -> float:

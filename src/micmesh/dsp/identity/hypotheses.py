@@ -14,12 +14,14 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import log_expit
 
-from micmesh.dsp.identity import _hypotheses
 from micmesh.dsp.identity.seats import Turn
 from micmesh.dsp.identity.table import Table
+from micmesh.dsp.native.modules import Kernels
 from micmesh.dsp.primitives.units import Floats
 from micmesh.dsp.speaker.embedding import DIMENSIONS
 from micmesh.dsp.speaker.scoring import SCORE_WEIGHTS, Voiceprint
+
+_hypotheses = Kernels("identity._hypotheses")
 
 NOBODY, STRANGER = -2, -1  # the last two columns of a turn's odds, after the persons
 VACANT = -1
@@ -61,6 +63,10 @@ class Hypotheses:
     def voiceprints(self) -> Voiceprint:
         return Voiceprint(self.persons["voice"])
 
+    @property
+    def person_bytes(self) -> NDArray[np.int8]:
+        return self.persons.view(np.int8).reshape(*self.persons.shape, -1)
+
     def fork(self) -> "Hypotheses":
         """One that can branch without changing this. Branching replaces every array before it writes."""
         return copy(self)
@@ -100,23 +106,18 @@ class Hypotheses:
 
     def homes(self) -> Numbers:
         """Where each person last spoke, or 0 if another has spoken there since."""
-        homes = np.empty(self.persons.shape, np.int64)
-        _hypotheses.homes(self.persons.view(np.uint8), as_numbers(self.occupants), self.occupants.array, homes)
-        return homes
+        return np.asarray(_hypotheses.homes(self.person_bytes, as_numbers(self.occupants), self.occupants.array))
 
     def reunions(self, turn: Turn) -> Floats:
         """The log-likelihood ratio that each person is also whoever spoke last at a turn's track, less any doubt."""
-        ratios, speakers = np.empty(self.persons.shape), self.occupant(turn.track)
+        speakers = self.occupant(turn.track)
         seats = as_numbers(turn.rivals), as_numbers(track for track, it in turn.kin.items() if it < ANOTHER_PLACE)
-        _hypotheses.reunions(self.persons.view(np.uint8), self.homes(), speakers, *seats, SCORE_WEIGHTS, ratios)
-        return ratios
+        return np.asarray(_hypotheses.reunions(self.person_bytes, self.homes(), speakers, *seats, SCORE_WEIGHTS))
 
     def first_alike(self) -> Numbers:
         """For each hypothesis, the first that differs from it only about the past."""
-        firsts = np.empty(len(self.persons), np.int64)
         tables = self.occupants.array, self.speakers.array, self.carried_s.array
-        _hypotheses.first_alike(self.persons.view(np.uint8), *tables, firsts)
-        return firsts
+        return np.asarray(_hypotheses.first_alike(self.person_bytes, *tables))
 
     def branch(self, turn: Turn, log_odds: Floats, is_finished: bool = True) -> None:
         """Gives a turn to each whose it may be. `log_odds` has a column for each person, and the last two."""
@@ -210,7 +211,7 @@ class Hypotheses:
         self._recombine()
 
     def _free(self, rows: Numbers, persons: Numbers) -> None:
-        self.persons.view(np.uint8).reshape(*self.persons.shape, -1)[rows, persons] = 0
+        self.person_bytes[rows, persons] = 0
         self.carried_s.array[rows, :, persons], occupants = 0, self.occupants.array[rows]
         self.occupants.array[rows] = np.where(occupants == persons[:, None], VACANT, occupants)
 

@@ -86,11 +86,11 @@ INLINE void of_the_nodes(const Node *window, int nodes, float (*rows)[NODE_FEATU
 }
 
 INLINE void at_the_nodes(const Node *window, int nodes, const float *paths, const float *heights,
-                         const float (*shares)[SLOTS], float (*rows)[NODE_FEATURES], const int64_t *cell_of_band) {
+                         const float (*shares)[SLOTS], float (*rows)[NODE_FEATURES], const Index *cell_of_band) {
     float weights[SLOTS][BANDS], slot_weights[SLOTS], later[nodes], strongest = 0;
     EACH(s, SLOTS) EACH(b, BANDS) weights[s][b] = square(square(shares[cell_of_band[b]][s]));
     EACH(s, SLOTS) slot_weights[s] = mean_of(weights[s], EVERY);
-    EACH(i, nodes) strongest = greater(strongest, fabsf(paths[nodes + i]));
+    EACH(i, nodes) strongest = larger(strongest, fabsf(paths[nodes + i]));
     arrivals(paths, nodes, later);
     EACH(i, nodes) {
         const Node *node = window + i;
@@ -115,7 +115,7 @@ INLINE void at_the_nodes(const Node *window, int nodes, const float *paths, cons
 INLINE void by_slot(const Node *window, int nodes, const float *heights, const float (*shares)[SLOTS],
                     float (*rows)[SLOT_FEATURES]) {
     int nearest[NEAREST];
-    const int count = greatest(heights, nodes, NEAREST, nearest);
+    const int count = top_places(heights, nodes, NEAREST, nearest);
     float levels_db[SLOTS][BANDS], totals_db[SLOTS];
     EACH(s, SLOTS) {
         Mean means[6] = {0}, levels[BANDS] = {0}, pitches[PITCHES] = {0};
@@ -147,19 +147,24 @@ INLINE void by_slot(const Node *window, int nodes, const float *heights, const f
     EACH(s, SLOTS) rows[s][1] = (totals_db[s] - totals_db[argmax(totals_db, SLOTS)]) / 10;
 }
 
-LOOP(alone, "f<SnB f<Sn f<Sn f<Sn f<nB f<nB f<n q<B f<d2n f<dn f<dCS f>dnf f>dSg",
-     n['n'] * (sizeof(Node) + sizeof(float[NODE_FEATURES]))) {
-    const int nodes = n['n'];
-    const float (*levels_db)[nodes][BANDS] = arrays[0], (*peaks_db)[nodes] = arrays[1], (*pitches_hz)[nodes] = arrays[2];
-    const float (*voicings)[nodes] = arrays[3], (*floors_db)[BANDS] = arrays[4], (*usual_db)[BANDS] = arrays[5];
-    const float *busy_db = arrays[6], (*paths)[2 * nodes] = arrays[8], (*heights)[nodes] = arrays[9];
-    const float (*shares)[CELLS][SLOTS] = arrays[10];
-    const int64_t *cell_of_band = arrays[7];
-    float (*by_node)[nodes][NODE_FEATURES] = arrays[11], (*slots)[SLOTS][SLOT_FEATURES] = arrays[12], medians_db[SLOTS][BANDS];
-    if (n['f'] != NODE_FEATURES || n['g'] != SLOT_FEATURES) return NAN;
-    EACH(b, BANDS) if (cell_of_band[b] < 0 || cell_of_band[b] >= CELLS) return NAN;
-    Node *window = work;
-    void *shared = window + nodes;
+KERNEL(alone) {
+    const void *sketched[4] = {READ(float, "SnB")};
+    EACH(k, 3) sketched[1 + k] = READ(float, "Sn");
+    const float (*floors_db)[BANDS] = (const void *)READ(float, "nB"), (*usual_db)[BANDS] = (const void *)READ(float, "nB");
+    const float *busy_db = READ(float, "n");
+    const Index *cell_of_band = INDICES("B", CELLS);
+    const float *paths = READ(float, "d2n"), *heights = READ(float, "dn");
+    const float (*shares)[CELLS][SLOTS] = (const void *)READ(float, "dCS");
+    REQUIRE_SOME('n');
+    N('f') = NODE_FEATURES, N('g') = SLOT_FEATURES;
+    void *described = RESULT(float, "dnf"), *shared = SCRATCH(float, N('n') * NODE_FEATURES);
+    float (*slots)[SLOTS][SLOT_FEATURES] = (void *)RESULT(float, "dSg"), medians_db[SLOTS][BANDS];
+    Node *window = SCRATCH(Node, N('n'));
+    BEGIN;
+    const int nodes = N('n');
+    const float (*levels_db)[nodes][BANDS] = sketched[0], (*peaks_db)[nodes] = sketched[1];
+    const float (*pitches_hz)[nodes] = sketched[2], (*voicings)[nodes] = sketched[3];
+    float (*by_node)[nodes][NODE_FEATURES] = described;
     EACH(s, SLOTS) EACH(b, BANDS) medians_db[s][b] = quantile_of(levels_db[s][0] + b, nodes, BANDS, 0.5);
     EACH(i, nodes) {
         Node *node = window + i;
@@ -173,34 +178,29 @@ LOOP(alone, "f<SnB f<Sn f<Sn f<Sn f<nB f<nB f<n q<B f<d2n f<dn f<dCS f>dnf f>dSg
         }
     }
     of_the_nodes(window, nodes, shared);
-    EACH(d, n['d']) {
+    EACH(d, N('d')) {
         memcpy(by_node[d], shared, sizeof *by_node);
-        at_the_nodes(window, nodes, paths[d], heights[d], shares[d], by_node[d], cell_of_band);
-        by_slot(window, nodes, heights[d], shares[d], slots[d]);
+        at_the_nodes(window, nodes, paths + 2 * d * nodes, heights + d * nodes, shares[d], by_node[d], cell_of_band);
+        by_slot(window, nodes, heights + d * nodes, shares[d], slots[d]);
         tame(*by_node[d], nodes * NODE_FEATURES), tame(*slots[d], SLOTS * SLOT_FEATURES);
     }
-    return 0;
 }
 
 /* Of two beams: at once, and also with the second's next block. */
 typedef struct { Peak at_once, ahead; } Likeness;
 
+/* Each detection has two beams, as `read_beam` gives them. */
 INLINE void compare(int count, const Beam *beams, Likeness (*likenesses)[count]) {
-    Spectrum crosses[3][CELLS] __attribute__((aligned(64)));
-    int pairs[CELLS][2], held = 0;
+    Spectrum crosses[3][LANES] ALIGNED;
+    int pairs[LANES][2], held = 0;
     EACH(a, count) for (int b = a + 1; b < count; b++) {
-        EACH(r, RUN) {
-            const Complex *one = beams[a][r], *other = beams[b][r];
-            Complex at_once = {0}, ahead = {0}, behind = {0};
-            EACH(s, SLOTS) at_once = plus_product(at_once, one[s], conjugate(other[s]));
-            EACH(s, SLOTS - 1) ahead = plus_product(ahead, one[s], conjugate(other[s + 1]));
-            EACH(s, SLOTS - 1) behind = plus_product(behind, one[s + 1], conjugate(other[s]));
-            crosses[0][held][r] = at_once, crosses[1][held][r] = plus(at_once, ahead), crosses[2][held][r] = plus(at_once, behind);
-        }
+        EACH(k, 3) EACH(r, RUN) cross_rows(beams[2 * a + (k == 2)][r], beams[2 * b + (k == 1)][r], &crosses[k][held], r);
+        for (int k = 1; k < 3; k++) EACH(bin, BINS)
+            crosses[k][held].re[bin] += crosses[0][held].re[bin], crosses[k][held].im[bin] += crosses[0][held].im[bin];
         pairs[held][0] = a, pairs[held++][1] = b;
-        if (held < CELLS && a < count - 2) continue;
-        Real curves[BLOCK] __attribute__((aligned(64)));
-        Peak peaks[3][CELLS];
+        if (held < LANES && a < count - 2) continue;
+        Real curves[BLOCK] ALIGNED;
+        Peak peaks[3][LANES];
         EACH(k, 3) correlate(crosses[k], held, curves), find_peaks(curves, NULL, all(0), peaks[k]);
         EACH(p, held) {
             likenesses[pairs[p][0]][pairs[p][1]] = (Likeness){peaks[0][p], peaks[1][p]};
@@ -216,19 +216,26 @@ INLINE float dot(const float *one, const float *other, int count) {
     return sum;
 }
 
-LOOP(twins, "f<d2n f<dCS c<dFS f<d q>d3 f>d3f", n['d'] * (sizeof(Beam) + n['d'] * sizeof(Likeness))) {
-    const int count = n['d'], nodes = n['n'];
-    const float (*paths)[2][nodes] = arrays[0], (*shares)[CELLS * SLOTS] = arrays[1], *certainties = arrays[3];
-    const float (*given)[BINS][SLOTS][2] = arrays[2];
-    int64_t (*places)[TWINS] = arrays[4];
-    float (*links)[TWINS][LINK_FEATURES] = arrays[5], sizes[count], share_sizes[count], strongest[count], strengths[nodes];
-    if (n['f'] != LINK_FEATURES) return NAN;
-    Beam *beams = work;
-    Likeness (*likenesses)[count] = (void *)(beams + count);
+KERNEL(twins) {
+    const void *given = READ(float, "d2n");
+    const float (*shares)[CELLS * SLOTS] = (const void *)READ(float, "dCS");
+    const Pair *signals = READ(Pair, "dFS");
+    const float *certainties = READ(float, "d");
+    REQUIRE_SOME('d'), REQUIRE_SOME('n');
+    const int count = N('d'), nodes = N('n');
+    N('t') = TWINS, N('f') = LINK_FEATURES;
+    Index (*places)[TWINS] = (void *)RESULT(Index, "dt");
+    float (*links)[TWINS][LINK_FEATURES] = (void *)RESULT(float, "dtf");
+    Beam *beams = SCRATCH(Beam, 2 * count);
+    void *table = SCRATCH(Likeness, (size_t)count * count);
+    BEGIN;
+    const float (*paths)[2][nodes] = given;
+    float sizes[count], share_sizes[count], strongest[count], strengths[nodes];
+    Likeness (*likenesses)[count] = table;
     EACH(a, count) {
         Real power = {0};
-        read_beam(given[a], beams[a]);
-        EACH(r, RUN) EACH(s, SLOTS) power += power_of(beams[a][r][s]);
+        read_beam(signals + a * BINS * SLOTS, beams + 2 * a);
+        EACH(r, RUN) EACH(v, VECTORS) power += power_of(beams[2 * a][r][v]);
         EACH(i, nodes) strengths[i] = fabsf(paths[a][1][i]);
         sizes[a] = sqrtf(total(power)) + 1e-3f, strongest[a] = paths[a][0][argmax(strengths, nodes)];
         share_sizes[a] = sqrtf(dot(shares[a], shares[a], CELLS * SLOTS)) + 1e-9f, likenesses[a][a] = (Likeness){0};
@@ -242,14 +249,14 @@ LOOP(twins, "f<d2n f<dCS c<dFS f<d q>d3 f>d3f", n['d'] * (sizeof(Beam) + n['d'] 
             EACH(k, 3) coherences[b][k] = 5 * fabsf(peaks[k].height) / (sizes[a] * sizes[b]);
             sums[b] = a == b ? -1 : coherences[b][0] + coherences[b][1] + coherences[b][2];
         }
-        const int found = greatest(sums, count, lesser(TWINS, count - 1), likest);
+        const int found = top_places(sums, count, lesser(TWINS, count - 1), likest);
         EACH(k, TWINS) places[a][k] = k < found ? likest[k] : count - 1;
         EACH(k, found) {
             const int b = likest[k];
             const float later = wrapped(likenesses[a][b].at_once.lag + strongest[a] - strongest[b]), *its = coherences[b];
             const float louder = logf(certainties[b] / certainties[a]);
             float covered = 0;
-            EACH(i, nodes) covered += lesser(fabsf(paths[a][1][i]), fabsf(paths[b][1][i])) * fabsf(paths[a][1][i]);
+            EACH(i, nodes) covered += smaller(fabsf(paths[a][1][i]), fabsf(paths[b][1][i])) * fabsf(paths[a][1][i]);
             const float link[LINK_FEATURES] = {
                 1, its[0], its[1], its[2], 2 * (its[1] - its[2]), asinhf(later / 30) / 2, fabsf(later) / 256,
                 dot(shares[a], shares[b], CELLS * SLOTS) / (share_sizes[a] * share_sizes[b]),
@@ -258,15 +265,15 @@ LOOP(twins, "f<d2n f<dCS c<dFS f<d q>d3 f>d3f", n['d'] * (sizeof(Beam) + n['d'] 
         }
     }
     tame(**links, count * TWINS * LINK_FEATURES);
-    return 0;
 }
 
-LOOP(quantile, "f<xny f>xy #", 0) {
-    const float *values = arrays[0];
-    float *out = arrays[1];
-    if (!(numbers[0] >= 0 && numbers[0] <= 1)) return NAN;
-    EACH(x, n['x']) EACH(y, n['y']) *out++ = quantile_of(values + (size_t)x * n['n'] * n['y'] + y, n['n'], n['y'], numbers[0]);
-    return 0;
+KERNEL(quantile) {
+    const float *values = READ(float, "xny");
+    const double *share = READ(double, "");
+    REQUIRE_SOME('n'), REQUIRE(*share >= 0 && *share <= 1);
+    float *out = RESULT(float, "xy");
+    BEGIN;
+    EACH(x, N('x')) EACH(y, N('y')) *out++ = quantile_of(values + x * N('n') * N('y') + y, N('n'), N('y'), *share);
 }
 
-MODULE(_features, prepare_turns(), METHOD(alone), METHOD(twins), METHOD(quantile))
+KERNELS(METHOD(alone), METHOD(twins), METHOD(quantile))

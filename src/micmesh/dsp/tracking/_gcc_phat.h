@@ -1,59 +1,57 @@
-/* `correlations` and `peaks` of gcc_phat.py, for eight cross-spectra at a time.
+/* `correlations` and `peaks` of gcc_phat.py, for as many cross-spectra at a time as a vector has lanes.
  *
- * A spectrum is RUN vectors, whose lanes are the cells: bin RUN * c + r is lane c of vector r. So a sum over each
- * cell's bins is a sum of vectors. In the transform the lanes are the eight spectra, so that it needs no shuffles. */
-#include "_arrays.h"
+ * Bin RUN * c + r is bin r of cell c. A row has one such bin of every cell of every slot, as (slot, cell). So a sum
+ * over each cell's bins is a sum of rows. In the transform the lanes are the spectra, so that it needs no shuffles. */
+#include "_numbers.h"
 
-typedef float Real __attribute__((vector_size(4 * CELLS), aligned(4), may_alias));
-typedef int32_t Bits __attribute__((vector_size(4 * CELLS), aligned(4), may_alias));
-typedef struct { Real re, im; } Complex;
-typedef Complex Spectrum[RUN];
-typedef Complex Beam[RUN][SLOTS];
+enum { QUARTER = BLOCK / 4, VECTORS = SLOTS * CELLS / LANES, PARTS = (CELLS + LANES - 1) / LANES }; /* of a row; a slot */
+typedef Real Row[VECTORS];
+typedef Complex Phasors[VECTORS];
+typedef Phasors Beam[RUN];
+typedef struct { float re[BINS], im[BINS]; } Spectrum; /* (bin of its cell, cell) */
 typedef struct { float lag, height; } Peak;
-enum { QUARTER = BLOCK / 4 };
 
-#define LANEWISE(expression) ({ Real lanes; EACH(l, CELLS) lanes[l] = expression; lanes; })
+#define ALIGNED __attribute__((aligned(CACHE_LINE)))
+#define EACH_CELL(v, l, s, c) EACH(v, VECTORS) for (int l = 0, s, c; s = (v * LANES + l) / CELLS, c = (v * LANES + l) % CELLS, l < LANES; l++)
+#define OTHER_SLOT(l) (l + CELLS) % LANES
 
 static float cosines[BLOCK], sines[BLOCK];
 
-static void prepare_turns(void) {
+__attribute__((constructor)) static void prepare_turns(void) {
     EACH(i, BLOCK) cosines[i] = cos(2 * M_PI * i / BLOCK), sines[i] = sin(2 * M_PI * i / BLOCK);
 }
 
-INLINE Real all(float value) { return value - (Real){0}; }
-INLINE Real chosen(Bits mask, Real yes, Real no) { return (Real)((mask & (Bits)yes) | (~mask & (Bits)no)); }
-INLINE Real at_least(Real value, float least) { return chosen(value > least, value, all(least)); }
-INLINE float total(Real v) { return ((v[0] + v[4]) + (v[1] + v[5])) + ((v[2] + v[6]) + (v[3] + v[7])); }
-INLINE Real power_of(Complex a) { return a.re * a.re + a.im * a.im; }
-INLINE Complex conjugate(Complex a) { return (Complex){a.re, -a.im}; }
-INLINE Complex scaled(Complex a, Real by) { return (Complex){a.re * by, a.im * by}; }
-INLINE Complex plus(Complex a, Complex b) { return (Complex){a.re + b.re, a.im + b.im}; }
-INLINE Complex minus(Complex a, Complex b) { return (Complex){a.re - b.re, a.im - b.im}; }
-INLINE Complex product(Complex a, Complex b) { return (Complex){a.re * b.re - a.im * b.im, a.re * b.im + a.im * b.re}; }
 INLINE Complex turn(unsigned steps) { return (Complex){all(cosines[steps % BLOCK]), all(sines[steps % BLOCK])}; }
 INLINE float lag_at(int index) { return index > BLOCK / 2 ? index - BLOCK : index; }
 
-INLINE Real root(Real value) {
-    float lanes[CELLS];
-    *(Real *)lanes = value;
-    _Pragma("GCC unroll 1") EACH(l, CELLS) lanes[l] = sqrtf(lanes[l]); /* unrolled, it is not made one instruction */
-    return *(Real *)lanes;
-}
-
-INLINE Complex plus_product(Complex sum, Complex a, Complex b) {
-    return (Complex){sum.re + a.re * b.re - a.im * b.im, sum.im + a.re * b.im + a.im * b.re};
-}
-
-INLINE float chance(const Spectrum cross) {
+INLINE float chance(const Spectrum *cross) {
     Real sum = {0};
-    EACH(r, RUN) sum += power_of(cross[r]);
+    BY_VECTOR(i, BINS) sum += power_of((Complex){load(cross->re + i), load(cross->im + i)});
     return sqrtf(total(sum) / 2) + 1e-6f;
 }
 
-/* From numpy's (bin, slot). */
-INLINE void read_beam(const float (*pairs)[SLOTS][2], Beam beam) {
-    EACH(r, RUN) EACH(s, SLOTS)
-        beam[r][s] = (Complex){LANEWISE(pairs[RUN * l + r][s][0]), LANEWISE(pairs[RUN * l + r][s][1])};
+/* Bin r of each cell, from the sums of a row's vectors. The widest vectors still hold two slots. */
+INLINE void store_sums(Spectrum *cross, int r, const Complex *sums) {
+    UNROLLED(p, PARTS) {
+        Real re = sums[p].re, im = sums[p].im;
+        if (LANES > CELLS) re += SHUFFLE(re, re, OTHER_SLOT), im += SHUFFLE(im, im, OTHER_SLOT);
+        store_some(cross->re + r * CELLS + p * LANES, re, CELLS), store_some(cross->im + r * CELLS + p * LANES, im, CELLS);
+    }
+}
+
+/* Bin r of each cell of their cross-spectrum. */
+INLINE void cross_rows(const Phasors one, const Phasors other, Spectrum *cross, int r) {
+    Complex sums[PARTS] = {0};
+    UNROLLED(v, VECTORS) sums[v % PARTS] = plus_product(sums[v % PARTS], one[v], conjugate(other[v]));
+    store_sums(cross, r, sums);
+}
+
+/* From numpy's (bin, slot). The second beam has each slot's next. */
+INLINE void read_beam(const Pair *bins, Beam *beams) {
+    EACH(late, 2) EACH(r, RUN) EACH_CELL(v, l, s, c) {
+        const Pair bin = s + late < SLOTS ? bins[(RUN * c + r) * SLOTS + s + late] : (Pair){0};
+        ((float *)&beams[late][r][v].re)[l] = bin.re, ((float *)&beams[late][r][v].im)[l] = bin.im;
+    }
 }
 
 /* An inverse transform of QUARTER points, by radix 4. The digits of each result's place are reversed. */
@@ -74,11 +72,11 @@ INLINE void transform(Complex *x) {
  *
  * All bins lie in the lowest quarter, so every fourth lag is a transform of QUARTER points. Only real parts are wanted,
  * so one transform does two of those four. */
-INLINE void correlate(const Spectrum *crosses, int count, Real *curves) {
-    Complex bins[QUARTER + 1] __attribute__((aligned(64))) = {0}, x[QUARTER + 1] __attribute__((aligned(64)));
-    EACH(l, count < CELLS ? count : CELLS) EACH(r, RUN) EACH(c, CELLS) {
+APART void correlate(const Spectrum *crosses, int count, Real *curves) {
+    Complex bins[QUARTER + 1] ALIGNED = {0}, x[QUARTER + 1] ALIGNED;
+    EACH(l, count) EACH(r, RUN) EACH(c, CELLS) {
         float *bin = (float *)(bins + FIRST_BIN + RUN * c + r);
-        bin[l] = crosses[l][r].re[c], bin[CELLS + l] = crosses[l][r].im[c];
+        bin[l] = crosses[l].re[r * CELLS + c], bin[LANES + l] = crosses[l].im[r * CELLS + c];
     }
     for (int first = 0; first < 4; first += 2) {
         EACH(k, QUARTER / 2 + 1) {
@@ -103,7 +101,7 @@ INLINE Peak peak_at(const float *curve, int stride, int best) {
     const float sign = (curve[best * stride] > 0) - (curve[best * stride] < 0), at = sign * curve[best * stride];
     const float before = sign * curve[(best + BLOCK - 1) % BLOCK * stride];
     const float after = sign * curve[(best + 1) % BLOCK * stride];
-    const float fraction = clipped((after - before) / greater(2 * (2 * at - before - after), 1e-12f), -0.5f, 0.5f);
+    const float fraction = clipped((after - before) / larger(2 * (2 * at - before - after), 1e-12f), -0.5f, 0.5f);
     return (Peak){lag_at(best) + fraction, sign * (at + (after - before) * fraction / 4)};
 }
 
@@ -114,11 +112,11 @@ INLINE void find_peaks(const Real *curves, const float *bonus, Real amounts, Pea
     EACH(i, QUARTER) UNROLLED(q, 4) {
         const int lag = q * QUARTER + i;
         const Real score = bonus ? curves[lag] * curves[lag] + amounts * bonus[lag] : curves[lag] * curves[lag];
-        best[q] = chosen(score > most[q], all(i), best[q]), most[q] = chosen(score > most[q], score, most[q]);
+        best[q] = choose(score > most[q], all(i), best[q]), most[q] = choose(score > most[q], score, most[q]);
     }
-    EACH(l, CELLS) {
+    EACH(l, LANES) {
         const int q = argmax((float[]){most[0][l], most[1][l], most[2][l], most[3][l]}, 4);
         const float places[] = {best[0][l], best[1][l], best[2][l], best[3][l]};
-        peaks[l] = peak_at((const float *)curves + l, CELLS, q * QUARTER + (int)places[q]);
+        peaks[l] = peak_at((const float *)curves + l, LANES, q * QUARTER + (int)places[q]);
     }
 }

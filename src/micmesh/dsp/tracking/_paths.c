@@ -25,61 +25,86 @@ INLINE float spread_of(const float *growths, const float *before, const float *a
         if (weight) EACH(i, nodes) within[i] += fabsf(growths[j]) <= fabsf(growths[i]) ? weight : 0;
         whole += weight, paths += weight != 0;
     }
-    EACH(i, nodes) if (paths > 1 && within[i] > 0.7f * whole) least = lesser(least, fabsf(growths[i]));
+    EACH(i, nodes) if (paths > 1 && within[i] > 0.7f * whole) least = smaller(least, fabsf(growths[i]));
     return least;
 }
 
-LOOP(changes, "f<2n f<2n f>n", 0) {
-    find_changes(arrays[0], arrays[1], n['n'], arrays[2]);
-    return 0;
+KERNEL(changes) {
+    const float *before = READ(float, "2n"), *after = READ(float, "2n");
+    REQUIRE_SOME('n');
+    float *growths = RESULT(float, "n");
+    BEGIN;
+    find_changes(before, after, N('n'), growths);
 }
 
-LOOP(spread, "f<2n f<2n", n['n'] * sizeof(float)) {
-    find_changes(arrays[0], arrays[1], n['n'], work);
-    return spread_of(work, arrays[0], arrays[1], n['n']);
+KERNEL(spread) {
+    const float *before = READ(float, "2n"), *after = READ(float, "2n");
+    REQUIRE_SOME('n');
+    float *spread = RESULT(float, ""), *growths = SCRATCH(float, N('n'));
+    BEGIN;
+    find_changes(before, after, N('n'), growths), *spread = spread_of(growths, before, after, N('n'));
 }
 
-LOOP(overlap, "f<2n f<2n #", n['n'] * sizeof(float)) {
-    const int nodes = n['n'];
-    const float *one = (float *)arrays[0] + nodes, *other = (float *)arrays[1] + nodes, *growths = work;
-    float sum = 0, most = 0, ones = 0, others = 0;
-    find_changes(arrays[0], arrays[1], nodes, work);
+KERNEL(overlap) {
+    const float *before = READ(float, "2n"), *after = READ(float, "2n"), *sway = READ(float, "");
+    REQUIRE_SOME('n');
+    float *cosine = RESULT(float, ""), *growths = SCRATCH(float, N('n')), sum = 0, most = 0, ones = 0, others = 0;
+    BEGIN;
+    const int nodes = N('n');
+    const float *one = before + nodes, *other = after + nodes;
+    find_changes(before, after, nodes, growths);
     EACH(i, nodes) {
-        const float both = fabsf(one[i] * other[i]), shared = both ? both * expf(-square(growths[i] / numbers[0]) / 2) : 0;
-        sum += shared, most = greater(most, shared), ones += square(one[i]), others += square(other[i]);
+        const float both = fabsf(one[i] * other[i]), shared = both ? both * expf(-square(growths[i] / *sway) / 2) : 0;
+        sum += shared, most = larger(most, shared), ones += square(one[i]), others += square(other[i]);
     }
-    return (sum - most) / (sqrtf(ones * others) + 1e-9);
+    *cosine = (sum - most) / (sqrtf(ones * others) + 1e-9);
 }
 
-LOOP(most_together, "f<2n #", 0) {
-    const float *delays = arrays[0], *strengths = delays + n['n'], samples = numbers[0];
-    int most = 0;
-    EACH(first, n['n']) if (strengths[first]) {
+KERNEL(most_together) {
+    const float *delays = READ(float, "2n"), *within = READ(float, "");
+    int32_t *found = RESULT(int32_t, ""), most = 0;
+    BEGIN;
+    const float *strengths = delays + N('n'), samples = *within;
+    EACH(first, N('n')) if (strengths[first]) {
         int count = 0;
-        EACH(i, n['n']) {
+        EACH(i, N('n')) {
             const float later = wrapped(delays[i] - delays[first]);
             count += (strengths[i] != 0) & (later >= 0) & (later < samples);
         }
         if (count > most) most = count;
     }
-    return most;
+    *found = most;
+}
+
+KERNEL(explain) {
+    const float *delays = READ(float, "2n"), *lags = READ(float, "nn");
+    float *heights = CHANGE(float, "nn");
+    BEGIN;
+    const int nodes = N('n');
+    EACH(a, nodes) if (delays[nodes + a]) EACH(b, nodes) {
+        const int is_explained = (delays[nodes + b] != 0) & (fabsf(wrapped(delays[a] - delays[b] - lags[a * nodes + b])) < 4);
+        heights[a * nodes + b] = is_explained ? 0 : heights[a * nodes + b];
+    }
 }
 
 /* The second paths become the result. */
-LOOP(follow, "f<2n f>2n #", n['n'] * sizeof(float)) {
-    const int nodes = n['n'];
-    const float *before = arrays[0], *growths = work, share = numbers[0] / 4;
-    float *delays = arrays[1], *strengths = delays + nodes;
-    find_changes(before, delays, nodes, work);
+KERNEL(follow) {
+    const float *before = READ(float, "2n");
+    float *delays = CHANGE(float, "2n");
+    const float *weight = READ(float, "");
+    REQUIRE_SOME('n');
+    BEGIN;
+    const int nodes = N('n');
+    float *strengths = delays + nodes, growths[nodes], share = *weight / 4;
+    find_changes(before, delays, nodes, growths);
     const float move = spread_of(growths, before, delays, nodes), kept = exp(-square(move / STALE_SAMPLES));
     EACH(i, nodes) {
         const float old = before[nodes + i] * kept, faded = fabsf(old) > 0.03f ? old * (1 - share) : 0;
         const float size = fabsf(strengths[i]);
         if (fabsf(growths[i]) < STALE_SAMPLES + move && old * strengths[i] != 0)
-            strengths[i] = copysignf(greater(fabsf(faded) + share * size, size), strengths[i]);
+            strengths[i] = copysignf(larger(fabsf(faded) + share * size, size), strengths[i]);
         else if (size <= fabsf(faded)) delays[i] = wrapped(delays[i] - growths[i]), strengths[i] = faded;
     }
-    return 0;
 }
 
 typedef struct { float delay, strength, is_known, interest, score_db, features[3]; } Node;
@@ -114,7 +139,7 @@ INLINE float describe_pair(const Node *news, const Node *olds, int nodes, int co
         float row[PAIR_NODE_FEATURES] = {old->is_known * new->is_known, (new->score_db - old->score_db) / 3,
                                          3 * fabsf(old->strength), 3 * fabsf(new->strength)};
         if (old->strength * new->strength != 0) {
-            row[4] = expf(-lesser(size / 1.5f, 50)), row[5] = expf(-lesser(size / 5, 50)), row[6] = expf(-size / 20);
+            row[4] = expf(-smaller(size / 1.5f, 50)), row[5] = expf(-smaller(size / 5, 50)), row[6] = expf(-size / 20);
             row[7] = logf(size + 2) / 3, row[8] = asinhf(growths[k] / 10) / 2;
         }
         EACH(f, 3) row[9 + f] = old->features[f], row[12 + f] = new->features[f];
@@ -123,18 +148,19 @@ INLINE float describe_pair(const Node *news, const Node *olds, int nodes, int co
     return spread_of(growths, before, after, count);
 }
 
-LOOP(by_node, "f<h4n f<k4n f>hkcf f>hk", (n['k'] + 1) * sizeof(Node[n['n']])) {
-    const int nodes = n['n'], count = n['c'];
-    if (count > nodes || n['f'] != PAIR_NODE_FEATURES) return NAN;
-    const float (*heard)[4 * nodes] = arrays[0], (*known)[4 * nodes] = arrays[1];
-    float (*features)[n['k']][count][PAIR_NODE_FEATURES] = arrays[2], (*spreads)[n['k']] = arrays[3];
-    Node (*olds)[nodes] = work, *news = olds[n['k']];
-    EACH(k, n['k']) read_track(known[k], nodes, olds[k]);
-    EACH(h, n['h']) {
-        read_track(heard[h], nodes, news);
-        EACH(k, n['k']) spreads[h][k] = describe_pair(news, olds[k], nodes, count, features[h][k]);
+KERNEL(by_node) {
+    const float *heard = READ(float, "h4n"), *known = READ(float, "k4n");
+    REQUIRE_SOME('n');
+    const int nodes = N('n'), count = N('c') = INTEGER(1, nodes);
+    N('f') = PAIR_NODE_FEATURES;
+    float (*features)[PAIR_NODE_FEATURES] = (void *)RESULT(float, "hkcf"), *spreads = RESULT(float, "hk");
+    Node *olds = SCRATCH(Node, N('k') * nodes), *news = SCRATCH(Node, nodes);
+    BEGIN;
+    EACH(k, N('k')) read_track(known + 4 * k * nodes, nodes, olds + k * nodes);
+    EACH(h, N('h')) {
+        read_track(heard + 4 * h * nodes, nodes, news);
+        EACH(k, N('k')) *spreads++ = describe_pair(news, olds + k * nodes, nodes, count, features), features += count;
     }
-    return 0;
 }
 
 typedef struct { float support, centre; int count, nodes[NEAR_NODES], lags[NEAR_NODES]; } Guess;
@@ -148,13 +174,13 @@ INLINE Guess anywhere(const float (*curves)[BLOCK], const float *deviations, int
         EACH(lag, BLOCK) excesses[lag] = excess(curves[i][lag], deviations[i]);
         EACH(lag, BLOCK) if (excesses[lag] > 0) {
             float *reached = nearby + (lag + BLOCK + 1 - NEAR_SAMPLES / 2) % BLOCK;
-            EACH(k, NEAR_SAMPLES) reached[k] = greater(reached[k], excesses[lag]);
+            EACH(k, NEAR_SAMPLES) reached[k] = larger(reached[k], excesses[lag]);
         }
         EACH(lag, BLOCK) {
-            float value = greater(nearby[lag], nearby[BLOCK + lag]);
+            float value = larger(nearby[lag], nearby[BLOCK + lag]);
             UNROLLED(k, NEAR_NODES) {
                 const float held = best[k][lag];
-                best[k][lag] = greater(held, value), value = lesser(held, value);
+                best[k][lag] = larger(held, value), value = smaller(held, value);
             }
         }
     }
@@ -167,7 +193,7 @@ INLINE Guess at_mouth(const float (*curves)[BLOCK], const float *deviations, int
     Guess guess = {0};
     float sizes[nodes], supports[BLOCK] = {0};
     EACH(i, nodes) sizes[i] = fabsf(mouth[nodes + i]), guess.count += sizes[i] != 0;
-    guess.count = greatest(sizes, nodes, lesser(guess.count, NEAR_NODES), guess.nodes);
+    guess.count = top_places(sizes, nodes, lesser(guess.count, NEAR_NODES), guess.nodes);
     EACH(k, guess.count) {
         const int i = guess.nodes[k];
         float twice[2 * BLOCK + 2 * SWAY_SAMPLES];
@@ -177,7 +203,7 @@ INLINE Guess at_mouth(const float (*curves)[BLOCK], const float *deviations, int
         const float *shifted = twice + (unsigned)(guess.lags[k] - SWAY_SAMPLES) % BLOCK;
         EACH(lag, BLOCK) {
             float most = -KNOWN_BONUS;
-            UNROLLED(sway, 2 * SWAY_SAMPLES + 1) most = greater(most, shifted[lag + sway]);
+            UNROLLED(sway, 2 * SWAY_SAMPLES + 1) most = larger(most, shifted[lag + sway]);
             supports[lag] += most + KNOWN_BONUS;
         }
     }
@@ -187,16 +213,19 @@ INLINE Guess at_mouth(const float (*curves)[BLOCK], const float *deviations, int
     return guess;
 }
 
-/* Writes (delay, strength or height; node), and returns the support. */
-LOOP(find_precursor, "f<nL f<n f<n f<x2n f>3n", 0) {
-    const int nodes = n['n'];
-    const float (*curves)[BLOCK] = arrays[0], *full_scales = arrays[1], *deviations = arrays[2];
-    const float (*mouths)[2 * nodes] = arrays[3];
-    float (*found)[nodes] = arrays[4], is_near[BLOCK];
+/* Gives (delay, strength or height; node), and the support. */
+KERNEL(find_precursor) {
+    const float (*curves)[BLOCK] = (const void *)READ(float, "nL"), *full_scales = READ(float, "n");
+    const float *deviations = READ(float, "n"), *mouths = READ(float, "x2n");
+    REQUIRE_SOME('n');
+    float *results = RESULT(float, "3n"), *support = RESULT(float, "");
+    BEGIN;
+    const int nodes = N('n');
+    float (*found)[nodes] = (void *)results, is_near[BLOCK];
     int near_lags[BLOCK], near_count = 0;
     Guess guess = anywhere(curves, deviations, nodes);
-    EACH(m, n['x']) {
-        const Guess other = at_mouth(curves, deviations, nodes, mouths[m]);
+    EACH(m, N('x')) {
+        const Guess other = at_mouth(curves, deviations, nodes, mouths + 2 * m * nodes);
         if (other.support > guess.support) guess = other;
     }
     EACH(lag, BLOCK) if ((is_near[lag] = fabsf(wrapped(lag - guess.centre)) < NEAR_SAMPLES)) near_lags[near_count++] = lag;
@@ -213,8 +242,8 @@ LOOP(find_precursor, "f<nL f<n f<n f<x2n f>3n", 0) {
         found[0][i] = peak.lag, found[2][i] = fabsf(peak.height);
         found[1][i] = clipped(clipped(trust, 0, 1) * peak.height * deviations[i] / full_scales[i], -1, 1);
     }
-    return guess.support;
+    *support = guess.support;
 }
 
-MODULE(_paths, prepare_turns(), METHOD(changes), METHOD(spread), METHOD(overlap), METHOD(follow), METHOD(by_node),
-       METHOD(most_together), METHOD(find_precursor))
+KERNELS(METHOD(changes), METHOD(spread), METHOD(overlap), METHOD(follow), METHOD(by_node),
+        METHOD(most_together), METHOD(explain), METHOD(find_precursor))

@@ -18,7 +18,7 @@ from micmesh.dsp.tracking.gcc_phat import correlations, peaks
 from micmesh.dsp.tracking.levels import Window
 from micmesh.dsp.tracking.precursor import CHANCE_HEIGHT, Leads, find_precursor
 from micmesh.dsp.tracking.residual import CHANCE_PATH, Residual
-from micmesh.dsp.tracking.tdoa import TdoaVector, packed, power, wrapped
+from micmesh.dsp.tracking.tdoa import TdoaVector, explain, packed, power
 
 _MOST_HINTS, _MOST_SEEDS = 8, 3
 _HINT_ROUNDS, _SEED_ROUNDS = 2, 4
@@ -55,8 +55,8 @@ def detect(window: Window, hints: Sequence[TdoaVector]) -> list[Detection]:
         untried[best] = 0
     (heights, lags), explained = residual.pair_peaks(), 0
     for _ in range(_MOST_SEEDS):
-        for delays, strengths in (each.paths for each in found[explained:]):
-            heights[(np.abs(wrapped(delays[:, None] - delays - lags)) < 4) & (strengths[:, None] * strengths != 0)] = 0
+        for each in found[explained:]:
+            explain(each.paths, lags, heights)
         explained = len(found)
         node = int(np.sort(np.abs(heights), axis=1)[:, -3:].sum(axis=1).argmax())
         partner = int(np.abs(heights[node]).argmax())

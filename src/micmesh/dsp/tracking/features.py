@@ -7,13 +7,15 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from micmesh.dsp.native.modules import Kernels
 from micmesh.dsp.primitives.units import Floats
-from micmesh.dsp.tracking import _features
 from micmesh.dsp.tracking.detection import Detection, Origin
 from micmesh.dsp.tracking.levels import Window
 from micmesh.dsp.tracking.residual import CELLS
 from micmesh.dsp.tracking.sketch import BAND_EDGES, BANDS, BINS, FIRST_BIN
 from micmesh.dsp.tracking.tdoa import packed
+
+_features = Kernels("tracking._features")
 
 CELL_OF_BAND = np.clip((BAND_EDGES[:-1] - FIRST_BIN) * CELLS // BINS, 0, CELLS - 1)
 TWINS, PITCHES = 3, 24
@@ -42,14 +44,10 @@ class Features(NamedTuple):
 
 def describe(detections: Sequence[Detection], window: Window) -> Features:
     """`detections` are one window's, and there is at least one. features_reference.py says what each feature is."""
-    count, width = len(detections), len(window.busy_db)
     paths, heights, shares = map(packed, zip(*((it.paths, it.heights, it.shares) for it in detections), strict=True))
     beams, certainties = np.array([each.beam for each in detections]), packed([each.certainty for each in detections])
-    nodes = np.empty((count, width, NODE_FEATURES), np.float32)
-    slots = np.empty((count, shares.shape[2], SLOT_FEATURES), np.float32)
-    twins, links = np.empty((count, TWINS), np.int64), np.empty((count, TWINS, LINK_FEATURES), np.float32)
-    _features.alone(*window.sketched[1:], *window[1:], CELL_OF_BAND, paths, heights, shares, nodes, slots)
-    _features.twins(paths, shares, beams, certainties, twins, links)
+    nodes, slots = _features.alone(*window.sketched[1:], *window[1:], CELL_OF_BAND, paths, heights, shares)
+    twins, links = _features.twins(paths, shares, beams, certainties)
     present = float(nodes[0, :, 0].sum())
     whole = packed([as_a_whole(each, rank, present) for rank, each in enumerate(detections)])
     return Features(nodes, slots, whole.clip(-6, 6), twins, links)

@@ -5,9 +5,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from micmesh.dsp.native.modules import Kernels
 from micmesh.dsp.primitives.units import SLOT_S, Floats
-from micmesh.dsp.tracking import _features
 from micmesh.dsp.tracking.sketch import BANDS, SILENCE_DB, Sketched
+
+_features = Kernels("tracking._features")
 
 _NEPERS_PER_DB = np.float32(np.log(10) / 10)  # of power
 _FLOOR_RISE_DB_PER_S = 0.4
@@ -26,9 +28,8 @@ _HELD_WINDOWS = 120  # after 30 s, a dropout may be a gain that was turned down
 def quantile(values: Floats, share: float, axis: int = 0) -> Floats:
     """The value that `share` of the others lie below, NaNs aside. Many times faster than `np.nanquantile`."""
     before, after = values.shape[:axis], values.shape[axis + 1 :]
-    found = np.empty((math.prod(before), math.prod(after)), np.float32)
-    _features.quantile(np.ascontiguousarray(values, np.float32).reshape(len(found), -1, found.shape[1]), found, share)
-    return found.reshape(before + after)
+    lines = np.ascontiguousarray(values, np.float32).reshape(math.prod(before), -1, math.prod(after))
+    return np.asarray(_features.quantile(lines, np.array(share, float))).reshape(before + after)
 
 
 def total_db(levels_db: Floats) -> Floats:

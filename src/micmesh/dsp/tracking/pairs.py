@@ -6,11 +6,13 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from micmesh.dsp.native.modules import Kernels
 from micmesh.dsp.primitives.units import SLOT_S, Floats
-from micmesh.dsp.tracking import _paths
 from micmesh.dsp.tracking.loudspeakers import holder_among
 from micmesh.dsp.tracking.tdoa import packed
 from micmesh.dsp.tracking.track import Track
+
+_paths = Kernels("tracking._paths")
 
 PAIR_NODES = 24  # those that hear either track best
 PAIR_NODE_FEATURES, PAIR_FEATURES = 15, 49
@@ -47,9 +49,7 @@ def _leads(likeness: Sequence[float], known: Sequence[Track], heard: Track) -> l
 
 def by_node(heard: Floats, known: Floats) -> tuple[Floats, Floats]:
     """From the tracks' `_rows`: each pair's features at the nodes that hear either best, and its `spread` there."""
-    pairs = len(heard), len(known)
-    nodes = np.empty((*pairs, min(heard.shape[2], PAIR_NODES), PAIR_NODE_FEATURES), np.float32)
-    _paths.by_node(heard, known, nodes, spreads := np.empty(pairs, np.float32))
+    nodes, spreads = _paths.by_node(heard, known, min(heard.shape[2], PAIR_NODES))
     return nodes, spreads
 
 

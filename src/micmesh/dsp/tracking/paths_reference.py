@@ -47,6 +47,11 @@ def most_together(paths: TdoaVector, samples: float) -> int:
     return int(np.sum((later >= 0) & (later < samples), axis=0).max(initial=0))
 
 
+def explain(paths: TdoaVector, lags: Floats, heights: Floats) -> None:
+    delays, strengths = paths
+    heights[(np.abs(wrapped(delays[:, None] - delays - lags)) < 4) & (np.outer(strengths, strengths) != 0)] = 0
+
+
 def followed(before: TdoaVector, after: TdoaVector, weight: float) -> TdoaVector:
     growths, (delays, strengths) = changes(before, after), after
     move = float(spread(before, after))

@@ -5,19 +5,19 @@ The loudspeakers give a clear copy of the voice, some 25 ms late. So the mouth i
 """
 
 from collections.abc import Sequence
-from statistics import median
 from typing import NamedTuple
 
 import numpy as np
 
+from micmesh.dsp.native.modules import Kernels
 from micmesh.dsp.primitives.units import BLOCK, Floats
-from micmesh.dsp.tracking import _paths
-from micmesh.dsp.tracking.gcc_phat import LAGS
-from micmesh.dsp.tracking.tdoa import TdoaVector, packed, wrapped
+from micmesh.dsp.tracking.tdoa import TdoaVector, packed
+
+_paths = Kernels("tracking._paths")
 
 CHANCE_HEIGHT = 3.1  # in standard deviations, of a node's best lag among the few that are looked at
 EVEN_SUPPORT = 60.0  # from which `MouthSearch` has found a mouth
-_LEADS = 150, 700  # samples by which a mouth may be ahead; a longer lead cannot be told from an early echo
+LEADS = 150, 700  # samples by which a mouth may be ahead; a longer lead cannot be told from an early echo
 _KEPT = 0.8  # of the earlier windows, at each new one
 _LEAST_SHARE = 0.7  # of its strengths, that a mouth keeps from one window to the next
 _BEST_OF_THREE = 0.5  # standard deviations: what the best of three neighbouring lags has by chance
@@ -42,7 +42,7 @@ class Leads(NamedTuple):
         curves, full_scale = self.curves, self.full_scale
         if earlier:
             curves, full_scale = curves + _KEPT * earlier.curves, full_scale + _KEPT * earlier.full_scale
-        return Leads(curves, full_scale, np.sqrt(np.square(curves).sum(axis=1) / (_LEADS[1] - _LEADS[0])) + 1e-6)
+        return Leads(curves, full_scale, np.sqrt(np.square(curves).sum(axis=1) / (LEADS[1] - LEADS[0])) + 1e-6)
 
     def log_odds_of(self, mouth: TdoaVector) -> float:
         """That a mouth which was found at these very lags is still sounding."""
@@ -54,9 +54,8 @@ class Leads(NamedTuple):
 
 def find_precursor(leads: Leads, mouths: Sequence[TdoaVector] = ()) -> Precursor:
     """Where a source's signal arrives ahead of its paths: at one of the known `mouths`, or anywhere."""
-    found = np.empty((3, nodes := len(leads.curves)), np.float32)
-    support = _paths.find_precursor(*leads, packed(mouths).reshape(-1, 2, nodes), found)
-    return Precursor(TdoaVector(found[0], found[1]), found[2], support)
+    found, support = _paths.find_precursor(*leads, packed(mouths).reshape(-1, 2, len(leads.curves)))
+    return Precursor(TdoaVector(found[0], found[1]), found[2], float(support))
 
 
 class MouthSearch:
@@ -75,12 +74,3 @@ class MouthSearch:
         if fresh.support > max(self._found.support, EVEN_SUPPORT):
             self._sum, self._found = alone, fresh
         return self._found
-
-
-def overlaps(source: TdoaVector) -> Floats:
-    """(same or next block, lag): of a sketch's sine window with itself, at the lags that are ahead of the source."""
-    strongest = source.delays[np.argsort(-np.abs(source.strengths))[:3]]
-    leads = (strongest[0] + median(wrapped(strongest - strongest[0]).tolist()) - LAGS) % BLOCK
-    angles = np.pi / BLOCK * np.stack([leads, BLOCK - leads])
-    overlaps = (np.pi - angles) * np.cos(angles) + np.sin(angles)
-    return np.asarray(overlaps * ((leads > _LEADS[0]) & (leads < _LEADS[1])) / np.linalg.norm(overlaps, axis=0), "f4")

@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from micmesh.dsp.primitives.units import Floats, Spectra
+from micmesh.dsp.primitives.units import BLOCK, Floats, Spectra
 from micmesh.dsp.tracking.gcc_phat import LAGS, correlations, peaks
 from micmesh.dsp.tracking.levels import Window
-from micmesh.dsp.tracking.precursor import Leads, overlaps
+from micmesh.dsp.tracking.precursor import LEADS, Leads
 from micmesh.dsp.tracking.residual import CELLS, CHANCE_PATH
 from micmesh.dsp.tracking.sketch import BAND_OF_BIN, BINS
 from micmesh.dsp.tracking.tdoa import RADIANS_PER_SAMPLE, TdoaVector, chance, power, steering, wrapped
@@ -107,9 +107,18 @@ def leads_of(phasors: Spectra, beam: Spectra, source: TdoaVector) -> Leads:
     """What a node hears in one block, the beam carries partly in that block and partly in the next."""
     slots = beam.shape[1]
     crosses = [np.einsum("bsn,bs->bn", phasors[:, : slots - late], beam[:, late:].conj()) for late in (0, 1)]
-    heights = np.einsum("knl,kl->nl", [correlations(it) / chance(it)[:, None] for it in crosses], overlaps(source))
+    heights = np.einsum("knl,kl->nl", [correlations(it) / chance(it)[:, None] for it in crosses], _overlaps(source))
     full_scale, deviations = np.einsum("bsn,bs->n", np.abs(phasors), np.abs(beam)) + 1e-6, chance(crosses[0])
     return Leads(heights * deviations[:, None], full_scale, deviations)
+
+
+def _overlaps(source: TdoaVector) -> Floats:
+    """(same or next block, lag): of a sketch's sine window with itself, at the lags that are ahead of the source."""
+    strongest = source.delays[np.argsort(np.abs(source.strengths), kind="stable")[:-4:-1]]
+    leads = (strongest[0] + np.median(wrapped(strongest - strongest[0])) - LAGS) % BLOCK
+    angles = np.pi / BLOCK * np.stack([leads, BLOCK - leads])
+    overlaps = (np.pi - angles) * np.cos(angles) + np.sin(angles)
+    return np.asarray(overlaps * ((leads > LEADS[0]) & (leads < LEADS[1])) / np.linalg.norm(overlaps, axis=0), "f4")
 
 
 def pair_peaks(phasors: Spectra) -> tuple[Floats, Floats]:

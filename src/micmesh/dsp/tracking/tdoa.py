@@ -8,9 +8,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
+from micmesh.dsp.native.modules import Kernels
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Floats, Spectra
-from micmesh.dsp.tracking import _paths
 from micmesh.dsp.tracking.sketch import BINS, FIRST_BIN
+
+_paths = Kernels("tracking._paths")
 
 SAMPLES_PER_M = RATE_HZ / 343
 RADIANS_PER_SAMPLE = (2 * np.pi / BLOCK * np.arange(FIRST_BIN, FIRST_BIN + BINS)).astype(np.float32)
@@ -45,9 +47,7 @@ def wrapped(delays: Floats) -> Floats:
 
 def changes(before: TdoaVector, after: TdoaVector) -> Floats:
     """How much each delay has grown, less the growth that most strong paths share."""
-    growths = np.empty(len(before.delays), np.float32)
-    _paths.changes(packed(before), packed(after), growths)
-    return growths
+    return np.asarray(_paths.changes(packed(before), packed(after)))
 
 
 def aligned(paths: TdoaVector, to: TdoaVector) -> TdoaVector:
@@ -60,7 +60,7 @@ def aligned(paths: TdoaVector, to: TdoaVector) -> TdoaVector:
 
 def spread(before: TdoaVector, after: TdoaVector) -> float:
     """The size that most of the `changes` stay within. It is about 25 samples for a move of a metre."""
-    return _paths.spread(packed(before), packed(after))
+    return float(_paths.spread(packed(before), packed(after)))
 
 
 def overlap(one: TdoaVector, other: TdoaVector, sway: float) -> float:
@@ -68,17 +68,22 @@ def overlap(one: TdoaVector, other: TdoaVector, sway: float) -> float:
 
     The best path is left out, since any one can be aligned.
     """
-    return _paths.overlap(packed(one), packed(other), sway)
+    return float(_paths.overlap(packed(one), packed(other), packed(sway)))
 
 
 def most_together(paths: TdoaVector, samples: float) -> int:
     """The most paths whose delays are within so many samples of each other."""
-    return int(_paths.most_together(packed(paths), samples))
+    return int(_paths.most_together(packed(paths), packed(samples)))
+
+
+def explain(paths: TdoaVector, lags: Floats, heights: Floats) -> None:
+    """Sets the heights (node, node) to 0 of the pairs whose lags are those of these paths."""
+    _paths.explain(packed(paths), lags, heights)
 
 
 def followed(before: TdoaVector, after: TdoaVector, weight: float) -> TdoaVector:
     """A path that was not heard fades, and gives way to another only if that is stronger."""
-    _paths.follow(packed(before), paths := packed(after), weight)
+    _paths.follow(packed(before), paths := packed(after), packed(weight))
     return TdoaVector(paths[0], paths[1])
 
 
