@@ -67,8 +67,9 @@ def follow(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
 
 def is_best(node: int, group: Group, scores_db: Mapping[int, float], others: Iterable[int]) -> bool:
     """Whether it is that group's reference, or would oust any of the others."""
-    rival_db = max((scores_db.get(other, _UNRANKED_DB) for other in others), default=_UNRANKED_DB)
-    return node in group.nodes[:1] or scores_db.get(node, _UNRANKED_DB) > rival_db + _REFERENCE_MARGIN_DB
+    beaten_db = scores_db.get(node, _UNRANKED_DB) - _REFERENCE_MARGIN_DB
+    ousts = beaten_db > _UNRANKED_DB and all(scores_db.get(other, _UNRANKED_DB) < beaten_db for other in others)
+    return ousts or node in group.nodes[:1]
 
 
 def count_near(scores_db: Mapping[int, float]) -> int:
@@ -137,21 +138,27 @@ class _Seating:
     def fill(self, size: int, margin_db: float, incumbents: Sequence[Collection[int]]) -> None:
         """Brings every group up to `size`, best bid first. A bid is relative, so a quiet talker is not outbid."""
         bids, are_seats_few = [], size > 1 and self._situation.limits.senders < SENDERS
+        unsteady, relieved = self._situation.unsteady, self._situation.relieved
         for index, group in enumerate(self._groups):
             if group.is_waiting and size > 1:
                 continue
             scores_db = self._situation.scores_db.get(group.stream, {})
-            best_db = max(scores_db.values(), default=0)
-            for node in self._free:
-                bonus_db = margin_db * (node in incumbents[index]) + margin_db / 2 * (size > 1 and node in group.nodes)
-                bonus_db -= _UNSTEADY_DB * (node in self._situation.unsteady)
-                bonus_db -= _RELIEVED_DB * (are_seats_few and node in self._situation.relieved)
-                bonus_db -= _WAITING_DB * group.is_waiting
-                bids.append((best_db - scores_db.get(node, _UNRANKED_DB) - bonus_db, index, node))
+            best_db = max(scores_db.values(), default=0) + _WAITING_DB * group.is_waiting
+            bonuses_db = {
+                node: margin_db * (node in incumbents[index])
+                + margin_db / 2 * (size > 1 and node in group.nodes)
+                - _UNSTEADY_DB * (node in unsteady)
+                - _RELIEVED_DB * (are_seats_few and node in relieved)
+                for node in (*incumbents[index], *group.nodes, *unsteady, *relieved)
+            }
+            bids += [
+                (best_db - scores_db.get(it, _UNRANKED_DB) - bonuses_db.get(it, 0), index, it) for it in self._free
+            ]
+        most_seated = self._situation.limits.senders - self._situation.empty_seats
         for _, index, node in sorted(bids):
-            taken = len(self._situation.usable) - len(self._free) + self._situation.empty_seats
-            has_airtime = size == 1 or taken < self._situation.limits.senders
-            if len(self.nodes[index]) < size and node in self._free and has_airtime:
+            if len(self.nodes[index]) < size and node in self._free:
+                if size > 1 and len(self._situation.usable) - len(self._free) >= most_seated:
+                    return
                 self._seat(index, node)
 
     def keep_heads(self) -> None:
