@@ -17,6 +17,7 @@ from micmesh.dsp.tracking.sketch import BANDS, Sketched
 _REACH_MS = 112  # of a lag: 80 ms of delay, and 10 m of travel
 _POINTS = 256  # of a correlation, over one block
 _POINTS_A_MS = _POINTS * RATE_HZ // BLOCK // 1000
+_ROWS = 4  # of the matrix of pairs at a time, so that they stay in the cache
 _NOTABLE, _CLEAR = 6.0, 16.0  # a correlation's power, where chance gives 1
 _LINKED_SHARE = 0.15  # of the nodes: when fewer clearly agree with another, the room was too quiet to count
 _BLUR_MS = 2.5  # the travel between neighbours
@@ -136,13 +137,18 @@ def _neighbours_are_in_step(evidence: Floats) -> bool:
 def _correlate(phasors: Spectra) -> Floats:
     """(a, b, lag): the power of each pair's correlation with the phase transform, whatever the microphones' signs."""
     earlier, nodes = phasors[:, :-1].conj().transpose(0, 2, 1), phasors.shape[2]
-    sums = np.zeros((nodes, nodes, len(_LAGS)), np.complex64)
-    for later, weights in zip((phasors[:, :-1], phasors[:, 1:]), _WEIGHTS, strict=True):
-        cross = np.ascontiguousarray((earlier @ later).transpose(1, 2, 0))
-        cross /= np.linalg.norm(cross.view(np.float32), axis=2, keepdims=True) + np.float32(1e-6)
-        sums += weights * fft.ifft(cross, _POINTS, norm="forward").take(_LAGS % _POINTS, axis=2)
-    sums[range(nodes), range(nodes)] = 0
-    return np.asarray(sums.real**2 + sums.imag**2)
+    powers = np.empty((nodes, nodes, len(_LAGS)), np.float32)
+    for first in range(0, nodes, _ROWS):
+        parts = []
+        for later, weights in zip((phasors[:, :-1], phasors[:, 1:]), _WEIGHTS, strict=True):
+            cross = np.ascontiguousarray((earlier[:, first : first + _ROWS] @ later).transpose(1, 2, 0))
+            numbers = cross.view(np.float32)
+            numbers /= np.sqrt(np.vecdot(numbers, numbers))[..., None] + np.float32(1e-6)
+            sums = fft.ifft(cross, _POINTS, norm="forward")
+            parts.append(np.dstack([sums, sums[..., : len(_LAGS) - _POINTS]]).view(np.float32) * weights.repeat(2))
+        powers[first : first + _ROWS] = np.abs((parts[0] + parts[1]).view(np.complex64)) ** 2
+    powers[range(nodes), range(nodes)] = 0
+    return powers
 
 
 def _log_prior(one_ms: Floats, other_ms: Floats) -> Floats:
