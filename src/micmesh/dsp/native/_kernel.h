@@ -107,7 +107,7 @@ APART void *give(Call *call, const Kind *kind, const char *axes) {
 }
 
 APART void *borrow(Call *call, size_t size) {
-    char *start = call->failed ? NULL : malloc(size + CACHE_LINE);
+    char *start = malloc(size + CACHE_LINE);
     if (!start) return fail(call, "enough", "memory");
     call->scratch[call->borrowed++] = start;
     return start + -(uintptr_t)start % CACHE_LINE;
@@ -120,7 +120,11 @@ APART void *borrow(Call *call, size_t size) {
 #define INDICES(axis, limit) take_indices(call, axis, limit)
 #define INTEGER(least, most) take_integer(call, least, most)
 #define RESULT(type, axes) ((type *)give(call, kinds + KIND_##type, axes))
-#define SCRATCH(type, count) ((type *)borrow(call, sizeof(type) * (count)))
+#define SCRATCH(type, count) ({ \
+    type *borrowed = call->failed ? NULL : borrow(call, sizeof(type) * (count)); \
+    if (!borrowed) return; \
+    borrowed; \
+})
 #define REQUIRE(condition) (void)(call->failed || (condition) || fail(call, "that", #condition))
 #define BEGIN \
     REQUIRE(call->taken == call->count); \
