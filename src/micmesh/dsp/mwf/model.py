@@ -4,6 +4,7 @@ The low band holds most of speech's energy and is least upset by a mouth that mo
 Axes are in the order (part, source, mic, bin). The last source is the noise.
 """
 
+from bisect import bisect
 from collections.abc import Sequence
 
 import numpy as np
@@ -16,8 +17,8 @@ from micmesh.dsp.mwf.spatial import Band
 from micmesh.dsp.native import Indices
 from micmesh.dsp.primitives.units import Floats, Spectra
 
-_FRAMES_PER_UPDATE = 8
-_YOUNG_FRAMES = 40  # until then, an SCM is updated twice as often
+_AGES = 40, 120  # in frames learned from: an SCM is young, then grown, then old
+_FRAMES_PER_UPDATE = 4, 8, 24  # at each age
 _COHERENCE_PER_STRENGTH = 1.35  # the tracker sees only coarse phases, so it understates a path
 
 
@@ -56,8 +57,9 @@ class SpatialModel:
             each.gather(fit, images, amplitude)
         self._pending[learners] += 1
         self.learned_frames[learners] += 1
-        overdue = self._pending * (1 + (self.learned_frames < _YOUNG_FRAMES))
-        if overdue[source := int(overdue.argmax())] >= _FRAMES_PER_UPDATE:
+        waits = zip(self._pending.tolist(), self.learned_frames.tolist(), strict=True)
+        overdue = [pending / _FRAMES_PER_UPDATE[bisect(_AGES, learned)] for pending, learned in waits]
+        if overdue[source := overdue.index(max(overdue))] >= 1:
             self._pending[source] = 0
             for each in self._covariances:
                 each.update(source, seen.present)
