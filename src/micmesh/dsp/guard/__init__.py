@@ -88,13 +88,13 @@ class Guard:
         assert reference is not None
         self._floor.update(reference)
         self._blocks += 1
-        power = float(np.dot(reference, reference)) / BLOCK
         before = self._policy.option if self._last.substitute is None else FILTERED  # so it has nothing to fade from
         option = self._policy.choose(outlook, estimate.active, _energy(estimate), elsewhere)
-        errors = np.full(PASSTHROUGH + 1, self._floor.rms**2) if outlook is None else np.exp(outlook.log_errors) * power
-        step, noise_power = _STEP_PER_ERROR * math.sqrt(errors[option]), float(errors[PASSTHROUGH])
         if option == SILENCE or (estimate.is_anothers and not elsewhere):
             return GuardDecision(None)
+        power = float(reference.dot(reference)) / BLOCK
+        errors = np.full(PASSTHROUGH + 1, self._floor.rms**2) if outlook is None else np.exp(outlook.log_errors) * power
+        step, noise_power = _STEP_PER_ERROR * math.sqrt(errors[option]), float(errors[PASSTHROUGH])
         if option == PASSTHROUGH:
             noise_power = min(noise_power, self._floor.rms**2) if self._policy.is_in_doubt else noise_power
             plain_step = PLAIN_STEP_PER_FLOOR * self._floor.rms * min(self._blocks / _FLOOR_FOUND_BLOCKS, 1)
@@ -103,6 +103,8 @@ class Guard:
 
     def _faded(self, voice: Samples, reference: Samples, before: int, error_power: float) -> Samples:
         """A frame that names one node must be that node's signal, so only a filtered frame can hold a crossfade."""
+        if before == FILTERED and not self._policy.is_closing:
+            return voice
         samples = reference + _FADE * (voice - reference) if before == PASSTHROUGH else voice
         faded = samples * (_FADE if before == SILENCE else 1) * (_FADE[::-1] if self._policy.is_closing else 1)
         # Fading a voice that is already loud would break the promise. The gateway mends such a fragile end.
@@ -112,4 +114,4 @@ class Guard:
 def _energy(estimate: Estimate) -> float:
     """The reference's, over the talker's usual energy there."""
     assert estimate.reference is not None
-    return float(np.dot(estimate.reference, estimate.reference)) / estimate.usual_energy
+    return float(estimate.reference.dot(estimate.reference)) / estimate.usual_energy

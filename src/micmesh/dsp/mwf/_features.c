@@ -156,12 +156,16 @@ KERNEL(mic_features) {
 KERNEL(gain_features) {
     const Observation seen = take_observation(call);
     const History past = take_history(call);
+    const Fit first = take_fit(call);
+    const Index *earlier = INDICES("r", N('c'));
+    N('c') = UNKNOWN;
     const Fit fit = take_fit(call);
     const Index *rows = INDICES("r", N('c'));
-    const Pair *first = READ(Pair, "rB");
     const int count = N('c');
     N('F') = GAIN_FEATURES;
     Plane *features = (Plane *)RESULT(float, "rFC"), *poolings = (Plane *)RESULT(float, "r3C");
+    Pair *terms = RESULT(Pair, "4rB");
+    float *errors = RESULT(float, "r");
     Plane *observed = SCRATCH(Plane, 2 * count), *expected = observed + count;
     BEGIN;
     if (N('r')) EACH(c, count) {
@@ -179,13 +183,13 @@ KERNEL(gain_features) {
         TO_CELLS(plane[1], power_of(VOICE));
         TO_CELLS(plane[2], power_of(REMOVED));
         TO_CELLS(plane[3], power_of(OWN));
-        TO_CELLS(plane[4], power_of(minus(VOICE, SPECTRUM(first, r))));
+        TO_CELLS(plane[4], power_of(minus(VOICE, SPECTRUM(first.voices, earlier[r]))));
         TO_CELLS(plane[5], AT(fit.error, c));
         TO_CELLS(plane[6], SUM_OF_PARTS(fit.power, c));
         TO_CELLS(plane[7], 1 / AT(fit.precision, c));
         TO_CELLS(plane[8], (AT(before, LONG) + AT(before, SHORT) + AT(before, DIFFUSE)) / AT(seen.level, 0));
         TO_CELLS(foretold, power_of(minus(VOICE, OWN)));
-        TO_CELLS(firsts, power_of(SPECTRUM(first, r)));
+        TO_CELLS(firsts, power_of(SPECTRUM(first.voices, earlier[r])));
         OVERLAPPING(cell, CELLS) {
             Real all_observed = {0}, all_expected = {0};
             EACH(other, count) all_observed += CELL(observed[other]), all_expected += CELL(expected[other]);
@@ -195,6 +199,12 @@ KERNEL(gain_features) {
         agreement(plane[13], plane[0], plane[1], plane[2]), agreement(plane[14], plane[1], plane[3], foretold);
         agreement(plane[15], plane[1], firsts, plane[4]);
         take_logs((float *)plane, 13 * CELLS);
+        BY_VECTOR(b, BINS) {
+            const Real share = (float)seen.present[reference] / AT(first.precision, earlier[r]);
+            const Complex its[] = {VOICE, SPECTRUM(seen.frame, reference), SPECTRUM(first.voices, earlier[r]),
+                                   scaled(SPECTRUM(first.whitened, earlier[r]), share)};
+            UNROLLED(k, 4) store_pairs(terms + (k * N('r') + r) * BINS + b, its[k]);
+        }
 #define WEIGHT (AT(seen.level, 0) * judged_at(b) * (b < LOW_BINS ? 1.f : WIDE))
         TO_CELLS(pooling[0], power_of(VOICE) * WEIGHT + 1e-28f);
         TO_CELLS(pooling[1], power_of(REMOVED) * WEIGHT + 1e-28f);
@@ -202,7 +212,7 @@ KERNEL(gain_features) {
         EACH(k, POOLINGS) {
             Real sum = {0};
             BY_VECTOR(cell, CELLS) sum += load_some(pooling[k] + cell, CELLS - cell);
-            const float scale = 1 / total(sum);
+            const float scale = 1 / (errors[r] = total(sum));
             EACH(cell, CELLS) pooling[k][cell] *= scale;
         }
     }

@@ -65,11 +65,15 @@ def mic_features(seen: Observation, whitened: Spectra, precision: Floats, usual:
 
 
 @kernel("_features")
-def gain_features(seen: Observation, past: History, fit: Fit, rows: Indices, first: Spectra) -> tuple[Floats, Floats]:
-    """For some rows of the last fit. `first` is their estimate by the first fit.
+def gain_features(
+    seen: Observation, past: History, first_fit: Fit, earlier: Indices, fit: Fit, rows: Indices
+) -> tuple[Floats, Floats, Spectra, Floats]:
+    """For some `rows` of the last fit, which were the `earlier` rows of the first.
 
-    Also returns poolings (talker, pooling, cell): where the voice is, the removed sound, and the expected error.
+    Also returns poolings (talker, pooling, cell): where the voice is, the removed sound, and the expected error. Then
+    come the four spectra that the post-filter mixes, and the energy by which the model expects each voice to be wrong.
     """
+    first = first_fit.voices[earlier]
     voices, precision, sources = fit.voices[rows], fit.precision[rows], fit.sources[rows]
     at_reference, own = seen.frame[past.references[sources]], fit.whitened[rows] / precision
     powers = power_of(np.stack([at_reference, voices, at_reference - voices, own, voices - own, first, voices - first]))
@@ -81,7 +85,9 @@ def gain_features(seen: Observation, past: History, fit: Fit, rows: Indices, fir
     ratios += [observed[rows] / expected[rows], observed[-1] / expected[-1], observed.sum(0) / expected.sum(0)]
     agreements = [(heard, voiced, rest), (voiced, innovation, foretold), (voiced, firsts, change)]
     weights = to_cells(np.stack([*powers[1:3], fit.error[rows]], 1) * (seen.level * JUDGED)) * CELL_WIDTHS + 1e-28
-    return _stacked(ratios, [_agreement(*each) for each in agreements]), weights / weights.sum(-1, keepdims=True)
+    features, sums = _stacked(ratios, [_agreement(*each) for each in agreements]), weights.sum(-1, keepdims=True)
+    unforeseen = (first_fit.whitened / first_fit.precision)[earlier] * seen.present[past.references[sources], None]
+    return features, weights / sums, np.stack([voices, at_reference, first, unforeseen]), sums[:, -1, 0]
 
 
 def logs(ratios: Floats) -> Floats:

@@ -8,6 +8,7 @@
 The SCMs learn from the second solve, after the frame has been sent. Arrays are (source, bin), and noise comes last.
 """
 
+from cmath import isfinite
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -18,7 +19,7 @@ from scipy.special import expit
 from micmesh.dsp.mwf import features, powers, spatial
 from micmesh.dsp.mwf.covariances import Former, carry_over
 from micmesh.dsp.mwf.frame import PAST_POWERS, Fit, History, Observation
-from micmesh.dsp.mwf.grid import BINS, GROUPS, JUDGED
+from micmesh.dsp.mwf.grid import BINS, GROUPS
 from micmesh.dsp.mwf.model import SpatialModel
 from micmesh.dsp.mwf.network import Network
 from micmesh.dsp.mwf.post_filter import post_filter
@@ -52,9 +53,7 @@ class Trace(NamedTuple):
     base: Floats  # the powers that the network corrected, of all who were awake
     fit: Fit
     rows: Indices  # of the fit, which went through the post-filter
-    at_reference: Spectra  # for those rows
-    first: Spectra  # their estimates by the first solve
-    innovation: Spectra  # what the other microphones could not foretell of their references, in the first solve
+    terms: Spectra  # (term, row, bin): what it mixed
 
 
 class WienerFilter:
@@ -113,20 +112,20 @@ class WienerFilter:
         (learners,) = (past.chances[awake[sounding], 1] > _LEARNING_CHANCE).nonzero()
         fit = self.model.solve(seen, awake[sounding], powers.correct(base, corrections, sounding), mic_noise, learners)
         rows = np.array([row for row, source in enumerate(fit.sources.tolist()) if source in wanted], np.intp)
-        talkers, earlier = fit.sources[rows], sounding[rows]
-        mics = past.references[talkers]
-        unforeseen = first.whitened[earlier] * (present[mics, None] / first.precision[earlier])
-        self.trace = trace = Trace(seen, base, fit, rows, frame[mics], first.voices[earlier], unforeseen)
-        self._has_unlearned_frame = True
-
         voices, error = np.zeros((len(wanted), BINS), np.complex64), np.zeros(len(wanted), np.float32)
-        if found := [*map(wanted.index, talkers.tolist())]:
-            gain_features, poolings = features.gain_features(seen, past, fit, rows, trace.first)
+        talkers, terms = fit.sources[rows], voices[:0, None]
+        if len(found := np.array([*map(wanted.index, talkers.tolist())])):
+            gain_features, poolings, terms, error[found] = features.gain_features(
+                seen, past, first, sounding[rows], fit, rows
+            )
             self._gains = self.network.gains(talkers, gain_features.mT, poolings)
-            self._voices = voices[found] = post_filter(self._gains, fit.voices[rows], *trace[4:], seen.amplitude)
-            error[found] = fit.error[rows] @ (seen.level * JUDGED)
-        is_finite = bool(np.isfinite(fit.whitened[-1].sum() + voices.sum() + activity.sum()))
-        references = frame[past.references[wanted]] * seen.amplitude
+            self._voices = voices[found] = post_filter(
+                self._gains, terms[0], terms[1], terms[2], terms[3], seen.amplitude
+            )
+        self.trace, self._has_unlearned_frame = Trace(seen, base, fit, rows, terms), True
+        is_finite = isfinite(fit.whitened[-1].sum() + voices.sum() + activity.sum())
+        references = spectra[mics := past.references[wanted]]
+        references[~present[mics]] = 0
         return Separation(voices, references, error, activity[awake.searchsorted(wanted)], is_finite)
 
     def filter_also(self, spectra: Spectra) -> dict[int, tuple[Spectra, Spectra]]:

@@ -1,29 +1,37 @@
 """Brings a microphone that is far louder or fainter than the others into line, so that it cannot drown their cues."""
 
-import numpy as np
-from numpy.typing import NDArray
+from dataclasses import dataclass
+from math import log10
+from statistics import median_low
 
-from micmesh.dsp.mwf.covariances import Former, carry_over
-from micmesh.dsp.primitives.units import Floats
+from micmesh.dsp.mwf.covariances import Former
 
 _FOLLOWING = 0.03  # for each frame, once a mic has been heard for a while
 _TOLERANCE_DB = 14  # a change of gain must be learned again by every shape, so changes are kept rare
 
 
+@dataclass(slots=True)
+class _Mic:
+    gain_db: float = 0.0
+    mean_db: float = 0.0  # over the median mic's level
+    frames: int = 0  # that it has been heard for
+
+
 class GainNormaliser:
     def __init__(self) -> None:
-        self._mics: Floats = np.zeros((0, 3))  # gain in dB; mean level in dB over the median mic's; frames heard
+        self._mics: list[_Mic] = []
 
     def rearrange(self, mics: Former) -> None:
-        self._mics = carry_over(self._mics, mics)
+        self._mics = [_Mic() if before is None else self._mics[before] for before in mics]
 
-    def gains(self, energy: Floats, present: NDArray[np.bool_]) -> NDArray[np.float32]:
-        """For each mic, given its energy in the latest frame. In an ordinary room they are all 1."""
-        gains_db, means_db, frames = self._mics.T
-        levels_db = 10 * np.log10(energy[present])
-        levels_db -= np.sort(levels_db)[(len(levels_db) - 1) // 2]
-        frames += present
-        means_db[present] += np.maximum(1 / frames[present], _FOLLOWING) * (levels_db - means_db[present])
-        astray = abs(means_db + gains_db) > _TOLERANCE_DB
-        gains_db[astray] = -means_db[astray]
-        return np.asarray(10 ** (gains_db / 20), np.float32)
+    def gains(self, energies: list[float]) -> list[float]:
+        """For each mic, given its energy in the latest frame, or 0 if it is missing. In most rooms they are all 1."""
+        middle = median_low(filter(None, energies))
+        for mic, energy in zip(self._mics, energies, strict=True):
+            if energy:
+                mic.frames += 1
+                rate = _FOLLOWING if mic.frames * _FOLLOWING > 1 else 1 / mic.frames
+                mic.mean_db += rate * (10 * log10(energy / middle) - mic.mean_db)
+                if abs(mic.mean_db + mic.gain_db) > _TOLERANCE_DB:
+                    mic.gain_db = -mic.mean_db
+        return [10 ** (mic.gain_db / 20) if mic.gain_db else 1.0 for mic in self._mics]

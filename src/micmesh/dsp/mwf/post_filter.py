@@ -19,6 +19,9 @@ def mixture(xp: Tensor, gains: Tensor, voices: Tensor, at_reference: Tensor, fir
 def post_filter(
     gains: Floats, voices: Spectra, at_reference: Spectra, first: Spectra, own: Spectra, amplitude: Floats
 ) -> Spectra:
-    """With the network's gains (talker, cell, gain), and on the scale of the microphones."""
+    """With the network's gains (talker, cell, gain), and on the scale of the microphones.
+
+    `first` is the first solve's estimate, and `own` what the other microphones could not foretell of the reference.
+    """
     by_bin = np.moveaxis(gains, -1, 0)[..., CELL_OF_BIN]
     return np.asarray(mixture(np, by_bin, voices, at_reference, first, own) * amplitude)

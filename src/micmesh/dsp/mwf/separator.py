@@ -6,7 +6,6 @@ from itertools import compress
 from typing import TypeAlias
 
 import numpy as np
-from numpy.typing import NDArray
 
 from micmesh.dsp.danse import GROUP_APERTURE
 from micmesh.dsp.mwf.dropouts import Dropouts
@@ -52,9 +51,14 @@ class Separator:
         self._talkers: dict[int, Channel] = {}
         self._outputs: dict[int, _Output] = {}
         self._paths: Paths = {}
-        self._unheard_slots = np.zeros(0, int)
-        self._channel_gains: Samples | None = None  # None unless the last `push` filtered
-        self.gains: Floats = np.zeros(0, np.float32)  # by which each talker's reference was scaled in the last frame
+        self._unheard_slots: list[int] = []
+        self._channel_gains: list[float] = []  # empty unless the last `push` filtered
+        self._sources: dict[int, int] = {}  # by stream
+
+    @property
+    def gains(self) -> Floats:
+        """By which each talker's reference was scaled in the last frame, if that was filtered."""
+        return np.array(self._channel_gains, np.float32)[self._references]
 
     def arrange(self, channels: Sequence[Channel], talkers: Mapping[int, Channel], wanted: Collection[int]) -> None:
         """Sets the channels, most useful first; each stream's reference among them; and the streams to output.
@@ -67,7 +71,7 @@ class Separator:
         if channels != self._channels or talkers != self._talkers:
             self._rearrange(channels, dict(talkers))
         for stream in self._outputs.keys() - kept.keys():
-            self._risks.forget(self._source_of(stream))
+            self._risks.forget(self._sources[stream])
 
     def aim(self, paths: Paths) -> None:
         """Says how each stream's direct sound reaches the nodes, as far as that is known. Each hearing changes that."""
@@ -76,7 +80,7 @@ class Separator:
             for stream in self._outputs.keys() & renewed & self._paths.keys():
                 self._outputs[stream].tracked_slots = _TRACKED_SLOTS
             self._paths = paths
-            self._steer([*map(self._source_of, renewed)])
+            self._steer([self._sources[stream] for stream in renewed])
 
     def push(self, blocks: Mapping[Channel, Samples], repaired: Mapping[Channel, Samples]) -> dict[int, Estimate]:
         """Takes slot n + 1, and blocks of slot n that came late; returns frame n of each wanted stream.
@@ -84,24 +88,24 @@ class Separator:
         A block that is absent, digital silence, or from a dead reference, is left out rather than taken for sound.
         """
         self.learn()
-        self._channel_gains = None
+        self._channel_gains = []
         for output in self._outputs.values():
             output.tracked_slots -= 1
         self._windows.push(self._channels, blocks, repaired)
-        energy, present, latest_powers = self._windows.measure()
-        dead, wanted = self._dropouts.find(latest_powers), [*map(self._source_of, self._outputs)]
+        energies, latest_powers = self._windows.measure()
+        dead, wanted = self._dropouts.find(latest_powers), [self._sources[stream] for stream in self._outputs]
         rows = [self._references[source] for source in wanted]
         for row, output in zip(rows, self._outputs.values(), strict=True):
-            output.is_dead = bool(dead[row])
-            present[row] &= not output.is_dead
-        found = self._separate(energy, present, wanted) if wanted and present.sum() > 1 else None
+            output.is_dead = row in dead
+            energies[row] *= not output.is_dead
+        used = tuple(sorted(compress(self._channels, energies)))
+        found = self._separate(energies, wanted) if wanted and len(used) > 1 else None
         plain = dict(zip(self._outputs, self._plain(rows), strict=True))
         if found is None:
             for output in self._outputs.values():
                 output.tail = None
             return {stream: self._unfiltered(stream, plain[stream], UNJUDGED) for stream in self._outputs}
-        used, sources = tuple(sorted(compress(self._channels, present.tolist()))), np.array(wanted)
-        risks = self._risks.of(self.filter, found, sources)
+        risks = self._risks.of(self.filter, found, sources := np.array(wanted))
         for output, usual_energy in zip(self._outputs.values(), risks.usual_energy.tolist(), strict=True):
             output.usual_energy = usual_energy
         outlooks = map(Outlook, *Outlook.read(*self.filter.network.risks(sources, risks.features, risks.shares)))
@@ -110,26 +114,27 @@ class Separator:
 
     def heard(self) -> tuple[Sequence[Channel], Samples]:
         """The channels, and the two blocks of each that the last `push` saw, with zeros for one that was lost."""
-        return self._channels, self._windows.arrived_samples
+        return self._channels, self._windows.samples
 
     def filter_also(self, windows: Samples, streams: Collection[int]) -> dict[int, tuple[Spectra, Spectra]]:
         """For each of these streams whose talker sounded: the last window's voice, and other `windows` filtered alike.
 
         `windows` has a row for each channel. Call it between `push` and `learn`.
         """
-        if self._channel_gains is None:
+        if not self._channel_gains:
             return {}
         pairs = self.filter.filter_also(analyse(_amplified(windows, self._channel_gains)))
+        gains = self.gains
         return {
-            stream: (pair[0] * (1 / self.gains[source]), pair[1] * (1 / self.gains[source]))
+            stream: pair if gains[source] == 1 else (pair[0] / gains[source], pair[1] / gains[source])
             for stream in streams
-            if (pair := pairs.get(source := self._source_of(stream)))
+            if (pair := pairs.get(source := self._sources[stream]))
         }
 
     def learn(self) -> None:
         """The work that can wait until the frame is sent. The next `push` does it if nobody has."""
         self.filter.learn()
-        if (self._unheard_slots > _STALE_SLOTS).any():
+        if max(self._unheard_slots, default=0) > _STALE_SLOTS:
             self._rearrange(self._channels, self._talkers)
 
     def skip(self, slots: int) -> None:
@@ -146,7 +151,7 @@ class Separator:
             self._rearrange(self._channels, {each: at for each, at in self._talkers.items() if each != stream})
 
     def speaking_chance(self, stream: int) -> float:
-        return self.filter.past.chances.item(self._source_of(stream), 1) if stream in self._talkers else 1.0
+        return self.filter.past.chances.item(self._sources[stream], 1) if stream in self._talkers else 1.0
 
     def rivals_chance(self, stream: int) -> float:
         """The greatest chance that another talker is speaking."""
@@ -155,18 +160,17 @@ class Separator:
     def is_mature(self, stream: int) -> bool:
         """Whether this talker has been heard for long enough to be filtered well."""
         learned = self.filter.model.learned_frames
-        return stream in self._talkers and bool(learned[self._source_of(stream)] >= _MATURE_FRAMES)
+        return stream in self._talkers and bool(learned[self._sources[stream]] >= _MATURE_FRAMES)
 
     def _rearrange(self, channels: list[Channel], talkers: dict[int, Channel]) -> None:
         rows = {channel: row for row, channel in enumerate(self._channels)}
         sources = {stream: index for index, stream in enumerate(self._talkers)}
+        self._sources = {stream: index for index, stream in enumerate(talkers)}
         self._channels, self._talkers = channels, talkers
         moved = [rows.get(channel, -1) for channel in channels]
         self._windows.rearrange(moved)
-        self._unheard_slots = np.append(self._unheard_slots, 0)[moved]
-        stale = self._unheard_slots > _STALE_SLOTS
-        self._unheard_slots[stale] = 0
-        mics = [None if forget else rows.get(channel) for channel, forget in zip(channels, stale, strict=True)]
+        mics = [None if row < 0 or self._unheard_slots[row] > _STALE_SLOTS else row for row in moved]
+        self._unheard_slots = [0 if row is None else self._unheard_slots[row] for row in mics]
         self._normaliser.rearrange(mics)
         self._dropouts.rearrange(mics)
         self._references = [channels.index(channel) for channel in talkers.values()]
@@ -184,14 +188,14 @@ class Separator:
         if self._talkers:
             self.filter.steer(paths, renewed)
 
-    def _separate(self, energy: Floats, present: NDArray[np.bool_], wanted: list[int]) -> Separation | None:
-        self._unheard_slots = np.where(present, 0, self._unheard_slots + 1)
-        gains = self._normaliser.gains(energy, present)
+    def _separate(self, energies: list[float], wanted: list[int]) -> Separation | None:
+        self._unheard_slots = [0 if it else slots + 1 for it, slots in zip(energies, self._unheard_slots, strict=True)]
+        gains, present = self._normaliser.gains(energies), np.array(energies, bool)
         with np.errstate(all="ignore"):
             found = self.filter.separate(analyse(_amplified(self._windows.samples, gains)), present, wanted)
         if found.is_finite:
-            self._channel_gains, self.gains = gains, gains[self._references]
-            for row, gain in enumerate(self.gains[wanted].tolist()):
+            self._channel_gains = gains
+            for row, gain in enumerate([gains[self._references[source]] for source in wanted]):
                 if gain != 1:
                     found.voices[row] /= gain
                     found.references[row] /= gain
@@ -219,30 +223,30 @@ class Separator:
         if channels[0][0] == channels[-1][0]:  # a frame that names one node must be that node's signal
             return self._unfiltered(stream, plain, active)
         # The window spans its whole frame. So after a gap, or with a new reference, it does without the last one.
-        samples[:OVERLAP] = samples[:OVERLAP] / FIRST_SHARES if tail is None else samples[:OVERLAP] + tail
+        if tail is None:
+            samples[:OVERLAP] /= FIRST_SHARES
+        else:
+            samples[:OVERLAP] += tail
         is_tracked = output.tracked_slots > 0 and self.rivals_chance(stream) < 0.5
         judged = active, output.usual_energy, outlook, len(self._channels) - len(used), self._clearer(stream, noises)
         return Estimate(samples[:BLOCK], plain, channels, *judged, is_tracked=is_tracked, is_dead=output.is_dead)
 
     def _clearer(self, stream: int, noises: list[float]) -> dict[Channel, float]:
-        if not any(noises) or self._channel_gains is None:
+        if not any(noises):
             return {}
-        undo = np.square(self.gains[self._source_of(stream)] / self._channel_gains).tolist()
+        gains, reference = self._channel_gains, self._references[self._sources[stream]]
         by_mic = zip(self.filter.model.bands[0].mics.tolist(), noises, strict=True)
-        return {self._channels[mic]: noise * undo[mic] for mic, noise in by_mic if noise}
+        return {self._channels[mic]: noise * (gains[reference] / gains[mic]) ** 2 for mic, noise in by_mic if noise}
 
     def _unfiltered(self, stream: int, plain: Samples | None, active: float) -> Estimate:
         voice = np.zeros(BLOCK, np.float32) if plain is None else plain
         return Estimate(voice, plain, (self._talkers[stream],), active, self._outputs[stream].usual_energy, None)
 
-    def _source_of(self, stream: int) -> int:
-        return list(self._talkers).index(stream)
-
     def _plain(self, rows: list[int]) -> list[Samples | None]:
         with np.errstate(all="ignore"):
-            frames = highpass_middle(self._windows.samples[rows]) if rows else ()
-        return [it if is_whole else None for it, is_whole in zip(frames, self._windows.are_whole(rows), strict=True)]
+            frames = highpass_middle(self._windows.samples[rows])
+        return [frame if self._windows.are_whole[row] else None for row, frame in zip(rows, frames, strict=True)]
 
 
-def _amplified(windows: Samples, gains: Samples) -> Samples:
-    return windows if (gains == 1).all() else windows * gains[:, None]
+def _amplified(windows: Samples, gains: list[float]) -> Samples:
+    return windows if gains.count(1.0) == len(gains) else windows * np.array(gains, np.float32)[:, None]

@@ -1,9 +1,9 @@
 """The last two blocks of each channel, which are what the filter sees of a slot. A channel is a row."""
 
 from collections.abc import Mapping, Sequence
+from math import inf, nan
 
 import numpy as np
-from numpy.typing import NDArray
 
 from micmesh.dsp.mwf.estimate import Channel
 from micmesh.dsp.native import kernel
@@ -13,49 +13,45 @@ from micmesh.dsp.primitives.units import BLOCK, Floats, Samples
 class Windows:
     def __init__(self) -> None:
         self._blocks = np.zeros((0, 2, BLOCK), np.float32)
-        self._arrived = np.zeros((0, 2), bool)
+        self._newer_came: list[bool] = []
+        self.are_whole: list[bool] = []  # whether both of a row's blocks came
 
     @property
     def samples(self) -> Samples:
-        """(row, sample). Where a block did not arrive, an older one is still there."""
-        return self._blocks.reshape(len(self._blocks), -1)
-
-    @property
-    def arrived_samples(self) -> Samples:
-        """(row, sample), with zeros where a block did not arrive."""
-        blocks = self._blocks.copy()
-        blocks[~self._arrived] = 0
-        return blocks.reshape(-1, 2 * BLOCK)
+        """(row, sample), with zeros where a block did not come. The array is never changed afterwards."""
+        return self._blocks.reshape(-1, 2 * BLOCK)
 
     def rearrange(self, rows: list[int]) -> None:
         """Takes each channel's former row, or -1 if it is new."""
-        self._blocks = np.pad(self._blocks, ((0, 1), (0, 0), (0, 0)))[rows]
-        self._arrived = np.pad(self._arrived, ((0, 1), (0, 0)))[rows]
+        self._blocks = np.concatenate([self._blocks, np.zeros((1, 2, BLOCK), np.float32)])[rows]
+        self._newer_came = [row >= 0 and self._newer_came[row] for row in rows]
+        self.are_whole = [row >= 0 and self.are_whole[row] for row in rows]
 
     def push(
         self, channels: Sequence[Channel], blocks: Mapping[Channel, Samples], repaired: Mapping[Channel, Samples]
     ) -> None:
-        """Moves on by a slot. `channels` are the first rows, and `repaired` are late blocks of the slot before."""
-        self._blocks[:, 0], self._arrived[:, 0], self._arrived[:, 1] = self._blocks[:, 1], self._arrived[:, 1], False
+        """Moves on by a slot. `channels` are the rows, and `repaired` are late blocks of the slot before."""
+        before, self._blocks = self._blocks, np.empty_like(self._blocks)
+        older, newer = self._blocks[:, 0], self._blocks[:, 1]
+        older[:] = before[:, 1]
         for row, channel in enumerate(channels):
-            for half, source in enumerate((repaired, blocks)):
-                if (block := source.get(channel)) is not None:
-                    self._blocks[row, half], self._arrived[row, half] = block, True
+            if is_repaired := channel in repaired:
+                older[row] = repaired[channel]
+            newer[row] = blocks.get(channel, 0)
+            self.are_whole[row] = channel in blocks and (is_repaired or self._newer_came[row])
+        self._newer_came = [channel in blocks for channel in channels]
 
     def clear(self) -> None:
-        self._arrived[:] = False
+        self.rearrange([-1] * len(self._blocks))
 
-    def measure(self) -> tuple[Floats, NDArray[np.bool_], Floats]:
-        """Each row's energy; whether both its blocks arrived and are sound; and its newer one's variance, or NaN."""
-        energy, variance = _measure(self._blocks)
-        is_sound = self._arrived & (energy > 0) & (energy < np.inf)
-        return energy.sum(1), is_sound[:, 0] & is_sound[:, 1], np.where(self._arrived[:, 1], variance, np.nan)
-
-    def are_whole(self, rows: list[int]) -> list[bool]:
-        return [all(both) for both in self._arrived[rows].tolist()]
+    def measure(self) -> tuple[list[float], list[float]]:
+        """Each row's energy, or 0 unless both its blocks are sound; and its newer one's variance, or NaN if lost."""
+        energies, variances = (each.tolist() for each in _measure(self._blocks))
+        sums = [older + newer if 0 < older < inf and 0 < newer < inf else 0.0 for older, newer in energies]
+        return sums, [variance if came else nan for variance, came in zip(variances, self._newer_came, strict=True)]
 
     def whole(self, row: int) -> Samples | None:
-        return self._blocks[row].flatten() if self._arrived[row].all() else None
+        return self._blocks[row].ravel() if self.are_whole[row] else None
 
 
 @kernel("_powers")

@@ -6,6 +6,7 @@ a step in the waveform, and a step is heard in every band.
 
 import numpy as np
 
+from micmesh.dsp.native.transforms import analyse, synthesise
 from micmesh.dsp.primitives.fft import irfft, rfft
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Samples
 
@@ -16,7 +17,8 @@ _FIR_CUTOFF_HZ, _KAISER_BETA = 54, 6.5
 _LAGS = np.arange(BLOCK + 1) - BLOCK // 2
 _LOWPASS = np.sinc(2 * _FIR_CUTOFF_HZ / RATE_HZ * _LAGS) * np.kaiser(len(_LAGS), _KAISER_BETA)
 _CENTRED = np.roll(np.pad(_LOWPASS / _LOWPASS.sum(), (0, BLOCK - 1)), -BLOCK // 2)
-_FIR_RESPONSE = (1 - np.fft.rfft(_CENTRED).real).astype(np.float32)
+_RUMBLE = np.fft.rfft(_CENTRED).real[:256].astype(np.complex64)  # above 2 kHz it is under -100 dB
+_NO_TAPER = np.ones(2 * BLOCK, np.float32)
 
 
 def highpass(before: Samples, block: Samples, after: Samples) -> Samples:
@@ -25,9 +27,11 @@ def highpass(before: Samples, block: Samples, after: Samples) -> Samples:
     return irfft(spectrum)[BLOCK : 2 * BLOCK]
 
 
-def highpass_middle(window: Samples) -> Samples:
-    """The middle block of a window of two, by an FIR filter that reaches exactly to the window's ends.
+def highpass_middle(windows: Samples) -> Samples:
+    """The middle block of each window of two, by an FIR filter that reaches exactly to the window's ends.
 
     Windows that overlap by a block therefore join with no click. The response is flat to -70 dB from 90 Hz up.
     """
-    return irfft(rfft(window) * _FIR_RESPONSE)[..., BLOCK // 2 : -BLOCK // 2]
+    spectra = analyse(np.asarray(windows, np.float32).reshape(-1, 2 * BLOCK), _NO_TAPER, BLOCK, 0, len(_RUMBLE))
+    rumble = synthesise(spectra[:, 0] * _RUMBLE, _NO_TAPER[BLOCK // 2 :], 2 * BLOCK, 0)[:, :BLOCK]
+    return windows[..., BLOCK // 2 : -BLOCK // 2] - rumble.reshape(*windows.shape[:-1], BLOCK)

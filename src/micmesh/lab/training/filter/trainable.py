@@ -94,7 +94,7 @@ def powers_of(wiener: WienerFilter, outputs: Mapping[str, Tensor]) -> Tensor:
 def voices_of(wiener: WienerFilter, outputs: Mapping[str, Tensor], power: Tensor) -> Tensor:
     """(talker, bin): the last frame's sounding talkers, after the post-filter, and divided by the room's amplitude."""
     assert wiener.trace
-    seen, _, fit, rows, *terms = wiener.trace
+    seen, _, fit, rows, (_, *terms) = wiener.trace
     mic_noise = outputs["mic_noise"].exp().index_select(-1, _GROUP_OF_BIN) * torch.as_tensor(seen.present[:, None])
     changes, mic_changes, moves = power - power.detach(), mic_noise - mic_noise.detach(), []
     bands, filters = wiener.model.bands, []
