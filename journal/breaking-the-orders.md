@@ -16,7 +16,7 @@ with no order, leak a meeting, or wedge a room. Each finding became a small test
 
 ## What was found
 
-Tests are in `tests/proxy`, unless a folder is named. All are mended but R201 and R202.
+Tests are in `tests/proxy`, unless a folder is named. All were mended in that hour but R201 and R202.
 
 | Kind | What happened | Test |
 |---|---|---|

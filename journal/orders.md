@@ -50,7 +50,7 @@ Reading the first draft against the stories' oracle found eight holes, and runni
 | Live clients lost an outage's late frames during a search, since nothing waited. | Those frames wait for up to 15 s again. |
 
 [breaking-the-orders.md](breaking-the-orders.md) has what a tester then found. Most of that was in how a proxy reviews orders that it gave while it was
-cut off (`orders/giver.py`). That part is still a set of cases more than one rule, and is where the next bug is likeliest.
+cut off (`orders/giver.py`). [crossed-orders.md](crossed-orders.md) has the rule that replaced those cases.
 
 ## The upgrade
 
@@ -71,5 +71,5 @@ What changed is where a rule lives: one function says whether a frame is served,
 | The same, with one proxy | 0 of 40 | 7 of 730 |
 
 The two columns are of different seeds, and the stories have become stricter. After those mends the 248 stories of the tests pass, and no fresh ones were drawn.
-A dead gateway's missed mute now needs a person. A mute takes 0.24 s of processor time in a meeting that has had 200.
+A dead gateway's missed mute now needs a person. [cost-of-orders.md](cost-of-orders.md) has the processor time, and today's lines.
 While the archive's servers are full, a proxy tries a sweep again every second and reads the same pages each time. That makes two of the stories with real servers take seven minutes.

@@ -11,7 +11,7 @@ secret, or a proxy's file `orders/key`, can read them. With `micmesh host` those
 **Cause.** Each new version of a meeting's document replaces the last. NATS only marks the old message as removed, and its bytes stay until the block is rewritten.
 Segments of sound are overwritten as they are removed, but a message that NATS has replaced can no longer be named.
 
-**Fix.** A server has a document's notes in a message of their own, and keeps two versions of each message. Whoever writes new notes overwrites the old ones, and if it dies
+**Fix.** A server has a document's titles, names and codes in a message of their own, and keeps two versions of each message. Whoever writes new notes overwrites the old ones, and if it dies
 first, whoever next lists them does. Documents that have their notes inside still open, and are parted at once.
 
 To overwrite every old document was tried first. NATS 2.15.1 then writes the message's whole block anew: 4.5 MB for the 450th version of a 10 kB document, and up to 8 MB.
