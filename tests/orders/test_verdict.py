@@ -193,3 +193,13 @@ def test_no_holder_destroys_anything_of_a_room_in_which_nothing_was_stopped_or_d
     for other in holders[1:] * 2:
         proxy.meet(other)
         assert other.kinds(frames) <= {"served"}
+
+
+def test_a_deletion_only_withholds_the_moment_after_a_close_that_nobody_asked_for():
+    _, proxy, gateway = listening()
+    own = gateway.record(2)[:-1]
+    proxy.giver.presume(proxy.meeting, closes=True)
+    after = gateway.record(0.7)[1:]
+    proxy.meet(gateway)
+    proxy.giver.delete(proxy.meeting)
+    assert (proxy.kinds(own), proxy.kinds(after)) == ({"gone"}, {"unseen"})

@@ -147,11 +147,11 @@ class Piece:
         until = min(map(floor, asked or closes), default=-math.inf)
         if self.successor and (floor(self.successor) > -math.inf or not asked):
             until = min(until, floor(self.successor))
-        mutes = (it for it in self.meeting.enders(self.listen) if not it.is_presumed) if self.listen else ()
+        enders = self.meeting.enders(self.listen) if self.listen else []
+        mutes, presumed = [it for it in enders if not it.is_presumed], [it for it in enders if it.is_presumed]
         until = max(until, min(map(floor, mutes), default=until))
-        presumed = (it for it in self.meeting.enders(self.listen) if it.is_presumed) if self.listen else ()
         until = min([until, *map(floor, presumed)])  # the room may have been listening for another since
-        is_a_sliver = self.placement and until < self.placement.stop < until + SLIVER_S
+        is_a_sliver = mutes and self.placement and until < self.placement.stop < until + SLIVER_S
         return self.placement.stop if self.placement and is_a_sliver else until
 
     def _forgotten(self, listen: Listen) -> Iterator[Cover]:
