@@ -10,6 +10,7 @@ from micmesh.node.coordinator.load_shedding import LoadShedder
 from micmesh.protocol.grouping import Limits, Situation, improve
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Overloaded, OverloadLevel
+from micmesh.protocol.messages.groups import Shortage
 from micmesh.protocol.pairing import serving
 from micmesh.protocol.plan import Group, Plan
 
@@ -41,7 +42,7 @@ class Room:
                 SCORES_DB, self.alive, ready, limits=self.staffing.limits, relieved=self.staffing.relieved
             )
             groups = improve(self.plan.groups, situation)
-            self.plan = Plan(1, 0, 0, groups, pair=tuple(serving(groups)) if situation.limits.is_paired else ())
+            self.plan = Plan(1, 0, 0, groups, pair=tuple(serving(groups)) if situation.limits.heads else ())
         return starved_s
 
     @property
@@ -100,7 +101,7 @@ def test_heads_that_are_merely_slow_get_some_senders_back_but_not_all() -> None:
     room = Room()
     room.play(12, most_heads=0)
     room.play(60, most_heads=0, level=OverloadLevel.SLOW)
-    assert room.staffing.limits == Limits(is_paired=True, senders=16)
+    assert room.staffing.limits == Limits(heads=1, senders=16)
 
 
 def test_a_new_coordinator_does_not_put_every_head_back_to_work() -> None:
@@ -193,3 +194,15 @@ def test_a_new_coordinator_does_not_unsettle_an_old_rooms_pair() -> None:
     choice = HeadChoice("auto", plan, 0)
     choice.review(plan, is_strained=False, late_share=0, now_s=60)
     assert choice.is_paired
+
+
+def test_the_partner_goes_only_if_a_shortage_lasts_and_is_back_soon_after_it() -> None:
+    room = Room("2")
+    room.staffing.shortage = Shortage.STARVED
+    room.play(8)
+    assert room.loads == [4, 4]
+    room.play(4)
+    assert (room.loads, len(room.plan.filterers), len(room.plan.senders)) == ([8], 1, 24)
+    room.staffing.shortage = Shortage.NONE
+    room.play(18)
+    assert room.loads == [4, 4]

@@ -34,7 +34,7 @@ PLAN = Plan(1, 0, 11, GROUPS, pair=(0, 1))
 
 
 def paired(seats, dead=()):
-    return replace(along_a_table(dict(enumerate(seats, 1)), dead), limits=Limits(is_paired=True))
+    return replace(along_a_table(dict(enumerate(seats, 1)), dead), limits=Limits(heads=2))
 
 
 @given(st.lists(st.floats(0, 39), min_size=1, max_size=12), st.sets(st.integers(0, 39)))

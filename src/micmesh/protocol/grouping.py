@@ -31,7 +31,7 @@ _WAITING_DB = 200.0  # off the bids of a waiting stream, which so takes one node
 class Limits(NamedTuple):
     """Tightened while processors are short."""
 
-    is_paired: bool = False  # two heads serve all the groups
+    heads: int | None = None  # so many, 2 or 1, serve all the groups; None is one for each
     senders: int = SENDERS
 
 
@@ -109,7 +109,7 @@ def _references(groups: Sequence[Group], situation: Situation) -> "_Seating":
 def improve(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
     """Shares all the senders evenly among the talkers, however few they are: every head filters with all of them."""
     seats = _references(groups, situation)
-    if situation.limits.is_paired:
+    if situation.limits.heads:
         seats.keep_the_pair()
     else:
         seats.keep_heads()
@@ -117,9 +117,9 @@ def improve(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
         seats.fill(size, _MEMBER_MARGIN_DB, [group.nodes[:size] for group in groups])
     staffed = [replace(group, nodes=tuple(nodes)) for group, nodes in zip(groups, seats.nodes, strict=True)]
     filtered = [it for it in staffed if not it.is_waiting]
-    if situation.limits.is_paired:
+    if situation.limits.heads:
         able = {node for group in staffed for node in group.nodes if node not in situation.relieved}
-        headed = pairing.share(filtered, pairing.choose_pair(filtered, able), situation.ready)
+        headed = pairing.share(filtered, pairing.choose_pair(filtered, able)[: situation.limits.heads], situation.ready)
     else:
         headed = _appoint_heads(filtered, situation)
     led = {it.stream: it for it in headed}
@@ -171,7 +171,7 @@ class _Seating:
     def keep_the_pair(self) -> None:
         """Each stays a sender, however badly it hears: its signal tells its partner that it lives."""
         groups = {index: it for index, it in enumerate(self._groups) if self.nodes[index] and not it.is_waiting}
-        for node in pairing.serving(self._groups)[:2]:
+        for node in pairing.serving(self._groups)[: self._situation.limits.heads]:
             if groups and node in self._free and node not in self._situation.relieved:
                 bids = (
                     (node in it.nodes, self._situation.scores_db.get(it.stream, {}).get(node, _UNRANKED_DB), index)
