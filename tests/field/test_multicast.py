@@ -1,15 +1,19 @@
 """The multicast radio, on real sockets."""
 
+import asyncio
 import os
 import select
 import subprocess
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
 import pytest
 
+from micmesh.client import Client
+from micmesh.common import InputError
 from micmesh.devices import multicast
 from micmesh.devices.multicast import DEFAULT_PORT, LOBBY, MulticastRadio
 from micmesh.protocol.station import Send, Tune
@@ -204,5 +208,22 @@ def test_the_host_outlives_a_gateway_that_cannot_restart_and_that_needs_no_netwo
             wait_until(lambda: has_logged("is not a key", 1))
             key.write_bytes(secret)
             wait_until(lambda: has_logged('"listening"', 2))
+        finally:
+            host.terminate()
+
+
+@pytest.mark.usefixtures("eth0")
+def test_the_hosts_link_works_at_its_second_proxy_while_the_first_hangs(tmp_path: Path) -> None:
+    def rooms() -> list[str]:
+        with suppress(InputError):
+            return asyncio.run(Client("127.0.0.1:8700,127.0.0.1:8702", token).rooms())
+        return []
+
+    command = [*MICMESH, "host", "--second-proxy", "--interface=eth0", "--disk", tmp_path]
+    with psutil.Popen(command, stdout=subprocess.PIPE, text=True) as host:
+        try:
+            token = next(line for line in host.stdout if "#token=" in line).partition("=")[2].strip()
+            next(it for it in host.children() if str(tmp_path / "proxy") in it.cmdline()).suspend()
+            wait_until(lambda: rooms() == ["main"])
         finally:
             host.terminate()
