@@ -39,7 +39,7 @@ from micmesh.gateway.api.live import LiveApi
 from micmesh.web.access import Access
 from micmesh.web.connections import file_limit
 from tests.gateway.certificate import self_signed
-from tests.gateway.scripted_room import live_room
+from tests.gateway.scripted_room import ScriptedRoom
 from tests.ports import reserved_port
 
 _SECRET = "the secret of a venue that is only measured"
@@ -59,7 +59,9 @@ async def _serve_gateways(ports: dict[str, int], to_sender: socket.socket) -> No
     async with AsyncExitStack() as stack:
         stack.enter_context(patch.object(LiveApi, "_live", hand_over))
         for room, port in ports.items():
-            await stack.enter_async_context(live_room(room).serving(Access(port=port, token=_SECRET)))
+            gateway = ScriptedRoom(room, time.time())
+            gateway.clock = gateway.steady_s = time.time
+            await stack.enter_async_context(gateway.serving(Access(port=port, token=_SECRET)))
         gc.freeze()
         await asyncio.Future()
 
@@ -187,7 +189,7 @@ def _measure(arguments: argparse.Namespace, folder: Path, stack: ExitStack) -> N
     proxy = start("door", *words, "--state", folder / "proxy", *(["--tls-cert", pem] if pem else []))
     tls = ssl.create_default_context(cafile=pem) if pem else None
     staff = partial(_staff, Access(port=door, tls_cert=pem).url, tls, [*ports])
-    uvloop.run(staff(None))
+    uvloop.run(asyncio.wait_for(staff(None), 120))
     print("The meetings are open.", file=sys.stderr)
 
     results, to_parent = multiprocessing.Pipe()
