@@ -133,10 +133,43 @@ is kept as a scripted story, most in `test_found.py`. Two findings have none: a 
 | e106a500 | 40000 to 40179; two, 50000 to 50080 | 1; 0 | O341 |
 
 **The aim was 2,000 stories with none broken, and it was missed.** From 877cf28f on, 1,131 were played, 30 of them with real servers. Sixteen broke, and three of those by the test's own fault.
-Three destroyed kept sound with no order ([O341](bugs/O341-kept-sound-of-the-next-meeting.md)). No run has been made since O341, [O342](bugs/O342-a-voice-beyond-a-split.md) and [O343](bugs/O343-a-client-before-the-gateway-was-told.md) were mended.
-[O340](bugs/O340-a-close-that-was-dated-ahead.md) is open, and breaks about one story in five hundred. Each run found a new kind, so more are likely.
+Three destroyed kept sound with no order ([O341](bugs/O341-kept-sound-of-the-next-meeting.md)). No run was made then, after O341, [O342](bugs/O342-a-voice-beyond-a-split.md) and [O343](bugs/O343-a-client-before-the-gateway-was-told.md) were mended.
+[O340](bugs/O340-a-close-that-was-dated-ahead.md) broke about one story in five hundred. Each run found a new kind, so more are likely.
 
 Scripted stories found three more before any seed did: a restart made a passed-on stop late, a close by the hours muted another proxy's meeting, and sound of a lost order raised no doubt for a minute.
-That a drawn story notices each missing rule was not measured. Scripted ones do.
 
 **A blind spot of the old stories.** Their only client asked for the whole history, and so got nothing while the archive was away. Taking out the rule that a search withholds showed it, since no story failed. A second client now resumes from memory.
+
+## The next thousand
+
+Every third seed was redundant, and the oracle did not change. A story takes about 4.5 s. Its profile is flat, so nothing cheap shortens it.
+
+| Source | Seeds | Played | Broken by |
+|---|---|--:|---|
+| 4cb957c6 | from 110000 | 360 | O340's kind, in 110284, which passes since that fix |
+| A draft of [the rule for crossed orders](crossed-orders.md) | from 111000 | 59 | |
+| 519767ce | from 112000 | 460 | [O344](bugs/O344-a-deletion-by-another-sides-clock.md), [O345](bugs/O345-a-verdict-on-one-clock.md), [O346](bugs/O346-a-close-that-stopped-nothing.md), and 112396 |
+| 1353e559, with O344's fix | from 113000 | 134 | |
+| e03bdeba | from 115000 | 57 | |
+| c5ac370a | from 117000 | 95 | [O348](bugs/O348-a-pause-across-a-blind-opening.md), which is open |
+| Real servers, on 1353e559 and c5ac370a | from 130000 | 30 | None. Two ran out of time on crowded cores, and passed on the later source. |
+
+**The 2,000 were missed again.** Six of these broke, and one of them destroyed saved frames with no order (O344).
+Seed 112396 is most likely as 89672 above: the room's clock was 26 s behind and the servers' a year, so a retention of a minute withheld sound early. It destroyed nothing, and is not mended.
+
+**Drawn stories noticed 13 of the 29 missing rules**, in seeds 120000 to 120084 at 519767ce. Up to 24 rules were taken out at once, and a failure was halved down to one rule, with which the story passes.
+The other 16 are still shown only by scripted stories.
+
+| Seed | Fails without |
+|---|---|
+| 120001 | the disks are swept; keepers erase |
+| 120003 | meetings close and expire |
+| 120010 | a frame is stored twice |
+| 120015 | the gateway judges each frame |
+| 120016 | a talker's erasure withholds until the search |
+| 120036 | an erasure names a take |
+| 120066 | no date ages a meeting |
+| 120070 | two terms' clocks agree only if the nodes say so |
+| 120075 | a stop from an old folder stops the room |
+| 120079 | a guessed link widens no erasure |
+| 120084 | a stop withholds from its floor; a stop destroys only from its ceiling |
