@@ -17,7 +17,7 @@ _FIR_CUTOFF_HZ, _KAISER_BETA = 54, 6.5
 _LAGS = np.arange(BLOCK + 1) - BLOCK // 2
 _LOWPASS = np.sinc(2 * _FIR_CUTOFF_HZ / RATE_HZ * _LAGS) * np.kaiser(len(_LAGS), _KAISER_BETA)
 _CENTRED = np.roll(np.pad(_LOWPASS / _LOWPASS.sum(), (0, BLOCK - 1)), -BLOCK // 2)
-_RUMBLE = np.fft.rfft(_CENTRED).real[:256].astype(np.complex64)  # above 2 kHz it is under -100 dB
+_RUMBLE = np.fft.rfft(_CENTRED).real[:256].astype(np.complex64)  # above 2 kHz it is under -95 dB
 _NO_TAPER = np.ones(2 * BLOCK, np.float32)
 
 
