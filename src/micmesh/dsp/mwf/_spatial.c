@@ -9,11 +9,28 @@ INLINE void take_bands(Call *call, Band bands[2]) {
     N('m') = 2 * (bands[0].half > bands[1].half ? bands[0].half : bands[1].half);
 }
 
-APART void mix(const Part *parts, int count, int half, Block *restrict lower) {
-    EACH(i, half) EACH(j, i + 1) {
-        const Block sum = sum_of(parts, count, i, j);
-        ENTRIES(a, b) lower[LOWER(i, j)].at[a][b] = sum.at[a][b];
+INLINE void add_parts(const Part *parts, int count, bool is_first, int half, Block *restrict lower) {
+    Part its[4];
+    UNROLLED(p, count) its[p] = parts[p];
+    EACH(i, 2 * half) {
+        Real gains[4], own = {0};
+        UNROLLED(p, count) gains[p] = its[p].gains[i], own += gains[p] * gains[p];
+        Complex *row = &ENTRY(lower, i, 0);
+        EACH(j, i) {
+            Complex *entry = row + j + (j & ~1), sum = is_first ? (Complex){0} : *entry;
+            UNROLLED(p, count) sum = plus(sum, scaled(coherence_of(its[p].scm[j]), gains[p] * its[p].gains[j]));
+            *entry = sum;
+        }
+        ENTRY(lower, i, i).re = (is_first ? all(0) : ENTRY(lower, i, i).re) + FULL_COHERENCE * own;
+        UNROLLED(p, count) its[p].scm += i + 1;
     }
+}
+
+/* A few parts at a time, since the processor follows only so many streams through memory. */
+APART void mix(const Part *parts, int count, int half, Block *restrict lower) {
+    const int first = (count - 1) % 4 + 1;
+    UNROLLED(n, 4) if (first == n + 1) add_parts(parts, n + 1, true, half, lower);
+    for (int p = first; p < count; p += 4) add_parts(parts + p, 4, false, half, lower);
 }
 
 /* r^H Q r and r^H u, for the columns r of two parts. `white` is W x. */
