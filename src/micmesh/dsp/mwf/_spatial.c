@@ -2,6 +2,7 @@
 #include "_parts.h"
 
 #define MISSING 1e8f
+enum { AT_ONCE = 4 }; /* parts that are read together: the processor follows only so many streams through memory */
 
 INLINE void take_bands(Call *call, Band bands[2]) {
     EACH(k, 2) bands[k] = take_band(call);
@@ -10,14 +11,14 @@ INLINE void take_bands(Call *call, Band bands[2]) {
 }
 
 INLINE void add_parts(const Part *parts, int count, bool is_first, int half, Block *restrict lower) {
-    Part its[4];
+    Part its[AT_ONCE];
     UNROLLED(p, count) its[p] = parts[p];
     EACH(i, 2 * half) {
-        Real gains[4], own = {0};
+        Real gains[AT_ONCE], own = {0};
         UNROLLED(p, count) gains[p] = its[p].gains[i], own += gains[p] * gains[p];
         Complex *row = &ENTRY(lower, i, 0);
         EACH(j, i) {
-            Complex *entry = row + j + (j & ~1), sum = is_first ? (Complex){0} : *entry;
+            Complex *entry = row + ALONG_ROW(j), sum = is_first ? (Complex){0} : *entry;
             UNROLLED(p, count) sum = plus(sum, scaled(coherence_of(its[p].scm[j]), gains[p] * its[p].gains[j]));
             *entry = sum;
         }
@@ -26,11 +27,10 @@ INLINE void add_parts(const Part *parts, int count, bool is_first, int half, Blo
     }
 }
 
-/* A few parts at a time, since the processor follows only so many streams through memory. */
 APART void mix(const Part *parts, int count, int half, Block *restrict lower) {
-    const int first = (count - 1) % 4 + 1;
-    UNROLLED(n, 4) if (first == n + 1) add_parts(parts, n + 1, true, half, lower);
-    for (int p = first; p < count; p += 4) add_parts(parts + p, 4, false, half, lower);
+    const int first = (count - 1) % AT_ONCE + 1;
+    UNROLLED(n, AT_ONCE) if (first == n + 1) add_parts(parts, n + 1, true, half, lower);
+    for (int p = first; p < count; p += AT_ONCE) add_parts(parts + p, AT_ONCE, false, half, lower);
 }
 
 /* r^H Q r and r^H u, for the columns r of two parts. `white` is W x. */
@@ -51,29 +51,35 @@ APART void reach(const Block *whitener, const Block *rows, const Complex *white,
     *fetching = ahead;
 }
 
+INLINE void trace_parts(const Part *parts, int count, const Block *precision, const Complex *u, int half,
+                        Real *restrict with_u, Real *restrict with_q, Ahead *ahead) {
+    Part its[AT_ONCE];
+    UNROLLED(p, count) its[p] = parts[p], with_u[p] = with_q[p] = all(0);
+    EACH(i, 2 * half) {
+        const Complex *row = &ENTRY(precision, i, 0);
+        Real by_u[AT_ONCE], by_q[AT_ONCE];
+        fetch(ahead);
+        UNROLLED(p, count) {
+            const Real gain = its[p].gains[i] * (FULL_COHERENCE / 2);
+            by_u[p] = gain * power_of(u[i]), by_q[p] = gain * ENTRY(precision, i, i).re;
+        }
+        EACH(j, i) {
+            const Complex outer = product(u[i], conjugate(u[j])), own = row[ALONG_ROW(j)];
+            UNROLLED(p, count) {
+                const Complex c = scaled(coherence_of(its[p].scm[j]), its[p].gains[j]);
+                by_u[p] = by_u[p] + c.re * outer.re + c.im * outer.im, by_q[p] = by_q[p] + c.re * own.re + c.im * own.im;
+            }
+        }
+        UNROLLED(p, count) with_u[p] += its[p].gains[i] * by_u[p], with_q[p] += its[p].gains[i] * by_q[p], its[p].scm += i + 1;
+    }
+}
+
 /* Half of u^H R u and of the trace of Q R, for each part. */
-APART void traces(const Part *parts, int count, const Block *precision, const Complex *u, int half,
-                  Real *restrict with_u, Real *restrict with_q, Ahead *fetching) {
-    Ahead ahead = *fetching;
-    EACH(p, count) with_u[p] = with_q[p] = all(0);
-    EACH(i, half) EACH(j, i + 1) {
-        Block outer, own;
-        fetch(&ahead);
-        ENTRIES(a, b) outer.at[a][b] = product(u[2 * i + a], conjugate(u[2 * j + b])), own.at[a][b] = precision[LOWER(i, j)].at[a][b];
-#define ADD_TRACES(IS_CORNER) \
-    EACH(p, count) { \
-        Real sums[2] = {with_u[p], with_q[p]}; \
-        ENTRIES(a, b) if (!IS_CORNER || a >= b) { \
-            const Real gain = parts[p].gains[2 * i + a] * parts[p].gains[2 * j + b]; \
-            const Complex c = IS_CORNER && a == b ? (Complex){all(FULL_COHERENCE / 2)} \
-                                                  : coherence_of(parts[p].scm[LOWER(2 * i + a, 2 * j + b)]); \
-            sums[0] += gain * (c.re * outer.at[a][b].re + c.im * outer.at[a][b].im); \
-            sums[1] += gain * (c.re * own.at[a][b].re + c.im * own.at[a][b].im); \
-        } \
-        with_u[p] = sums[0], with_q[p] = sums[1]; \
-    }
-        if (j < i) ADD_TRACES(false) else ADD_TRACES(true)
-    }
+APART void traces(const Part *parts, int count, const Block *precision, const Complex *u, int half, Real *with_u,
+                  Real *with_q, Ahead ahead) {
+    const int first = (count - 1) % AT_ONCE + 1;
+    UNROLLED(n, AT_ONCE) if (first == n + 1) trace_parts(parts, n + 1, precision, u, half, with_u, with_q, &ahead);
+    for (int p = first; p < count; p += AT_ONCE) trace_parts(parts + p, AT_ONCE, precision, u, half, with_u + p, with_q + p, &ahead);
 }
 
 INLINE void load_row(Part part, int r, int m, Block *rows, int side) {
@@ -168,7 +174,7 @@ KERNEL(solve) {
                 reach(matrix, rows, white, half, reaches + first, beams + first, &ahead);
             }
             square(matrix, half, &ahead);
-            traces(parts, used, matrix, u, half, with_u, with_q, &ahead);
+            traces(parts, used, matrix, u, half, with_u, with_q, ahead);
             if (is_last) EACH(i, 2 * half) EACH(j, i + 1) band.precision[t * band.entries + LOWER(i, j)] = ENTRY(matrix, i, j);
             EACH(i, m) {
                 store_pairs(mic_whitened + band.mics[i] * BINS + b, u[i]);

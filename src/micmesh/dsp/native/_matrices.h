@@ -10,6 +10,7 @@ enum { PLAIN, ADJOINT };
 #define LOWER(i, j) ((i) * ((i) + 1) / 2 + (j))
 #define ENTRIES(i, j) UNROLLED(i, 2) UNROLLED(j, 2)
 #define ENTRY(blocks, i, j) (blocks)[LOWER((i) >> 1, (j) >> 1)].at[(i) & 1][(j) & 1]
+#define ALONG_ROW(j) ((j) + ((j) & ~1)) /* from a row's first entry to its entry j */
 
 /* Arrays that will be needed next. They are too many for the caches, so they are fetched during the arithmetic. */
 typedef struct { const void **arrays; int count, next, stop; } Ahead; /* in bytes */
