@@ -11,6 +11,7 @@ from micmesh.node.head.head import Head
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import ClearFrame, ClearWanted, Frame, Message, Signal
+from micmesh.protocol.messages.groups import Shortage
 from micmesh.protocol.plan import GATEWAY_ID, Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from tests.dsp.toy_room import room
@@ -27,7 +28,7 @@ def true_paths(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("micmesh.node.head.head.paths_in", lambda snapshot: room(TALKERS, NODES).paths[snapshot[0]])
 
 
-def said(wanted_until: int, filtering_s: float = 0.01, congestion_level: int = 0) -> list[Message]:
+def said(wanted_until: int, filtering_s: float = 0.01, congestion_level: int = 0, is_starved=False) -> list[Message]:
     """By the head of talker 0, who speaks first and then rests."""
     link, mics = BareLink(0), room(TALKERS, NODES).mics
     plans = PlanFollower(link)
@@ -35,6 +36,7 @@ def said(wanted_until: int, filtering_s: float = 0.01, congestion_level: int = 0
         Plan(1, 0, 1, tuple(Group(100 + at, 0, (at, at + TALKERS), at, track=200 + at) for at in range(TALKERS)))
     )
     plans.congestion_level = congestion_level
+    plans.starvation.hear(Shortage(is_starved), 0, 0)
     snapshots = {200 + at: bytes([100 + at]) for at in range(TALKERS)}
     head = Head(link, plans, TrueTime(link, Random(0)), snapshots, NodeSettings(), codec.NoiseFloor())
     for slot in range(SLOTS):
@@ -73,3 +75,7 @@ def test_the_clear_signal_stops_when_nobody_asks_or_time_or_air_is_short(
     wanted_until: int, filtering_s: float, congestion_level: int
 ) -> None:
     assert max(clear_slots(said(wanted_until, filtering_s, congestion_level)), default=0) < 32
+
+
+def test_a_starved_room_makes_no_clear_signal_however_quick_its_head_is() -> None:
+    assert not clear_slots(said(SLOTS, is_starved=True))

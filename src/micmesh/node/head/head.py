@@ -106,7 +106,8 @@ class Head:
         self._tune()
         self._shed(room_s)
         self._complain(room_s)
-        if self._clear.deliver(room_s, can_spare=self.overload.can_spare(room_s) and not self._plans.congestion_level):
+        is_short = self._plans.congestion_level or self._plans.starvation.is_room_starved
+        if self._clear.deliver(room_s, can_spare=self.overload.can_spare(room_s) and not is_short):
             return now_s
         if self._own:
             slot = min(self._own)
