@@ -30,8 +30,9 @@ from micmesh.protocol.send_schedule import by_rank
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _READY_EVERY_SLOTS = 16
-_DETAIL_EVERY_SLOTS = 6
+_DETAIL_EVERY_SLOTS = 10  # a request holds for over twice as long
 _FEW_REMOTE_REFERENCES = 2  # the air allows so many to send finely all the time, and so be ready for a turn's start
+_FEW_SPEAKING = 1  # then it allows all to. A turn that begins in quiet begins with passthroughs.
 _MAYBE_SPEAKING = 0.1
 _RESERVED_SLOTS = 2  # the jitter buffer has their signals for no longer
 _KEPT_SLOTS = 4  # in case the gateway asks again
@@ -82,7 +83,8 @@ class Emitter:
     def deliver(self, plan: Plan, slot: int, estimates: dict[int, Estimate], on_probation: bool) -> None:
         """A standby head's guard judges too, so that it knows the talker by the time that it matters."""
         remote = [it for it in plan.groups if it.nodes and it.head != it.reference and not it.is_waiting]
-        are_few = len(remote) <= _FEW_REMOTE_REFERENCES
+        speaking = sum(estimate.active > 0.5 for estimate in estimates.values())
+        are_few = len(remote) <= _FEW_REMOTE_REFERENCES or (bool(plan.pair) and speaking <= _FEW_SPEAKING)
         partner = plan.partner_of(self._link.me)
         is_alone = partner is not None and self._has_fallen_silent(partner, plan, slot)
         for group in self._assignment.groups:
