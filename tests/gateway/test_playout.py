@@ -3,6 +3,8 @@
 import math
 from unittest.mock import patch
 
+import pytest
+
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.lab.emulation.channel import Reception
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
@@ -18,9 +20,10 @@ def test_lost_frames_are_asked_for_again_in_time() -> None:
     assert sum(frame.degraded for frame in frames) < 0.03 * len(frames)
 
 
-def test_a_dead_head_costs_no_gap_and_no_lateness() -> None:
-    frames = frames_of(trial(fault_at(1, "kill", "head", 1), loss=0), 1, 2)
-    assert any(frame.degraded for frame in frames)
+@pytest.mark.parametrize("heads", ["each", "2"])
+def test_a_dead_head_costs_no_gap_and_no_lateness(heads) -> None:
+    frames = frames_of(trial(fault_at(1, "kill", "head", 1), loss=0, heads=heads), 1, 2)
+    assert any(frame.degraded for frame in frames) == (heads == "each")
     assert max(map(delay_s, frames)) < 0.25
 
 
