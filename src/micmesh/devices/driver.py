@@ -21,26 +21,41 @@ class Driver:
         self._devices = devices
         self.filenos = (devices.radio.fileno(), devices.disk.fileno())
         self._due_s = math.inf
+        self._patience_s = 0.0  # see `Tune`
+        self._heard_at_s = self._patient_until_s = -math.inf
 
     def run(self, goes_on: Callable[[], bool] = lambda: True) -> None:
+        """On a plain timer it leaves alone the devices that can have nothing for the station."""
+        is_quiet = False
         while goes_on():
-            if rest_s := self.step():
-                select.select(self.filenos, (), (), rest_s)  # not poll or epoll: they count in whole milliseconds
+            rest_s = self.step(is_quiet)
+            # Not poll or epoll: they count in whole milliseconds.
+            is_quiet = rest_s > 0 and not select.select(self.filenos, (), (), rest_s)[0]
 
-    def step(self) -> float:
+    def step(self, is_quiet: bool = False) -> float:
         """Steps the station once, and returns for how many seconds it may then be left alone."""
-        devices = self._devices
-        inputs: list[Input] = [*devices.radio.receive(), *devices.disk.finished()]
-        now_s = devices.clock.now_s()
+        devices, station = self._devices, self._station
+        inputs: list[Input] = []
+        if not (is_quiet and self._heard_at_s <= (now_s := devices.clock.now_s()) < self._patient_until_s):
+            inputs += devices.radio.receive()
+            has_heard = bool(inputs)
+            inputs += devices.disk.finished()
+            now_s = devices.clock.now_s()
+            if has_heard:
+                self._heard_at_s = now_s
         if now_s > self._due_s + _OVERSLEPT_S:
             inputs.append(Overslept(now_s - self._due_s))
-        if devices.microphone is not None and (capture := devices.microphone.read(now_s)) is not None:
+        needs_sound = inputs or not is_quiet or now_s >= getattr(station, "needs_sound_at_s", now_s)
+        if needs_sound and devices.microphone and (capture := devices.microphone.read(now_s)) is not None:
             inputs.append(capture)
-        self._perform(self._station.step(now_s, inputs))
-        wake_at_s = devices.radio.rest(min(self._station.wake_at_s, now_s + LONGEST_SLEEP_S))
-        rest_s = wake_at_s - devices.clock.now_s()
-        self._due_s = wake_at_s if rest_s > 0 else math.inf
-        return max(0.0, rest_s)
+        self._perform(station.step(now_s, inputs))
+        wake_at_s = devices.radio.rest(wanted_s := min(station.wake_at_s, now_s + LONGEST_SLEEP_S))
+        self._patient_until_s = self._heard_at_s + self._patience_s if wake_at_s == wanted_s else -math.inf
+        if (rest_s := wake_at_s - devices.clock.now_s()) > 0:
+            self._due_s = wake_at_s
+            return rest_s
+        self._due_s = math.inf
+        return 0.0
 
     def write_ahead(self, effects: Sequence[Effect]) -> None:
         """For appends that should be written before the caller goes on."""
@@ -58,6 +73,7 @@ class Driver:
                     devices.radio.send(Send(effect.topic, effect.restamp(devices.clock.now_s())))
                 case Tune():
                     devices.radio.tune(effect)
+                    self._patience_s = effect.patience_s
                 case Append():
                     devices.disk.append(effect)
                 case Remove():

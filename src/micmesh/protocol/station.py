@@ -2,6 +2,7 @@
 
 A station does no I/O. Its driver gives it the time and what happened since the last step, carries out the effects
 that come back, and steps it again at `wake_at_s`, or sooner if an urgent datagram arrives or a sync finishes.
+If it has a `needs_sound_at_s`, an earlier step with no other input need not be given the new sound.
 Every time here is in seconds on the station's own clock.
 """
 

@@ -15,8 +15,13 @@ _ORDER = 32  # of the predictor
 _RUN = 16  # outputs that share an expansion
 
 
-def interpolate(expansions: Samples, samples: Samples, start: float, step: float, out: Samples) -> None:
-    """Fills `out` with the signal at start + step * i, by the nearest of the `expansions` (phase, tap, term)."""
+def interpolate(expansions: Samples, samples: Samples, start: float, step: float, out: Samples, rows: int = 1) -> None:
+    """Fills each row with its signal at start + step * i, by the nearest of the `expansions` (phase, tap, term)."""
+    for row, into in zip(samples.reshape(rows, -1), out.reshape(rows, -1), strict=True):
+        _interpolate_row(expansions, row, start, step, into)
+
+
+def _interpolate_row(expansions: Samples, samples: Samples, start: float, step: float, out: Samples) -> None:
     phases, taps = len(expansions) - 1, expansions.shape[1]
     runs, places = np.divmod(np.arange(len(out)), _RUN)
     positions = start + step * _RUN * runs

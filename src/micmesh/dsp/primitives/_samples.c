@@ -89,10 +89,14 @@ static PyObject *refuse(void) { return PyErr_Format(PyExc_ValueError, "the argum
 static PyObject *interpolate(PyObject *module, PyObject *arguments) {
     Py_buffer expansions, samples, out;
     double start, step;
-    if (!PyArg_ParseTuple(arguments, "y*y*ddw*", &expansions, &samples, &start, &step, &out)) return NULL;
+    Py_ssize_t rows = 1;
+    if (!PyArg_ParseTuple(arguments, "y*y*ddw*|n", &expansions, &samples, &start, &step, &out, &rows)) return NULL;
     const int fits = expansions.len == sizeof(Expansion[PHASES + 1]) && fabs(start) + fabs(step) * out.len < 1e15;
     PyThreadState *thread = out.len > LONG_BYTES ? PyEval_SaveThread() : NULL;
-    if (fits) read_runs(expansions.buf, samples.buf, samples.len / 4, start, step, out.buf, out.len / 4);
+    EACH(row, fits ? rows : 0) {
+        const Py_ssize_t length = samples.len / 4 / rows, count = out.len / 4 / rows;
+        read_runs(expansions.buf, (float *)samples.buf + row * length, length, start, step, (float *)out.buf + row * count, count);
+    }
     if (thread) PyEval_RestoreThread(thread);
     PyBuffer_Release(&expansions), PyBuffer_Release(&samples), PyBuffer_Release(&out);
     return fits ? Py_NewRef(Py_None) : refuse();

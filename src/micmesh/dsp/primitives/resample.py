@@ -35,8 +35,6 @@ def read_at(samples: Samples, start: float, step: float, count: int) -> Samples:
 
     The error is under -60 dB up to 7 kHz, for any step within 1.5% of 1.
     """
-    rows = np.ascontiguousarray(samples, np.float32).reshape(-1, samples.shape[-1])
-    out = np.empty((len(rows), count), np.float32)
-    for row in range(len(rows)):
-        interpolate(EXPANSIONS, rows[row], start, step, out[row])
-    return out.reshape(*samples.shape[:-1], count)
+    out = np.empty((*samples.shape[:-1], count), np.float32)
+    interpolate(EXPANSIONS, np.ascontiguousarray(samples, np.float32), start, step, out, out.size // max(count, 1))
+    return out

@@ -59,7 +59,7 @@ class SecondLook:
                 self._report()
             self._arrived_slot = self._asked_slot
             if self._asked_slot < self._stop_slot:
-                self._link.send(Topic.HEARTBEATS, PastSketchesRequest(self._asked_slot))
+                self._link.send(Topic.NEWS, PastSketchesRequest(self._asked_slot))
                 self._asked_slot += PAGE_SLOTS
 
     def _report(self) -> None:

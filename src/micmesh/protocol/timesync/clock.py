@@ -1,5 +1,6 @@
 """A map between a station's own clock and another count of time: unbroken, rising, and fixed in the near past."""
 
+import math
 from collections import deque
 from typing import NamedTuple
 
@@ -38,6 +39,15 @@ class CountClock:
         else:
             knot = self._before_the_first()
         return knot.local_s + (count_s - knot.count_s) / (1 + knot.drift)
+
+    def stretch(self, now_s: float) -> tuple[float, float]:
+        """For how long it will keep its present drift, and that drift."""
+        until_s = math.inf
+        for knot in self._knots:
+            if knot.local_s <= now_s:
+                return until_s - now_s, knot.drift
+            until_s = min(until_s, knot.local_s)
+        return 0.0, 0.0
 
     def _before_the_first(self) -> _Knot:
         """The far past has the best drift that is known, and no slew."""
