@@ -1,0 +1,30 @@
+"""While all is calm, nodes seldom review their roles, and a room is no slower for that to replace its leaders."""
+
+from collections import Counter
+from unittest.mock import patch
+
+import pytest
+
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.node.node import Node
+
+
+@pytest.mark.slow
+def test_a_large_room_whose_spares_sleep_for_a_second_replaces_its_coordinator_and_master_in_time():
+    with StubbedRoom(nodes=44, talkers=1) as room:
+        room.run(16)  # until the plan stops changing
+        with patch.object(Node, "_review", autospec=True, side_effect=Node._review) as review:
+            room.run(4)
+        reviews = sorted(Counter(call.args[0] for call in review.call_args_list).values())
+        assert reviews[0] >= 3 and reviews[15] <= 5 and reviews[33] <= 10
+        dead = {room.node(0)._plans.newest.coordinator, room.node(0)._time.master}
+        living = [room.node(it) for it in range(44) if it not in dead]
+        generations = [it._time.generation for it in living]
+        for node in dead:
+            room.strike(do="kill", target=node)
+        room.run(2)
+        assert len({it._plans.newest.coordinator for it in living} | dead) == len(dead) + 1
+        assert not any(it._plans.newest.coordinator in dead for it in living)
+        room.run(3)
+        (master,) = {it._time.master for it in living}
+        assert master not in dead and generations == [it._time.generation for it in living]
