@@ -17,7 +17,7 @@ def test_a_node_takes_no_further_step_with_what_it_held_before_its_machine_slept
 ) -> None:
     steps, seat, read_clock = list[Driver](), (0, keys_of(0)), time.clock_gettime
 
-    def step(driver: Driver) -> float:
+    def step(driver: Driver, is_quiet: bool) -> float:
         steps.append(driver)
         assert len(steps) <= 1000
         return 0

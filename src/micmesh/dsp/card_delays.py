@@ -7,9 +7,9 @@ moves as one. Cards are late wherever they lie, which keeps a far cluster from b
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy import fft
-from scipy.ndimage import gaussian_filter1d
 
+from micmesh.dsp.primitives.fft import unscaled_ifft
+from micmesh.dsp.primitives.sliding import blurred
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Floats, Spectra
 from micmesh.dsp.tracking.levels import quantile
 from micmesh.dsp.tracking.sketch import BANDS, Sketched
@@ -91,7 +91,7 @@ class LagEvidence:
 
         If none is known, only the differences mean anything.
         """
-        clusters = _Clusters(gaussian_filter1d(self._both_ways(), _BLUR_MS, axis=2), np.nan_to_num(known_ms))
+        clusters = _Clusters(blurred(self._both_ways(), _BLUR_MS), np.nan_to_num(known_ms))
         known = np.flatnonzero(np.isfinite(known_ms))
         for other in known[1:]:
             clusters.join(known[0], other, 0)
@@ -144,7 +144,7 @@ def _correlate(phasors: Spectra) -> Floats:
             cross = np.ascontiguousarray((earlier[:, first : first + _ROWS] @ later).transpose(1, 2, 0))
             numbers = cross.view(np.float32)
             numbers /= np.sqrt(np.vecdot(numbers, numbers))[..., None] + np.float32(1e-6)
-            sums = fft.ifft(cross, _POINTS, norm="forward")
+            sums = unscaled_ifft(cross, _POINTS)
             parts.append(np.dstack([sums, sums[..., : len(_LAGS) - _POINTS]]).view(np.float32) * weights.repeat(2))
         powers[first : first + _ROWS] = np.abs((parts[0] + parts[1]).view(np.complex64)) ** 2
     powers[range(nodes), range(nodes)] = 0

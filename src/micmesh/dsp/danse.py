@@ -14,9 +14,9 @@ from typing import NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.fft import irfft
-from scipy.ndimage import uniform_filter1d
 
+from micmesh.dsp.primitives.fft import irfft
+from micmesh.dsp.primitives.sliding import windows
 from micmesh.dsp.primitives.stft import BINS, WINDOW, analyse
 from micmesh.dsp.primitives.units import Samples
 
@@ -60,7 +60,7 @@ def danse_step(
     innovation = own - own[..., mics:-1] @ np.linalg.solve(_loaded(others[..., mics:-1], 1e-9), others)
     mixture, voice = innovation[..., :mics], innovation[..., -1:]  # conditioned on the other nodes' signals
     voice = voice @ voice.conj().mT / (covariance[:, -1:, -1:].real + 1e-20)
-    mixture, voice = (uniform_filter1d(part, smoothed_bins, axis=0, mode="nearest") for part in (mixture, voice))
+    mixture, voice = (windows(part, smoothed_bins, 0, "edge").mean(-1) for part in (mixture, voice))
 
     # For a single bin, the leading generalised eigenvector is DANSE's own mixture^-1 voice.
     root = np.linalg.cholesky(_loaded(mixture, loading))
@@ -108,7 +108,7 @@ class DanseFusion:
             self._rearrange(list(others))
         frame = analyse(np.vstack([own, *others.values(), target]))
         # Heads normalise each bin's level, so a quiet frame matters to them as much as a loud one.
-        level = uniform_filter1d(np.square(abs(frame[: len(own)])).mean(0, dtype=float), 9, mode="nearest")
+        level = windows(np.square(abs(frame[: len(own)])).mean(0, dtype=float), 9, 0, "edge").mean(-1)
         self._frames.append(frame / np.sqrt(np.maximum(level, 1e-6 * level.mean() + 1e-20)))
         return self._update() if len(self._frames) == _FRAMES_PER_UPDATE else None
 

@@ -7,12 +7,12 @@ import math
 from collections.abc import Iterator, Mapping
 
 import numpy as np
-from scipy.special import expit
 
 from micmesh.dsp.identity.beliefs import Beliefs, Talker
 from micmesh.dsp.identity.hypotheses import LEAST_COMPARED_S, LEAST_MATCHED_S
 from micmesh.dsp.identity.seating import Thresholds
 from micmesh.dsp.identity.seats import Seat
+from micmesh.dsp.primitives.scipy_kernels import expit
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.speaker.scoring import Voiceprint
 from micmesh.dsp.tracking.places import TrackNews

@@ -12,11 +12,11 @@ from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.special import log_expit
 
 from micmesh.dsp.identity.seats import Turn
 from micmesh.dsp.identity.table import Table
 from micmesh.dsp.native.modules import Kernels
+from micmesh.dsp.primitives.scipy_kernels import log_expit
 from micmesh.dsp.primitives.units import Floats
 from micmesh.dsp.speaker.embedding import DIMENSIONS
 from micmesh.dsp.speaker.scoring import SCORE_WEIGHTS, Voiceprint

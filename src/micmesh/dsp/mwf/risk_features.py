@@ -9,7 +9,6 @@ from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.special import expit
 
 from micmesh.dsp.mwf.covariances import Former, carry_over
 from micmesh.dsp.mwf.features import logs
@@ -18,6 +17,7 @@ from micmesh.dsp.mwf.frame import History, Observation, power_of
 from micmesh.dsp.mwf.grid import FIRST_BIN, HIGH, JUDGED, LOW, LOW_BINS, synthesise
 from micmesh.dsp.mwf.spatial import Band
 from micmesh.dsp.native import Indices, kernel, transforms
+from micmesh.dsp.primitives.scipy_kernels import expit
 from micmesh.dsp.primitives.stft import OVERLAP, SYNTHESIS, WINDOW
 from micmesh.dsp.primitives.units import BLOCK, Floats, Samples, Spectra
 

@@ -3,12 +3,11 @@
 import math
 
 import numpy as np
-from scipy import signal
 
 from micmesh.dsp.native import kernel
 from micmesh.dsp.primitives.units import Samples
 
-_WINDOW = ("kaiser", 7.5)
+_KAISER_BETA = 7.5
 _VECTOR = 16  # floats, at most
 _PIECE = 2**16  # samples, which stay in the cache
 
@@ -30,8 +29,9 @@ class Resampler:
         slower = max(self._up, self._down)
         # A multiple of `down`, so that the filter's delay is a whole number of output samples.
         self._half = self._down * math.ceil(half_periods * slower / self._down) if slower > 1 else 0
-        taps = signal.firwin(2 * self._half + 1, cutoff / slower, window=_WINDOW) if self._half else [1]
-        padded = np.pad(self._up * np.asarray(taps, np.float32), (0, -len(taps) % (_VECTOR * self._up)))
+        lags = np.arange(-self._half, self._half + 1)
+        taps = np.sinc(cutoff / slower * lags) * np.kaiser(len(lags), _KAISER_BETA)
+        padded = np.pad(self._up * np.asarray(taps / taps.sum(), np.float32), (0, -len(taps) % (_VECTOR * self._up)))
         self._phases = padded.reshape(-1, self._up)[::-1].T.copy()
         self._held = np.zeros((0, self._phases.shape[1] - 1), np.float32)  # with so many before `_held_from`
         self._held_from = 0  # a multiple of `down`

@@ -1,7 +1,6 @@
 """The long-term coherence of all pairs of nodes, and the map of the room that it implies. Only people look at it."""
 
 import numpy as np
-from scipy.sparse.csgraph import shortest_path
 
 from micmesh.dsp.primitives.units import Floats, Spectra
 from micmesh.dsp.tracking.sketch import BINS, Sketched
@@ -39,7 +38,10 @@ def embed(coherence: Floats) -> Floats:
     """Places (node, 2) within -1 to 1, such that coherent nodes are near each other (Isomap)."""
     if len(coherence) < 3:
         return np.zeros((len(coherence), 2))
-    squares = shortest_path((coherence + 1e-3) ** -2, directed=False) ** 2
+    paths = (np.maximum(coherence, coherence.T) + 1e-3) ** -2 * (1 - np.eye(len(coherence)))
+    for via in range(len(paths)):  # the shortest, by Floyd and Warshall
+        np.minimum(paths, paths[:, via, None] + paths[via], out=paths)
+    squares = paths**2
     centred = squares - squares.mean(axis=0) - squares.mean(axis=1, keepdims=True) + squares.mean()
     values, vectors = np.linalg.eigh(-centred / 2)
     places = (vectors * np.sqrt(np.abs(values)))[:, :-3:-1]

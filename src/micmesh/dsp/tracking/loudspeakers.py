@@ -7,8 +7,8 @@ looked for behind them. If none is found, their sound is a hearing of whoever th
 from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
-from scipy.special import expit
 
+from micmesh.dsp.primitives.scipy_kernels import expit
 from micmesh.dsp.primitives.units import Floats
 from micmesh.dsp.tracking.detection import ahead_of
 from micmesh.dsp.tracking.levels import Window

@@ -3,8 +3,8 @@
 from collections.abc import Sequence
 
 import numpy as np
-from scipy.ndimage import maximum_filter1d
 
+from micmesh.dsp.primitives.sliding import windows
 from micmesh.dsp.primitives.units import BLOCK, Floats
 from micmesh.dsp.tracking.gcc_phat import LAGS, peaks
 from micmesh.dsp.tracking.pairs import PAIR_NODES
@@ -97,7 +97,7 @@ def _relative(tracks: Floats) -> Floats:
 def find_precursor(leads: Leads, mouths: Sequence[TdoaVector] = ()) -> Precursor:
     curves = leads.curves / leads.deviations[:, None]
     excess = curves**2 - CHANCE_HEIGHT**2
-    nearby = maximum_filter1d(excess, 2 * _SWAY_SAMPLES + 1, axis=1, mode="wrap")
+    nearby = windows(excess, 2 * _SWAY_SAMPLES + 1, 1, "wrap").max(-1)
     guesses = [_anywhere(excess), *(_at(mouth, nearby) for mouth in mouths)]
     support, centre, bonus = max(guesses, key=lambda guess: guess[0])
     delays, heights = peaks(curves * (np.abs(wrapped(LAGS - centre)) < _NEAR_SAMPLES), bonus)
@@ -108,7 +108,7 @@ def find_precursor(leads: Leads, mouths: Sequence[TdoaVector] = ()) -> Precursor
 
 def _anywhere(excess: Floats) -> tuple[float, float, Floats]:
     """The support for the best few paths that are close together, the middle of their lags, and no bonus."""
-    nearby = maximum_filter1d(excess.clip(0), _NEAR_SAMPLES, axis=1, mode="wrap")
+    nearby = windows(excess.clip(0), _NEAR_SAMPLES, 1, "wrap").max(-1)
     supports = np.sort(nearby, axis=0)[-_NEAR_NODES:].sum(axis=0)
     return float(supports.max()), LAGS[supports.argmax()] + _NEAR_SAMPLES / 4, np.zeros_like(excess)
 

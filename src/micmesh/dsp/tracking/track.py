@@ -6,8 +6,8 @@ from dataclasses import dataclass, field
 from typing import Self
 
 import numpy as np
-from scipy.special import expit
 
+from micmesh.dsp.primitives.scipy_kernels import expit
 from micmesh.dsp.primitives.units import Floats
 from micmesh.dsp.tracking.detection import Detection
 from micmesh.dsp.tracking.features import Features

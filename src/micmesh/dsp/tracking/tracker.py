@@ -13,9 +13,7 @@ from copy import copy
 from statistics import median_low
 from typing import NamedTuple
 
-from scipy.optimize import linear_sum_assignment
-from scipy.special import log_expit
-
+from micmesh.dsp.primitives.scipy_kernels import linear_sum_assignment, log_expit
 from micmesh.dsp.primitives.units import SLOT_S, Floats
 from micmesh.dsp.tracking.loudspeakers import holder_among, presenter_among
 from micmesh.dsp.tracking.nets import Weights, same_talker
