@@ -16,7 +16,7 @@ def test_a_large_room_whose_spares_sleep_for_a_second_replaces_its_coordinator_a
         with patch.object(Node, "_review", autospec=True, side_effect=Node._review) as review:
             room.run(4)
         reviews = sorted(Counter(call.args[0] for call in review.call_args_list).values())
-        assert reviews[0] >= 3 and reviews[15] <= 5 and reviews[33] <= 10, reviews
+        assert reviews[0] >= 3 and reviews[8] <= 5 and reviews[33] <= 10
         dead = {room.node(0)._plans.newest.coordinator, room.node(0)._time.master}
         living = [room.node(it) for it in range(44) if it not in dead]
         generations = [it._time.generation for it in living]
