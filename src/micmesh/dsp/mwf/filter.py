@@ -14,7 +14,6 @@ from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.special import expit
 
 from micmesh.dsp.mwf import features, powers, spatial
 from micmesh.dsp.mwf.covariances import Former, carry_over
@@ -25,6 +24,7 @@ from micmesh.dsp.mwf.network import Network
 from micmesh.dsp.mwf.post_filter import post_filter
 from micmesh.dsp.mwf.steering import SteeringVectors
 from micmesh.dsp.native import Indices
+from micmesh.dsp.primitives.scipy_kernels import expit
 from micmesh.dsp.primitives.units import Floats, Spectra
 
 LOW_MICS, HIGH_MICS = 26, 12
