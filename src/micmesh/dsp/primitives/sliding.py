@@ -1,14 +1,15 @@
 """Filters that slide along an axis, as in `scipy.ndimage`, which a node has no memory for."""
 
-from typing import Literal
+from typing import Any, Literal
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
+from numpy.typing import NDArray
 
 from micmesh.dsp.primitives.units import Floats
 
 
-def windows(values: Floats, size: int, axis: int, mode: Literal["edge", "wrap", "symmetric"]) -> Floats:
+def windows(values: NDArray[Any], size: int, axis: int, mode: Literal["edge", "wrap", "symmetric"]) -> NDArray[Any]:
     """Each value's neighbours, on a new last axis. `mode` is as in `np.pad`."""
     widths = [(0, 0)] * values.ndim
     widths[axis] = size // 2, (size - 1) // 2
