@@ -5,6 +5,8 @@ from unittest.mock import Mock
 import pytest
 
 from micmesh.events import Saved
+from micmesh.gateway.replication.replicator import Replicator
+from micmesh.gateway.versions import Unsaved
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 
 
@@ -19,3 +21,10 @@ def test_frames_are_saved_within_three_syncs_while_every_nodes_disk_is_slow(node
         room.run(3 * sync_s)
         assert len(published) > 500
         assert not published - {notice.digest for notice, _ in room.notices if isinstance(notice, Saved)}
+
+
+def test_a_frame_that_the_keepers_lack_is_repeated_before_those_that_only_wait_for_their_disks() -> None:
+    replicator = Replicator(Mock(**{"budget.free_at_s": 0.0}), term=1)
+    waiting, lacked = Unsaved(Mock(), False, held_by={1, 2, 3}), Unsaved(Mock(), False, held_by={1})
+    replicator._due_at_s, replicator._transmission = {waiting: 0.0, lacked: 0.0}, lambda frame, _: frame
+    assert [*replicator._due(1.0)] == [lacked, waiting]

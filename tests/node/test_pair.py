@@ -20,10 +20,12 @@ from micmesh.node.head.head import Head
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.grouping import Limits, improve, mend
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Frame, FrameRequest, Signal
+from micmesh.protocol.messages import Frame, FrameRequest, Signal, inbox_topic
 from micmesh.protocol.pairing import serving
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
+from micmesh.protocol.rate_control import RateController
+from micmesh.protocol.send_schedule import signal_offsets_s
 from tests.dsp.toy_room import room
 from tests.node.test_head import NODES, TALKERS, TrueTime
 from tests.protocol.bare_link import BareLink
@@ -101,3 +103,34 @@ def test_two_fine_signals_make_a_fallback_that_fits_a_datagram() -> None:
     version = Version(0, 0.0, 1, 2, 100).of_signal(2, received.slots[0].signals[2], overheard=True)
     assert len(version.coded) <= codec.MAX_BYTES < len(pair(*blocks)) and not version.overheard
     assert (decode_frame(version.coded) - decode_frame(pair(*blocks))).std() < 1e-3
+
+
+@pytest.mark.parametrize("is_starved", [False, True])
+def test_a_head_that_lacks_a_reference_asks_its_partner_unless_everybody_is_late(is_starved) -> None:
+    link, mics = BareLink(1), room(TALKERS, NODES).mics
+    plans = PlanFollower(link)
+    plans.adopt(PLAN)
+    plans.starvation.is_starved = is_starved
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(), codec.NoiseFloor())
+    for slot in range(9):
+        now_s = (slot + 1) * SLOT_S + 0.01
+        for node in {*range(NODES)} - {1, 1 + (slot == 8)}:
+            head.receive(Heard(node, Signal(slot, codec.encode(mics[node, slot], 2e-4)), now_s))
+        head.hear(slot, mics[1:2, slot])
+        while (now_s := head.step(now_s)) < math.inf:
+            pass
+    asked = [said for said in link.said() if isinstance(said[1], FrameRequest)]
+    assert asked == ([] if is_starved else [(inbox_topic(0), FrameRequest(102, 7))])
+
+
+@pytest.mark.parametrize(("coded_bytes", "is_congested"), [(1100, False), (320, True)])
+def test_a_queue_that_fine_signals_explain_is_no_congestion(coded_bytes, is_congested) -> None:
+    plan = Plan(1, 0, 30, tuple(Group(100 + it, 0, (it, it + 6, it + 12), 0, track=it) for it in range(6)))
+    control = RateController(0)
+    control.follow(plan)
+    for slot in range(100):
+        for node, offset_s in signal_offsets_s(plan).items():
+            at_s = (slot + 1) * SLOT_S + offset_s + 0.004 + 0.0015 * min(node, 6)
+            control.note(Heard(node, Signal(slot, bytes(coded_bytes if node < 6 else 320), fine=node < 6), at_s), at_s)
+        control.update(at_s)
+    assert bool(control.level) == is_congested
