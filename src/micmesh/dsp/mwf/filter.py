@@ -126,8 +126,7 @@ class WienerFilter:
         is_finite = isfinite(fit.whitened[-1].sum() + voices.sum() + activity.sum())
         references = spectra[mics := past.references[wanted]]
         references[~present[mics]] = 0
-        logits = np.where(np.isin(wanted, awake)[:, None], activity[awake.searchsorted(wanted)], np.float32(-9))
-        return Separation(voices, references, error, logits, is_finite)
+        return Separation(voices, references, error, activity[awake.searchsorted(wanted)], is_finite)
 
     def filter_also(self, spectra: Spectra) -> dict[int, tuple[Spectra, Spectra]]:
         """Each wanted talker's voice in the latest frame, and what that frame's filter makes of other `spectra`.
@@ -157,9 +156,10 @@ class WienerFilter:
     def _wake(self, match: Floats, clarity: Floats, wanted: list[int]) -> Indices:
         """The sources that this frame is solved for. A rival who has been quiet sleeps, and then costs next to nothing.
 
-        The few whose direct paths fit the frame best are woken for it.
+        The few whose direct paths fit the frame best are woken for it. A wanted talker never sleeps, so none is muted.
         """
         is_awake = (self._quiet_frames < _FRAMES_TO_SLEEP) | (clarity == 0)
+        is_awake[wanted] = True
         if len(asleep := (~is_awake).nonzero()[0]):
             is_awake[asleep[(-match[asleep].sum(1)).argsort()[: _WOKEN + len(asleep) // 4]]] = True
         return np.asarray(is_awake.nonzero()[0])

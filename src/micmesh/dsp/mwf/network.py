@@ -191,9 +191,7 @@ class Network:
         xp, rows, whole = self.xp, self.awake.searchsorted(talkers), self._whole[:, 0]
         rivals = self._pool(xp.asarray(shares.take(self.awake, 1)[None]), whole[None])[0]
         evidence = xp.concat([xp.asarray(features), self._pooled[rows, 0], whole[rows], rivals], axis=-1)
-        outputs = self.judge(evidence, talkers)
-        outputs[~np.isin(talkers, self.awake)] = xp.asarray([-9.0] * 12 + [0])  # silence is safe
-        return self._output("risks", outputs), self._output("evidence", evidence)
+        return self._output("risks", self.judge(evidence, talkers)), self._output("evidence", evidence)
 
     def judge(self, evidence: Tensor, rows: Indices | None = None) -> Tensor:
         """The risk head alone, so that it can be calibrated on evidence that real heads recorded."""
