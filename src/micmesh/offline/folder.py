@@ -18,6 +18,7 @@ from micmesh.offline.recording import MOST_RECORDINGS, Recording
 from micmesh.offline.redundancy import among_channels
 from micmesh.offline.takes import Piece, Take, is_steady
 from micmesh.offline.tape import Scratch
+from micmesh.offline.threads import for_each
 from micmesh.offline.timeline import timelines
 
 _LEAST_TRACK_S = 2
@@ -64,9 +65,12 @@ class Folder:
         by_stream = defaultdict[Stream | None, dict[int, Track]](dict)
         for track in self._usable():
             by_stream[track.stream][track.channel] = track
-        for tracks in by_stream.values():
-            recordings = {channel: it.recording for channel, it in tracks.items() if it.recording}
-            self._tracks_of[Take.of(recordings, self._scratch.tape)] = tracks
+
+        def take_of(stream: Stream | None) -> Take:
+            recordings = {channel: it.recording for channel, it in by_stream[stream].items() if it.recording}
+            return Take.of(recordings, self._scratch.tape)
+
+        self._tracks_of = {take: by_stream[stream] for stream, take in for_each(by_stream, take_of).items()}
 
     def edit(self, advance: Advance) -> Programme:
         self._require(len(self._usable()) >= 2)

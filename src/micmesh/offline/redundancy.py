@@ -13,6 +13,7 @@ from scipy.ndimage import uniform_filter1d
 
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples, Spectra
 from micmesh.offline.recording import Recording, phases, stft
+from micmesh.offline.threads import for_each
 
 _BAND_HZ = 500, 3500
 _FADER_FRAMES = 200
@@ -72,10 +73,17 @@ def _spectra(sounds: Sequence[Samples]) -> Spectra:
     """(frequency, track, frame), in which pauses count as much as speech."""
     window = int(np.clip(2 ** int(np.log2(2 * len(sounds[0]) / len(sounds) / _FRAMES_A_TRACK)), 64, 1024))
     bins = slice(*(hz * window // RATE_HZ for hz in _BAND_HZ))
-    spectra = np.array([stft(sound, window)[:, bins].astype(complex) for sound in sounds]).transpose(2, 0, 1)
-    for axis in 2, 1, 2:
-        spectra /= np.linalg.norm(spectra, axis=axis, keepdims=True) + 1e-30
-    return spectra
+    spectra = np.stack(_each_stft(sounds, window, bins), axis=1, dtype=complex)
+    powers = spectra.real**2 + spectra.imag**2
+    by_track = 1 / (powers.sum(axis=2, keepdims=True) + 1e-60)
+    by_frame = 1 / (by_track.mT @ powers + 1e-60)
+    by_track = 1 / (powers @ by_frame.mT + 1e-60)
+    return np.asarray(spectra * (np.sqrt(by_track) * np.sqrt(by_frame)))
+
+
+def _each_stft(sounds: Sequence[Samples], window: int, bins: slice) -> list[Spectra]:
+    """(bin, frame) of each."""
+    return [*for_each(range(len(sounds)), lambda it: stft(sounds[it], window).T[bins].copy()).values()]
 
 
 def _with_faders(spectra: Spectra, weights: Spectra, track: int) -> float:
@@ -95,7 +103,7 @@ def _with_faders(spectra: Spectra, weights: Spectra, track: int) -> float:
 
 def coded_copies(sounds: Sequence[Samples]) -> dict[int, int]:
     """Those that have been through a codec, each with its original, which comes earlier. All are in step."""
-    spectra = [stft(sound, _WINDOW).T[_BINS] for sound in sounds]
+    spectra = _each_stft(sounds, _WINDOW, _BINS)
     pairs = _neighbours(spectra)
     is_copy = {(a, b): _is_copy(spectra[b] * spectra[a].conj()) for a, b in pairs}
     if len(sounds) > 2 and all(is_copy.values()):  # one talker in the open air
