@@ -25,7 +25,8 @@ def main() -> int:
     options = _parse_arguments()
     out: Path = (options.out or Path(f"runs/audit-{options.seed}")).resolve()
     rooms = [draw_room(options.seed, index) for index in range(len(aimed.PATTERNS) if options.aimed else options.rooms)]
-    rooms = [replace(room, nodes=aimed.NODES, talkers=aimed.TALKERS) if options.aimed else room for room in rooms]
+    is_small = options.aimed or options.moves
+    rooms = [replace(room, nodes=aimed.NODES, talkers=aimed.TALKERS) if is_small else room for room in rooms]
     names = [room.name for room in rooms]
     print(f"Seed {options.seed}, in {out}", *rooms, sep="\n", flush=True)
     with ProcessPoolExecutor(len(rooms), initializer=threadpool_limits, initargs=(1,)) as pool:
@@ -35,6 +36,7 @@ def main() -> int:
             faults, standbys = _draw_faults(rooms, options)
             tables = [_room_table(room, standby, out) for room, standby in zip(rooms, standbys, strict=True)]
             settings: Table = {"seed": options.seed, "duration_s": options.seconds}
+            settings |= {"archive_hot_s": 2} if options.moves else {}
             write_scenario(out / "scenario.toml", settings, tables, [] if options.calm else faults)
         if not (out / "run").exists():
             if options.virtual:
@@ -60,6 +62,9 @@ def _parse_arguments() -> argparse.Namespace:
     # counted. It is off since it takes the place of the random rooms. `make audit` runs both. See
     # journal/promise-checks.md.
     parser.add_argument("--aimed", action="store_true", help="five small rooms, under the faults behind known bugs")
+    # It lets the faults strike while sound moves to the store. It is off since a room's last five minutes never move.
+    # Turn it on, with --seconds 720 or more, after a change to the archive. See journal/tiers.md.
+    parser.add_argument("--moves", action="store_true", help="small rooms, whose sound leaves NATS as soon as it may")
     # It tells what is broken with no fault at all, which is no gain that was measured. It is off since the audit is of
     # faults. Turn it on to see whether a breach needs one. No journal entry covers it.
     parser.add_argument("--calm", action="store_true", help="no faults")

@@ -1,154 +1,186 @@
-"""What a year of one room costs in memory and in time, on three real servers.
+"""What a venue's archive costs as it ages, on three real servers that share a folder as their store, and a proxy.
 
-    python benchmarks/archive_year.py FOLDER DAYS [--subject-per-segment]
+    python -m benchmarks.segments record FILE scenarios/lively.toml --speech DIR
+    python -m benchmarks.archive_year FILE FOLDER --days 365 --store-gb 20 --hot-gb 2
 
-Each day has ten hours in use. A year of audio would fill terabytes, so each page gets one small segment where a real
-one has sixty: the gateway's memory and the servers' index depend on the pages, and not on what is in them. The last ten
-minutes are written in full, for eight talkers. `--subject-per-segment` measures the index that was not chosen.
+Each of 30 rooms has three meetings on each of those days. A year of sound would fill terabytes, so the recording is
+repeated to make only so many gigabytes. The first room, which is the one measured, also has an object for every four
+minutes of ten hours a day, with one small segment in each page.
 """
 
+import argparse
 import asyncio
-import base64
+import json
 import os
+import pickle
+import resource
 import shutil
 import subprocess
 import sys
 import time
-import tracemalloc
-from collections.abc import Awaitable, Iterator
-from contextlib import ExitStack, aclosing
+from collections.abc import Callable
+from contextlib import aclosing
 from pathlib import Path
+from urllib.error import HTTPError
+from urllib.request import ProxyHandler, build_opener
+from urllib.request import Request as HttpRequest
 
-import msgspec
-import nats
+import psutil
 
-from micmesh.archive import scrub
-from micmesh.archive.exchange import Record, Request
+from benchmarks.aged_venue import ROOMS, SECRET, Venue
+from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
-from micmesh.archive.segment import PAGE_S, PAGES_A_DAY, cut, page_of
-from micmesh.archive.union import Union
-from micmesh.events import Frame, Saved
-from micmesh.orders.facts import ROOM as THE_ROOMS
-from micmesh.orders.facts import Erase, Extent
+from micmesh.archive.spans import stamp
+from micmesh.upgrade.moving import move_to_the_stores
+from tests.archive.servers import TOKEN
+from tests.archive.tiered import TieredServers, eventually
+from tests.ports import reserved_port
 
-PORTS = (14_561, 14_562, 14_563)
-URLS = [f"nats://127.0.0.1:{port}" for port in PORTS]
-PAGES_IN_USE = 10 * 3600 // PAGE_S
-NOW = time.time()
+ENVIRONMENT = os.environ | {"MICMESH_ARCHIVE_TOKEN": TOKEN, "MICMESH_TOKEN": SECRET}
+MICMESH = sys.executable, "-m", "micmesh"
 
 
-def records(stream: str, seq: int, at: float, audio: bytes = b"") -> tuple[Record, Record]:
-    frame = Frame("oak", stream, seq, 1, (1,), (), 1, False, False, 1024, "", at, at + 0.2, audio)
-    return (at + 0.2, frame), (at + 0.2, Saved("oak", stream, seq, "", (1, 2)))
-
-
-async def _delete(union: Union, at: float) -> None:
-    union.orders.ledger.add(Erase(THE_ROOMS, "", ((at, at + 5),)), Extent(THE_ROOMS, "", 0, NOW))
-    await scrub.sweep(union)
-
-
-def old_pages(days: int) -> Iterator[int]:
-    today = page_of(NOW) // PAGES_A_DAY
-    return (day * PAGES_A_DAY + page for day in range(today - days - 1, today - 1) for page in range(PAGES_IN_USE))
-
-
-async def fill(days: int, segments_a_page: int) -> None:
-    """Straight into the servers, without waiting for each write."""
-    clients = [await nats.connect(url) for url in URLS]
-    for count, page in enumerate(old_pages(days)):
-        (segment,) = cut(records(str(page), 0, page * PAGE_S + 1), None, 0)
-        headers = {"Micmesh-Label": base64.b64encode(msgspec.msgpack.encode(segment.label)).decode()}
-        subject = f"micmesh-oak.segments.{page // PAGES_A_DAY}.{page}"
-        for client in clients:
-            for number in range(segments_a_page):
-                await client.publish(subject + f".{number}" * (segments_a_page > 1), segment.body, headers=headers)
-            if count % (PAGES_IN_USE // segments_a_page) == 0:
-                await client.jetstream(timeout=60).publish(f"micmesh-oak.notes.days.{page // PAGES_A_DAY}")
-                await client.jetstream(timeout=60).publish(subject, segment.body, headers=headers)
-    for client in clients:
-        await client.drain()
-
-
-async def speak(archive: RoomArchive) -> None:
-    for first in range(0, 9376, 4):
-        frames = ((str(talker), seq) for seq in range(first, first + 4) for talker in range(8))
-        batch = [it for stream, seq in frames for it in records(stream, seq, NOW - 600 + 0.064 * seq, os.urandom(2048))]
-        while not (await archive.writer.exchange(Request(1, tuple(batch)))).stored:
-            await asyncio.sleep(0.1)
-
-
-async def timed(what: str, work: Awaitable[object]) -> None:
+def timed(what: str, work: Callable[[], object]) -> None:
     began_s = time.monotonic()
-    await work
-    print(f"{what}: {time.monotonic() - began_s:.3f} s", flush=True)
+    note = work()
+    print(f"{what}: {time.monotonic() - began_s:.3f} s", *[note] * isinstance(note, str), flush=True)
 
 
-async def take_over(days: int, *, traced: bool) -> None:
-    """Tracing memory slows Python, so times and memory come from separate runs."""
-
-    async def survey() -> None:
-        scrubber = scrub.Scrubber(archive.union, archive.writer)
-        while await scrubber.step() < scrub.REST_S:
-            pass
-
-    async def read(since: float) -> None:
-        async with aclosing(archive.pages_since(since)) as pages:
-            assert (await anext(pages)).events
-
-    middle = list(old_pages(days))[days * PAGES_IN_USE // 2] * PAGE_S + PAGE_S * traced
-    if traced:
-        tracemalloc.start()
-    async with aclosing(RoomArchive(URLS, "oak")) as archive:
-        for what, work in {
-            "a new gateway's first answer": lambda: archive.writer.exchange(Request(2)),
-            "its survey of every day": survey,
-            "reading the last 2 s": lambda: read(NOW - 2),
-            "reading a page from the middle": lambda: read(middle + 0.5),
-            "deleting that page": lambda: _delete(archive.union, middle),
-        }.items():
-            await (work() if traced else timed(what, work()))
-        if traced:
-            print(
-                "the gateway's memory: {:.1f} MB held, {:.1f} at most".format(
-                    *(it / 1e6 for it in tracemalloc.get_traced_memory())
-                )
-            )
+def memory_mb(pid: int) -> int:
+    return psutil.Process(pid).memory_info().rss // 10**6
 
 
-def start(folder: Path, servers: ExitStack) -> list[int]:
-    program, pids = shutil.which("nats-server") or "nats-server", []
-    for port in PORTS:
-        command = [program, "-js", "-a", "127.0.0.1", "-p", str(port), "-sd", str(folder / str(port))]
-        process = servers.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
-        servers.callback(process.terminate)
-        pids.append(process.pid)
-    return pids
+class Bench:
+    def __init__(self, venue: Venue, servers: TieredServers) -> None:
+        self._venue, self._servers, self._port = venue, servers, reserved_port()
 
+    def run(self) -> None:
+        venue, servers = self._venue, self._servers
+        timed("empty catalogues are made from the store", lambda: asyncio.run(self._catalogued()))
+        for _ in range(3):
+            self._cut_the_power()
+            timed("after a kill of all three, every room saves", lambda: asyncio.run(self._restart()))
+        mover = psutil.Process(servers.processes[0].pid)
+        print(f"a server's memory: NATS {memory_mb(mover.children()[0].pid)} MB, the mover {memory_mb(mover.pid)} MB")
+        for start in venue.middle_at, venue.middle_at + 600, venue.cold[0][1] + 600, venue.hot[0][1] + 600:
+            timed(f"a new reader gets a page of {stamp(start)}", lambda start=start: asyncio.run(self._read(start)))
+        for tier, (_, start) in ("the store", venue.cold[0]), ("NATS", venue.hot[0]):
+            timed(f"verifying 20 minutes of {tier}", lambda start=start: self._commands("verify", start, 1200, [[]]))
+            for count in 1, 3:
+                outs = [["--out", f"{venue.folder}/export-{start}-{count}-{it}"] for it in range(count)]
+                timed(f"{count} exports of them", lambda it=start, outs=outs: self._commands("export", it, 1200, outs))
+            timed(f"erasing a minute of {tier}", lambda start=start: self._erase_a_minute(start + 1410))
+        self._with_the_proxy()
+        size_mb = sum(it.stat().st_size for it in servers.disk(0).glob(f"jetstream/room-{ROOMS[1]}/**/*.blk")) // 10**6
+        timed(f"moving {size_mb} MB", lambda: asyncio.run(move_to_the_stores(servers.urls, TOKEN, ROOMS[1], print)))
 
-async def ready() -> None:
-    async with aclosing(RoomArchive(URLS, "oak")) as archive:
-        while not (await archive.writer.exchange(Request(1))).stored or len(archive.union.views) < len(URLS):
-            await asyncio.sleep(0.05)
+    def _with_the_proxy(self) -> None:
+        words = [f"{room}=http://127.0.0.1:{reserved_port()}" for room in ROOMS]
+        words += ["--state", f"{self._venue.folder}/proxy", "--archive", ",".join(self._servers.urls)]
+        words += ["--port", str(self._port), "--attendee-port", str(reserved_port())]
+        with subprocess.Popen([*MICMESH, "door", *words], env=ENVIRONMENT, stderr=subprocess.DEVNULL) as proxy:
+            try:
+                timed("the proxy starts", lambda: eventually(lambda: self._ask("GET", "meetings?q=number+17") == 200))
+                time.sleep(20)
+                for _ in range(3):
+                    timed("a search", lambda: str(self._ask("GET", "meetings?q=number+18")))
+                print(f"the proxy's memory: {memory_mb(proxy.pid)} MB")
+                for tier, (id, _) in ("the store", self._venue.cold[0]), ("NATS", self._venue.hot[0]):
+                    timed(f"deleting an hour of {tier}", lambda id=id: self._delete(f"rooms/{ROOMS[0]}/meetings/{id}"))
+            finally:
+                proxy.kill()
 
+    def _ask(self, method: str, path: str) -> int:
+        url, headers = f"http://127.0.0.1:{self._port}/v1/{path}", {"Authorization": f"Bearer {SECRET}"}
+        try:
+            with build_opener(ProxyHandler({})).open(HttpRequest(url, headers=headers, method=method)) as answer:
+                json.load(answer)
+                return int(answer.status)
+        except OSError as error:
+            return error.code if isinstance(error, HTTPError) else 0
 
-async def main(folder: Path, days: int, subject_per_segment: bool) -> None:
-    with ExitStack() as servers:
-        start(folder, servers)
-        await ready()
-        await fill(days, 60 if subject_per_segment else 1)
-        async with aclosing(RoomArchive(URLS, "oak")) as archive:
-            await speak(archive)
-    with ExitStack() as servers:
-        pids = start(folder, servers)
-        await timed("the servers' start", ready())
-        status = Path(f"/proc/{pids[0]}/status").read_text()
-        print("one server's memory:", int(status.split("RssAnon:")[1].split()[0]) // 1000, "MB")
-        if not subject_per_segment:
-            await take_over(days, traced=False)
-            await take_over(days, traced=True)
-    for port in PORTS:
-        shutil.rmtree(folder / str(port))
+    def _delete(self, path: str) -> str:
+        """A meeting is found until it has left the disks."""
+        before = self._written_mb()
+        status = self._ask("DELETE", path)
+        assert eventually(lambda: self._ask("GET", path) == 404), status
+        return f"(a server wrote {self._written_mb() - before:.0f} MB)"
+
+    def _erase_a_minute(self, start: float) -> str:
+        before = self._written_mb()
+        self._commands("delete", start, 60, [["--yes"]])
+        return f"(a server wrote {self._written_mb() - before:.0f} MB, for {self._venue.bytes_a_second * 60e-6:.1f})"
+
+    def _written_mb(self) -> float:
+        mover = psutil.Process(self._servers.processes[0].pid)
+        return sum(it.io_counters().write_bytes for it in (mover, *mover.children())) / 1e6
+
+    def _commands(self, action: str, start: float, seconds: int, options: list[list[str]]) -> str:
+        words = [
+            action,
+            ",".join(self._servers.urls),
+            ROOMS[0],
+            "--start",
+            stamp(start),
+            "--stop",
+            stamp(start + seconds),
+        ]
+        before_s = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+        lines = ([*MICMESH, "archive", *words, *it] for it in options)
+        running = [subprocess.Popen(it, env=ENVIRONMENT, stdout=subprocess.DEVNULL) for it in lines]
+        assert not any([it.wait() for it in running])  # noqa: C419
+        took_s = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - before_s
+        return f"({seconds * len(options) / took_s:.0f} times real time on a core)"
+
+    def _cut_the_power(self) -> None:
+        """Just after a write, so that NATS must read all its files. They are dropped from the page cache."""
+        asyncio.run(self._restart())
+        for index in range(3):
+            self._servers.kill(index)
+        os.sync()
+        for path in self._servers.folder.glob("*/*/jetstream/**/*.blk"):
+            with path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    async def _restart(self) -> None:
+        async def save(room: str) -> None:
+            async with aclosing(
+                RoomArchive(self._servers.urls, room, TOKEN, orders=self._venue.ledgers[room])
+            ) as archive:
+                while not (await archive.writer.exchange(Request(1, self._venue.token(time.time())))).stored:
+                    await asyncio.sleep(0.25)
+
+        await self._servers.restart(*{0, 1, 2} - self._servers.processes.keys())
+        await asyncio.gather(*map(save, ROOMS))
+
+    async def _catalogued(self) -> None:
+        async with aclosing(RoomArchive(self._servers.urls, ROOMS[0], TOKEN)) as archive:
+            while not (await archive.writer.exchange(Request(1))).stored:
+                await asyncio.sleep(0.25)
+            for replica in archive.replicas:
+                while not await replica.get_note(f"moved.{int(self._venue.cold[-1][1] // 86_400)}"):
+                    await (replica.dial() or asyncio.sleep(0.25))
+
+    async def _read(self, since: float) -> None:
+        async with aclosing(RoomArchive(self._servers.urls, ROOMS[0], TOKEN)) as archive:
+            assert (await anext(archive.pages_since(since))).events
 
 
 if __name__ == "__main__":
-    asyncio.run(main(Path(sys.argv[1]), int(sys.argv[2]), "--subject-per-segment" in sys.argv))
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("recording", type=Path)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--days", type=int, default=365)
+    parser.add_argument("--store-gb", type=float, default=20)
+    parser.add_argument("--hot-gb", type=float, default=2)
+    given = parser.parse_args()
+    (folder := given.folder.resolve()).mkdir()
+    try:
+        tiered = TieredServers(folder)
+        tiered.options[:] = "--rooms", ",".join(ROOMS), "--store", folder / "store"
+        aged = Venue(folder, pickle.loads(given.recording.read_bytes())[1])
+        timed("making the venue", lambda: aged.make(tiered, given.days, given.store_gb, given.hot_gb))
+        with tiered:
+            Bench(aged, tiered).run()
+    finally:
+        shutil.rmtree(folder)

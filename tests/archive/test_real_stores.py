@@ -18,9 +18,7 @@ from micmesh.gateway.archive_care import caring
 from micmesh.web.alarms import Alarm, Alarms
 from tests.archive.fir import archive_command, opened, stored
 from tests.archive.servers import TOKEN
-from tests.archive.tiered import BEGINS_AT, Seaweed, TieredServers, eventually, record
-
-_AT_ONCE = "--hot-hours", 0.0003
+from tests.archive.tiered import AT_ONCE, BEGINS_AT, Seaweed, TieredServers, eventually, record
 
 
 def seqs_read(servers):
@@ -47,7 +45,7 @@ def await_the_move(servers):
 
 @pytest.mark.slow
 def test_sound_moves_to_folders_and_is_read_erased_and_repaired_there(tmp_path, capsys):
-    with TieredServers(tmp_path, *_AT_ONCE) as servers:
+    with TieredServers(tmp_path, *AT_ONCE) as servers:
         segments = record(servers.urls)
         await_the_move(servers)
         assert seqs_read(servers) == [*segments] and not servers.files_with(segments[100].body[-100:])
@@ -84,7 +82,7 @@ def test_what_is_erased_before_it_moves_leaves_the_files_of_nats(tmp_path):
 @pytest.mark.slow
 def test_servers_share_a_bucket_and_save_while_it_is_away(tmp_path, capsys):
     weed = Seaweed(tmp_path / "weed")
-    with TieredServers(tmp_path, *_AT_ONCE, "--store", weed.url) as servers:
+    with TieredServers(tmp_path, *AT_ONCE, "--store", weed.url) as servers:
         segments = record(servers.urls)
         assert seqs_read(servers) == [*segments] and min(servers.hot_pages()) == 80
         with weed.running():
@@ -120,7 +118,7 @@ def test_a_gateway_raises_the_alarms_and_refills_a_wiped_server_without_nats(tmp
                 await asyncio.sleep(0.2)
             return alarms.current(time.time())
 
-    with TieredServers(tmp_path, *_AT_ONCE) as servers:
+    with TieredServers(tmp_path, *AT_ONCE) as servers:
         segments = record(servers.urls)
         await_the_move(servers)
         (store := servers.disk(0) / "store").rename(tmp_path / "unmounted")

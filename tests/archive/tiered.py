@@ -7,7 +7,7 @@ import shutil
 import subprocess
 import sys
 import time
-from contextlib import contextmanager, suppress
+from contextlib import aclosing, contextmanager, suppress
 from random import Random
 
 import obstore.store
@@ -17,12 +17,12 @@ from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.tiers.opening import open_keys
 from micmesh.events import End, Frame, Saved, digest
-from tests.archive.fir import opened
 from tests.archive.memory_store import unsealed
 from tests.archive.servers import TOKEN, Servers, write_all
 from tests.ports import reserved_port
 
 BEGINS_AT = 1_700_006_400.0 - 480  # two blocks before a midnight
+AT_ONCE = "--hot-hours", 0.0003
 S3_SECRETS = {"AWS_ACCESS_KEY_ID": "only-for-tests", "AWS_SECRET_ACCESS_KEY": "only-for-tests-too"}
 
 
@@ -40,7 +40,13 @@ class TieredServers(Servers):
             self.kill(index)
 
     def start(self, index):
-        words = [index, "--servers", ",".join(self.urls).replace("nats://", ""), "--disk", self.folder / str(index)]
+        words = [
+            index,
+            "--servers",
+            ",".join(self.urls).replace("nats://", "").replace("tls://", ""),
+            "--disk",
+            self.folder / str(index),
+        ]
         command = [sys.executable, "-m", "micmesh", "archive-server", *map(str, [*words, *self.options])]
         secrets = S3_SECRETS | {"MICMESH_ARCHIVE_TOKEN": self.token}
         with (self.folder / f"{index}.log").open("ab") as log:
@@ -65,18 +71,18 @@ class TieredServers(Servers):
         """How many each server has in NATS."""
 
         async def count():
-            async with opened(self.urls) as archive:
+            async with aclosing(RoomArchive(self.urls, "fir", self.token)) as archive:
                 counts = [await archive.union.counts(day) for day in await archive.union.days()]
             return [sum(len(it.get(server, ())) for it in counts) for server in range(3)]
 
         return asyncio.run(count())
 
 
-def record(urls, stream="7-1-x", start=BEGINS_AT, seconds=1200):
+def record(urls, stream="7-1-x", start=BEGINS_AT, seconds=1200, token=TOKEN):
     """A large frame of noise each second, so that ten minutes fill two of NATS's files. Gives the segments by seq."""
 
     async def write():
-        archive, random, segments = RoomArchive(urls, "fir", TOKEN, lambda: at), Random(stream), {}
+        archive, random, segments = RoomArchive(urls, "fir", token, lambda: at), Random(stream), {}
         for seq in range(seconds):
             at, audio = start + seq, random.randbytes(28_000)
             signed = digest(stream, seq, 1, (1,), 1, False, audio)

@@ -35,6 +35,7 @@ _DIAL_EVERY_S = 0.25
 _REPLY_WITHIN_S = 0.05  # or it says that it is busy, so no client waits for a slow store unless it wants to
 _REPLY_KEPT_S = 30.0
 _ROOMS_AT_ONCE = 2
+_MOST_JOBS = 64  # of a room, so that its gateway cannot take the other rooms' memory
 
 _log = logging.getLogger(__name__)
 
@@ -143,6 +144,8 @@ class _Room:
     async def _receive(self, message: Msg) -> None:
         with suppress(*MALFORMED):
             id, request = msgspec.msgpack.decode(message.data, type=tuple[str, Request])
+            if len(self._jobs) >= _MOST_JOBS * (1 + (id in self._jobs)):
+                return
             if id not in self._jobs:
                 self._jobs[id] = asyncio.create_task(self._work(id, request))
             self._jobs[message.reply] = asyncio.create_task(self._reply(message, id, self._jobs[id]))

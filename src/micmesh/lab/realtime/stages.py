@@ -1,8 +1,10 @@
 """Where faults meet processes: a room's stations and the archive's servers, as far as they are on this machine."""
 
 import hmac
+import os
 import shutil
 import socket
+import sys
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -116,7 +118,7 @@ class ArchiveStage(ProcessStage):
         hosts: Sequence[int] = placement.archive_hosts
         roles = {server: Role("archive", number=server) for server, host in enumerate(hosts) if host == placement.me}
         super().__init__(supervisor, scenario, None, roles, disks / "archive")
-        self._placement = placement
+        self._placement, self._hot_s = placement, scenario.archive_hot_s
 
     def restore(self) -> None:
         """Whatever faults are in force: the archive is read back after the run."""
@@ -128,9 +130,18 @@ class ArchiveStage(ProcessStage):
         """The archive does not use the radio."""
 
     def _program(self, victim: int, disk: Path) -> Callable[[], object]:
-        placement = self._placement
-        words = server_command(placement.archive[victim], disk, placement.token, rooms=list(placement.hosts))
-        return partial(run_command, words)
+        placement, rooms = self._placement, list(self._placement.hosts)
+        if self._hot_s is None:
+            return partial(run_command, server_command(placement.archive[victim], disk, placement.token, rooms=rooms))
+        servers = ",".join(f"{it.host}:{it.port}" for it in placement.archive)
+        words = [sys.executable, "-m", "micmesh", "archive-server", str(victim), "--servers", servers]
+        words += ["--rooms", ",".join(rooms), "--disk", str(disk), "--hot-hours", str(self._hot_s / 3600)]
+        return partial(_run_with_token, words, placement.token or "")
+
+
+def _run_with_token(words: Sequence[str], token: str) -> None:
+    os.environ["MICMESH_ARCHIVE_TOKEN"] = token
+    run_command(words)
 
 
 def _copy_live(source: Path, target: Path) -> None:

@@ -1,0 +1,75 @@
+"""A server's store and its keys: bad settings, a token that changes, TLS, and an object that is lost everywhere."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from micmesh.archive.certificate import write_certificate
+from micmesh.archive.tiers.opening import open_store
+from micmesh.archive.tiers.store import StoreError
+from micmesh.common import InputError
+from tests.archive.fir import archive_command
+from tests.archive.servers import TOKEN
+from tests.archive.test_real_stores import await_the_move, seqs_read, span
+from tests.archive.tiered import AT_ONCE, S3_SECRETS, TieredServers, eventually, record
+
+
+@pytest.mark.parametrize(
+    ("place", "token", "complaint"),
+    [
+        ("no-such-folder", TOKEN, "there is no folder"),
+        ("s3://sound", TOKEN, "write --store as"),
+        ("http://127.0.0.1:1", TOKEN, "write --store as"),
+        ("http://127.0.0.1:port/sound", TOKEN, "write --store as"),
+        ("http://me:secret@127.0.0.1:1/sound", TOKEN, "write --store as"),
+        ("http://127.0.0.1:1/sound", None, "MICMESH_ARCHIVE_TOKEN"),
+        ("http://127.0.0.1:1/sound", TOKEN, "AWS_ACCESS_KEY_ID"),
+    ],
+)
+def test_a_bad_store_is_refused_and_not_remembered(place, token, complaint, tmp_path, monkeypatch):
+    for name in S3_SECRETS:
+        monkeypatch.delenv(name, raising=False)
+    with pytest.raises(InputError, match=complaint):
+        open_store(tmp_path, place, token)
+    assert not any(tmp_path.iterdir())
+
+
+def test_a_server_leaves_no_sound_behind_and_remembers_its_store(tmp_path):
+    server, disk = tmp_path / "server", tmp_path / "disk"
+    asyncio.run(open_store(server, None, TOKEN).put("fir/1/object", b"sound"))
+    disk.mkdir()
+    with pytest.raises(InputError, match="no erasure would reach"):
+        open_store(server, str(disk), TOKEN)
+    shutil.move(server / "store/fir", disk)
+    open_store(server, str(disk), TOKEN)
+    assert asyncio.run(open_store(server, None, TOKEN).get("fir/1/object", (1, 9))) == b"ound"
+    disk.rename(tmp_path / "unmounted")
+    for call in open_store(server, None, TOKEN).names("fir"), open_store(server, None, TOKEN).put("fir/1/new", b""):
+        with pytest.raises(StoreError):
+            asyncio.run(call)
+
+
+@pytest.mark.slow
+def test_moved_sound_outlives_a_change_of_token_and_its_loss_is_told(tmp_path, monkeypatch, capsys):
+    write_certificate(certificate := tmp_path / "archive.pem", TOKEN, ["127.0.0.1"])
+    monkeypatch.setenv("SSL_CERT_FILE", str(certificate))
+    (store := tmp_path / "store").mkdir()
+    servers = TieredServers(tmp_path, *AT_ONCE, "--store", store, "--tls-cert", certificate)
+    servers.urls, servers.token = [it.replace("nats:", "tls:") for it in servers.urls], "the first token"
+    with servers:
+        segments = record(servers.urls, token=servers.token)
+        await_the_move(servers)
+    for index in 0, 1:
+        (servers.disk(index) / "server.conf").unlink()
+    shutil.rmtree(servers.disk(2))
+    servers.token = TOKEN
+    with servers:
+        assert seqs_read(servers) == [*segments]
+        assert archive_command("verify", servers) == 2 and "copy store.keys" in capsys.readouterr().err
+    shutil.copy(servers.disk(0) / "store.keys", servers.disk(2))
+    with servers:
+        assert eventually(lambda: archive_command("scrub", servers) == 0)
+        for path in store.glob("fir/*/7083359_*"):  # from 240 s to 480 s
+            path.unlink()
+        assert archive_command("export", servers, *span(200, 479), "--out", tmp_path / "export") == 1
