@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.nats_replica import NatsReplica
 from micmesh.archive.segment import PAGE_S, Segment, cut
 from micmesh.archive.servers import ServerAddress, server_command
 from micmesh.archive.summary import Record, Summary
@@ -146,7 +147,12 @@ class Venue:
                 await write_all(archive, [Request(1)])
                 await archive.union.share()
                 for first in range(0, len(segments), 100):
-                    assert all(await asyncio.gather(*map(archive.replicas[0].put, segments[first : first + 100])))
+                    await asyncio.gather(*(_put(archive.replicas[0], it) for it in segments[first : first + 100]))
+
+
+async def _put(replica: NatsReplica, segment: Segment) -> None:
+    while not await replica.put(segment):
+        await (replica.dial() or asyncio.sleep(0.1))
 
 
 def _take(start: float) -> str:

@@ -5,7 +5,7 @@
 
 Each of 30 rooms has three meetings on each of those days. A year of sound would fill terabytes, so the recording is
 repeated to make only so many gigabytes. The first room, which is the one measured, also has an object for every four
-minutes of ten hours a day, with one small segment in each page.
+minutes of ten hours a day, with one small segment in each page. FOLDER is left for you to look at and remove.
 """
 
 import argparse
@@ -14,7 +14,6 @@ import json
 import os
 import pickle
 import resource
-import shutil
 import subprocess
 import sys
 import time
@@ -163,7 +162,7 @@ class Bench:
 
     async def _read(self, since: float) -> None:
         async with aclosing(RoomArchive(self._servers.urls, ROOMS[0], TOKEN)) as archive:
-            assert (await anext(archive.pages_since(since))).events
+            assert (await anext(archive.pages_since(since + 0.5))).events
 
 
 if __name__ == "__main__":
@@ -175,12 +174,9 @@ if __name__ == "__main__":
     parser.add_argument("--hot-gb", type=float, default=2)
     given = parser.parse_args()
     (folder := given.folder.resolve()).mkdir()
-    try:
-        tiered = TieredServers(folder)
-        tiered.options[:] = "--rooms", ",".join(ROOMS), "--store", folder / "store"
-        aged = Venue(folder, pickle.loads(given.recording.read_bytes())[1])
-        timed("making the venue", lambda: aged.make(tiered, given.days, given.store_gb, given.hot_gb))
-        with tiered:
-            Bench(aged, tiered).run()
-    finally:
-        shutil.rmtree(folder)
+    tiered = TieredServers(folder)
+    tiered.options[:] = "--rooms", ",".join(ROOMS), "--store", folder / "store"
+    aged = Venue(folder, pickle.loads(given.recording.read_bytes())[1])
+    timed("making the venue", lambda: aged.make(tiered, given.days, given.store_gb, given.hot_gb))
+    with tiered:
+        Bench(aged, tiered).run()

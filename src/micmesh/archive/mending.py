@@ -63,6 +63,7 @@ async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, 
         union.orders.widen(label)  # in case every holder has lost that
     kept_names = labels.keys() - _expired(union, labels)
     erasures = cache(lambda: Erasures.by(union.verdicts, time_of([page])))
+    ahead = await union.fetch_ahead(page, [copy for copies in named.values() for copy in copies if deep])
     kept = set[tuple[int, Handle]]()
     for name in sorted(kept_names):
         copies, wanted = named.get(name, []), None
@@ -72,7 +73,7 @@ async def _diagnose(union: Union, page: int, deep: bool, spares: Mapping[bytes, 
             servers = [it for it in servers if it not in excused]
         is_even = holders == sorted(servers) and len({it.label.unstamped for it in copies}) == 1
         if deep or not is_even or copies[0].label.may_have_gone_frames(union.verdicts):
-            fetched = {copy: await union.fetch(copy) for copy in copies}
+            fetched = {copy: ahead.get(copy) or await union.fetch(copy) for copy in copies}
             intact = [segment for segment in (*fetched.values(), spares.get(name)) if segment]
             diagnosis.intact[name] = [copy for copy, segment in fetched.items() if segment]
             diagnosis.damaged |= {(copy.server, copy.handle) for copy, segment in fetched.items() if not segment}
