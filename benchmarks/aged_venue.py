@@ -57,7 +57,7 @@ class Venue:
         old = [yesterday - day * _DAY_S + it * 4 * _HOUR_S for day in range(days + 1, 1, -1) for it in range(3)]
         hours = math.ceil(store_gb * 1e9 / len(ROOMS) / self.bytes_a_second / _HOUR_S)
         cold, self.middle_at = [yesterday - _DAY_S + 2 * it * _HOUR_S for it in range(hours)], old[len(old) // 2]
-        (disk := servers.disk(0)).mkdir(parents=True)
+        (disk := servers.disk(0)).mkdir(parents=True, exist_ok=True)
         self._keys, stored_bytes = open_keys(disk, TOKEN), 0
         for start in old:
             pages = (self.token(start + it + 1, _take(start)) for it in range(0, _OLD_MEETING_S, PAGE_S))

@@ -10,6 +10,7 @@ minutes of ten hours a day, with one small segment in each page. FOLDER is left 
 
 import argparse
 import asyncio
+import gc
 import json
 import os
 import pickle
@@ -19,6 +20,7 @@ import sys
 import time
 from collections.abc import Callable
 from contextlib import aclosing
+from multiprocessing import get_context
 from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import ProxyHandler, build_opener
@@ -56,9 +58,10 @@ class Bench:
     def run(self) -> None:
         venue, servers = self._venue, self._servers
         timed("empty catalogues are made from the store", lambda: asyncio.run(self._catalogued()))
-        for _ in range(3):
+        timed("with no kill, every room's new writer saves", lambda: self._restart(ROOMS))
+        for rooms in ROOMS, ROOMS, ROOMS[:1]:
             self._cut_the_power()
-            timed("after a kill of all three, every room saves", lambda: asyncio.run(self._restart()))
+            timed(f"after a kill of all three, {len(rooms)} rooms save", lambda rooms=rooms: self._restart(rooms))
         mover = psutil.Process(servers.processes[0].pid)
         print(f"a server's memory: NATS {memory_mb(mover.children()[0].pid)} MB, the mover {memory_mb(mover.pid)} MB")
         for start in venue.middle_at, venue.middle_at + 600, venue.cold[0][1] + 600, venue.hot[0][1] + 600:
@@ -133,7 +136,6 @@ class Bench:
 
     def _cut_the_power(self) -> None:
         """Just after a write, so that NATS must read all its files. They are dropped from the page cache."""
-        asyncio.run(self._restart())
         for index in range(3):
             self._servers.kill(index)
         os.sync()
@@ -141,16 +143,23 @@ class Bench:
             with path.open("rb") as file:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
-    async def _restart(self) -> None:
+    def _restart(self, rooms: list[str]) -> None:
+        """Each room's writer is a process, as its gateway would be."""
+
         async def save(room: str) -> None:
-            async with aclosing(
-                RoomArchive(self._servers.urls, room, TOKEN, orders=self._venue.ledgers[room])
-            ) as archive:
+            archive = RoomArchive(self._servers.urls, room, TOKEN, orders=self._venue.ledgers[room])
+            async with aclosing(archive):
                 while not (await archive.writer.exchange(Request(1, self._venue.token(time.time())))).stored:
                     await asyncio.sleep(0.25)
 
-        await self._servers.restart(*{0, 1, 2} - self._servers.processes.keys())
-        await asyncio.gather(*map(save, ROOMS))
+        asyncio.run(self._servers.restart(*{0, 1, 2} - self._servers.processes.keys()))
+        gc.freeze()  # or each would go through the other rooms' ledgers
+        writers = [get_context("fork").Process(target=lambda it=it: asyncio.run(save(it))) for it in rooms]
+        for writer in writers:
+            writer.start()
+        for writer in writers:
+            writer.join()
+            assert not writer.exitcode
 
     async def _catalogued(self) -> None:
         async with aclosing(RoomArchive(self._servers.urls, ROOMS[0], TOKEN)) as archive:
