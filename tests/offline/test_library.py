@@ -17,10 +17,12 @@ import micmesh
 from micmesh.common import RATE_HZ, Samples, to_pcm16
 from micmesh.dsp.identity.separability import Separability
 from micmesh.dsp.native.polyphase import Resampler, resampled
+from micmesh.dsp.primitives.units import BLOCK
 from micmesh.lab.rooms import render
 from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene
 from micmesh.offline import pipeline, programme, separation
+from micmesh.offline.stages import Stages
 
 NODES = range(4)
 NOISE = np.random.default_rng(0).normal(0, 0.01, (3, 2 * RATE_HZ))
@@ -232,3 +234,17 @@ def test_where_people_cannot_be_told_apart_one_row_has_them_all(monkeypatch: pyt
     seconds = len(row) // RATE_HZ
     given, heard = (it[: seconds * RATE_HZ].reshape(seconds, -1).std(axis=1)[4:] for it in (row, sound[0]))
     assert (given / heard)[heard > heard.max() / 3].min() > 0.2
+
+
+def test_the_filter_keeps_a_reference_that_is_away_for_some_seconds_but_not_for_good() -> None:
+    stages, sounds, is_kept = Stages(0), np.tile(recorded(RATE_HZ), 2), []
+    for slot in range(210):
+        blocks = sounds[:, None, slot * BLOCK : (slot + 1) * BLOCK].astype(np.float32)
+        if slot == 70:
+            stages.away = {gone := stages.cue.groups[0].reference}
+        blocks[[*stages.away]] = 0
+        stages.push([*blocks])
+        if stages.away and stages.cue.arrangement:
+            is_kept.append((gone, 0) in stages.cue.arrangement.channels)
+            assert all(gone not in group.nodes for group in stages.cue.groups)
+    assert all(is_kept[:20]) and not is_kept[-1]

@@ -25,6 +25,7 @@ from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.send_schedule import by_rank
 
 _IMPROVE_EVERY_SLOTS = round(6 / SLOT_S)
+_AWAITED_SLOTS = round(8 / SLOT_S)  # for which the filter keeps what it has learned of a device that is away
 
 
 class Heard(NamedTuple):
@@ -102,6 +103,7 @@ class Stages:
         self.filter, self.cue = Filter(caution), Cue()  # that of the last slot
         self._segmenters: dict[int, Segmenter] = {}
         self._groups: tuple[Group, ...] = ()
+        self._chosen_slots: dict[Channel, int] = {}  # when each was last in a group
         self._slot = self._regrouped_slot = 0
         self.away: Set[int] = frozenset()  # devices that have no sound now, or soon will have none
         self.segments = Counter[tuple[int, bool]]()  # by stream, and whether they sounded like speech
@@ -153,4 +155,7 @@ class Stages:
         )
         self._segmenters = {it.track: self._segmenters.get(it.track) or Segmenter(trained_net()) for it in plan.groups}
         paths = {it.track: paths_in(self._finder.snapshot(it.track)) for it in plan.groups}
+        self._chosen_slots |= dict.fromkeys(channels, self._slot)
+        lately = (it for it, slot in self._chosen_slots.items() if 0 < self._slot - slot < _AWAITED_SLOTS)
+        channels += [it for it in lately if it[0] in self.away]
         return _Arrangement(channels[: grouping.SENDERS], plan, self._finder.news.moved, paths)
