@@ -9,6 +9,7 @@ import math
 from collections import Counter, deque
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import takewhile
 
 from micmesh import events
 from micmesh.dsp.codec.framing import frame_start_s
@@ -72,7 +73,8 @@ class ClearFrames:
             return math.inf
         if now_s >= self._asks_at_s:
             self._asks_at_s, slot = now_s + _ASK_EVERY_S, self._slot_at(now_s)
-            self._versions = {key: it for key, it in self._versions.items() if abs(slot - key[1]) < _KEPT_SLOTS}
+            for key in [*takewhile(lambda it: abs(slot - it[1]) >= _KEPT_SLOTS, self._versions)]:  # the oldest first
+                del self._versions[key]
             self._metered = deque(frame for frame in self._metered if abs(slot - frame.slot) < _METERED_SLOTS)
             if self._is_wanted:
                 self._link.send(Topic.CLEAR_WANTED, self._wish(now_s))

@@ -251,6 +251,7 @@ class Verdicts:
     def __init__(self, ledger: Ledger) -> None:
         self.ledger = ledger
         self._takes: dict[str, Take] = {}
+        self._retention = -1, math.inf  # a version of the ledger, and `retention_s` then
         self._version, self._listens = ledger.version, len(ledger.listens)
 
     def of(self, stream: str, captured_at: float, date: float = -math.inf, stored_at: float = 0.0) -> Verdict | None:
@@ -278,8 +279,10 @@ class Verdicts:
     @property
     def retention_s(self) -> float:
         """Of the whole room."""
-        settings = self.ledger.meeting(ROOM).all(Retention)
-        return next((it.seconds for it in settings if it.seconds is not None), math.inf)
+        if self._retention[0] != self.ledger.version:
+            settings = (it.seconds for it in self.ledger.meeting(ROOM).all(Retention) if it.seconds is not None)
+            self._retention = self.ledger.version, next(settings, math.inf)
+        return self._retention[1]
 
     def take(self, id: str) -> Take:
         if self._version != self.ledger.version:

@@ -27,6 +27,8 @@ class LabRadio:
         self._told: tuple[float, Tune] | None = None
         self._outgoing: list[Sent | Resting] = []
         self._inbox = SocketInbox(self.fileno(), self._quiet.socket.fileno(), contact.mark, Arrival)
+        self._received_at_s = -math.inf  # by the station's clock
+        self._has_paused = False  # its last step asked for another at once
         self._rated_at_s, self._rate = -math.inf, 1.0
 
     def fileno(self) -> int:
@@ -34,7 +36,7 @@ class LabRadio:
 
     def receive(self) -> list[Arrival]:
         now_s = self._run_time.now_s()
-        local_s = self._clock_model.local_s(now_s)
+        local_s = self._received_at_s = self._clock_model.local_s(now_s)
         if now_s > self._rated_at_s + 1:  # over a second or so, a clock is straight to nanoseconds
             self._rated_at_s, self._rate = now_s, self._clock_model.local_s(now_s + 1) - local_s
         return self._inbox.take(now_s, local_s, self._rate, self._tune.patience_s)
@@ -46,7 +48,9 @@ class LabRadio:
         self._tune = tune
 
     def rest(self, until_s: float) -> float:
-        if self._told != (until_s, self._tune):
+        is_pausing = until_s <= self._received_at_s and not self._has_paused  # it says more after its next step
+        self._has_paused = until_s <= self._received_at_s
+        if not is_pausing and self._told != (until_s, self._tune):
             self._told = (until_s, self._tune)
             listens_s = self._clock_model.true_s(until_s)
             if listens_s < self._inbox.taken_at_s + self._tune.patience_s:
