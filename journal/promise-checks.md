@@ -602,7 +602,7 @@ R92 was reproduced in a scripted room. The other causes are read from the record
 | P28: no `saved` is passed over | 2 of 10 | 12 times, over all readers | Frames of P24, probably |
 | P7: no gap | 2 of 10 | 3 `damaged` gaps for P25's frame, and 12 `unsure` ones while the archive was away | The documents allow the second kind, which the audit does not know. |
 | P52: a `gap` comes only in history | 1 of 9 | 18 `deleted` gaps, after an erasure | As in 910001 |
-| P46: a takeover comes before its successor's frames | 1 of 10 | Once, by 9 s. The client resumed over five quick kills of the gateway, two with its disk rolled back. | Not traced. It was last seen at 0b20f5c. |
+| P46: a takeover comes before its successor's frames | 1 of 10 | Once, by 9 s. The client resumed over five quick kills of the gateway, two with its disk rolled back. | Probably [R93](bugs/R93-a-takeover-in-a-page-that-was-never-stored.md). It was last seen at 0b20f5c. |
 | P43, P20: a takeover keeps the talker | 1 of 10 | 4 successors | Not traced |
 | P15: a talker's streams are linked | 1 of 9 | 1 talker | Of [H2](bugs/H2-A12-a-link-was-never-told.md)'s kind |
 | P48: live again within 30 s | 2 of 7 | 4 streams | [C8](bugs/C8-A9-a-resting-head-keeps-its-streams.md): heads rested 27 times in those rooms |

@@ -1,7 +1,7 @@
 """A fallback leaves soon enough to be on time at the client, and a starved gateway steps seldom."""
 
 import asyncio
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
@@ -27,6 +27,16 @@ def test_the_fallback_for_a_single_lost_frame_is_on_time_at_a_client_that_is_so_
     ages_s = [it.emitted_at - it.captured_at for it, _ in room.frames if it.degraded and it.captured_at > since]
     assert len(ages_s) >= 4
     assert all(DEADLINE_S - 0.02 < age_s + way_s < DEADLINE_S for age_s in ages_s)
+
+
+def test_a_steady_gateway_does_its_chores_about_once_a_slot_and_is_on_time():
+    with StubbedRoom(nodes=6, talkers=3, loss=0) as room:
+        room.run(4)
+        leader, first = room.gateway._leader, len(room.frames)
+        with patch.object(leader, "step", wraps=leader.step) as whole_steps:
+            room.run(50 * SLOT_S)
+    assert 50 <= whole_steps.call_count < 75 and len(room.frames) - first >= 3 * 49
+    assert not any(frame.late or frame.degraded for frame, _ in room.frames[first:])
 
 
 def test_a_far_client_does_not_degrade_the_frames_of_a_near_one():
