@@ -49,6 +49,9 @@ As real processes on a busy machine, one of a pair takes 0.2 cores in `lively`, 
 In a profile, the filter was 59% of it, the loop around the node 14%, guards and sending 6%, embeddings 4%, opening datagrams 4%, the jitter buffer with decoding 3%, and the clear signal 3%.
 So frames were not packed into shared datagrams, and the jitter buffer stays in Python. Sleep for silent heads was not built: in a prototype's replay it cost 0.3 ± 0.2 dB.
 
+With each design, the explorer passed 120 brief schedules, 12 splits, and 15 of 16 lasting ones. Lasting seed 772014 does not catch up with either, nor at b0bde145; it was not traced.
+In one room of the audit, on virtual time, the pair broke no promise, and a head for each group missed 1 dB once.
+
 ## What is shed next
 
 | Gain, dB | `lively` | 7002 | 7003 | 7004 | CPU of the simulation, `lively` |
@@ -63,6 +66,7 @@ So the partner goes before any sender. A lone head's death makes every stream st
 
 Beginning with a head for each group overloads a shared machine before anything can be measured. So a room begins with the pair, and goes by how many nodes are woken over 3 ms late, which should show well before any frame is.
 **The thresholds are guesses.** They are tested on scripted rooms, and were not tuned on a loaded machine. On virtual time no node is late, so `auto` leaves the pair after 10 s: `lively` then gained 13.5 dB.
+As real processes on six cores of a busy machine, it kept one pair for the whole minute: 10.9 dB, none late, and 1.4 cores in all.
 `HeadChoice` decides how many heads there are, and `choose_pair` which nodes. Neither yet knows a node's speed, link or power.
 
 ## What failed
