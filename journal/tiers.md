@@ -1,0 +1,56 @@
+# The archive's two tiers
+
+## The problem
+
+Every server held every room in NATS. Scaled from half an hour of real segments, a year was 35 TB a server, and a killed server would read it for five hours
+before it started. Nodes keep 45 minutes, so one power cut would lose a morning. Deleting a minute wrote 1.8 GB on each server, since NATS writes
+a whole file of 8 MB for each message that it overwrites. [store.md](../docs/store.md) has the rules that were built, and the figures.
+
+## Who moves sound
+
+Only the last of these was built. The others lost on paper, so they have no numbers.
+
+| Option | Why not, or why |
+|---|---|
+| The proxies or the gateways move it, and every reader opens the store | A gateway would need a credential for all rooms. A command that was not told of the store would read a part of the archive and call it whole. Three machines' folders would need a file server. |
+| Each server hides a private store behind its replica | No races, but a bucket would hold three copies, and a wiped server would be refilled through NATS. |
+| **Each server has a mover, and movers may share a store** | No client changes. Folders give three copies and a bucket one, by the same code. |
+
+Names made from the content would let three movers write one object. But a name could then come back, and two movers with different erasures could each delete
+the other's object. So a name has a generation and a nonce, and an object gives way only to a greater name.
+
+A mover could read the orders from its own server. A server that is being refilled has some documents and not others, and an old disk knows none of the later erasures.
+So the sweeper sends the places that are gone, and they are kept in both tiers.
+
+## Erasing in NATS
+
+| Option | Written for a minute |
+|---|--:|
+| Overwrite each message, as before | 1,800 MB |
+| Purge by page | Nothing, but the bytes stay in the files |
+| **Write a file's other segments again, and purge all of it** | 30 MB |
+
+The last needs to know where NATS's files begin, so it reads their records' headers. If a later NATS changes them, sound still cannot be lost, since only listed
+messages are purged. Erased bytes could linger, which `tests/archive/test_real_stores.py` would show.
+
+## What went wrong
+
+- **Counting an object's segments.** Whether an erased object is dropped or kept empty depends on when each server met the erasure. 10 of 60 seeded races ended with a
+  false "lost". Now counts are by page, and nothing is owed in a page that is gone from end to end. With that rule in both scrubs, 50 of 50 pass.
+- **A file that seemed never to close.** The file after it had only a tombstone. Erasure fell back on overwriting and passed its test; moving the stored venue of format 3 showed it.
+- **A room that was removed and added again was empty,** though its files were there. A running NATS does not serve an account that it is given back, so the account now stays.
+- **A lost object's pages are listed and empty.** A reading stopped at the first page after its span, before any summary could show the hole. This was found by reading.
+- **4 GB in NATS** gave 20 to 25 s until all rooms saved after a kill, with a month of meetings. The default is 2 GB.
+- **`archive delete` read the last pages of every take,** which with a year of them took 46 to 52 s. It now skips those that end before the span: 12.6 s.
+
+A page of NATS is now read in one request by archivists, and a listing makes no task for each message. Neither gain was measured by itself.
+
+## What is left
+
+The sound no longer makes a start slow, but the orders do. With 1,101 meetings a new process needs 4 to 5 s for its first page, from either tier, against 0.24 s with 92.
+Thirty writers in one process needed 85 s after a kill, and as 30 processes on three cores 35 s, no more than with no kill at all. Each lists every document on each server, and
+fetches those that it lacks one at a time. A digest for each month of documents would make that level. Export and `verify` missed 200 times real time, equally in both tiers.
+
+`python -m audit --moves --rooms 1 --seconds 720 --seed 460001` dealt 135 faults while sound moved, on cores so busy that the room was starved for 551 s. History had no gap, and
+no saved frame was lost. It broke `never_worse` 10 times and `resume_incomplete` 31 times: no client got `saved` for the last frames of five late streams. That was not traced, and the
+same seed has not been run without moves.
