@@ -83,6 +83,9 @@ class TieredStory(Story):
             await super()._unfold()
         finally:
             await end(moving)
+        await self.faults.heal_all()  # which may have let nothing move
+        for server in self.venue.servers:
+            server.move(math.inf)
         assert any(it.has_moved for it in self.venue.servers) or len(self.judge.saved - self.judge.gone) < 500
 
     async def _keep_moving(self):
