@@ -267,3 +267,11 @@ def test_open_pages_move_on_to_the_other_proxy(fault, monkeypatch):
 @pytest.mark.slow
 def test_a_lab_of_real_processes_loses_nothing_when_a_proxy_freezes_and_is_killed_and_wiped(tmp_path):
     assert lose_a_proxy(tmp_path, freezes=True).keys() == {"clients", "order", "mute", "rtp", "ogg", "captions"}
+
+
+@pytest.mark.parametrize(
+    "typed", ["https://oak:8700,elm:8700", "oak:8700,8702", "oak elm", "oak;elm", "https://oak/ https://elm/"]
+)
+def test_a_list_whose_second_proxy_would_never_be_reached_is_refused_at_once(typed):
+    with pytest.raises(InputError):
+        parse_urls(typed)

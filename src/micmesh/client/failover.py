@@ -6,6 +6,7 @@ and is left only when another answers that.
 
 import asyncio
 import logging
+import re
 import socket
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
@@ -162,14 +163,19 @@ class Failover:
 def parse_urls(addresses: str | Sequence[str]) -> list[URL]:
     """Raises InputError. In a string, commas separate them."""
     written = addresses if isinstance(addresses, str) else ",".join(addresses)
-    return [parse_url(it) for it in [*filter(None, map(str.strip, written.split(",")))] or [written]]
+    each = [*filter(None, map(str.strip, written.split(",")))] or [written]
+    urls = [parse_url(it) for it in each]
+    if urls[0].scheme == "https" and (bare := [it for it in each if "://" not in it]):
+        raise InputError(f"write https:// before {bare[0]} too, or http:// if it really has no TLS")
+    return urls
 
 
 def parse_url(address: str) -> URL:
     try:
         url = URL(address if "://" in address else f"http://{address}")
-        if url.host and url.scheme in ("http", "https", "ws", "wss"):
+        is_one = url.host and not (url.host.isdecimal() or re.search(r"[\s;]", address.strip()))
+        if is_one and url.scheme in ("http", "https", "ws", "wss"):
             return url.with_scheme(url.scheme.replace("ws", "http"))
     except ValueError:
         pass
-    raise InputError(f"{address!r} is not an address; give one like {DEFAULT_URL}")
+    raise InputError(f"{address!r} is not an address; give one like {DEFAULT_URL}, and commas between several")

@@ -1,6 +1,7 @@
 """A file that names a venue's rooms, for commands that follow it while they run."""
 
 import logging
+import re
 from pathlib import Path
 
 from micmesh.common import InputError
@@ -19,8 +20,9 @@ def read_rooms(path: Path) -> dict[str, str]:
     rooms = dict[str, str]()
     for number, line in enumerate(lines, 1):
         room, has_url, url = (it.strip() for it in line.partition("#")[0].partition("="))
-        if room in rooms or "," in room or not room.isprintable() or (has_url and not (room and url)):
-            raise InputError(f"line {number} of {path} must name one more room, as ROOM or ROOM=URL, in UTF-8")
+        if room in rooms or not re.fullmatch(r"[\w-]*", room) or (has_url and not (room and url)):
+            form = "as ROOM or ROOM=URL, in UTF-8; a name has only letters, digits, - and _"
+            raise InputError(f"line {number} of {path} must name one more room, {form}")
         rooms.update({room: url} if room else {})
     if not rooms:
         raise InputError(f"{path} names no room")

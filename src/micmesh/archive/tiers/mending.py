@@ -128,7 +128,8 @@ async def _mend(
             await _ask_all(union, [server], Add(batch))
     findings.lost += max(_owed(held) - found, 0)
     if repair:
-        await _ask_all(union, sorted(due), Merge(block))
+        is_whole = found >= _owed(held) and not all(it.flaws for it in held.values())
+        await _ask_all(union, sorted(due), Merge(block, is_whole))
 
 
 def _owed(held: Mapping[int, Block]) -> int:

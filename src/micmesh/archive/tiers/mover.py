@@ -41,6 +41,7 @@ T = TypeVar("T")
 
 _FILES_A_STEP = 8
 _MOST_ADDED_BYTES = 256 << 20
+_TRIES_AT_THE_STATE = 3  # which a gateway changes too
 _NEWEST_DAYS = 3  # are surveyed at each start
 
 
@@ -115,8 +116,8 @@ class Mover:
             case requests.Add(segments):
                 self._added = self._added if sum(len(it.body) for it in self._added) < _MOST_ADDED_BYTES else []
                 self._added += (Segment(*it) for it in segments)
-            case requests.Merge(block):
-                await self._merge_added(block)
+            case requests.Merge(block, is_whole):
+                await self._merge_added(block, is_whole)
             case requests.Move():
                 return Reply(left_bytes=await self.move(0, 0))
         return None
@@ -136,6 +137,7 @@ class Mover:
                 return sum(it.size_bytes for it in {*due, *leaving}.difference(leaving[: first + _FILES_A_STEP]))
         held = [_sure(await self._files.labels_in(it)) for it in due[:_FILES_A_STEP]]
         for block in sorted({slot.block for its in held for slot in _by_slot(its)}):
+            await self._declare_the_store()
             await self._copy(block, {}, believes=True)
         self._copied.update((it.number, it.size_bytes) for it in due[:_FILES_A_STEP])
         return sum(it.size_bytes for it in due[_FILES_A_STEP:])
@@ -153,8 +155,8 @@ class Mover:
         """A server that has lost its disk finds again what its store has."""
         if (boot := _sure(await self._replica.look()).boot) != self._started_for:
             days, self._copied = await self._store.days(), set()
-            for day in sorted({*sorted(days)[-_NEWEST_DAYS:], *(days - _sure(await self._replica.days()))}):
-                await self._sweep_day(day, Erasures())
+            due = sorted({*sorted(days)[-_NEWEST_DAYS:], *(days - _sure(await self._replica.days()))})
+            await self._store.try_each(partial(self._sweep_day, day, Erasures()) for day in due)
             self._started_for = boot
 
     async def _newest_pages(self, count: int) -> list[int]:
@@ -184,6 +186,15 @@ class Mover:
         await self._files.close_file()
         numbers = {it.number for it in files}
         return [it for it in await self._files.files() if it.number in numbers and it.stop is not None]
+
+    async def _declare_the_store(self) -> None:
+        """An older version would neither read it nor erase it."""
+        for _ in range(_TRIES_AT_THE_STATE):
+            view = _sure(await self._replica.look())
+            state = msgspec.structs.replace(view.state, format=FORMAT, has_store=True)
+            if state == view.state or await self._replica.put_state(view, state):
+                return
+        _taken(False)
 
     async def _copy(
         self, block: int, held: Mapping[Handle, Label | None], added: Sequence[Segment] = (), *, believes: bool = False
@@ -218,12 +229,14 @@ class Mover:
                 await self._enter(entries)
         return bool(every)
 
-    async def _merge_added(self, block: int) -> None:
+    async def _merge_added(self, block: int, is_whole: bool) -> None:
         added = [it for it in self._added if Slot.of(it.label).block == block]
         self._added = [it for it in self._added if Slot.of(it.label).block != block]
         kept = await self._copy(block, {}, added)
         places = {(Slot.of(it.label), it.label.page) for it in added}
         await self._enter([Entry(slot, mask_of([page]), it.counts) for slot, page in places if (it := kept[slot])])
+        for name in filter(None, {kept[slot] for slot, _ in places if is_whole}):
+            await self._store.drop_the_damaged(name)
 
     async def _enter(self, entries: Sequence[Entry]) -> None:
         for day in sorted({it.slot.day for it in entries}):
@@ -236,8 +249,7 @@ class Mover:
             other = new.get(it.slot, it)
             new[it.slot] = Entry(it.slot, it.mask | other.mask, greatest([it.counts, other.counts]))
         if [*new.values()] != old:
-            if (view := _sure(await replica.look())).state.format != FORMAT:  # an older version would miss what moves
-                _taken(bool(await replica.put_state(view, msgspec.structs.replace(view.state, format=FORMAT))))
+            await self._declare_the_store()
             self._store.forget_listings()
             _taken(await replica.put_note(f"moved.{day}", msgspec.msgpack.encode([*new.values()])))
         if new and day not in _sure(await replica.days()):
@@ -281,12 +293,14 @@ class Mover:
     async def _sweep(self, erasures: Erasures, days: Iterable[int]) -> None:
         with suppress(_RefusedError):  # whoever sweeps goes through the pages next, and a full server allows that
             await self._sweep_nats(erasures)
-        await self._start()
         time, unswept = erasures.time, list[Name]()
-        for number in sorted(_sure(await self._replica.days()).union(days)):
-            if time & time_of_day(number):
-                day = await self._sweep_day(number, erasures.within(time_of_day(number)))
-                unswept += (it for it in day.names if it in self._store.damaged and day.is_unswept(it))
+
+        async def sweep(number: int) -> None:
+            day = await self._sweep_day(number, erasures.within(time_of_day(number)))
+            unswept.extend(it for it in day.names if it in self._store.damaged and day.is_unswept(it))
+
+        due = [it for it in sorted(_sure(await self._replica.days()).union(days)) if time & time_of_day(it)]
+        await self._store.try_each([self._start, *(partial(sweep, it) for it in due)])
         if unswept := [it for it in unswept if erasures.in_slot(it.slot)]:
             path = self._store.path(unswept[0])
             raise StoreError(f"the store's {path} is damaged, so it cannot be erased in part; scrub it, or remove it")

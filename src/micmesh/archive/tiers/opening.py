@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 
 from micmesh import durable
-from micmesh.archive.tiers.objects import Keys
+from micmesh.archive.tiers.objects import Keys, Name
 from micmesh.archive.tiers.store import Bucket, Folder, Store
 from micmesh.common import InputError
 
@@ -14,26 +14,30 @@ _KEY_BYTES = 32
 
 def open_store(folder: Path, given: str | None, token: str | None) -> Store:
     """The one that is given, or else the last that was, or else one in the server's own folder."""
-    own, memory = folder / "store", folder / "store.place"
-    place = (given or "").strip() or (os.fsdecode(memory.read_bytes()).strip() if memory.exists() else "")
-    if not place:
+    own, memory, mount = folder / "store", folder / "store.place", folder / "store.mount"
+    last = os.fsdecode(memory.read_bytes()).strip() if memory.exists() else ""
+    if not (place := (given or "").strip() or last):
         own.mkdir(mode=0o700, parents=True, exist_ok=True)
         return Folder(own)
-    store: Store
+    bucket = None
     if "://" in place:
         if not token:
             raise InputError("the store's key is made from the archive's token, so set MICMESH_ARCHIVE_TOKEN")
-        store = Bucket(place)
+        bucket = Bucket(place)
     else:
-        store = Folder(Path(place := str(Path(place).expanduser().resolve())))
-    if not memory.exists() or memory.read_bytes() != os.fsencode(place):
-        if isinstance(store, Folder) and not Path(place).is_dir():
+        place = str(Path(place).expanduser().resolve())
+    if place != last:
+        if not bucket and not Path(place).is_dir():
             raise InputError(f"there is no folder {place}; make it, or mount its disk")
-        if place != str(own.resolve()) and any(own.glob("*/*/*")):
-            raise InputError(f"{own} has sound, which no erasure would reach; move all that is in it to {place} first")
+        old = Path(last) if last and "://" not in last else own
+        if any(Name.parse(it.name) for it in old.glob("*/*/*")) and (bucket or not old.samefile(place)):
+            raise InputError(f"{old} has sound, which no erasure would reach; move all that is in it to {place} first")
         folder.mkdir(parents=True, exist_ok=True)
+        mount.unlink(missing_ok=True)
+        if not bucket and Path(place).is_mount():  # without its disk, it would look like an empty store
+            mount.touch()
         durable.replace_file(memory, os.fsencode(place))
-    return store
+    return bucket or Folder(Path(place), is_mount=mount.exists())
 
 
 def open_keys(folder: Path, token: str | None) -> Keys:

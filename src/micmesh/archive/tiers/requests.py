@@ -90,6 +90,7 @@ class Add(_Request, frozen=True):
 
 class Merge(_Request, frozen=True):
     block: int
+    is_whole: bool = False  # it has been given all that it lacked of a store with no flaw, so damaged objects may go
 
 
 class Move(_Request, frozen=True):

@@ -8,7 +8,7 @@ writes its object and then looks for lists, so one of the two sees the other.
 import os
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Protocol, TypeAlias, TypeVar
 
@@ -17,7 +17,7 @@ import msgspec
 from micmesh.archive.segment import PAGES_A_DAY, Label, Segment
 from micmesh.archive.tiers import objects
 from micmesh.archive.tiers.objects import Chunk, Keys, Name
-from micmesh.archive.tiers.slots import PAGES_A_BLOCK, SOUNDLESS, Erasure, Erasures, Slot, mask_of
+from micmesh.archive.tiers.slots import PAGES_A_BLOCK, SOUNDLESS, Erasure, Erasures, Slot, greatest, mask_of
 from micmesh.archive.tiers.store import Store, StoreError
 
 T = TypeVar("T")
@@ -100,7 +100,8 @@ class RoomStore:
                     for name in listed[number].names
                     if name.slot.block == block and name.mask & mask_of([page])
                     for chunk in await self._index(name)
-                    if chunk.labels[0].page == page and chunk.first not in self.damaged.get(name, ())
+                    if chunk.labels[0].page == page
+                    if chunk.first not in self.damaged.get(name, ()) or await self.bodies(name, chunk.first)
                     for position, label in enumerate(chunk.labels, chunk.first)
                 ]
         raise StoreError("the store lists an object that it does not give")
@@ -134,18 +135,49 @@ class RoomStore:
         day = await self.day(number)
         if (day.erasures | erasures).digest != day.erasures.digest:
             path = f"{self._folder}/{number}/{_ERASED}{os.urandom(8).hex()}_{self._keys.current}"
-            await self._store.put(path, self._keys.seal([*erasures], path))
+            sealed, told = self._keys.seal([*erasures], path), replace(day, erasures=day.erasures | erasures)
+            try:
+                await self._store.put(path, sealed)
+            except StoreError:  # a full store takes not even the list, until what goes whole has made room
+                if not (gone := [it for it in day.names if told.is_gone(it.slot, it.mask)]):
+                    raise
+                for name in gone:
+                    await self._store.delete(self.path(name))
+                await self._store.put(path, sealed)
             day = await self.day(number)
             if (day.erasures | erasures).digest != day.erasures.digest:
                 raise StoreError(f"the store does not give back {path}")
         for draft in day.drafts:
             await self._store.delete(draft)
-        # What goes whole makes room for the rest.
+        due = list[Slot]()  # what goes whole comes first, and makes room for the rest
         for name in sorted(day.names, key=lambda it: (it.slot.tag == SOUNDLESS, not day.is_gone(it.slot, it.mask))):
             is_due = day.is_unswept(name) or day.erasures.take_all(name.slot, name.mask)
             if name == (names := day.in_slot(name.slot))[0] and (is_due or len(names) > 1):
-                await self.merge(name.slot)
+                due.append(name.slot)
+        await self.try_each(partial(self.merge, it) for it in due)
         return await self.day(number)
+
+    async def try_each(self, steps: Iterable[Callable[[], Awaitable[object]]]) -> None:
+        """Raises the first failure only at the end, unless the store is away. A later step may be what makes room."""
+        failures = list[StoreError]()
+        for step in steps:
+            if failures:
+                await self.days()
+            try:
+                await step()
+            except StoreError as failure:
+                failures.append(failure)
+        if failures:
+            raise failures[0]
+
+    async def drop_the_damaged(self, kept: Name) -> None:
+        """Of a slot that a sound store has refilled. An object with no index tells only how many segments it had."""
+        day = await self.day(kept.slot.day)
+        for name in day.in_slot(kept.slot):
+            is_covered = greatest([kept.counts, day.erasures.owed(name.slot, name.counts)]) == kept.counts
+            if name < kept and name in self.damaged and is_covered:
+                await self._store.delete(self.path(name))
+        self.forget_listings()
 
     async def merge(self, slot: Slot, offers: Sequence[Offer] = (), *, believes: bool = False) -> Name | None:
         """Makes one object of all that a slot has or is offered, less what is gone, and reads it back.

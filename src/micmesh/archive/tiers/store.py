@@ -1,6 +1,7 @@
 """What a mover needs of a store, and the two kinds that there are: a folder, and a bucket of an S3 service."""
 
 import asyncio
+import errno
 import os
 import shutil
 from collections.abc import AsyncIterator, Callable
@@ -56,8 +57,8 @@ async def _failing(store: object, timeout_s: float, kind: type[Exception] = OSEr
 class Folder:
     """It never makes its root, so a disk that is not mounted is away, and not empty."""
 
-    def __init__(self, root: Path) -> None:
-        self._root = root
+    def __init__(self, root: Path, *, is_mount: bool = False) -> None:
+        self._root, self._is_mount = root, is_mount
         self._threads = ThreadPoolExecutor(8)  # its own, since a dead mount keeps them for ever
 
     async def names(self, folder: str) -> list[str]:
@@ -65,11 +66,17 @@ class Folder:
 
     async def get(self, path: str, part: tuple[int, int] | None = None) -> bytes | None:
         def get() -> bytes:
-            with (self._root / path).open("rb") as file:
-                size = os.fstat(file.fileno()).st_size
-                start, stop = part or (0, size)
-                file.seek(start)
-                return file.read(max(min(stop, size) - start, 0))
+            try:
+                with (self._root / path).open("rb") as file:
+                    size = os.fstat(file.fileno()).st_size
+                    start, stop = part or (0, size)
+                    file.seek(start)
+                    return file.read(max(min(stop, size) - start, 0))
+            except OSError as error:
+                if error.errno != errno.EIO:
+                    raise
+                os.scandir(self._root).close()  # which fails too, if the whole disk is away
+                return b""  # a bad sector is damage, which a scrub mends
 
         return await self._if_there(get, _TIMEOUT_S if part else _WHOLE_TIMEOUT_S)
 
@@ -101,8 +108,13 @@ class Folder:
         return await self._run(attempt, timeout_s)
 
     async def _run(self, work: Callable[[], T], timeout_s: float) -> T:
+        def if_mounted() -> T:
+            if self._is_mount and not self._root.is_mount():
+                raise OSError("its disk is not mounted; if it is now a plain folder, remove the server's store.mount")
+            return work()
+
         async with _failing(self._root, timeout_s):
-            return await asyncio.get_running_loop().run_in_executor(self._threads, work)
+            return await asyncio.get_running_loop().run_in_executor(self._threads, if_mounted)
 
 
 class Bucket:
