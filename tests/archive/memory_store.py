@@ -33,7 +33,7 @@ class MemoryStore:
         self._refuse(self.is_away)
         return self.objects[path][slice(*part or (None,))] if path in self.objects else None
 
-    async def put(self, path: str, data: bytes) -> None:
+    async def put(self, path: str, data: bytes, *, erases: bool = False) -> None:
         self._refuse(self.is_away or self.is_full)
         self.objects[path] = data
 

@@ -5,6 +5,9 @@ import errno
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from random import Random
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -13,7 +16,10 @@ from micmesh.archive import scrub
 from micmesh.archive.exchange import Request
 from micmesh.archive.history import History
 from micmesh.archive.replica import FORMAT, ONE_TIER
+from micmesh.archive.segment import cut
 from micmesh.archive.tiers.opening import open_store
+from micmesh.archive.tiers.room_store import RoomStore
+from micmesh.archive.tiers.slots import Erasure, Erasures, Slot
 from micmesh.archive.tiers.store import Folder, StoreError
 from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.archive.writer import Writer
@@ -23,8 +29,11 @@ from micmesh.events import Saved
 from micmesh.orders.facts import ROOM as WHOLE_ROOM
 from micmesh.orders.facts import Erase
 from tests.archive.erasures import delete
-from tests.archive.memory_store import answer
+from tests.archive.fir import archive_command
+from tests.archive.memory_store import KEYS, answer, at_hand
+from tests.archive.test_real_stores import await_the_move, span
 from tests.archive.tier_races import ROOM, TAKES, Run, _frame, _in_store, _keys
+from tests.archive.tiered import AT_ONCE, TieredServers, record
 
 FRAMES = 70  # 12 s apart. Blocks begin at frames 5, 25 (a midnight), 45 and 65.
 AN_OBJECT = f"fir/1/360_none_0_a_{'-'.join('1' * 16)}_a_0_a"
@@ -111,7 +120,7 @@ def test_a_server_that_runs_an_older_program_for_a_while_has_its_store_swept_aft
 @pytest.mark.parametrize("spare_bytes", [0, 600])
 def test_a_full_store_is_freed_by_a_deletion_though_an_earlier_erasure_waits_for_room(spare_bytes, restarts):
     def limit(store):
-        async def put(path, data):
+        async def put(path, data, **_):
             if sum(map(len, [data, *store.objects.values()])) > most_bytes:
                 raise StoreError("the store is full")
             store.objects[path] = data
@@ -207,3 +216,29 @@ def test_a_mistyped_line_of_the_rooms_file_removes_no_room(line, tmp_path, caplo
     path.write_text(f"aspen\n{line}\n")
     assert not (file.has_changed() or file.has_changed())
     assert "line 2" in caplog.text
+
+
+def test_an_erasure_may_use_the_room_that_moving_leaves_free(tmp_path, monkeypatch):
+    noise = Random(1).randbytes(500_000)
+    frames = [replace(_frame(TAKES[0], seq), audio=noise) for seq in range(5, 10)]
+    segments = [it for frame in frames for it in cut([(frame.emitted_at, frame)], None, 0)]
+    store, slot = RoomStore(Folder(tmp_path), ROOM, KEYS, at_hand), Slot.of(segments[0].label)
+    offers, at = [(it.label, AsyncMock(return_value=it)) for it in segments], frames[0].captured_at
+    asyncio.run(store.merge(slot, offers[:-1]))
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(free=60 << 20))
+    with pytest.raises(StoreError, match="full"):
+        asyncio.run(store.merge(slot, offers))
+    erasures = Erasures([Erasure(TAKES[0], "", "deleted", ((at - 1, at + 1),))])
+    (name,) = asyncio.run(store.sweep(slot.day, erasures)).names
+    assert not asyncio.run(store.has_any(name, erasures))
+
+
+@pytest.mark.slow
+def test_the_oldest_sound_is_not_said_to_be_outside_the_archive_when_every_store_has_lost_it(tmp_path, capsys):
+    with TieredServers(tmp_path, *AT_ONCE) as servers:
+        record(servers.urls)
+        await_the_move(servers)
+        for index in range(3):
+            servers.objects(index)[0].unlink()
+        assert archive_command("verify", servers, *span(0, 200)) and "DAMAGED" in capsys.readouterr().err
+        assert archive_command("verify", servers, *span(-900, -600)) and "outside" in capsys.readouterr().err

@@ -57,9 +57,9 @@ class _Slow:
         self._run, self._inner, self.name = run, inner, getattr(inner, "name", "")
 
     def __getattr__(self, method):
-        async def call(*arguments):
+        async def call(*arguments, **options):
             await self._run.dawdle()
-            result = await getattr(self._inner, method)(*arguments)
+            result = await getattr(self._inner, method)(*arguments, **options)
             await self._run.dawdle()
             if isinstance(self._inner, MemoryStore) and not self._run.is_calm and self._run.random.random() < 0.01:
                 raise StoreError("the reply is lost")

@@ -137,13 +137,13 @@ class RoomStore:
             path = f"{self._folder}/{number}/{_ERASED}{os.urandom(8).hex()}_{self._keys.current}"
             sealed, told = self._keys.seal([*erasures], path), replace(day, erasures=day.erasures | erasures)
             try:
-                await self._store.put(path, sealed)
+                await self._store.put(path, sealed, erases=True)
             except StoreError:  # a full store takes not even the list, until what goes whole has made room
                 if not (gone := [it for it in day.names if told.is_gone(it.slot, it.mask)]):
                     raise
                 for name in gone:
                     await self._store.delete(self.path(name))
-                await self._store.put(path, sealed)
+                await self._store.put(path, sealed, erases=True)
             day = await self.day(number)
             if (day.erasures | erasures).digest != day.erasures.digest:
                 raise StoreError(f"the store does not give back {path}")
@@ -216,18 +216,21 @@ class RoomStore:
         if not labels:  # all the rest is damaged
             return None
         if not (kept and len(held[kept][1]) == sum(kept.counts) and _has_all(held[kept][0], labels, day)):
-            kept = await self._write(slot, names[-1].generation + 1 if names else 0, best, day.erasures.in_slot(slot))
+            generation = names[-1].generation + 1 if names else 0
+            kept = await self._write(slot, generation, best, day.erasures.in_slot(slot), erases=not offers)
         for name, (listed, _) in held.items():
             if name < kept and (name.digest == kept.digest or (listed and _has_all(labels, listed, day))):
                 await self._store.delete(self.path(name))
         return kept
 
-    async def _write(self, slot: Slot, generation: int, segments: list[Segment], erasures: Erasures) -> Name:
+    async def _write(
+        self, slot: Slot, generation: int, segments: list[Segment], erasures: Erasures, *, erases: bool
+    ) -> Name:
         wanted = (it for it in segments if it.label.has_notices or not erasures.is_void(it.label))
         left = await self._compute(lambda: [it.erased(erasures) for it in wanted])
         name = Name.draw(slot, generation, [it.label for it in left], erasures.digest, self._keys.current)
         path = self.path(name)
-        await self._store.put(path, await self._compute(partial(objects.pack, self._keys, path, left)))
+        await self._store.put(path, await self._compute(partial(objects.pack, self._keys, path, left)), erases=erases)
         if sum(it.is_intact for it in (await self._read(name))[1]) != len(left):
             raise StoreError(f"the store has damaged {path} as it was written")
         return name

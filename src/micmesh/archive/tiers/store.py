@@ -36,7 +36,8 @@ class Store(Protocol):
     async def get(self, path: str, part: tuple[int, int] | None = None) -> bytes | None:
         """None if there is no such object. A part is cut at the object's end."""
 
-    async def put(self, path: str, data: bytes) -> None: ...
+    async def put(self, path: str, data: bytes, *, erases: bool = False) -> None:
+        """What `erases` gives its room back, so it may use what is otherwise left free."""
 
     async def delete(self, path: str) -> None: ...
 
@@ -80,10 +81,12 @@ class Folder:
 
         return await self._if_there(get, _TIMEOUT_S if part else _WHOLE_TIMEOUT_S)
 
-    async def put(self, path: str, data: bytes) -> None:
+    async def put(self, path: str, data: bytes, *, erases: bool = False) -> None:
         def put() -> None:
-            if shutil.disk_usage(self._root).free < min(_LEFT_FREE_BYTES, 64 * len(data)) + len(data):
-                raise OSError("its disk is full")  # but an erasure's few bytes may still go in, and make room
+            # Two more servers may be erasing on this disk.
+            left_bytes = min(2 * len(data), _LEFT_FREE_BYTES) if erases else _LEFT_FREE_BYTES
+            if shutil.disk_usage(self._root).free < left_bytes + len(data):
+                raise OSError("its disk is full")
             for folder in reversed(Path(path).parents[:-1]):
                 (self._root / folder).mkdir(mode=0o700, exist_ok=True)
                 durable.sync((self._root / folder).parent)
@@ -164,7 +167,7 @@ class Bucket:
                 return bytes(await answer.bytes_async())
         return None
 
-    async def put(self, path: str, data: bytes) -> None:
+    async def put(self, path: str, data: bytes, *, erases: bool = False) -> None:
         async with _failing(self._url, _WHOLE_TIMEOUT_S, self._error):
             await self._bucket.put_async(path, data, use_multipart=False)  # no erasure would find a part left behind
 
