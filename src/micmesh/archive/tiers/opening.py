@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 
 from micmesh import durable
-from micmesh.archive.tiers.objects import Keys, Name
+from micmesh.archive.tiers.objects import Keys
 from micmesh.archive.tiers.store import Bucket, Folder, Store
 from micmesh.common import InputError
 
@@ -30,7 +30,7 @@ def open_store(folder: Path, given: str | None, token: str | None) -> Store:
         if not bucket and not Path(place).is_dir():
             raise InputError(f"there is no folder {place}; make it, or mount its disk")
         old = Path(last) if last and "://" not in last else own
-        if any(Name.parse(it.name) for it in old.glob("*/*/*")) and (bucket or not old.samefile(place)):
+        if any(old.glob("*/[0-9]*/*")) and (bucket or not old.samefile(place)):
             raise InputError(f"{old} has sound, which no erasure would reach; move all that is in it to {place} first")
         folder.mkdir(parents=True, exist_ok=True)
         mount.unlink(missing_ok=True)
