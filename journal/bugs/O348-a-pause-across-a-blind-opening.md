@@ -1,14 +1,23 @@
-# O348: Nodes erased unsaved sound of a meeting whose opening had reached nobody
+# O348: A missed mute took the sound of a meeting whose opening had reached nobody
 
-State: open
+State: fixed
 
 Found by: [the seeded stories of whole meetings](../life.md)
 
-**How it showed.** No gateway ran, and the nodes went on listening for an earlier meeting. A proxy with an old folder and no archive opened another, and answered 503.
-When it had the archive again, the earlier meeting was unmuted. The next gateway had the nodes erase 31 s, which were said during the second meeting. None of it had been saved.
+**How it showed.** Seed 117047. No gateway ran, and the nodes went on listening for an earlier meeting, which had been muted. A proxy with an old folder and no archive opened another, and answered 503.
+The next gateway had the nodes erase 31 s, which were said during the second meeting. None of it had been saved.
+Scripted variants then lost saved frames too: a gateway that was only cut off erased them itself, and so did the earlier meeting's deletion, with or without `settle --keep` before it.
 
-**Cause.** Most likely, the gateway leaves out an order to listen whose rank is too low. So it took the time from the earlier meeting's stop to its unmute for a pause.
+**Cause.** Three rules looked for the next order to listen by its rank: the end of a pause, the end of a deletion, and the end of kept sound. The opening had a lower rank, so none saw it.
 
-**Fix.** None has been tried. A pause should end at the floor of any order to listen that was left out.
+**Fix.** `Ledger.crossed` names the orders whose rank tells nothing. A missed stop that one of them may have followed only withholds, and a deletion ends at its floor.
+Ending the pause at the floor of an order that the gateway had left out would not do: whether it is left out depends on ages, which lose time, and it may have no floor.
+The rule's first form still lost sound, since a new gateway got the mute one request before the opening. Crossed orders now go in the same offer.
 
-**Test.** The expected failure is `tests/life/test_life.py::test_nodes_keep_what_was_said_after_an_opening_that_reached_nobody`.
+**What is left.** Nodes erase as soon as a gateway knows of the mute. If it learns that from the archive while only the cut-off proxy has the opening, they erase as before. So they may if the muted meeting's document fills an offer alone.
+An opening is not seen as crossed if the gateway lacks the other order of its rank, and the ages put it first.
+
+**Cost.** In a room that has had a crossed order, more sound waits for a person. See [the limits](../../docs/orders.md#limits).
+
+**Test.** `tests/life/test_found.py::test_a_missed_mute_takes_nothing_of_a_meeting_that_was_then_opened_blindly`, of which 9 cases in 12 fail without the fix,
+and `tests/orders/test_recorder.py::test_a_missed_mute_is_no_pause_if_an_opening_of_a_lower_rank_may_lie_in_it`.

@@ -201,3 +201,53 @@ async def test_a_gateway_that_missed_a_close_is_told_before_it_serves_a_client_o
         await it.open()
         await it.wait(2)
     assert between and between.isdisjoint(await it.venue.proxy.read_live())
+
+
+@pytest.mark.parametrize("mute_age_s", [0, 30])
+@pytest.mark.parametrize("then", ["it goes on", "the earlier one is deleted", "that is settled and deleted"])
+@pytest.mark.parametrize("gateway", ["dead", "cut off"])
+@scripted
+async def test_a_missed_mute_takes_nothing_of_a_meeting_that_was_then_opened_blindly(
+    it: Script, gateway: str, then: str, mute_age_s: float
+) -> None:
+    await it.hold()  # so the earlier one has the higher rank
+    earlier, own = await it.open(), await it.say()
+    it.cut(GATEWAYS)
+    it.cut(ARCHIVE, of=GATEWAYS)
+    if gateway == "dead":
+        await it.venue.room.take_a_gateway_away(wipes=False)
+    await it.order("mute")
+    await it.wait(mute_age_s)
+    await it.order("name")  # so the archive has that age
+    await it.wait(1)
+    async with it.without(ARCHIVE):
+        await it.restart(LOST)
+        await it.open()
+        await it.say()
+        if then != "it goes on":
+            await it.order("close")
+    await it.wait(5)
+    await it.mend(GATEWAYS)
+    await it.venue.room.start_the_gateways()
+    await it.wait(5)
+    await it.faults.heal_all()
+    await it.wait(15)
+    if "settled" in then:
+        await it.order("settle", earlier)
+    if "deleted" in then:
+        await it.order("close", earlier)
+        await it.order("delete", earlier)
+        assert it.is_gone(own)
+    assert it.is_whole(it.venue.ledger.sounds.keys() - own)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O350: every date says that the sound is older")
+@scripted
+async def test_sound_that_every_clock_dated_too_early_is_served_for_the_rooms_whole_retention(it: Script) -> None:
+    await it.operator.retain([600])
+    it.faults.misdate(EVERY, -400)
+    await it.cut_the_power(HOUR_S)
+    _, said = await it.hold()
+    await it.faults.heal_all()
+    await it.wait(300)
+    assert said <= await it.venue.read_archive()

@@ -41,8 +41,3 @@ def test_a_story_with_real_servers_keeps_every_promise(seed: int, is_redundant: 
 @_WITH_EACH_VENUE
 def test_a_seed_always_tells_the_same_story(is_redundant: bool) -> None:
     assert play(3, is_redundant=is_redundant) == play(3, is_redundant=is_redundant)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O348: a pause reaches across an order of too low a rank")
-def test_nodes_keep_what_was_said_after_an_opening_that_reached_nobody() -> None:
-    _require_no_breach(117047)

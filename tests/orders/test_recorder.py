@@ -7,6 +7,7 @@ import pytest
 from micmesh.orders.facts import Erase, Link, Placement, Voice, Withhold
 from micmesh.orders.ledger import Document
 from micmesh.orders.recorder import SHOWN_FOR_S, Recorder
+from micmesh.orders.spans import Moments
 from micmesh.orders.takes import UNORDERED, take_of
 from tests.orders.holders import DATE, World
 
@@ -188,3 +189,30 @@ def test_each_stream_is_listed_in_the_meetings_in_which_it_has_sound_and_no_link
     assert {it.stream: it.number for it in later.all(Voice)} == {other: 1, third: 2}
     assert [(it.plan, it.into) for it in (*earlier.all(Link), *later.all(Link))] == [(8, 7)]
     assert {it.take for it in later.all(Placement)} == {take_of(other), take_of(third)}
+
+
+@pytest.mark.parametrize(
+    ("lost_s", "knows_its_rank"), [(0, True), (9, True), (0, False)], ids=["both tell", "the rank tells", "ages tell"]
+)
+@pytest.mark.parametrize("is_unmuted", [True, False])
+def test_a_missed_mute_is_no_pause_if_an_opening_of_a_lower_rank_may_lie_in_it(lost_s, knows_its_rank, is_unmuted):
+    proxy, gateway, stale = (world := World()).holder(), world.gateway(1), world.holder()
+    first = proxy.giver.open(None, None)
+    proxy.giver.stop(proxy.meeting, closes=True)
+    world.now += 1
+    proxy.giver.open(None, None)
+    world.now += 2
+    proxy.giver.stop(proxy.meeting, closes=False)
+    proxy.restart()
+    world.now += 2
+    blind = stale.giver.open(None, None)
+    world.now += 20
+    for id in [proxy.meeting.id, *[first.meeting] * knows_its_rank]:
+        document = proxy.ledger.export(id)
+        gateway.ledger.merge(Document(id, document.facts, {it: age - lost_s for it, age in document.ages.items()}))
+    gateway.ledger.merge(stale.ledger.export(blind.meeting))
+    stale.meet(gateway)
+    if is_unmuted:
+        stale.giver.unmute(stale.meeting)
+        stale.meet(gateway)
+    assert not Moments([(DATE + 5, DATE + 24.9)]) - [it[1:] for it in gateway.recorder.spans]

@@ -1,6 +1,7 @@
 """How two holders bring their ledgers into step. One offers and the other replies, and neither is the truth."""
 
 from collections.abc import Iterable
+from heapq import nlargest
 from itertools import islice
 
 import msgspec
@@ -11,6 +12,7 @@ from micmesh.orders.ledger import Document, Ledger
 
 MOST_DOCUMENT_BYTES = 8 * 2**20  # some 200,000 erased moments of one meeting
 _BUDGET_BYTES = 2**17  # of documents in one message, beyond the first
+_MOST_CROSSED = 8
 _MOST_WANTED = 256
 _AGED_IN_TURN = 16  # documents. A holder that was off learns here how much time has passed.
 _AGED_ALWAYS = 2  # the last to change
@@ -63,10 +65,15 @@ class Peer:
         return self._ledger.meeting(id).digest in (self._given.get(id), self._theirs.get(id))
 
     def offer(self) -> tuple[Offer, dict[str, bytes]]:
-        """With a receipt, which `take` needs. The latest meeting goes first, so that a mute waits for nothing."""
+        """With a receipt, which `take` needs. The latest meeting goes first, so that a mute waits for nothing.
+
+        Orders that may have crossed that mute go with it, since a gateway has the nodes erase for it at once.
+        """
         ledger, differing = self._ledger, self._differing()
         recent = [*([ledger.latest.meeting] if ledger.latest else []), *islice(reversed(ledger.changed), _AGED_ALWAYS)]
-        due = (id for id in (*recent, *(differing if self._boot else ())) if id in ledger.changed)
+        crossed = [it.meeting for it in nlargest(_MOST_CROSSED, ledger.crossed, key=ledger.learnt.__getitem__)]
+        first = *recent[:1], *crossed, *recent
+        due = (id for id in (*first, *(differing if self._boot else ())) if id in ledger.changed)
         whole = _within_budget(ledger, (id for id in due if not self.has_been_given(id)))
         self._turn = self._turn + _AGED_IN_TURN if self._turn + _AGED_IN_TURN < len(ledger.changed) else 0
         aged = {*recent, *islice(ledger.changed, self._turn, self._turn + _AGED_IN_TURN)} - {it.meeting for it in whole}

@@ -6,7 +6,7 @@ the greater stands. Time in flight, on a disk or switched off is not counted, so
 
 import math
 from bisect import bisect_right, insort
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Hashable, Mapping
 from itertools import takewhile
 from typing import TypeVar
@@ -69,6 +69,7 @@ class Ledger:
         self._holders = defaultdict[str, set[str]](set)  # by take, the documents that speak of it
         self._in_step_with: dict[int, int] = {}  # by term
         self._ranked: list[Listen] | None = []
+        self._crossed: list[Listen] | None = []
         self._top_rank = 0
 
     def meeting(self, id: str) -> Meeting:
@@ -89,6 +90,17 @@ class Ledger:
             credible = (it for it in self.listens.values() if 0 < it.rank <= _FREE_RANKS + 2 * len(self.listens))
             self._ranked = sorted(credible, key=_rank)
         return self._ranked
+
+    @property
+    def crossed(self) -> list[Listen]:
+        """The orders to listen whose rank does not tell when they were given: another has it, or none has the next."""
+        if self._crossed is None:
+            counts = Counter([it.rank for it in self.ranked])
+            top = max(counts, default=0)
+            self._crossed = [
+                it for it in self.ranked if counts[it.rank] > 1 or (it.rank < top and it.rank + 1 not in counts)
+            ]
+        return self._crossed
 
     @property
     def latest(self) -> Listen | None:
@@ -218,7 +230,7 @@ class Ledger:
         if isinstance(fact, Listen):
             known = self.listens.get(fact.label, fact)
             self.listens[fact.label] = max(fact, known, key=lambda it: (it.rank > 0, it.id))
-            self._top_rank = max(self._top_rank, fact.rank)
+            self._top_rank, self._crossed = max(self._top_rank, fact.rank), None
             if known is not fact or self._top_rank > _FREE_RANKS:
                 self._ranked = None
             elif self._ranked is not None and fact.rank:

@@ -6,6 +6,7 @@ destroys any of it for a stop, since only it knows whether some proxy was still 
 
 import math
 from collections.abc import Container, Iterator
+from itertools import pairwise
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -57,8 +58,11 @@ class Recorder:
         self._term, self._in_step_with, self._horizon_s = term, in_step_with, horizon_s
         self._version, self._step_at, self._true_from = -1, -math.inf, -math.inf
         self._revise_at = -math.inf
-        self._learnt_at: dict[str, float] = {}  # these two are by order
+        self._learnt_at: dict[str, float] = {}  # these three are by order
         self._ceilings: dict[str, float] = {}
+        self._erased_from: dict[str, float] = {}  # a stop's ceiling, when it was last sure and a proxy had spoken
+        self._belated: list[Listen] = []  # younger than the next in rank, so the ledger may lack one that they crossed
+        self._crossed: list[Listen] = []  # those and `Ledger.crossed`, as far as nodes may have their sound
         self._vouched_at: dict[str, float] = {}  # by label
         self._streams: dict[str, Moment] = {}  # the first and last places of those that it may yet have to list
         self._reach: dict[str, float] = {}  # by label: the end of its last frame
@@ -104,6 +108,9 @@ class Recorder:
         settled = {it: index for index, it in enumerate(self.spans[:-_NEW_SPANS])}
         if is_late or now >= self._revise_at:
             settled, self._revise_at = {}, now + _REVISED_EVERY_S
+            pairs, age_s = pairwise(self._ledger.ranked[-_MOST_SPANS:]), self._ledger.age_s
+            self._belated = [one for one, above in pairs if age_s(one) < age_s(above) and not above.has_seen(one)]
+        self._crossed = [it for it in (*self._ledger.crossed, *self._belated) if not self._is_long_over(it)]
         new = self._spans(now, settled)
         self.spans = [*self.spans[: settled.get(new[0], 0) if new else 0], *new][-_MOST_SPANS:]
         meetings = list(dict.fromkeys(it.listen.meeting for it in self.spans))
@@ -178,6 +185,10 @@ class Recorder:
         if floor > ceiling + SLIVER_S and self._reach.get(listen.label, -math.inf) > ceiling > self._true_from:
             take, spans = take_for(self._term, listen.label), ((ceiling, floor),)
             self._ledger.add(Withhold(stop.meeting, take, spans, "clock"))  # one of the two clocks has stood still
+        if any(not stop.has_seen(it) and self._ceiling(it, now) > floor for it in self._crossed):
+            ceiling = self._erased_from.get(stop.id, math.inf)  # the room may have been told to listen again at once
+        elif self._briefed_at > self._learnt_at[stop.id] - _CLOSE_S:
+            self._erased_from[stop.id] = ceiling
         cut = max(ceiling, floor, self._true_from)
         return min(max(cut, self._attended_until(listen, cut)), self._learnt_at[stop.id])
 

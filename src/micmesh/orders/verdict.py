@@ -107,7 +107,15 @@ class Piece:
     def next_meeting_from(self) -> float:
         """As that, also where its gateway has placed its end, since that is only a ceiling."""
         later = self._ledger.next_meetings(self.listen, self.term) if self.listen else None
-        return self._ledger.floor(later, self.term) if later else math.inf
+        return min(self._ledger.floor(later, self.term) if later else math.inf, self._crossed_from)
+
+    @cached_property
+    def _crossed_from(self) -> float:
+        """A meeting whose rank does not tell when it was opened may have followed any stop that had not seen it."""
+        others = [it for it in self._ledger.crossed if it.meeting != self.meeting.id]
+        stops = self.meeting.enders(self.listen) if self.listen else []
+        floors = (self._ledger.floor(it, self.term) for it in stops if not all(map(it.has_seen, others)))
+        return min(floors, default=math.inf)
 
     @cached_property
     def covers(self) -> list[Cover]:
@@ -150,7 +158,7 @@ class Piece:
         enders = self.meeting.enders(self.listen) if self.listen else []
         mutes, presumed = [it for it in enders if not it.is_presumed], [it for it in enders if it.is_presumed]
         until = max(until, min(map(floor, mutes), default=until))
-        until = min([until, *map(floor, presumed)])  # the room may have been listening for another since
+        until = min(until, self._crossed_from, *map(floor, presumed))  # the room may have listened for another since
         is_a_sliver = mutes and self.placement and until < self.placement.stop < until + SLIVER_S
         return self.placement.stop if self.placement and is_a_sliver else until
 
