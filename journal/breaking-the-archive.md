@@ -6,7 +6,7 @@ The seeded races had missed them, since in those a full store heals by itself, n
 
 ## What broke
 
-All are fixed. Each test failed before its fix.
+These are fixed. Each test failed before its fix.
 
 | Bug | | Shown with |
 |---|---|---|
@@ -36,16 +36,26 @@ Traces were sought by decrypting the objects, and by searching NATS's files for 
 | A disk with no byte free, and a deletion of 260 s (after Q401's fix, and before Q402's) | It freed 51 MB, and the rest waited for room. Nothing else was lost. |
 | An archive written by b0bde145, with a deletion, and then upgraded (after Q400's fix) | The deletion stood, and 1,180 frames verified. `delete` of b0bde145 and of 419c8d74 refused it. |
 
+The story of `tests/proxy/losing_a_proxy.py` was also played with a real room, striking only the copiers of both proxies at once.
+
+| Both copiers are | Outcome |
+|---|---|
+| Killed | 12 clients went on within 0.5 s, with no gap. A later mute and an earlier revocation held at both proxies. |
+| Frozen | The same, within 5.0 s. |
+
+`archive export --clear` of each run's folder was whole, and differed from the plain export.
+
 ## Wrong guesses
 
 - That an old program could meet coded frames, and drop their bytes as it rewrote a segment. A gateway sets format 4 before it writes.
 - That a sweep, which removes other movers' drafts in a shared folder, would fail deletions. None of 14 failed, since a sweep tries twice.
 - That a first deletion with an `Idempotency-Key` could be answered as a repeat. Only a meeting that is already deleted is.
 - `delete --stream` took only 77 of 1,200 frames. That is 1,200 times 64 ms: a stream's span follows from its count, and the trial's frames were 1 s apart.
+- The copiers' story first failed, since it asked the other proxy at once about a mute. That proxy knew after 0.2 and 0.7 s, within the stated 1.5 s.
 
 ## What is left
 
-- A bucket that is left for another store is not checked for objects. A wiped server forgets its store, unless its command still gives `--store`.
+- A bucket that is left for another store is not checked for objects ([Q409](bugs/Q409-sound-in-a-forgotten-bucket.md), open). A wiped server forgets its store, unless its command still gives `--store`.
 - `archive delete` refuses a span of which every frame is lost, so it orders nothing for a backup that is restored later.
-- Only read, with no hole found: the coded and the clear frames under erasure, the copier's death and hang, revocation through it, repeated orders, and `host --second-proxy`.
+- Only read, with no hole found: the coded and the clear frames under erasure, revoking a live listener, repeated orders, and `host --second-proxy`.
 - Not tried: upgrading format 2, a real power cut, and a server whose own clock is wrong.

@@ -33,7 +33,7 @@ from tests.archive.fir import archive_command
 from tests.archive.memory_store import KEYS, answer, at_hand
 from tests.archive.test_real_stores import await_the_move, span
 from tests.archive.tier_races import ROOM, TAKES, Run, _frame, _in_store, _keys
-from tests.archive.tiered import AT_ONCE, TieredServers, record
+from tests.archive.tiered import AT_ONCE, S3_SECRETS, Seaweed, TieredServers, record
 
 FRAMES = 70  # 12 s apart. Blocks begin at frames 5, 25 (a midnight), 45 and 65.
 AN_OBJECT = f"fir/1/360_none_0_a_{'-'.join('1' * 16)}_a_0_a"
@@ -242,3 +242,15 @@ def test_the_oldest_sound_is_not_said_to_be_outside_the_archive_when_every_store
             servers.objects(index)[0].unlink()
         assert archive_command("verify", servers, *span(0, 200)) and "DAMAGED" in capsys.readouterr().err
         assert archive_command("verify", servers, *span(-900, -600)) and "outside" in capsys.readouterr().err
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Q409: an old bucket is not checked")
+def test_a_bucket_that_still_has_sound_is_not_left_for_another_store(tmp_path, monkeypatch):
+    for name, value in S3_SECRETS.items():
+        monkeypatch.setenv(name, value)
+    (tmp_path / "new").mkdir()
+    with (weed := Seaweed(tmp_path / "weed")).running():
+        asyncio.run(open_store(tmp_path / "server", weed.url, "token").put(AN_OBJECT, b"sound"))
+        with pytest.raises(InputError, match="no erasure would reach"):
+            open_store(tmp_path / "server", str(tmp_path / "new"), "token")
