@@ -52,5 +52,6 @@ class LabMicrophone:
         if first < self._sound_from or last > self._sound_from + self._sound.shape[1]:
             ahead = _READ_AHEAD if self._sound.size else _PAGE * (self._node % _READ_AHEAD_PAGES)  # not all at once
             self._sound, self._sound_from = self._source.recorded(self._node, first, last + ahead), first
+        sound = self._sound[:, first - self._sound_from : last - self._sound_from]  # so that positions round alike
         # Not rounded: the files have been already, and to round a quiet recording again would add to its noise.
-        return read_at(self._sound, start - self._sound_from, (stop - start) / _PAGE, _PAGE).clip(-1, 1)
+        return read_at(sound, start - first, (stop - start) / _PAGE, _PAGE).clip(-1, 1)
