@@ -8,7 +8,6 @@
 The SCMs learn from the second solve, after the frame has been sent. Arrays are (source, bin), and noise comes last.
 """
 
-from cmath import isfinite
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -123,7 +122,7 @@ class WienerFilter:
                 self._gains, terms[0], terms[1], terms[2], terms[3], seen.amplitude
             )
         self.trace, self._has_unlearned_frame = Trace(seen, base, fit, rows, terms), True
-        is_finite = isfinite(fit.whitened[-1].sum() + voices.sum() + activity.sum())
+        is_finite = bool(np.isfinite(fit.whitened[-1].sum() + voices.sum() + activity.sum()))
         references = spectra[mics := past.references[wanted]]
         references[~present[mics]] = 0
         return Separation(voices, references, error, activity[awake.searchsorted(wanted)], is_finite)
