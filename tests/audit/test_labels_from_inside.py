@@ -12,6 +12,7 @@ from micmesh.commands.cli import main
 from micmesh.dsp.mwf.estimate import Channel, Estimate
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import Samples
+from micmesh.node.head.head import Head
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Frame, Heartbeat, Message, Signal
 from micmesh.protocol.station import Arrival
@@ -32,10 +33,13 @@ class Wiretap:
         self.tried: Counter[str] = Counter()
         self.wrong: list[str] = []
         self._received: dict[tuple[int, int], set[int]] = defaultdict(set)  # senders, by receiver and slot
-        self._used: dict[int, set[int]] = {}  # by track, in the newest estimate
+        self._used: dict[tuple[int, int, int], set[int]] = {}  # by head, slot and track
+        self._making = 0, 0  # the head that is filtering, and the slot of its frames
         self._tracks: dict[tuple[int, int], int] = {}  # by epoch and stream
         self._judged: set[Frame] = set()
         self._open, self._send, self._push = Link.open, Link.send, Separator.push
+        self._filter = Head._filter
+        monkeypatch.setattr(Head, "_filter", lambda head, slot, own: self.filter(head, slot, own))
         monkeypatch.setattr(Link, "open", lambda link, arrival: self.open(link, arrival))
         monkeypatch.setattr(Link, "send", lambda link, topic, message: self.send(link, topic, message))
         monkeypatch.setattr(Separator, "push", lambda separator, *blocks: self.push(separator, *blocks))
@@ -46,11 +50,15 @@ class Wiretap:
             self._received[link.me, heard.message.slot].add(heard.sender)
         return heard
 
+    def filter(self, head: Head, slot: int, own: Samples) -> None:
+        self._making = head._link.me, slot - 1
+        self._filter(head, slot, own)
+
     def push(self, separator: Separator, blocks: Blocks, repaired: Blocks) -> dict[int, Estimate]:
         before = deepcopy(separator)
         estimates = self._push(separator, blocks, repaired)
         for track, estimate in estimates.items():
-            used = self._used[track] = {node for node, _ in estimate.channels}
+            used = self._used[*self._making, track] = {node for node, _ in estimate.channels}
             if len(used) > 1 and any(node not in used for node, _ in (*blocks, *repaired)):
                 self.tried["garbled"] += 1
                 again = self._push(deepcopy(before), _garbled(blocks, used), _garbled(repaired, used))
@@ -69,7 +77,8 @@ class Wiretap:
         self.tried["borrowing"] += bool(message.borrowed)
         if unheard := named - {link.me} - self._received[link.me, message.slot]:
             self.wrong.append(f"head {link.me} names {unheard} in slot {message.slot}, but never heard them")
-        if len(named) > 1 and named != (used := self._used[self._tracks[message.epoch, message.stream]]):
+        made = link.me, message.slot
+        if len(named) > 1 and named != (used := self._used[*made, self._tracks[message.epoch, message.stream]]):
             self.wrong.append(f"head {link.me} names {named}, but used {used}")
 
 
