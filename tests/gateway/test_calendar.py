@@ -75,12 +75,19 @@ def test_a_stolen_node_can_neither_move_the_calendar_nor_stop_the_room_for_good(
         room.run(7)
         room.strike(do="partition" if standby else "kill", target="gateway", for_s=4 if standby else 1)
         thief._set(CountClock(thief._stepped_s, thief._clock.count_s(thief._stepped_s) + jump_s), locked=True)
-        room.node(me)._keeper._witness._heard_local_s -= jump_s  # and it swears to that time
+        swear(room, me, jump_s)
         room.run(6)
         room.strike(do="kill", target=me)
         room.run(33)
         assert not any(room.world.clocks_ahead_s.values())
         assert room.recovery_s(room.now - 3) < 1
+
+
+def swear(room: StubbedRoom, node: int, ahead_s: float) -> None:
+    """The node lies about the time in every answer, whichever announcements it has yet to read."""
+    witness = room.node(node)._keeper._witness
+    answer = witness.answer
+    witness.answer = lambda request, local_s: answer(request, local_s + ahead_s)
 
 
 _MOST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="D8: most nodes are believed, whoever has them")
@@ -98,7 +105,7 @@ def test_stolen_nodes_cannot_move_the_calendar_unless_they_are_most(thieves: tup
         room.strike(do="kill", target="gateway", for_s=1)
         thief._set(CountClock(thief._stepped_s, thief._clock.count_s(thief._stepped_s) + 2400), locked=True)
         for node in thieves:
-            room.node(node)._keeper._witness._heard_local_s -= 2400
+            swear(room, node, 2400)
         room.run(6)
         assert not any(room.world.clocks_ahead_s.values())
 
