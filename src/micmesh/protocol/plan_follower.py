@@ -3,6 +3,8 @@
 import math
 from collections import deque
 
+from msgspec.structs import replace
+
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Frame, Heartbeat, HighestEpoch, Outdated, ReplicaSet, Topic, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID, Plan, counter_of
@@ -110,4 +112,13 @@ class PlanFollower:
                 self.obey(beat, at_s)
         elif leaderless and at_s - self._protested_at_s > _PROTEST_EVERY_S:
             self._protested_at_s = at_s
-            self._link.send(inbox_topic(beat.plan.coordinator), Outdated(newest))
+            self._link.send(inbox_topic(beat.plan.coordinator), Outdated(self._bequest(newest, beat.plan)))
+
+    def _bequest(self, own: Plan, heard: Plan) -> Plan:
+        """A room that has rebooted and found its talkers anew need only outbid the gateway's epoch.
+
+        If it inherited the old streams too, its logs would make their sound owed for all the time between.
+        """
+        known = {*heard.ended, *(group.stream for group in heard.published)}
+        has_begun_anew = heard.published and known.isdisjoint(group.stream for group in own.published)
+        return replace(own, groups=(), scores_db=(), pair=()) if self._link.me == GATEWAY_ID and has_begun_anew else own
