@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.protocol.timing import CLIENT_S, RTT_S
+from micmesh.protocol.timing import CLIENT_S, LATEST_FRAME_AGE_S, RTT_S
 
 _MOST_OVERSLEEP_S, _MOST_DELIVERY_S, _MEMORY_S = 0.014, 0.018, 4.0
 STARVED_FALLBACK_AGE_S = 0.224
@@ -66,6 +66,11 @@ def gathered_wake_s(wakes_s: Sequence[float], captured_at: float, now_s: float) 
     if (until_s := captured_at + _GATHERS_UNTIL_AGE_S) > now_s + _LOOK_EVERY_S:
         return min(max(wakes_s), min(wakes_s) + _MOST_GATHERING_S, until_s)
     return min(*wakes_s, now_s + _LOOK_EVERY_S)
+
+
+def is_last_look(captured_at: float, now_s: float) -> bool:
+    """A frame that comes now would be too old by a steady gateway's next look, so it must wake the gateway."""
+    return now_s + _LOOK_EVERY_S >= captured_at + LATEST_FRAME_AGE_S
 
 
 def chores_rest_s(room_s: float) -> float:
