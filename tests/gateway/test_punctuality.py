@@ -11,14 +11,17 @@ from micmesh.gateway.api.catch_up import CatchUp
 from micmesh.gateway.punctuality import STARVED_FALLBACK_AGE_S, Punctuality, starved_rest_s
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.messages import Frame
+from micmesh.protocol.starvation import Starvation
 from micmesh.protocol.timing import DEADLINE_S
 from tests.gateway.test_catch_up import ON_TIME
 
 
-@pytest.mark.parametrize("way_s", [0.002, 0.021])
-def test_the_fallback_for_a_single_lost_frame_is_on_time_at_a_client_that_is_so_far_away(way_s):
+@pytest.mark.parametrize(("way_s", "is_starved"), [(0.002, False), (0.021, False), (0.027, True)])
+def test_the_fallback_for_a_single_lost_frame_is_on_time_at_a_client_that_is_so_far_away(way_s, is_starved):
     with StubbedRoom(nodes=6, talkers=1, loss=0) as room:
         room.run(3)
+        if is_starved:
+            room.enter_context(patch.object(Starvation, "is_room_starved", True))
         room.gateway.link.open = room.gateway.link.open_in_full
         room.gateway.link.passes_over = lambda message, _: isinstance(message, Frame) and message.slot % 8 == 0
         room.gateway.punctuality.note_round_trip("client", 2 * way_s, room.now)

@@ -5,12 +5,12 @@ from collections.abc import Sequence
 
 from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.protocol.timing import CLIENT_S, LATEST_FRAME_AGE_S, RTT_S
+from micmesh.protocol.timing import CLIENT_S, EARLIEST_FALLBACK_AGE_S, FALLBACK_AGE_S, LATEST_FRAME_AGE_S, RTT_S
 
 _MOST_OVERSLEEP_S, _MOST_DELIVERY_S, _MEMORY_S = 0.014, 0.018, 4.0
 STARVED_FALLBACK_AGE_S = 0.224
-# Just after the references' signals make a fallback, twice for the heads' frames, and in time to give those up.
-_STARVED_AGES_S = (0.176, 0.192, 0.21, STARVED_FALLBACK_AGE_S + 0.001)
+# Just after the references' signals make a fallback, and twice for the heads' frames. A fourth step gives those up.
+_STARVED_AGES_S = (0.176, 0.192, 0.21)
 _MOST_GATHERING_S = RTT_S  # a stream waits so long for the others, so that one step serves them all
 _GATHERS_UNTIL_AGE_S, _LOOK_EVERY_S = 0.18, 0.004
 _CHORES_AGE_S = 0.144  # half a slot from those steps, so that the keepers' answers have come
@@ -43,6 +43,15 @@ class Punctuality:
     @property
     def margin_s(self) -> float:
         return self.oversleep_s + self._delivery_s
+
+    def give_up_age_s(self, latest_s: float = FALLBACK_AGE_S) -> float:
+        """When a wait must end if a fallback is at hand."""
+        return min(latest_s, max(FALLBACK_AGE_S - self.margin_s, EARLIEST_FALLBACK_AGE_S))
+
+    @property
+    def last_resort_age_s(self) -> float:
+        """Likewise if there is only silence or a far microphone, which a mere risk of oversleeping is not worth."""
+        return FALLBACK_AGE_S - self._delivery_s
 
     def note(self, due_s: float, now_s: float) -> None:
         self._oversleeps.note(now_s - due_s if math.isfinite(due_s) else 0.0, now_s)
@@ -78,9 +87,9 @@ def chores_rest_s(room_s: float) -> float:
     return _until_age_s(_CHORES_AGE_S, room_s)
 
 
-def starved_rest_s(room_s: float) -> float:
+def starved_rest_s(room_s: float, give_up_age_s: float = STARVED_FALLBACK_AGE_S) -> float:
     """Until the next of four steps a slot. A step costs more than what it handles, and all streams keep one beat."""
-    return min(_until_age_s(age_s, room_s) for age_s in _STARVED_AGES_S)
+    return min(_until_age_s(age_s, room_s) for age_s in (*_STARVED_AGES_S, give_up_age_s + 0.001))
 
 
 def _until_age_s(age_s: float, room_s: float) -> float:
