@@ -78,8 +78,8 @@ def gathered_wake_s(wakes_s: Sequence[float], captured_at: float, now_s: float) 
 
 
 def is_last_look(captured_at: float, now_s: float) -> bool:
-    """A frame that comes now would be too old by a steady gateway's next look, so it must wake the gateway."""
-    return now_s + _LOOK_EVERY_S >= captured_at + LATEST_FRAME_AGE_S
+    """A frame that is sent by the next look may come with no time left to wait for another, so it must wake."""
+    return now_s + _LOOK_EVERY_S + RTT_S >= captured_at + LATEST_FRAME_AGE_S
 
 
 def chores_rest_s(room_s: float) -> float:
