@@ -74,3 +74,11 @@ A room of 12 nodes ran as real processes, with a delay line in front of the reco
 
 The measurement works: the gateway saw round trips of 41 ms through the proxy, and a margin of 21 ms. But those fallbacks did not leave at 217 ms.
 Two deadlines ignore the margin: a starved room's, at 224 ms, and that of a frame with a fragile end, at 226. Which of them these frames met was not traced.
+
+Both now follow the margin, and so does a third: the 238 ms of a stream with no member's signal at hand. The table above was not measured again. A starved room is tested on virtual time.
+
+## Two savings had a price
+A steady gateway looks every few milliseconds, so a frame that came at 242 ms was too old when it was seen, and its fallback was late. A frame that is still missing at 228 ms now ends the steadiness.
+Ending it at 240 ms changed nothing, since the frame was then already on its way. After 165 ms of deafness, at ten different moments, the oldest frame left at 244 ms.
+
+Nodes read announcements later, which undid the lie in the tests of stolen witnesses. Those nodes now lie in every answer.
