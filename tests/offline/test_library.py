@@ -7,6 +7,7 @@ import sys
 from functools import cache
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -248,3 +249,9 @@ def test_the_filter_keeps_a_reference_that_is_away_for_some_seconds_but_not_for_
             is_kept.append((gone, 0) in stages.cue.arrangement.channels)
             assert all(gone not in group.nodes for group in stages.cue.groups)
     assert all(is_kept[:20]) and not is_kept[-1]
+
+
+def test_a_recorders_offset_is_not_in_the_first_words_of_a_talker_who_is_found_late() -> None:
+    with patch.object(programme, "_rehearsal", lambda _: range(0)):
+        voices = micmesh.separate(recorded(RATE_HZ)[:, : 6 * RATE_HZ] + 0.02, rate_hz=RATE_HZ)
+    assert len(voices) and abs(voices.reshape(len(voices), -1, RATE_HZ // 4).mean(axis=2)).max() < 0.001

@@ -12,8 +12,10 @@ from itertools import chain, starmap
 from typing import NamedTuple
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from threadpoolctl import threadpool_limits
 
+from micmesh.dsp.primitives.highpass import highpass_middle
 from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, RATE_HZ, Floats, Samples
 from micmesh.offline.alignment import Advance, Alignment
 from micmesh.offline.recording import Recording
@@ -147,7 +149,7 @@ def play(programme: Programme, caution: float, advance: Advance, allocate: Alloc
                 if stream not in voices:
                     voices[stream] = Voice(allocate(len(span)))
                     if stream not in rehearsed:
-                        backfill = programme.read(microphone, start - _BACKFILL, _BACKFILL)
+                        backfill = _passthrough(programme, microphone, start - _BACKFILL, _BACKFILL)
                         _place(backfill / gain, voices[stream].samples, at - _BACKFILL)
                 _place(samples / gain / 2, voices[stream].samples, at)
                 voices[stream].references[reference] += 1
@@ -156,6 +158,12 @@ def play(programme: Programme, caution: float, advance: Advance, allocate: Alloc
         speech, other = stages.segments[stream, True], stages.segments[stream, False]
         voice.is_speech = speech >= min(_SPEECH_SEGMENTS, _SPEECH_SHARE * (speech + other))
     return sorted(voices.values(), key=onset)
+
+
+def _passthrough(programme: Programme, microphone: int, start: int, count: int) -> Samples:
+    """A microphone's sound without its offset and rumble, so that it joins the stages' frames with no step."""
+    sound = programme.read(microphone, start - BLOCK // 2, count + 2 * BLOCK)
+    return highpass_middle(sliding_window_view(sound, 2 * BLOCK)[::BLOCK].copy()).ravel()[:count]
 
 
 def _rehearsal(programme: Programme) -> range:
