@@ -216,3 +216,26 @@ def test_a_missed_mute_is_no_pause_if_an_opening_of_a_lower_rank_may_lie_in_it(l
         stale.giver.unmute(stale.meeting)
         stale.meet(gateway)
     assert not Moments([(DATE + 5, DATE + 24.9)]) - [it[1:] for it in gateway.recorder.spans]
+
+
+def test_the_first_span_does_not_begin_at_a_late_ceiling_on_a_clock_that_is_out_of_step():
+    world, _, gateway = listening()
+    later = world.gateway(2)  # the nodes have been on since now
+    world.now += 100
+    later.ledger.merge(Document(gateway.meeting.id, tuple(gateway.meeting.facts)))
+    assert spans_of(later) == [(1, math.inf)]
+
+
+def test_how_far_a_deletion_reaches_does_not_wait_for_the_orders_of_later_meetings():
+    """A gateway tells the keepers what is gone only when the meeting's own document changes."""
+    _, proxy, gateway = listening()
+    proxy.giver.stop(proxy.meeting, closes=False)
+    frames = gateway.record(4)
+    proxy.giver.stop(proxy.meeting, closes=True)
+    deleted = proxy.giver.delete(proxy.meeting).meeting
+    for _ in range(3):
+        proxy.giver.open(None, None)
+        proxy.giver.stop(proxy.meeting, closes=True)
+    for id in (deleted, proxy.ledger.ranked[1].meeting, proxy.meeting.id):  # the third has yet to come
+        gateway.ledger.merge(proxy.ledger.export(id))
+    assert gateway.kinds(frames) == proxy.kinds(frames) == {"gone"}

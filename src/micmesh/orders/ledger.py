@@ -93,13 +93,10 @@ class Ledger:
 
     @property
     def crossed(self) -> list[Listen]:
-        """The orders to listen whose rank does not tell when they were given: another has it, or none has the next."""
+        """The orders to listen whose rank does not tell when they were given, since another has it too."""
         if self._crossed is None:
             counts = Counter([it.rank for it in self.ranked])
-            top = max(counts, default=0)
-            self._crossed = [
-                it for it in self.ranked if counts[it.rank] > 1 or (it.rank < top and it.rank + 1 not in counts)
-            ]
+            self._crossed = [it for it in self.ranked if counts[it.rank] > 1]
         return self._crossed
 
     @property

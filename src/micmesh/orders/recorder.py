@@ -151,7 +151,16 @@ class Recorder:
                 if stop < now - self._horizon_s or spans[-1] in settled:
                     break
             spans.append(Span(listen, min(start, stop), stop))
+        if spans and spans[-1] not in settled and self._may_be_older(first := spans[-1]):
+            spans[-1] = first._replace(start=max(first.start - self._horizon_s, self._true_from))
         return spans[::-1]
+
+    def _may_be_older(self, first: Span) -> bool:
+        """Nodes erase what precedes the first span. They may have obeyed its order long before a mere ceiling."""
+        placements = self._ledger.meeting(first.listen.meeting).placements(first.listen)
+        was_obeyed = any(term_of_take(it.take) != self._term for it in placements)
+        is_placed = max(self._ledger.floor(first.listen, self._term) + SLIVER_S, self._true_from) >= first.start
+        return was_obeyed and not is_placed and not self._inherited(first.listen, first.start)
 
     def _is_long_over(self, listen: Listen) -> bool:
         """Or is from before the upgrade, when ages may not have been counted."""
