@@ -8,6 +8,9 @@ Found by: [the independent check of the promises](../promise-checks.md#seed-8600
 Six left in the last 0.02 s before a kill that kept the disk, and five in the last 0.22 s before a wipe. Six left 1.2 to 1.3 s before a wipe, in a jam, as the archive went away, and four of those also break P25.
 Later frames of those streams got their `saved` after 78 to 94 s, as the room closed (P29), and with no word of the hole (P28).
 
+It has shown since the fix, in a story with real processes on starved cores. A leader was killed and never came back. Its last 7 frames, made in its last 0.05 s of publishing, were in its journal and on no keeper.
+None had been called `saved`, and the successor's streams begin before their moments.
+
 **Cause.** (1) A frame went to the journal only after it had left, and behind the sync before it. (2) A hole waited a minute for keepers, and each takeover began that minute anew.
 (3) A `gap` goes only to a client that lacks the frames. (4) [B13](B13-A3-live-frames-in-a-jam.md)'s fix stores a frame early only if the archive is there. Until then a frame that no keeper has heard has one copy.
 

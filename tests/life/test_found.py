@@ -251,3 +251,25 @@ async def test_sound_that_every_clock_dated_too_early_is_served_for_the_rooms_wh
     await it.faults.heal_all()
     await it.wait(300)
     assert said <= await it.venue.read_archive()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O352: a search takes kept sound for the meeting's own")
+@scripted
+async def test_a_talkers_erasure_spares_what_they_said_in_the_next_meeting_though_a_person_kept_that(
+    it: Script,
+) -> None:
+    first = await it.open()
+    await it.say("Ada")
+    it.cut(ARCHIVE, of=GATEWAYS)
+    async with it.without(GATEWAYS):
+        it.venue.room.talk(12, [lambda plan: it.operator.voice("Ada", plan, may_be_linked=False)])
+        await it.wait(3)
+        await it.order("close")
+        await it.open()
+        await it.wait(10)
+        await it.cut_the_power()
+    await it.faults.heal_all()
+    await it.wait(10)
+    await it.order("settle", first)
+    await it.operator.erase(it.operator.listed[first], "2")
+    await it.wait(5)
