@@ -615,3 +615,7 @@ The large room broke only P13: it gained 10.1 dB, no frame was late, and its wor
 
 - Two runs at 419c8d74, on a busy machine too, broke 13 and 14 promises. P7, P25 and P46 were not among them.
 - 6a4f86db, which changes how frames are acknowledged while the past is fetched, came after this run. No room of the check has two proxies, a restored folder or a wrong date.
+
+## Seed 930001
+
+The seed of the next run, written down before it.
