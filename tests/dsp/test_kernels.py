@@ -20,7 +20,7 @@ from tests.dsp.toy_room import room
 
 def play(mics):
     scene, separator, channels = room(3, mics), Separator(), [(node, 0) for node in range(mics)]
-    talkers, dereverberator = {100 + talker: (talker, 0) for talker in range(3)}, Dereverberator(separator)
+    talkers, dereverberator = {100 + talker: (talker % mics, 0) for talker in range(3)}, Dereverberator(separator)
     separator.arrange(channels, talkers, talkers)
     separator.aim(scene.paths)
     for slot in range(108, 128):
@@ -95,6 +95,18 @@ def test_a_kernel_matches_its_twin(calls, key):
                 got, expected = np.asarray(got, complex), np.asarray(expected, complex)
                 slack = 1e-3 * abs(expected).sum() / max(expected.size, 1)
                 np.testing.assert_allclose(got, expected, 2e-3, slack, equal_nan=False, err_msg=f"array {index}")
+
+
+@pytest.mark.parametrize("calls", [(it, mics) for it in native.VARIANTS for mics in (2, 7, 24)], indirect=True, ids=str)
+def test_the_spatial_kernels_match_closely_from_two_microphones_to_the_most(calls):
+    for key in (it for it in native.twins if it[0] == "micmesh.dsp.mwf._spatial"):
+        ours, theirs = deepcopy(calls[key][-1]), deepcopy(calls[key][-1])
+        results = (native.natives[key](*ours), ours), (native.twins[key](*theirs), theirs)
+        for got, expected in zip(*map(numbers, results), strict=True):
+            if expected is not None:
+                got, expected = np.asarray(got, complex), np.asarray(expected, complex)
+                slack = 1e-4 * abs(expected).max(initial=0)
+                np.testing.assert_allclose(got, expected, 0, slack, equal_nan=False, err_msg=key[1])
 
 
 @each_kernel

@@ -32,7 +32,7 @@ def test_a_frame_that_is_rescued_on_a_processor_with_other_rounding_fits_its_dig
 
     basis, published = fft.idct(np.eye(BLOCK), norm="ortho"), [versions.with_digest(it) for it in records()]
     monkeypatch.setattr(reference, "idct", idct_by_a_matrix)
-    versions.pcm_of.cache_clear()
+    monkeypatch.setattr(versions, "pcm_of", lambda coded: events.to_audio(reference.decode_frame(coded, float)))
     assert all(versions.frame_event("fir", it).is_intact() for it in published)
 
 

@@ -106,9 +106,9 @@ def test_heads_that_are_merely_slow_get_some_senders_back_but_not_all() -> None:
 
 def test_a_new_coordinator_does_not_put_every_head_back_to_work() -> None:
     room = Room()
-    assert not HeadChoice("each", room.plan, room.now_s).is_paired
+    assert LoadShedder(HeadChoice("each", room.plan, room.now_s), room.now_s).limits == Limits()
     room.play(6, most_heads=2)
-    assert HeadChoice("each", room.plan, room.now_s).is_paired
+    assert LoadShedder(HeadChoice("each", room.plan, room.now_s), room.now_s).limits.heads == 2
 
 
 def test_a_head_that_gives_up_goes_on_sending_and_others_filter_its_stream_for_a_while() -> None:
