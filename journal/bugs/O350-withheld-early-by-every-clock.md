@@ -5,7 +5,7 @@ State: open
 Found by: [the seeded stories of whole meetings](../life.md)
 
 **How it showed.** Seed 112396. Every machine booted with last year's date, so the room's clock went on from its last reading, 26 s behind. The dates were then put right.
-The room kept sound for a minute, and the archive withheld 24 frames 26 s early. Nothing was destroyed early, since that takes counted time. Seed 89672 was the same.
+The room kept sound for a minute, and the archive withheld 24 frames 26 s early. Nothing was destroyed early, since that takes counted time. Seeds 89672 and 150477 were the same.
 
 **Cause.** The retention withholds by the later of a frame's own date and the servers' date when they stored it. Both were too early.
 

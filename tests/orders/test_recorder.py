@@ -239,3 +239,28 @@ def test_how_far_a_deletion_reaches_does_not_wait_for_the_orders_of_later_meetin
     for id in (deleted, proxy.ledger.ranked[1].meeting, proxy.meeting.id):  # the third has yet to come
         gateway.ledger.merge(proxy.ledger.export(id))
     assert gateway.kinds(frames) == proxy.kinds(frames) == {"gone"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O353: a restart loses what a close owes other meetings")
+@pytest.mark.parametrize(("is_muted_first", "later_meetings"), [(True, 0), (False, 3)])
+def test_a_blind_close_withholds_another_proxys_meeting_after_a_restart(is_muted_first, later_meetings):
+    blind, other, gateway = (world := World()).holder(), world.holder(), world.gateway(1)
+    blind.giver.open(None, None, "lz")
+    blind.giver.stop(blind.meeting, closes=True)
+    blind.giver.open(None, None)
+    if is_muted_first:
+        blind.giver.stop(blind.meeting, closes=False)
+    world.now += 10
+    other.giver.open(None, None, "la")
+    other.meet(gateway)
+    gateway.record(4)
+    blind.giver.stop(blind.meeting, closes=True)
+    after = gateway.record(4)
+    for _ in range(later_meetings):
+        blind.giver.open(None, None)
+        blind.giver.stop(blind.meeting, closes=True)
+    blind.restart()
+    blind.giver.recall()
+    blind.meet(gateway)
+    blind.giver.reconcile()
+    assert "served" not in blind.kinds(after)
