@@ -95,6 +95,7 @@ def test_the_largest_room_is_surveyed_in_turns_that_are_short_enough_for_a_coord
     monkeypatch.setattr(LagEvidence, "hear", hear)
     monkeypatch.setattr(LagEvidence, "delays_ms", lambda _, known_ms: np.zeros(len(known_ms)))
     monkeypatch.setattr(LagEvidence, "shows_lateness", lambda *_: False)
+    monkeypatch.setattr(LagEvidence, "shows_promptness", lambda *_: True)
     survey, told_ms, compared = CardSurvey(), dict[int, int](), list[int]()
     for slot in range(0, 600, 4):
         for node in range(250):

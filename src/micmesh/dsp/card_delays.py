@@ -69,10 +69,7 @@ class LagEvidence:
 
     def shows_lateness(self, delays_ms: Floats, nodes: NDArray[np.bool_]) -> bool:
         """Whether those nodes' fitted delays are more than the travel of sound would give to prompt cards."""
-        is_placed = ~self._is_far_the_clearest()
-        nodes = nodes & is_placed
-        evidence = self._both_ways()[nodes] * is_placed[:, None]
-        evidence *= evidence.max(axis=2, keepdims=True) > (_CLEAR - _NOTABLE) / _POINTS_A_MS
+        nodes, evidence = self._clear_evidence(nodes)
         linked_ms, fitted_ms = delays_ms[nodes][evidence.any(axis=(1, 2))], delays_ms - delays_ms[nodes, None]
         if len(linked_ms) < _FEWEST_LINKED or _neighbours_are_in_step(evidence):
             return False
@@ -85,6 +82,17 @@ class LagEvidence:
             for lags_ms in (0, fitted_ms[..., None])
         )
         return bool(if_prompt < _LATE_SHARE * if_late)
+
+    def shows_promptness(self, nodes: NDArray[np.bool_]) -> bool:
+        """With little sound, it may show neither this nor lateness."""
+        return _neighbours_are_in_step(self._clear_evidence(nodes)[1])
+
+    def _clear_evidence(self, nodes: NDArray[np.bool_]) -> tuple[NDArray[np.bool_], Floats]:
+        """Those of the nodes that are no mixing desk, and their pairs that clearly agree."""
+        is_placed = ~self._is_far_the_clearest()
+        evidence = self._both_ways()[nodes & is_placed] * is_placed[:, None]
+        evidence *= evidence.max(axis=2, keepdims=True) > (_CLEAR - _NOTABLE) / _POINTS_A_MS
+        return nodes & is_placed, evidence
 
     def delays_ms(self, known_ms: Floats) -> Floats:
         """Every node's delay. `known_ms` is NaN, except for nodes whose sketches already allow for their own.
