@@ -16,6 +16,7 @@ _LEARNED_SEGMENTS = 60  # of half a second
 _LOUD_SHARE = 0.1  # of a talker's mean power: a frame with less is a pause, or what is left of the others
 _CHANGE = 2.0  # the log odds against a change of talker from one segment to the next
 _LATE = 4 * BLOCK  # a segment's voiceprint is of its own sound and of as much before it
+_DOUBT = 8 * BLOCK  # a change of talker is known only to a segment, so the one before keeps that much more
 _FADE = np.linspace(0, 1, BLOCK // 4, dtype=np.float32)
 
 
@@ -45,7 +46,7 @@ def share_out_by_voice(programme: Programme, voices: Sequence[Voice]) -> None:
         changes = np.flatnonzero(np.diff(path, prepend=-1)).tolist()
         edges = [*(starts[change] for change in changes), stretch.stop]
         for change, first, stop in zip(changes, edges, edges[1:], strict=False):
-            _copy(programme, range(first, stop), voices[path[change]])
+            _copy(programme, range(first, min(stop + _DOUBT, stretch.stop)), voices[path[change]])
 
 
 def _chunks(stretch: range) -> Iterator[tuple[int, int]]:
