@@ -7,13 +7,14 @@ from typing import Self
 import numpy as np
 from scipy.ndimage import uniform_filter1d
 
-from micmesh.dsp.primitives.units import RATE_HZ, Floats
+from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples
 from micmesh.offline.recording import Recording, stft
 from micmesh.offline.tape import Allocate, Sound, in_memory, padded
 
 HOP = 128  # samples from one frame of loudness to the next
 _EDGES = (2, 6, 10, 16, 26, 42, 66)  # of the bands, in bins of 62.5 Hz
 BANDS = len(_EDGES) - 1
+_TRANSFORMED_FRAMES = 256  # at a time, since each thread keeps the most memory that it has used
 _CHUNK_FRAMES = 60 * RATE_HZ // HOP
 _TREND_FRAMES = 40
 _MOST_ONSET = 3.0  # in nepers of power, so that a click or an edit does not outweigh seconds of speech
@@ -108,8 +109,14 @@ def _powers(recording: Recording) -> Iterator[Floats]:
     frames = len(recording) // HOP
     for first in range(0, frames, _CHUNK_FRAMES):
         sound = padded(recording.samples, first * HOP, (min(first + _CHUNK_FRAMES, frames) + 1) * HOP)
-        spectra = stft((sound - sound.mean()) * np.float32(recording.gain), 2 * HOP)
-        yield np.add.reduceat(np.abs(spectra[:, : _EDGES[-1]]).astype(float) ** 2, _EDGES[:-1], axis=1)
+        mean, step = sound.mean(), _TRANSFORMED_FRAMES * HOP
+        parts = (sound[start : start + step + HOP] - mean for start in range(0, len(sound) - HOP, step))
+        yield np.concatenate([_band_powers(it * np.float32(recording.gain)) for it in parts])
+
+
+def _band_powers(sound: Samples) -> Floats:
+    spectra = stft(sound, 2 * HOP)
+    return np.add.reduceat(np.abs(spectra[:, : _EDGES[-1]]).astype(float) ** 2, _EDGES[:-1], axis=1)
 
 
 def _onsets(powers: Floats) -> Floats:
