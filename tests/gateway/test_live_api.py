@@ -361,3 +361,20 @@ def test_a_slow_reader_gets_no_erased_sound_from_the_buffers_on_its_way() -> Non
         return count
 
     assert uvloop.run(story()) < 16 * 2 * BLOCK > asyncio.run(story())
+
+
+def test_a_client_that_is_behind_at_the_end_of_a_feed_can_still_answer_its_pings(monkeypatch) -> None:
+    async def story() -> None:
+        async with short_meeting().serving(access := free_access()), aiohttp.ClientSession(access.url) as session:
+            socket = await session.ws_connect("/v1/rooms/aspen/live?from=")
+            frames = 0
+            while frames < 70:
+                frames += (await socket.receive()).type is aiohttp.WSMsgType.BINARY
+                assert not socket.closed
+            await asyncio.sleep(0.2)
+            await socket.pong()
+            assert [message async for message in socket] and socket.close_code == 1000
+
+    monkeypatch.setattr("micmesh.gateway.api.live.CLOSING_S", 30)
+    monkeypatch.setattr("micmesh.web.server.accept_websocket.__defaults__", (True, 30))
+    uvloop.run(story())

@@ -162,21 +162,26 @@ class LiveApi:
         limit_buffers(transport)
         self._doors = [*(it for it in self._doors if it[1].is_open), (door, Unsent(transport))]
         catch_up = CatchUp(socket, lambda trip_s: self._punctuality.note_round_trip(socket, trip_s, self._unix_s()))
-        pump = asyncio.create_task(self._pump(socket, messages, catch_up, door, transport))
+        listener = asyncio.create_task(self._listen(socket, catch_up))
+        pump = asyncio.create_task(self._pump(socket, messages, catch_up, door, transport, listener))
         self._monitor.clients += 1
         try:
-            async for message in socket:  # a client has nothing else to say
-                if message.type is WSMsgType.PING:
-                    with contextlib.suppress(ConnectionError):
-                        await socket.pong(message.data)
-                elif message.type is WSMsgType.PONG:
-                    catch_up.on_pong(message.data)
+            await asyncio.wait([listener])
             await asyncio.wait([pump], timeout=CLOSING_S)  # it may be the one that is closing the socket
         finally:
             self._monitor.clients -= 1
             self._punctuality.forget(socket)
+            listener.cancel()
             pump.cancel()
         return socket
+
+    async def _listen(self, socket: web.WebSocketResponse, catch_up: CatchUp) -> None:
+        async for message in socket:  # a client has nothing else to say
+            if message.type is WSMsgType.PING:
+                with contextlib.suppress(ConnectionError):
+                    await socket.pong(message.data)
+            elif message.type is WSMsgType.PONG:
+                catch_up.on_pong(message.data)
 
     async def _pump(
         self,
@@ -185,11 +190,15 @@ class LiveApi:
         catch_up: CatchUp,
         door: Door,
         transport: asyncio.Transport,
+        listener: asyncio.Task[None],
     ) -> None:
         code, reason = int(WSCloseCode.OK), "there is no more"
         try:
             async with aclosing(messages):
                 await self._write_all(socket, messages, catch_up, door)
+            # While another task reads, aiohttp closes without waiting for the client, which may have a ping to answer.
+            listener.cancel()
+            await asyncio.wait([listener])
         except DropError as drop:
             code, reason = drop.code, str(drop)
             self._monitor.totals.dropped_clients += 1
