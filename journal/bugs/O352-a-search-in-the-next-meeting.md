@@ -1,6 +1,6 @@
 # O352: A talker's erasure takes kept sound of the next meeting
 
-State: open
+State: fixed
 
 Found by: [the seeded stories of whole meetings](../life.md)
 
@@ -10,6 +10,7 @@ In a scripted story the talker's own stream ran on into the next meeting, and th
 
 **Cause.** It is [O341](O341-kept-sound-of-the-next-meeting.md)'s: kept sound stays with the meeting that recorded it. That fix bounded a deletion, and not a search.
 
-**Fix.** None has been tried.
+**Fix.** A search only withholds kept sound that may be the next meeting's, and a doubt about a voice there says that it may be.
+The stories' operator reads those words, and so keeps that sound in seed 150118. A person who erases it all the same destroys it.
 
-**Test.** The expected failure is `tests/life/test_found.py::test_a_talkers_erasure_spares_what_they_said_in_the_next_meeting_though_a_person_kept_that`.
+**Test.** `tests/life/test_found.py::test_a_talkers_erasure_spares_what_they_said_in_the_next_meeting_though_a_person_kept_that`.

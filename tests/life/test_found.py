@@ -253,7 +253,6 @@ async def test_sound_that_every_clock_dated_too_early_is_served_for_the_rooms_wh
     assert said <= await it.venue.read_archive()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O352: a search takes kept sound for the meeting's own")
 @scripted
 async def test_a_talkers_erasure_spares_what_they_said_in_the_next_meeting_though_a_person_kept_that(
     it: Script,

@@ -20,6 +20,7 @@ _REASONS = {
     "clock": "may be from after a mute or a close, since a clock has stood still",
     "older": "was in doubt before the upgrade",
 }
+_OF_A_VOICE, _OR_ANOTHERS = ("suspected", "voice"), "may be of the next meeting, or have an erased talker's voice"
 
 
 class Doubt(NamedTuple):
@@ -52,7 +53,9 @@ def candidates(verdicts: Verdicts, meeting: Meeting) -> list[Doubt]:
             edges = _edges(verdicts, piece) if places else []
             for span in (it for between in pairwise(edges) for it in places & [between]):
                 near = [(reason, cause) for reason, cause, its in parts if its.overlap(*span)]
-                found.append(Doubt(meeting.id, take.id, only, span, _REASONS[near[0][0]], tuple(it for _, it in near)))
+                may_be_anothers = near[0][0] in _OF_A_VOICE and span[1] > piece.anothers_from
+                words = _OR_ANOTHERS if may_be_anothers else _REASONS[near[0][0]]
+                found.append(Doubt(meeting.id, take.id, only, span, words, tuple(it for _, it in near)))
     return found
 
 

@@ -110,6 +110,12 @@ class Piece:
         return min(self._ledger.floor(later, self.term) if later else math.inf, self._crossed_from)
 
     @cached_property
+    def anothers_from(self) -> float:
+        """Later sound follows a stop, and may be another meeting's. That stays so if a person keeps it."""
+        stops = self.meeting.enders(self.listen) if self.listen else []
+        return max(min((self._ledger.floor(it, self.term) for it in stops), default=math.inf), self.next_meeting_from)
+
+    @cached_property
     def _crossed_from(self) -> float:
         """A meeting whose rank does not tell when it was opened may have followed any stop that had not seen it."""
         others = [it for it in self._ledger.crossed if it.meeting != self.meeting.id]

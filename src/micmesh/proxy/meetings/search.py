@@ -92,7 +92,8 @@ def _facts(
     """Only what was surely said before the order is destroyed, and only where one clock shows that they spoke."""
     id, take, region = forget.meeting, part.take.id, part.places
     spoken, moments, doubtful = (Moments(map(frames_touching, it)) for it in (spoken, moments, doubtful))
-    sure = region & [(-math.inf, _surely_before(room, forget, part.piece))]
+    own_until = math.inf if forget.within else part.piece.anothers_from  # a verdict has named its places
+    sure = region & [(-math.inf, min(_surely_before(room, forget, part.piece), own_until))]
     if places := spoken & sure:
         yield Erase(id, take, _spans(places), speech_of=forget.id)
     if places := (moments - spoken) & sure:
