@@ -1,6 +1,6 @@
 # O353: After a restart, a blind close does not withhold another proxy's meeting
 
-State: open
+State: fixed
 
 Found by: [the seeded stories of whole meetings](../life.md)
 
@@ -9,6 +9,6 @@ The 34 frames between its close and its next opening were kept, with no doubt. N
 
 **Cause.** There are two, and each is enough. `Giver.recall` takes up only a meeting's first stop, which was the mute. And a stop is held against only the four meetings of the highest rank.
 
-**Fix.** None has been tried.
+**Fix.** A restart recalls the closes too. A stop is also held against the last four crossed orders that it missed.
 
-**Test.** The expected failure is `tests/orders/test_recorder.py::test_a_blind_close_withholds_another_proxys_meeting_after_a_restart`.
+**Test.** `tests/orders/test_recorder.py::test_a_blind_close_withholds_another_proxys_meeting_after_a_restart`.

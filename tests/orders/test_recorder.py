@@ -241,7 +241,6 @@ def test_how_far_a_deletion_reaches_does_not_wait_for_the_orders_of_later_meetin
     assert gateway.kinds(frames) == proxy.kinds(frames) == {"gone"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O353: a restart loses what a close owes other meetings")
 @pytest.mark.parametrize(("is_muted_first", "later_meetings"), [(True, 0), (False, 3)])
 def test_a_blind_close_withholds_another_proxys_meeting_after_a_restart(is_muted_first, later_meetings):
     blind, other, gateway = (world := World()).holder(), world.holder(), world.gateway(1)

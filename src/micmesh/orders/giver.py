@@ -9,6 +9,7 @@ import secrets
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from heapq import nlargest
 from typing import TypeVar
 
 import numpy as np
@@ -109,7 +110,8 @@ class Giver:
         for listen in self._ledger.ranked[-_WISHES:]:
             meeting = self._ledger.meeting(listen.meeting)
             if all(it.stop == LAST for it in meeting.placements(listen)):
-                self._wishes += (it for it in meeting.enders(listen) if not (it.is_presumed or it.by_hours))
+                stops = dict.fromkeys([*meeting.enders(listen), *meeting.closes_of(listen)])
+                self._wishes += [it for it in stops if not (it.is_presumed or it.by_hours or it in self._wishes)]
 
     def has_given(self, order: Order) -> bool:
         return order.giver == self._name
@@ -193,7 +195,10 @@ class Giver:
     def _stop_the_others(self, wish: Listen | Stop) -> None:
         """Each other meeting that may have been listening then is stopped, and withheld from the same moment."""
         ledger = self._ledger
-        for meeting in (ledger.meeting(it) for it in self._last_meetings() if it != wish.meeting):
+        crossed = nlargest(_REVIEWED, ledger.crossed, key=ledger.learnt.__getitem__)  # their ranks tell nothing
+        missed = [it.meeting for it in crossed if ledger.learnt[it] > ledger.learnt[wish]]
+        reviewed = dict.fromkeys([*self._last_meetings(), *missed])
+        for meeting in (ledger.meeting(it) for it in reviewed if it != wish.meeting):
             listen = next((it for it in reversed(meeting.listens) if self._overrules(wish, it)), None)
             if listen is None or (wish, listen) in self._overruled or self._had_ended(listen, wish):
                 continue
