@@ -151,7 +151,7 @@ Every third seed was redundant, and the oracle did not change. A story takes abo
 | 519767ce | from 112000 | 460 | [O344](bugs/O344-a-deletion-by-another-sides-clock.md), [O345](bugs/O345-a-verdict-on-one-clock.md), [O346](bugs/O346-a-close-that-stopped-nothing.md), and 112396 |
 | 1353e559, with O344's fix | from 113000 | 134 | |
 | e03bdeba | from 115000 | 57 | |
-| c5ac370a | from 117000 | 95 | [O348](bugs/O348-a-pause-across-a-blind-opening.md), which is open |
+| c5ac370a | from 117000 | 95 | [O348](bugs/O348-a-pause-across-a-blind-opening.md) |
 | Real servers, on 1353e559 and c5ac370a | from 130000 | 30 | None. Two ran out of time on crowded cores, and passed on the later source. |
 
 **The 2,000 were missed again.** Six of these broke, and one of them destroyed saved frames with no order (O344).
@@ -173,3 +173,22 @@ The other 16 are still shown only by scripted stories.
 | 120075 | a stop from an old folder stops the room |
 | 120079 | a guessed link widens no erasure |
 | 120084 | a stop withholds from its floor; a stop destroys only from its ceiling |
+
+## After O348
+
+Every third seed was redundant, and the oracle did not change.
+
+| Source | Seeds | Played | Broken by |
+|---|---|--:|---|
+| 9f3ca145 | from 140000 | 127 | 140059, by a flaw in O348's fix: a rank that had yet to arrive counted as a crossing, so keepers were told of too short a deletion. |
+| 9f3ca145, real servers | from 143000 | 27 | [O351](bugs/O351-erased-before-the-first-span.md) |
+| 412fc17d, with both mended | from 150000 | 843 | [O352](bugs/O352-a-search-in-the-next-meeting.md), [O353](bugs/O353-a-close-that-a-restart-forgot.md) and [O350](bugs/O350-withheld-early-by-every-clock.md), which is also 112396's |
+| 412fc17d, real servers | 153000 to 153029 | 30 | |
+
+**The 2,000 were missed a third time**, since the cores were shared. Five stories broke, and two of them destroyed sound: unsaved in O351, and saved in O352.
+The three on 412fc17d also break without O348's fix. No story ran on a later source.
+
+Varying a seed's story by script found worse than the seed had. O348's seed lost only unsaved sound, and its variants lost saved frames.
+O352's seed needed a person's verdict, and its script needs none.
+
+Drawn stories have noticed 13 of the 29 removed rules. `test_safeguards.py` was run again on 412fc17d, and a scripted story notices each of the 29. So none is needless. The rules of O348 and later are not among them, and have tests of their own.
