@@ -438,3 +438,34 @@ Someone who wrote none of it compared each older test and judge with its form at
 | The oracle no longer takes an opening for lost once a proxy lists it | Other demands | That sound is then the new meeting's, both to cover and to demand. The oracle now hears this one thing from the system. |
 | A dozing client's test let the alarm `saving_behind` pass | Weaker, and undone | It passes without that. |
 | The help may list 21 commands | Weaker by one | The new one is `upgrade`. |
+
+## The faster room, the store and several proxies
+Someone who wrote none of it read every change to an older test, judge, stub or import contract from b0bde145 to fc249002. The old forms were not run again. The restored ones were run, and pass.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `micmesh check`, the audit's judges, the explorer's judge, the stories' oracle and `scenarios/` | As strict | They are unchanged. |
+| The audit and the explorer use `--heads auto` by default | **Other coverage** | Rooms begin with a pair, and a busy machine keeps it. So faults that struck a head for each group now often strike a pair. No target of `make` gives `--heads each`. |
+| The explorer's stub head answers as a partner; the test of a silent head is pinned to `each`; that of a dead head runs both designs | As strict, or stricter | The stub does not model a partner that covers unasked. `node/test_pair.py` tests that. |
+| The stubs bypass the high-pass filter in two places | As strict | They bypassed it before. A fallback's two blocks are now joined in Python there, so the explorer does not run the native join. `dsp/test_codec_kernel.py` does. |
+| The test of a processor with other rounding patched code that a rescue no longer runs | Weaker, and undone | It could not fail. The rescue now decodes with the numpy reference and another transform, and must fit the native decoder's digests. |
+| The spatial kernels were compared with 5 and 14 microphones, to 0.2% of each value and 0.1% of the mean | Weaker, and undone | They are also compared with 2, 7 and 24, to the old 1e-4 of the largest value. The filter does not run for one microphone. |
+| A new coordinator's test asserted only its choice of heads | Weaker, and undone | It asserts the limits again. |
+| Three planted bugs no longer fitted the source | Weaker, and undone | They and a fourth, for the pair, were planted and caught. The other 149 fit, and were not planted again. |
+| The other tests of load shedding expect two heads where four fitted, and one where there were two | Other demands | They follow the new order of shedding, and are still exact. A dead head's streams are shared a second later, and the survivor must have them meanwhile. |
+| Two tests of the tracker call the numpy twins of `pair_peaks` and `leads` | Slightly weaker | Their assertions are the same. Another test holds the C to the twins, within 0.1%. |
+| The codec's test of a second layer compares the native encoder with the reference | As strict | The encoder under test is still the one that nodes run. |
+| The gradient's test uses layers that are not rounded | Narrower | Its tolerances are the same. It no longer shows that training matches the 8-bit layers that nodes run. |
+| The explorer's test of destroyed frames lets `speech_missing` pass once fetching is sabotaged | Slightly weaker, and justified | Both other breaches must still be named. With no sabotage it still allows none. |
+| X21's expected failure passes with a scripted second tracker | Narrower | It shows that the speech is fetched, and not that the real tracker finds that talker. It still fails if the coordinator dies. |
+| Stolen nodes lie about the time in every answer | As strict, or stricter | An announcement could undo the old lie. |
+| The labels' wiretap notes the microphones by head and slot | As strict, or stricter | A partner may send a frame later than it made it. Each frame is held to its own estimate. |
+| A node may import `array`, `copy` and `types` | As strict | They open no clock, file or socket. |
+| The largest room's survey also stubs `shows_promptness` | As strict | The evidence was stubbed already, and both assertions are the same. |
+| The checker may reach `dsp.codec.pcm` through `archive.segment` | **Weaker by one import** | It reads a copy with plain samples, and computes their digests itself. The linter would no longer notice if it decoded a segment. |
+| The other import contracts | As strict | `clear` moved down a layer. The new `dsp.native` and `dsp.primitives` may import each other. |
+| Three tests of TLS floods run the copier on the test's loop | Narrower | Loads and limits are the same. They do not flood the copier as a process of its own. |
+| The tests of erased titles, stored venues, the proxy's children, an erased export, the relay and a verdict across a split; expected failures of O352, R92 and R201 that pass | As strict, or stricter | They keep their assertions, and most have more. |
+| O340's expected failure passes | Stricter, but it fixes a limit in place | Its second case asserts that expired sound is still served if the closing proxy never had the servers' date. |
+| R202's expected failure has a new name | As strict | Its sound and its assertion are the same. |
+| Imports, stand-ins and planted bugs that follow moved code; 16 workers in `make test` | As strict | No assertion changed. |

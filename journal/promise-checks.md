@@ -28,6 +28,7 @@ Each seed is written down beforehand and played once, and every run is on this p
 | 0434fd36 | [890002](#seed-890002-at-0434fd36) | 10 | 6 | 50 | 96,462 | 0 |
 | b2e07e51 | [910001](#seed-910001-at-b2e07e51) | 10 | 18 | 38 | 84,731 | 1,653 were withheld, and so missing from the run's copy |
 | e52198d8 | [910002](#seed-910002-at-e52198d8) | 10 | 15 | 41 | 99,405 | 0 |
+| f3ed8c02 | [930001](#seed-930001-at-f3ed8c02) | 10 | 11 | 45 | 100,698 | 0 |
 
 Ten rooms show less than 55 do. A promise that broke in one or two of the 55 could well hold in ten by chance.
 
@@ -616,6 +617,47 @@ The large room broke only P13: it gained 10.1 dB, no frame was late, and its wor
 - Two runs at 419c8d74, on a busy machine too, broke 13 and 14 promises. P7, P25 and P46 were not among them.
 - 6a4f86db, which changes how frames are acknowledged while the past is fetched, came after this run. No room of the check has two proxies, a restored folder or a wrong date.
 
-## Seed 930001
+## Seed 930001, at f3ed8c02
 
-The seed of the next run, written down before it.
+It was run once, unchanged. **45 promises held and 11 were broken. None of 100,698 saved frames was lost or changed.** There were 251 faults, 167 takeovers and 101,797 frames. The large room had partitions.
+The run had 8 of a machine's 32 cores, and the load average was 8 to 41. Six of the nine smaller rooms reported a lack of processor time, though those cores were only 48 to 84% busy. In the nine, 32% of frames were degraded. No head rested.
+
+**Every room used a pair of heads, and none ever had a head for each group.** That was `--heads auto`'s choice, also in the large room, whose cores were about 20% busy. The audit's rooms had a single head for 23 to 38 s of 180, and the aimed ones for 1 to 14 s.
+
+No breach is of a new kind. The causes are read from the records, and none was replayed.
+
+| Promise | Rooms | Count | Cause |
+|---|--:|---|---|
+| P24: every live frame ends up in the archive | 5 of 10 | 1,119 frames, where 910002 had 39. No stream has the moments of 1,024, which are about 16 s of one room. | Faults destroyed every copy of 1,087. The other 32 are of [X57](bugs/X57-live-frames-with-no-copy.md)'s kind. P25 excuses all. |
+| P62: an erased talker's sound leaves the archive | 1 of 2 | 626 frames were still there 86 s after a 503, when the run ended | As in 910002, and as documented: the search waited, at the last for a server that stayed dead. |
+| P50, P20: resuming misses nothing | 2 of 9 | In that room, three clients that asked for the past got no frame from the order on. In both, the steady client lacked the frames of P7's gaps. | The same wait. [meetings.md](../docs/meetings.md#erasing) says that such a client is closed with 1013. |
+| P7, P44: no gap, also across a takeover | 2 of 10 | 27 `unsure` gaps, over all readers. Two left the steady client a hole of 0.32 s at a takeover. The archive has that sound. | As in 910002: the documents allow them while an erasure waits. |
+| P28: no `saved` is passed over | 1 of 10 | One frame, for three readers | Probably that room's one frame of P24 |
+| P15: a talker's streams are linked | 1 of 9 | 1 talker, after an unmute | Of [H2](bugs/H2-A12-a-link-was-never-told.md)'s kind; not traced |
+| P13: never 1 dB below the best microphone | 5 of 10 | 52 of 20,115 frames in the audits, the worst by 26.0 dB, and 1 of 6,002 in the large room. All are muted frames. | [A7](bugs/A7-the-1-db-promise-is-missed.md). 45 are in one extra stream beside its talker's own, as in [X5](bugs/X5-too-many-streams-in-an-echoing-room.md). |
+| P12: a fallback is the best microphone | 3 of 9 | 5 of 409 seconds, the worst by 8.0 dB | Of [X4](bugs/X4-the-best-microphone-coordinates.md)'s kind; not traced singly |
+| P10: no frame is withheld | 10 of 10 | 7,120 frames in 317 spells, up to 22.9 s old. 14 had no fault. | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) |
+
+- **P24, audit benches2.** The whole archive was away from 102 to 130 s. At 122 s the gateway's disk was rolled back, and 18 of the 20 living nodes were wiped. The other two were wiped at 128 s. Two or more keepers had synced each of the 1,087 frames, and none was called saved.
+- **P24, the other 32.** No keeper had synced 31, which left at most 0.06 s before a kill of the gateway. For 18 its disk was wiped or rolled back. For 13 it was kept, and a standby took over: one such gateway never came back, and the other led again for only 3 s. The last frame was not traced.
+- **P50.** While an erasure waits, a resuming client gets no live sound either, however long that takes. The steady client went on.
+
+No label was wrong, no epoch fell, no process crashed, and no stretch of 2 s of speech that a living node had was missing. Mutes and tokens held, and no client was served erased sound.
+The large room broke only P10 and P13. It gained 1.3 dB, and 8.2% of its frames were late; 890002's, another room under the same faults, had 3.1 dB and 8.7%.
+
+- **Broken in 910002, and held here:** P25, P43, P46, P48 and P52. Only 5 rooms were calm for long enough to judge P48. **Held in 910002, and broken here:** P44.
+- The large room's worst second offered 4,161 kbps, which is over the channel's 4,000 (890002: 3,578). The check judges P17 by the mean, which was 2,893.
+- The audit counts 43 of 231 links as `wrong_links`, which is no breach. Those that were read have a stream with under 1 s of clear filtered speech. None of 109 links that filtered speech could judge joined two people.
+- No room of the check has two proxies, and none lasts long enough for sound to move to the store. Fixes of the survey, the search and the end of a feed came after this run.
+
+## Seed 460001, with sound moving to the store
+
+This was an earlier audit by the store's author, and no run of the check: `python -m audit --moves --rooms 1 --seconds 720 --seed 460001`. It had 135 faults and 33,912 frames, and the room was starved for 551 s. No saved frame was lost.
+
+| Breach | Count | What the verdict says | In 930001 |
+|---|--:|---|---|
+| `resume_incomplete` | 31 | The steady client never got the `saved` of 1,243 frames of five streams, and the other readers lacked most of those. No client was told that the room had closed. | Not seen. Its 98 are all of three clients that waited for an erasure, and 460001 had none. |
+| `never_worse` | 10 | Nine are muted frames | The same kind, 52 times |
+
+**The first is not traced, and 930001 does not clear it.** By the times in their ids, all five streams began while the whole archive was away, from 15 to 156 s. So their `saved` had nine minutes in which to come, and starvation may not be the cause.
+No outage of the archive in 930001 is over 28 s. Two leads are [Q600](bugs/Q600-published-frames-never-get-their-saved.md), and the [store's limit](../docs/store.md#limits) on frames that were stored early. The same seed without `--moves` has not been run.
