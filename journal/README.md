@@ -44,10 +44,17 @@ current, or names the page that replaced it.
 | [publishing.md](publishing.md) | A frame is published as soon as it is chosen, and saved behind. What is still late is the gateway's own deafness. |
 | [lateness.md](lateness.md) | The gateway asks again only once the queue has drained, and jams and outages end sooner. |
 | [segments.md](segments.md) | The archive is a union of immutable segments, filed by the time of capture, so it needs no agreement and no index of its own. |
+| [tiers.md](tiers.md) | NATS holds the last day, and each server moves older sound to a store of encrypted objects. |
+| [storing-less.md](storing-less.md) | Frames are stored as they were coded, which takes far less room than FLAC. |
+| [exact-decoder.md](exact-decoder.md) | A coded frame gives the same samples on every processor. |
+| [breaking-the-archive.md](breaking-the-archive.md) | An attempt to make the store and the proxies lose or leak sound. |
 | [holes.md](holes.md) | A stream steps over a moment that only a silent node can have, and a takeover in doubt has no frames. The explorer's latest runs. |
 | [resuming.md](resuming.md) | A client's place in each stream is held against all that is known of it, and plans are paced so that frames show which it has had. |
 | [calendar.md](calendar.md) | A room has one clock: successors keep their predecessor's time, and the proxy dates its orders by it. |
 | [orders.md](orders.md) | Orders are facts that every holder merges by union, and they name sound by its take and not by its date. |
+| [crossed-orders.md](crossed-orders.md) | An order is given again only if it has overruled one that it missed. |
+| [cost-of-orders.md](cost-of-orders.md) | What orders cost in time and in lines, and why they are not half the size. |
+| [proxies.md](proxies.md) | Clients move on between proxies, and a retried order acts once. |
 | [breaking-the-orders.md](breaking-the-orders.md) | An hour's attempt to make those destroy or leak a meeting, and what it found. |
 | [plan-log.md](plan-log.md) | Nodes log the plans and heads who spoke, so a gateway fetches what an outage owes, with its names. |
 | [explorer.md](explorer.md) | Faults that last, a liveness check, and every run of them. |
@@ -61,6 +68,15 @@ current, or names the page that replaced it.
 |---|---|
 | [cpu.md](cpu.md) | A node's cost is its cold calls, not a hot loop; and a starved room makes do with two heads. One machine carries 480 nodes in full. |
 | [overload.md](overload.md) | Late is neither dead nor a full radio. A starved room waits longer and wakes less, down to single microphones. |
+| [a-room-in-one-core.md](a-room-in-one-core.md) | What the work on speed gained in all, what it cost in sound, and what is left. |
+| [fused-filter.md](fused-filter.md) | The filter runs on native kernels, with covariances in 16 bits. |
+| [two-heads.md](two-heads.md) | Two nodes filter for the whole room, and cover for each other. |
+| [coordinator-cost.md](coordinator-cost.md) | The tracker's and identity's arithmetic is native. |
+| [node-cost.md](node-cost.md) | A node steps only what is due, and opens routine datagrams natively. |
+| [gateway-cost.md](gateway-cost.md) | A steady gateway wakes seldom, and the lab's relay is in C. |
+| [copier.md](copier.md) | A child of the proxy copies live sound, and decides nothing. |
+| [separate-speed.md](separate-speed.md) | `separate` does less work, on several cores. |
+| [breaking-the-fast-room.md](breaking-the-fast-room.md) | An attempt to break two heads, sleeping spares and the native code. |
 | [scale.md](scale.md) | 1,800 nodes on 16 machines: rooms share only the door and the archive, and what would break first at 300. |
 | [long-runs.md](long-runs.md) | Each station's own memory is counted on virtual time, and stayed flat for eight hours in a very small room. |
 | [front-door.md](front-door.md) | The front door copies bytes unread, and clients share one list of events in place of a queue each. |

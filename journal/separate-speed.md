@@ -38,3 +38,9 @@ The cause is `Programme.away`, without which that room has 14.2 again. After the
 It now keeps such a microphone for 8 s, which made no room worse and gave back 0.5 of the 1.2 dB. How the rest is lost is not known.
 
 In one other room, of 40 microphones with a slip, three talkers got four rows, where b0bde145 gave three. That was not traced.
+
+With `Programme.away` left out of tracking and grouping, seven rooms whose recordings start up to 2 s apart gained 12.06 dB, against 11.20 with it. It stays, since it keeps talkers' words while devices come and go.
+
+Threads keep the most memory that they have used. With the alignment's spectra on them, the peak for 12 minutes varied from 208 to 237 MB. On the main thread it is 176 to 184. The time that this costs was not measured.
+
+The faster speaker net moved one change of talker by a segment, in a stretch with one microphone, and so cut the last words before it. The earlier talker now keeps one more segment.

@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the README's [known issues](../../README.md#known-issues), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 13
+## Open: 14
 
 | Id | What happened |
 |---|---|
@@ -18,15 +18,17 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
 | [X2](X2-the-plans-before-the-first-frame.md) | A client that asks for the whole history without `epoch=` misses the first plans |
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
-| [O340](O340-a-close-that-was-dated-ahead.md) | A meeting that one wrong clock closed was served past its retention |
-| [R201](R201-sealed-names-in-the-servers-files.md) | An erased name stays, sealed, in the archive servers' files |
-| [R202](R202-consecutive-files-were-laid-over-each-other.md) | `micmesh separate` laid short consecutive files over each other |
-| [R92](R92-no-saved-for-frames-that-were-searched.md) | A client that resumes during an erasure's search misses some `saved` |
+| [O350](O350-withheld-early-by-every-clock.md) | Sound that every clock dated too early is withheld before the room's retention is over |
+| [P61](P61-neighbours-behind-a-roving-microphone.md) | Neighbours who pass a roving microphone get each other's streams |
+| [Q409](Q409-sound-in-a-forgotten-bucket.md) | Sound can be left in a bucket that no erasure reaches |
+| [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
+| [Q710](Q710-slow-catching-up-after-a-restart.md) | A gateway that restarted while catching up was slow to finish |
 
-## Partly fixed: 43
+## Partly fixed: 45
 
 | Id | What happened |
 |---|---|
+| [R202](R202-consecutive-files-were-laid-over-each-other.md) | `micmesh separate` laid short consecutive files over each other |
 | [O303](O303-a-starved-venue-ends-unsaved.md) | A starved venue of 1,020 nodes ended with frames unsaved |
 | [A7](A7-the-1-db-promise-is-missed.md) | The 1 dB promise is missed |
 | [A11](A11-wiped-keepers-and-booted-leaders.md) | A `saved` named a wiped node, and a rebooted node led with an old epoch |
@@ -70,6 +72,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [X57](X57-live-frames-with-no-copy.md) | A gateway that dies takes along the live frames that have no copy yet |
 | [Y10](Y10-erased-sound-was-fetched.md) | Sound that was erased while the gateway was away reached live clients |
 | [Y12](Y12-a-second-takeover-in-a-split.md) | A split made a second takeover while the archive was away |
+| [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 
 ## Closed, not reproduced: 3
 
@@ -79,10 +82,13 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [L11](L11-breaches-that-were-not-traced.md) | Breaches with no known cause |
 | [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
 
-## Fixed: 413
+## Fixed: 440
 
 | Id | What happened |
 |---|---|
+| [O340](O340-a-close-that-was-dated-ahead.md) | A meeting that one wrong clock closed was served past its retention |
+| [R201](R201-sealed-names-in-the-servers-files.md) | An erased name stays, sealed, in the archive servers' files |
+| [R92](R92-no-saved-for-frames-that-were-searched.md) | A client that resumes during an erasure's search misses some `saved` |
 | [N501](N501-the-survey-crowds-out-saving.md) | On a narrow link, a new gateway's survey crowds out saving |
 | [E1](E1-a-tone-is-not-clipping.md) | A tone of 3 s turned the room's filtering off for five minutes |
 | [G1, A10](G1-A10-where-the-talker-was.md) | Old sound was fetched from where the talker is now |
@@ -496,3 +502,27 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [O343](O343-a-client-before-the-gateway-was-told.md) | A client heard what followed a missed close |
 | [R90](R90-a-listener-did-not-wait-for-a-search.md) | A listener lost others' late speech while an erased talker was searched for |
 | [R91](R91-sound-that-awaited-a-search-was-called-deleted.md) | Sound that waited for a search was called deleted, and left out of a run's copy |
+| [O344](O344-a-deletion-by-another-sides-clock.md) | `micmesh archive delete` destroyed sound that was said after it |
+| [O345](O345-a-verdict-on-one-clock.md) | A verdict on a voice left it in the streams of another clock |
+| [O346](O346-a-close-that-stopped-nothing.md) | A close was answered with success while the room listened |
+| [O347](O347-a-second-after-a-presumed-close.md) | A deletion took up to a second from after a close that nobody had asked for |
+| [O348](O348-a-pause-across-a-blind-opening.md) | A missed mute took the sound of a meeting whose opening had reached nobody |
+| [O351](O351-erased-before-the-first-span.md) | Nodes erased unsaved sound from before a first span that was placed too late |
+| [O352](O352-a-search-in-the-next-meeting.md) | A talker's erasure takes kept sound of the next meeting |
+| [O353](O353-a-close-that-a-restart-forgot.md) | After a restart, a blind close does not withhold another proxy's meeting |
+| [P60](P60-a-talker-who-broke-in-was-muted.md) | A talker who broke in on the loudspeakers was muted |
+| [Q400](Q400-an-old-program-erased-nats-alone.md) | An older program erased NATS alone, and the store kept the sound |
+| [Q401](Q401-a-full-store-could-not-be-freed.md) | A full store could not be freed by deleting |
+| [Q402](Q402-no-erasure-once-the-store-is-full.md) | Once a folder had filled its disk, no short erasure could finish |
+| [Q403](Q403-a-damaged-object-kept-erased-sound.md) | A damaged object kept erased sound, though both other servers could replace it |
+| [Q404](Q404-a-restored-object-stayed-hidden.md) | An object that was put back from a backup still read as damaged |
+| [Q405](Q405-sound-in-a-forgotten-folder.md) | Sound could be left in a folder that no erasure reaches |
+| [Q406](Q406-a-mistyped-line-removed-a-room.md) | A mistyped line of the rooms file removed its room |
+| [Q407](Q407-a-second-proxy-that-was-never-reached.md) | A mistyped list of proxies worked until the first one failed |
+| [Q408](Q408-lost-sound-was-outside-the-archive.md) | The oldest sound, once lost, was said to be outside the archive |
+| [Q500](Q500-uncut-sound-before-an-overrun.md) | A spare node lost up to three blocks from before an overrun of its sound card |
+| [Q501](Q501-sketches-of-erased-sound.md) | A node sketched a few blocks that it had just erased |
+| [Q502](Q502-an-offset-in-a-late-talkers-first-words.md) | `separate` left a recorder's offset in the first words of a talker who was found late |
+| [Q700](Q700-a-stream-began-before-the-survey-had-decided.md) | A stream began before the survey of sound cards had decided |
+| [Q720](Q720-a-feed-was-closed-under-a-ping.md) | A client lost the end of a feed when it answered a ping |
+| [R93](R93-a-takeover-in-a-page-that-was-never-stored.md) | A successor's frames were stored, and its takeover was not |
