@@ -77,9 +77,10 @@ def calls(request):
     native.use(native.VARIANTS[0])
 
 
+OF_THE_FILTER = "clear", "mwf", "native", "speaker"  # but for the resampler, which test_polyphase.py holds to its twin
 each_kernel = pytest.mark.parametrize(
     "key",
-    [it for it in native.twins if it[0].split(".")[2] in ("clear", "mwf", "native", "speaker")],
+    [it for it in native.twins if it[0].split(".")[2] in OF_THE_FILTER and "polyphase" not in it[0]],
     ids=lambda it: it[1],
 )
 
