@@ -11,6 +11,8 @@ Nodes take the time from their last gateway's last word to the first span for a 
 
 **Fix.** If an earlier gateway obeyed the first span's order, and only a ceiling places it, the span begins as early as the nodes can have sound on this clock.
 
+That at first made a meeting's export begin 45 minutes early. A meeting now begins no earlier than its opening or its stored sound.
+
 **What is left.** Such sound is fetched under that first order, which may be an earlier meeting's. It is withheld and in doubt there, since that meeting's stop has no floor on the new clock.
 
 **Test.** `tests/orders/test_recorder.py::test_the_first_span_does_not_begin_at_a_late_ceiling_on_a_clock_that_is_out_of_step`.

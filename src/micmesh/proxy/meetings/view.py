@@ -10,7 +10,7 @@ from micmesh.events import plan_id_of
 from micmesh.orders.facts import FIRST, LAST, Erase, Extent, Forget, Order, Placement, Voice
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import Moment, Moments
-from micmesh.orders.takes import term_of_take
+from micmesh.orders.takes import label_of, term_of_take
 from micmesh.orders.talkers import Talker, talkers_of
 
 DAY_S = 86_400
@@ -62,7 +62,12 @@ class MeetingView:
     def span(self) -> Moment:
         """It has all of the meeting's sound, even if a gateway's clock has gone back."""
         placements, extents = self.facts.all(Placement), self.facts.all(Extent)
-        start = min([self.opened_at, *(it.start for it in placements if FIRST < it.start < it.stop)])
+        # A gateway that is unsure places a start far too early, so one of its own takes counts only where it has sound.
+        labels = {it.label for it in self.facts.listens}
+        stored_from = {it.take: math.inf if label_of(it.take) in labels else FIRST for it in placements}
+        stored_from |= {it.take: it.first for it in extents}
+        placed = (it for it in placements if FIRST < it.start < it.stop)
+        start = min([self.opened_at, *(max(it.start, stored_from[it.take]) for it in placed)])
         unended = {it.take for it in extents} - {it.take for it in placements if it.stop < LAST}
         return start, max([self.heard_until, *(it.last for it in extents if it.take in unended)])
 
