@@ -9,7 +9,7 @@ from micmesh.common import RATE_HZ, Samples
 from micmesh.dsp.primitives.resample import REACH, read_at
 from micmesh.lab.emulation.clocks import Clock
 
-# Samples converted at a time. The clock's rate is steady over so few, and the result never depends on how it is read.
+# Samples converted at a time. The clock's rate is steady over so few, and only rounding depends on how it is read.
 _PAGE = 8192
 _READ_AHEAD_PAGES = 16  # opening the file costs more than converting a page
 _READ_AHEAD = _READ_AHEAD_PAGES * _PAGE
@@ -39,6 +39,8 @@ class LabMicrophone:
         pieces = []
         while start < stop:
             number, offset = divmod(start, _PAGE)
+            if number < self._page_number:  # buffers then begin where they first did, so that positions round alike
+                self._sound = self._sound[:, :0]
             if number != self._page_number:
                 self._page_number, self._page = number, self._convert(number)
             pieces.append(self._page[:, offset : offset + stop - start])
@@ -52,6 +54,5 @@ class LabMicrophone:
         if first < self._sound_from or last > self._sound_from + self._sound.shape[1]:
             ahead = _READ_AHEAD if self._sound.size else _PAGE * (self._node % _READ_AHEAD_PAGES)  # not all at once
             self._sound, self._sound_from = self._source.recorded(self._node, first, last + ahead), first
-        sound = self._sound[:, first - self._sound_from : last - self._sound_from]  # so that positions round alike
         # Not rounded: the files have been already, and to round a quiet recording again would add to its noise.
-        return read_at(sound, start - first, (stop - start) / _PAGE, _PAGE).clip(-1, 1)
+        return read_at(self._sound, start - self._sound_from, (stop - start) / _PAGE, _PAGE).clip(-1, 1)
