@@ -52,5 +52,5 @@ Thirty writers in one process needed 85 s after a kill, and as 30 processes on t
 fetches those that it lacks one at a time. A digest for each month of documents would make that level. Export and `verify` missed 200 times real time, equally in both tiers.
 
 `python -m audit --moves --rooms 1 --seconds 720 --seed 460001` dealt 135 faults while sound moved, on cores so busy that the room was starved for 551 s. History had no gap, and
-no saved frame was lost. It broke `never_worse` 10 times and `resume_incomplete` 31 times: no client got `saved` for the last frames of five late streams. That was not traced, and the
+no saved frame was lost. It broke `never_worse` 10 times and `resume_incomplete` 31 times: no client got `saved` for the last frames of five streams. That was not traced, and the
 same seed has not been run without moves.

@@ -13,8 +13,8 @@ The wrong marks, where later runs had them, were on frames that left their gatew
 **Fix.** A starved room waits longer and does less. In the lab each process has its own logs, and gateways, proxy and client get a processor first where the user may ask for that. A run waits no longer at its end.
 Three runs on 32 cores then saved every frame, with 4 to 7% late and no wrong mark.
 
-**Open:** those runs were 72 to 92% degraded and gained -2 to -5 dB. The checker found streams for only 86 to 88% of talkers, which broke promise 5 in 3 or 4 rooms of 17, and one checked frame in 8 to 10 missed the 1 dB promise.
-`venue-1800` on that machine ended with 13% unsaved before the lab's changes, and has not been run since. A proxy or client that stalls for over 100 ms can still get an unmarked frame.
+**Open:** [cheaper rooms](../a-room-in-one-core.md) have since brought `venue-1020` to 7 to 9 dB, with every talker found. `venue-1800` saves every frame, but gains -4 dB with 27% late.
+A proxy or client that stalls for over 100 ms can still get an unmarked frame.
 
 **Test.** `tests/node/test_starvation.py` and `tests/lab/test_starved_runs.py`. What is open has none, since it takes over a thousand processes. `micmesh run scenarios/venue-1020.toml` and `micmesh check` show it.
 

@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the README's [known issues](../../README.md#known-issues), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 14
+## Open: 15
 
 | Id | What happened |
 |---|---|
@@ -23,6 +23,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Q409](Q409-sound-in-a-forgotten-bucket.md) | Sound can be left in a bucket that no erasure reaches |
 | [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
 | [Q710](Q710-slow-catching-up-after-a-restart.md) | A gateway that restarted while catching up was slow to finish |
+| [Q730](Q730-a-node-crashed-in-a-full-venue.md) | A node crashed in a venue of 1,020 |
 
 ## Partly fixed: 45
 

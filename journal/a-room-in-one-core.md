@@ -1,0 +1,60 @@
+*Current.*
+
+# A room in one core
+
+## The problem
+A lively room took about five cores, and 1,020 nodes on 32 cores collapsed. The aim is a quarter of that. Each part has its own page, with its roofline and each change's gain:
+[the filter](fused-filter.md), [two heads](two-heads.md), [the coordinator](coordinator-cost.md), [the other nodes](node-cost.md), [the gateway and the relay](gateway-cost.md), [the proxy](copier.md) and [`separate`](separate-speed.md).
+
+## Old against new
+These are real processes on LibriSpeech, on a virtual machine of 32 AMD cores with no AVX-512, which ran nothing else. The commits took turns, three runs each.
+Its host was not quiet: in one round the cores waited for it for 7 to 314 s in all. `lively` lasted 45 s, `venue-1020` 100 s and `venue-1800` 85 s.
+
+| | 419c8d74 | 8d0780c9 | Needed |
+|---|---|---|---|
+| `lively`, two heads: cores | 4.76, 4.86, 5.06 | 1.66, 1.71, 1.72 (35%) | a third: **missed** |
+| `lively`, a head for each group: cores | the same runs | 2.88, 2.82, 3.12 (59%) | 55%: **missed** |
+| `lively`: gain, dB | 11.8, 12.0, 12.3 | 12.9, 11.4, 12.4 with two; 12.0, 11.5, 11.4 with each | |
+| `lively`: largest node, MB | 78 to 80 | 115 to 128 | |
+| `venue-1020`: gain, dB | -17.5, -17.7, -17.6 | 8.95, 8.78, 6.66 | 9: **missed** |
+| late | 95, 96, 95% | 0.23, 0.67, 0.96% | 0.5%: **missed** in two |
+| delay at 99% | 93, 86, 89 s | 240, 242, 249 ms | 250 ms |
+| saved | 95, 70, 90% | all | all |
+| misses of 1 dB | few frames could be checked | 15, 34 and 10 of about 41,000 | |
+| `venue-1800`, one run | not run | -4.2 dB, 27% late, 16 s at 99%, all saved | 3 dB, 3%: **missed** |
+| Through a proxy, 100 rooms, ms at 99% (f4cd814e) | 116, 95, 118 | 1.9, 1.0, 1.2 | 5 |
+| The same, 300 rooms | not run | 5.3, 3.2, 2.9 | |
+| `micmesh.separate`, a minute, s (f4cd814e) | 72, 51, 54 | 21, 17, 17 | half |
+
+An hour of `separate` was not timed. `venue-1800` also broke the promises of order (1,380 frames) and of finding talkers (one room).
+**One node crashed in each of two runs of `venue-1020`** ([Q730](bugs/Q730-a-node-crashed-in-a-full-venue.md)).
+
+The first version, c0660e7, took turns with 419c8d74 on another such machine, for 80 s of `lively`. It took 5.33, 5.64 and 5.44 cores and gained -0.7, -0.8 and -0.3 dB.
+419c8d74 took 5.35, 5.34 and 4.95, and gained 12.2, 12.1 and 13.2.
+
+## Where the cores go
+By `benchmarks/roles.py`, for one room, in one run each.
+
+| | Heads | Members | Spares | Gateway | Coordinator | Keepers | The rest | All |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `lively`, two heads | 0.63 | 0.28 | 0.17 | 0.19 | 0.13 | 0.12 | 0.14 | 1.66 |
+| `venue-1020` | 0.34 | 0.25 | 0.20 | 0.22 | 0.14 | 0.12 | 0.13 | 1.40 |
+| `venue-1800` | 0.14 | 0.08 | 0.24 | 0.19 | 0.09 | 0.10 | 0.10 | 0.93 |
+
+`venue-1020` uses only 24 of the 32 cores, and still sheds its second head, so it sheds too soon. In `venue-1800` the roles that filter nothing take 0.79 of a room's one core.
+A starved spare wakes 12 times a second, against 5 in a room alone, and why is not known. The native loop for members, spares and keepers was not built.
+
+## What it cost in sound
+These are 40 rooms of a real day (seeds 920000 to 920039, LibriSpeech, no words) on virtual time, each played once. A change is the mean over paired rooms, with its standard error.
+
+| | Median gain, dB | Change | Misses of 1 dB | Ghosts | Degraded | CPU seconds of a run |
+|---|--:|--:|--:|--:|--:|--:|
+| b0bde145, before this work | 8.8 | | 335 of 137,675 | 14 | 1.0% | 344 |
+| 9f3ca145, a head for each group | 8.9 | -0.2 ± 0.3 | 226 of 137,388 | 6 | 1.0% | 135 |
+| 9f3ca145, two heads | 9.4 | -0.1 ± 0.3 | 254 of 136,146 | 13 | 1.8% | 89 |
+
+One keynote, 920025, accounts for the loss. With either design its worst talker gains -15 dB, where the worst had 6. That stays so without the fix of [P60](bugs/P60-a-talker-who-broke-in-was-muted.md), and it has not been traced.
+[One room of 12 talkers with dying heads](breaking-the-fast-room.md) also did worse.
+
+**One test passes by luck.** A change in the last bit of the lab's microphones gave `tests/audit/test_echoing_room.py` a fourth stream at once, with AVX-512 but not with AVX2. That is [X5](bugs/X5-too-many-streams-in-an-echoing-room.md).
+The microphones have their former rounding again, which mends nothing.
