@@ -469,3 +469,5 @@ Someone who wrote none of it read every change to an older test, judge, stub or 
 | O340's expected failure passes | Stricter, but it fixes a limit in place | Its second case asserts that expired sound is still served if the closing proxy never had the servers' date. |
 | R202's expected failure has a new name | As strict | Its sound and its assertion are the same. |
 | Imports, stand-ins and planted bugs that follow moved code; 16 workers in `make test` | As strict | No assertion changed. |
+
+Two later changes have had no second reader. `test_kernels.py` leaves the resampler's kernel, for which it has no arguments, to `test_polyphase.py`. The simulated USB hub's `version` is written once, since `micmesh host` could find it empty.

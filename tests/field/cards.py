@@ -93,7 +93,8 @@ class Cards:
         device = self._folder / "sys/devices/pci0000:00/0000:00:1f.3"
         if port:
             (hub := device.with_name("0000:00:14.0") / f"usb{bus}").mkdir(parents=True, exist_ok=True)
-            (hub / "version").write_text(" 2.00\n")
+            if not (hub / "version").exists():  # writing it again would empty it for a moment, as sysfs never does
+                (hub / "version").write_text(" 2.00\n")
             hops = [port.rsplit(".", left)[0] for left in range(port.count("."), -1, -1)]
             device = hub.joinpath(*(f"{bus}-{hop}" for hop in hops), f"{bus}-{port}:1.0")
         (entry := device / f"sound/card{number}/pcmC{number}D0c").mkdir(parents=True, exist_ok=True)
