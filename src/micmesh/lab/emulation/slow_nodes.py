@@ -11,7 +11,8 @@ SLOWDOWN = 10
 
 def slow_nodes(scenario: Scenario, room: Room) -> frozenset[int]:
     drawn = random_for(scenario.seed, room.name, "slow nodes").permutation(room.nodes)
-    return frozenset(drawn[: round(room.slow_nodes * room.nodes)].tolist())
+    wireless = drawn[drawn >= scenario.radio.wired_nodes]
+    return frozenset(wireless[: round(room.slow_nodes * room.nodes)].tolist())
 
 
 class SlowStation:

@@ -1,7 +1,7 @@
 """A room's channel as 802.11n with one access point: contention, collisions, retries and aggregation.
 
-Unlike `Channel` it cannot say at once what becomes of a datagram, so it needs a timeline, and virtual time.
-Every radio hears every other, and the timings are the standard's. See journal/dozing.md.
+Unlike `Channel` it cannot say at once what becomes of a datagram, so it needs a timeline.
+Every radio hears every other, and the timings are the standard's. See journal/wifi-model.md.
 """
 
 import math
@@ -58,7 +58,6 @@ class WifiChannel(Channel):
     def send(self, sender: int, topic: int, size: int, at_s: float, deliver: _Deliver) -> None:
         self._meter(size + HEADER_BYTES, at_s)
         if self._wifi.neighbour_mbps and not self._has_neighbour:
-            self._has_neighbour = True
             self._burst(at_s)
         size += HEADER_BYTES + _LINK_BYTES
         forward = partial(self._forward, sender, topic, size, deliver)
@@ -121,6 +120,9 @@ class WifiChannel(Channel):
         return faded or self._random.random() < self._wifi.frame_errors
 
     def _burst(self, now_s: float) -> None:
+        self._has_neighbour = self._wifi.neighbour_mbps > 0
+        if not self._has_neighbour:
+            return
         for _ in range(_BURST_FRAMES):
             self._queue(_NEIGHBOUR, _Frame(now_s, _NEIGHBOUR, _BURST_FRAME_BYTES, lambda _: None))
         now_s += self._random.expovariate(self._wifi.neighbour_mbps * 1e6 / (_BURST_FRAMES * 1500 * 8))

@@ -4,17 +4,23 @@ Wake-ups are what cost. The relay is never woken by a packet: it looks often eno
 hides the wait. It wakes a station only for an urgent arrival, and sends the rest just before the station's next step.
 
 `NativeRelay` has the plain channel built in. `Relay` is its reference, and runs any channel that is written in Python.
+The Wi-Fi channel knows a datagram's fate only once it has won the air, so each turn runs that channel's timeline up to
+the present. Stamps stay true, but a station may get a datagram up to one turn after its stamp.
 """
 
 import math
 import time
 from contextlib import suppress
+from functools import partial
 from operator import attrgetter
+from random import Random
 
 import msgspec
 
-from micmesh.lab.emulation.channel import Channel, Conditions
+from micmesh.lab.emulation.channel import Channel, Conditions, Reception
 from micmesh.lab.emulation.inbox import Delivery, on_wake_grid
+from micmesh.lab.emulation.timeline import Timeline
+from micmesh.lab.emulation.wifi import WifiChannel
 from micmesh.lab.realtime._relay import Air
 from micmesh.lab.realtime.labtime import RunTime
 from micmesh.lab.realtime.wire import UPLINK, Address, Imposed, Port, RelayContact, Resting, Sent
@@ -23,6 +29,7 @@ from micmesh.lab.scenario import Radio
 from micmesh.protocol.station import Tune
 
 _LOOK_EVERY_S = 0.002
+_LOOK_AT_WIFI_EVERY_S = 0.001  # it has no fixed delay in which a wait could hide
 _EARLY_S = 0.008  # most lazy datagrams go this long before a step, so that a late relay costs the station only a few
 _LATE_S = 0.05  # a station that has not spoken this long after its step was due is paused or dead
 _UNHURRIED_S = 0.1
@@ -82,8 +89,11 @@ class _Listener:
 
 
 class Relay:
-    def __init__(self, channel: Channel, contact: RelayContact) -> None:
+    def __init__(self, channel: Channel, contact: RelayContact, timeline: Timeline | None = None) -> None:
+        """`timeline` is the one on which the channel schedules its work, if it has any."""
         self._channel = channel
+        self._timeline = timeline
+        self._now_s = -math.inf
         self._port = Port(contact, _BUFFER_BYTES, contact.address[1])
         self._listeners: dict[int, _Listener] = {}
         self._lazy_due_s: dict[_Listener, float] = {}
@@ -101,6 +111,7 @@ class Relay:
 
     def turn(self, now_s: float) -> float:
         """Takes in what has been sent and forwards what is due. Returns when to do so again."""
+        self._now_s = now_s
         sends: list[Sent] = []
         for items, source in self._port.drain(UPLINK):
             for item in items:
@@ -111,11 +122,14 @@ class Relay:
                 else:
                     self._channel.impose(item.conditions)
         for sent in sorted(sends, key=attrgetter("at_s")):
-            self._transmit(sent, now_s)
+            self._channel.send(sent.station, sent.topic, len(sent.datagram), sent.at_s, partial(self._deliver, sent))
+        if self._timeline:
+            self._timeline.run_until(now_s)
         for dues in (self._urgent_due_s, self._lazy_due_s):
             for listener in [listener for listener, due_s in dues.items() if due_s <= now_s]:
                 self._forward(listener)
-        return min([now_s + _LOOK_EVERY_S, *self._urgent_due_s.values()])
+        look_s = _LOOK_AT_WIFI_EVERY_S if self._timeline else _LOOK_EVERY_S
+        return min([now_s + look_s, *self._urgent_due_s.values()])
 
     def _note(self, resting: Resting, source: Address, now_s: float) -> None:
         if resting.station not in self._listeners:
@@ -127,16 +141,15 @@ class Relay:
             self._lazy_due_s[listener] = listener.lazy_due_s(now_s)
         self._channel.tune(resting.station, Tune(resting.lazy, resting.urgent))
 
-    def _transmit(self, sent: Sent, now_s: float) -> None:
-        receptions = self._channel.transmit(sent.station, sent.topic, len(sent.datagram), sent.at_s)
-        for receiver, arrives_s, stamp_s, urgent in receptions:
-            listener = self._listeners[receiver]
-            if arrives_s < listener.first_arrives_s:
-                listener.first_arrives_s = arrives_s
-                self._lazy_due_s[listener] = min(self._lazy_due_s.get(listener, math.inf), listener.lazy_due_s(now_s))
-            listener.outbox.append((arrives_s, stamp_s, urgent, sent.datagram))
-            if urgent:
-                self._urgent_due_s[listener] = min(self._urgent_due_s.get(listener, math.inf), on_wake_grid(arrives_s))
+    def _deliver(self, sent: Sent, reception: Reception) -> None:
+        receiver, arrives_s, stamp_s, urgent = reception
+        listener = self._listeners[receiver]
+        if arrives_s < listener.first_arrives_s:
+            listener.first_arrives_s = arrives_s
+            self._lazy_due_s[listener] = min(self._lazy_due_s.get(listener, math.inf), listener.lazy_due_s(self._now_s))
+        listener.outbox.append((arrives_s, stamp_s, urgent, sent.datagram))
+        if urgent:
+            self._urgent_due_s[listener] = min(self._urgent_due_s.get(listener, math.inf), on_wake_grid(arrives_s))
 
     def _forward(self, listener: _Listener) -> None:
         del self._lazy_due_s[listener]
@@ -144,3 +157,10 @@ class Relay:
         self._port.send(listener.outbox, listener.bell if rings else listener.quiet)
         listener.outbox.clear()
         listener.first_arrives_s = math.inf
+
+
+def relay_for(radio: Radio, random: Random, contact: RelayContact) -> NativeRelay | Relay:
+    if radio.wifi is None:
+        return NativeRelay(radio, random.getrandbits(64), contact)
+    timeline = Timeline(-math.inf)
+    return Relay(WifiChannel(radio, radio.wifi, random, timeline.at), contact, timeline)

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from random import Random
 
 from micmesh.lab.emulation.faults import OLD_DISK_S, DiskFate
-from micmesh.lab.simulator.timeline import Timeline
+from micmesh.lab.emulation.timeline import Timeline
 from micmesh.orders.ledger import Document
 from micmesh.protocol.station import Append, Remove
 

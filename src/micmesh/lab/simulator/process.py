@@ -7,7 +7,7 @@ from micmesh.devices.driver import LONGEST_SLEEP_S
 from micmesh.devices.protocols import Microphone
 from micmesh.lab.emulation.equipment import ClockModel
 from micmesh.lab.emulation.inbox import Inbox, on_wake_grid
-from micmesh.lab.simulator.timeline import Timeline
+from micmesh.lab.emulation.timeline import Timeline
 from micmesh.protocol.station import Input, Station, Synced
 
 _SHORTEST_SLEEP_S = 1e-4  # so that time passes even for a station that is always due
