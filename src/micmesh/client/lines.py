@@ -1,0 +1,67 @@
+"""A line of captions, and what a meeting tells its recogniser. It needs no model, so any program may import it."""
+
+from dataclasses import dataclass
+
+from micmesh.common import InputError
+
+_CODES = """
+    af am ar as az ba be bg bn bo br bs ca cs cy da de el en es et eu fa fi fo fr gl gu ha haw he hi hr ht hu hy id
+    is it ja jw ka kk km kn ko la lb ln lo lt lv mg mi mk ml mn mr ms mt my ne nl nn no oc pa pl ps pt ro ru sa sd
+    si sk sl sn so sq sr su sv sw ta te tg th tk tl tr tt uk ur uz vi yi yo zh
+"""
+LANGUAGES = frozenset(_CODES.split())  # those that every multilingual Whisper knows, nearly all by ISO 639-1
+MOST_LISTED_WORDS = 500
+LONGEST_LISTED_WORD = 60  # characters
+
+
+@dataclass(frozen=True, order=True)
+class Word:
+    start: float  # Unix time in a caption; seconds into the phrase in what a recogniser gives
+    end: float
+    text: str  # with the space before it, if its script has spaces
+
+
+@dataclass(frozen=True, order=True)
+class Caption:
+    """A caption replaces its stream's last caption, unless that one was final."""
+
+    start: float  # Unix time
+    end: float
+    stream: str  # whose sound it is
+    text: str
+    final: bool
+    talker: str  # the first stream that carried this voice, as far as is known yet
+    sure: bool = True  # or else the words may be anybody's, as after an outage
+    id: str = ""  # the same from a line's first draft to its final form
+    language: str = ""
+    words: tuple[Word, ...] = ()  # of a final line
+    voice: str = ""  # another stream, if the line sounds like that one's talker
+
+    @property
+    def speaker(self) -> str:
+        """The stream by which to name the line."""
+        return self.voice or self.stream
+
+
+@dataclass(frozen=True)
+class Renaming:
+    """Later speech has shown whose voice a final line has."""
+
+    id: str
+    voice: str
+
+
+@dataclass(frozen=True)
+class Vocabulary:
+    """The languages that may be spoken in a meeting, and how to spell its names and terms."""
+
+    languages: tuple[str, ...] = ("en",)
+    words: tuple[str, ...] = ()
+
+    def __post_init__(self) -> None:
+        if not self.languages:
+            raise InputError("name at least one language, such as en")
+        if unknown := sorted(set(self.languages) - LANGUAGES):
+            raise InputError(f"{unknown[0][:20]!r} is no language of captions; give its code, such as en, de or zh")
+        if len(self.words) > MOST_LISTED_WORDS or any(len(it) > LONGEST_LISTED_WORD for it in self.words):
+            raise InputError(f"a word list has at most {MOST_LISTED_WORDS} entries of {LONGEST_LISTED_WORD} characters")
