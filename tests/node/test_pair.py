@@ -59,13 +59,15 @@ def test_only_a_named_partner_is_trusted_with_a_heads_frames(named, trusted) -> 
     assert {node for node in range(NODES) if plans.authorises(node, Frame(102, 5, 1, 2, (2,), (), b""))} == trusted
 
 
-def covered_slots(partner_dies_at: float = math.inf, asked: dict[int, int] | None = None) -> list[int]:
+def covered_slots(partner_dies_at=math.inf, asked=None, later=PLAN) -> list[int]:
     """For which node 0 sends a frame of node 1's. `asked` has the slot that the gateway asks for, after each block."""
     link, mics = BareLink(0), room(TALKERS, NODES).mics
     plans = PlanFollower(link)
     plans.adopt(PLAN)
     head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(), codec.NoiseFloor())
     for slot in range(16):
+        if slot == later.from_slot - 3:
+            plans.adopt(later)
         now_s = (slot + 1) * SLOT_S + 0.01
         for node in range(1 + (slot >= partner_dies_at), NODES):
             head.receive(Heard(node, Signal(slot, codec.encode(mics[node, slot], 2e-4), fine=True), now_s))
@@ -83,6 +85,12 @@ def test_a_head_sends_its_partners_frames_once_that_has_fallen_silent() -> None:
 
 def test_or_when_the_gateway_asks_whether_before_or_after_it_has_made_them() -> None:
     assert covered_slots(asked={6: 5, 9: 9, 13: 11, 15: 12}) == [5, 9, 11]  # the last is too old
+
+
+@pytest.mark.parametrize("groups", [GROUPS[:2], tuple(structs.replace(it, head=1) for it in GROUPS)])
+def test_a_head_is_asked_for_a_partners_frame_just_after_a_plan_has_taken_that_stream_from_it(groups) -> None:
+    later = structs.replace(PLAN, epoch=2, from_slot=8, groups=groups, pair=tuple(sorted(serving(groups))))
+    assert covered_slots(asked={9: 7}, later=later) == [7]
 
 
 def test_the_gateway_asks_the_partner_for_a_frame_that_its_head_has_not_made() -> None:

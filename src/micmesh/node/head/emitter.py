@@ -2,6 +2,7 @@
 
 from collections.abc import Set
 from dataclasses import replace
+from typing import NamedTuple
 
 from micmesh.dsp import codec
 from micmesh.dsp.guard import PLAIN_STEP_PER_FLOOR, Guard
@@ -38,6 +39,17 @@ _RESERVED_SLOTS = 2  # the jitter buffer has their signals for no longer
 _KEPT_SLOTS = 4  # in case the gateway asks again
 
 
+class _Judged(NamedTuple):
+    """All that a frame is made from. It may be asked for after a plan has taken its group from this head."""
+
+    plan: Plan
+    group: Group
+    slot: int
+    estimate: Estimate
+    decision: GuardDecision
+    guard: Guard
+
+
 class Emitter:
     def __init__(
         self,
@@ -61,7 +73,7 @@ class Emitter:
         self._moves: dict[int, int] = {}
         self._asked_slots: dict[int, int] = {}  # when each reference was last asked for detail
         self._emitted: dict[tuple[int, int], Frame] = {}  # by stream and slot
-        self._reserve: dict[tuple[int, int], tuple[Plan, Group, int, Estimate, GuardDecision]] = {}  # its partner's
+        self._reserve: dict[tuple[int, int], _Judged] = {}  # its partner's
         self._wanted_slots: dict[int, int] = {}  # by stream: the last for which the gateway asked
         self.judged: list[tuple[int, int, int]] = []  # stream, slot and `active_percent`, for the node's log
         self.reports: list[DeadReference] = []  # for the coordinator, until the head takes them
@@ -98,10 +110,11 @@ class Emitter:
                 continue
             emits |= partner is not None and (is_alone or self._wanted_slots.get(group.stream) == slot)
             is_published = not (on_probation or group.is_candidate)
+            judged = _Judged(plan, group, slot, estimate, decision, self._guards[group.track])
             if is_published and emits:
-                self._send(plan, group, slot, estimate, decision)
+                self._send(judged)
             elif is_published and partner is not None:
-                self._reserve[group.stream, slot] = plan, group, slot, estimate, decision
+                self._reserve[group.stream, slot] = judged
             is_learning = group.standby == self._link.me
             if is_learning and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.track):
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
@@ -121,7 +134,7 @@ class Emitter:
         if any(group.stream == wanted.stream for group in self._assignment.standby_for):
             self._wanted_slots[wanted.stream] = wanted.slot
         if judged := self._reserve.pop((wanted.stream, wanted.slot), None):
-            self._send(*judged)
+            self._send(judged)
 
     def move_on(self, slot: int, others_speak: bool) -> None:
         """`others_speak` in streams that it may have to cover."""
@@ -136,9 +149,9 @@ class Emitter:
         should_send = partner in by_rank(plan, BITRATE_PROFILES[self._plans.congestion_level].depth)
         return should_send and partner in self._assignment.nodes and not self._jitter_buffer.signals(partner, slot)
 
-    def _send(self, plan: Plan, group: Group, slot: int, estimate: Estimate, decision: GuardDecision) -> None:
-        if self._may_send(group, slot, decision):
-            self._emitted[group.stream, slot] = frame = self._frame(plan, group, slot, estimate, decision)
+    def _send(self, judged: _Judged) -> None:
+        if self._may_send(judged.group, judged.slot, judged.decision, judged.guard):
+            self._emitted[judged.group.stream, judged.slot] = frame = self._frame(judged)
             self._link.send(Topic.FRAMES, frame)
 
     def _decide(self, group: Group, slot: int, estimate: Estimate) -> GuardDecision | None:
@@ -172,9 +185,9 @@ class Emitter:
         steps = [codec.step_of(signal.coded) for signal in self._secondhand(group, slot, decision)]
         return replace(decision, step=min(decision.step, *steps or [PLAIN_STEP_PER_FLOOR * self._floor.rms]))
 
-    def _is_coarse(self, group: Group, slot: int, decision: GuardDecision, coded: bytes) -> bool:
+    def _is_coarse(self, group: Group, slot: int, decision: GuardDecision, guard: Guard, coded: bytes) -> bool:
         """Whether coding, here or at the reference, or rounding to 16 bits may have cost the frame its 1 dB."""
-        signals, floor_rms = self._secondhand(group, slot, decision), self._guards[group.track].floor_rms
+        signals, floor_rms = self._secondhand(group, slot, decision), guard.floor_rms
         if decision.filtered or decision.samples is None:
             return is_faint(decision, floor_rms)
         floors = [codec.step_of(signal.coded) / codec.FINE_STEP_PER_FLOOR for signal in signals]
@@ -211,18 +224,19 @@ class Emitter:
             tracks.discard(NO_TRACK)  # the tracker has only not yet matched that speech with this place
         return any(self._separator.speaking_chance(track) > _MAYBE_SPEAKING for track in tracks)
 
-    def _may_send(self, group: Group, slot: int, decision: GuardDecision) -> bool:
+    def _may_send(self, group: Group, slot: int, decision: GuardDecision, guard: Guard) -> bool:
         """A smeared or stretched signal is unlike its microphone, so the gateway must find a better one."""
         if self._time.hold_s:  # the gateway would take none
             return False
         plain, own = decision.samples is not None and not decision.filtered, group.reference == self._link.me
-        may_be_fragile = any(fragile_ends(decision)) or (plain and not self._guards[group.track].knows_the_floor)
+        may_be_fragile = any(fragile_ends(decision)) or (plain and not guard.knows_the_floor)
         if own and not self._time.steady and may_be_fragile:
             return False
         is_smeared = any(signal.smeared for signal in self._secondhand(group, slot, decision))
         return BITRATE_PROFILES[self._plans.congestion_level].frames and not is_smeared
 
-    def _frame(self, plan: Plan, group: Group, slot: int, estimate: Estimate, decision: GuardDecision) -> Frame:
+    def _frame(self, judged: _Judged) -> Frame:
+        plan, group, slot, estimate, decision, guard = judged
         active_percent = round(100 * estimate.active)
         if (node := decision.substitute) is not None:
             coded = self._jitter_buffer.fallback(node, slot)
@@ -232,5 +246,5 @@ class Emitter:
         used = {group.reference, *(node for node, _ in estimate.channels if decision.filtered)}
         nodes = tuple(node for node in group.nodes if node in used)
         borrowed = tuple(sorted(used - {*nodes}))
-        hints = *fragile_ends(decision), self._is_coarse(group, slot, decision, coded), active_percent
+        hints = *fragile_ends(decision), self._is_coarse(group, slot, decision, guard, coded), active_percent
         return Frame(group.stream, slot, plan.epoch, group.reference, nodes, borrowed, coded, *hints)
