@@ -3,6 +3,7 @@
 It is a fresh interpreter with no threads, which makes forking safe. It dies with the launcher, and they with it.
 """
 
+import faulthandler
 import gc
 import importlib
 import os
@@ -112,6 +113,7 @@ def _live(parent: int, program: bytes, log: Path) -> NoReturn:
         with log.open("ab") as file:
             os.dup2(file.fileno(), sys.stdout.fileno())
             os.dup2(file.fileno(), sys.stderr.fileno())
+        faulthandler.enable()  # so that a fault in native code leaves a traceback too
         pickle.loads(program)()
         code = 0
     except BaseException:

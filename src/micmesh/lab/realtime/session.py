@@ -118,7 +118,8 @@ class Session:
 
     def _exited(self, role: Role, code: int) -> None:
         if code != 0:
-            crash = Crash(self._site.time.lab.unix_s(), str(role), self._supervisor.log_of(role))
+            log, last_lines = self._supervisor.log_of(role), self._supervisor.last_lines(role, code)
+            crash = Crash(self._site.time.lab.unix_s(), str(role), log, last_lines)
             if all(earlier.log != crash.log for earlier in self._manifest.crashes):
                 tqdm.write(f"CRASH: {role} exited with {code}; see {self._site.job.folder / crash.log}", sys.stderr)
             self._manifest.crashes.append(crash)

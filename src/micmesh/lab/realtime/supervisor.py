@@ -12,6 +12,8 @@ import psutil
 
 from micmesh.lab.realtime.fork_server import ForkServer
 
+_LAST_LINES = 40
+
 
 class Role(NamedTuple):
     kind: Literal["node", "gateway", "radio", "archive", "door", "recorder", "lab"]
@@ -35,6 +37,12 @@ class Supervisor:
 
     def log_of(self, role: Role) -> str:
         return f"logs/{role.room or role.kind}.{self._machine}.log"
+
+    def last_lines(self, role: Role, code: int) -> str:
+        """Of the log of a process that has just exited with that code. Others in its room write there too."""
+        lines = (self._folder / self.log_of(role)).read_text(errors="replace").splitlines()
+        ending = f"was ended by signal {-code} ({signal.strsignal(-code)})" if code < 0 else f"exited with {code}"
+        return "\n".join([*lines[-_LAST_LINES:], f"{role} {ending}"])
 
     def start(self, role: Role, make_program: Callable[[], Callable[[], object]]) -> None:
         if role not in self._pids:

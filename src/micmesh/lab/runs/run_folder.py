@@ -29,6 +29,7 @@ class Crash(Struct):
     at: float
     who: str
     log: str
+    last_lines: str = ""  # of that log as it died, so that they outlive the folder
 
 
 class Manifest(Struct):
