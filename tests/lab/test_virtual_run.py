@@ -43,7 +43,8 @@ def test_a_crash_is_loud_and_the_station_is_restarted(
 
     monkeypatch.setattr(Node, "step", step)
     main(["run", write_scenario(tmp_path, "duration_s = 1"), "--virtual", "--out", str(tmp_path / "run")])
-    assert "CRASHED" in capsys.readouterr().err
+    printed = capsys.readouterr().err
+    assert "CRASHED" in printed and "ZeroDivisionError" in printed
     assert "ZeroDivisionError" in (tmp_path / "run/logs/aspen.log").read_text()
     assert len(manifest(tmp_path / "run")["crashes"]) > 6
 
