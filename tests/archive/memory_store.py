@@ -1,5 +1,6 @@
 """A store in memory, and the real mover between it and any replica."""
 
+import zlib
 from collections import defaultdict
 from collections.abc import Callable
 from typing import TypeVar
@@ -12,6 +13,7 @@ from micmesh.archive.tiers.mover import File, Mover
 from micmesh.archive.tiers.objects import Keys, Name, open_chunk, open_index
 from micmesh.archive.tiers.requests import Request
 from micmesh.archive.tiers.store import StoreError
+from micmesh.archive.tiers.texts import Text
 
 T = TypeVar("T")
 
@@ -89,6 +91,12 @@ def unsealed(keys: Keys, path: str, data: bytes) -> list[Segment]:
         return []
     chunks = open_index(keys, name, path, data)
     return [it for chunk in chunks for it in open_chunk(keys, name, path, chunk, data[chunk.start : chunk.stop])]
+
+
+def texts_in(keys: Keys, objects: dict[str, bytes]) -> list[Text]:
+    opened = (keys.open(keys.current, data, path) for path, data in objects.items() if "/text_" in path)
+    packed = (zlib.decompress(msgspec.msgpack.decode(it)) for it in opened)
+    return [text for it in packed for text in msgspec.msgpack.decode(it, type=list[Text])]
 
 
 async def at_hand(work: Callable[[], T]) -> T:

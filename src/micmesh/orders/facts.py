@@ -267,7 +267,7 @@ class Note(_Fact, frozen=True, tag=16):
 
 
 class Retention(_Fact, frozen=True, tag=17):
-    """For how long the whole room's sound is kept. It is in the document `ROOM`, and the last writer wins."""
+    """For how long a meeting is kept after all or, in the document `ROOM`, the room's sound. The last writer wins."""
 
     version: Count
     seconds: Seconds | None

@@ -19,6 +19,7 @@ from micmesh.orders.facts import (
     Order,
     Placement,
     Release,
+    Retention,
     Stop,
     Suspect,
     is_text,
@@ -143,8 +144,8 @@ class Meeting:
 
     @property
     def retention_s(self) -> float:
-        retentions = (math.inf if it.retention_s is None else it.retention_s for it in self.listens)
-        return max(retentions, default=math.inf)
+        retentions = [it.seconds for it in self.all(Retention)] or [it.retention_s for it in self.listens]
+        return max((math.inf if it is None else it for it in retentions), default=math.inf)
 
     def enders(self, listen: Listen) -> list[Stop]:
         """The stops that it has not seen, but for those that are known to come after another such."""

@@ -286,6 +286,17 @@ class Verdicts:
         gone = (it for it in covers if it.verdict.is_gone and it.is_for(stream))
         return sorted((*span, it.verdict.why) for it in gone for span in it.places & [(first, last + TOUCH_S)])
 
+    def unserved(self, stream: str, first: float, last: float, date: float = -math.inf) -> Moments:
+        """The places from `first` to `last` for which `of` has a verdict."""
+        take, asked = self.take(take_of(stream)), [(first, last + TOUCH_S)]
+        pieces = take.pieces_in(first, last)
+        covers = (*take.erased, *(it for piece in pieces for it in piece.covers), *(it for _, it in take.held))
+        expired = [
+            (-math.inf, date - self.retention_s - FRAME_S),
+            *(it.span for it in pieces if date > it.overdue_after),
+        ]
+        return Moments(expired) & asked | (span for it in covers if it.is_for(stream) for span in it.places & asked)
+
     def meeting_of(self, stream: str, captured_at: float) -> str:
         """Its id, or `ROOM` if the frame is of none that is known."""
         return self.take(take_of(stream)).piece_at(captured_at).meeting.id

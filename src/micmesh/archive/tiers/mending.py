@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable, Mapping
 from dataclasses import dataclass, field
 
+from micmesh.archive import texts
 from micmesh.archive.segment import LAST_PAGE, Label
 from micmesh.archive.tiers.objects import CHUNK_BYTES
 from micmesh.archive.tiers.requests import Add, Block, Check, Entry, Merge, Reply, Request, Survey, Sweep, has_moved
@@ -94,6 +95,9 @@ async def scrub_day(
         if (is_odd and block in moved) or any(it.flaws for it in held.values()):
             await _mend(union, block, held, erasures, findings, repair)
     if repair:
+        digests = [it.text_digests for it in replies.values()]
+        for hour in sorted({hour for one in digests for other in digests for hour, _ in one - other}):
+            await texts.read(union, hour)
         await _ask_all(union, [*replies], survey)
     if failed := {*servers} - replies.keys():
         raise ArchiveUnreachableError(union.movers.explain(failed))

@@ -110,7 +110,8 @@ class Mover:
             case requests.Sweep(erasures, every_day):
                 await self._sweep(Erasures(erasures), every_day)
             case requests.Survey(day, erasures):
-                return Reply(blocks=await self._survey(await store.day(day), erasures))
+                blocks = await self._survey(listed := await store.day(day), erasures)
+                return Reply(blocks=blocks, text_digests={(it.hour, it.digest) for it in listed.texts})
             case requests.Check(block):
                 await store.check(it for it in (await store.day(day_of(block))).names if it.slot.block == block)
             case requests.Add(segments):
@@ -120,6 +121,11 @@ class Mover:
                 await self._merge_added(block, is_whole)
             case requests.Move():
                 return Reply(left_bytes=await self.move(0, 0))
+            case requests.ReadTexts(hour):
+                return Reply(texts=await store.texts.read(hour))
+            case requests.AddTexts(hour, texts):
+                await self._declare_the_store()
+                await store.texts.add(hour, texts)
         return None
 
     async def move(self, copy_after_s: float, leave_after_s: float) -> int:

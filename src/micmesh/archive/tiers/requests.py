@@ -8,6 +8,7 @@ from msgspec import Struct
 from micmesh.archive.replica import Replica
 from micmesh.archive.segment import PAGES_A_DAY, Label
 from micmesh.archive.tiers.slots import PAGES_A_BLOCK, Erasure, Slot, counts_of, pages_of
+from micmesh.archive.tiers.texts import Text
 from micmesh.common import MALFORMED
 
 UNKNOWN = "unknown"  # the tag of the entries that stand in for a damaged catalogue
@@ -97,8 +98,17 @@ class Move(_Request, frozen=True):
     """Moves a few files, however new."""
 
 
-Request: TypeAlias = Labels | Bodies | Status | Sweep | Survey | Check | Add | Merge | Move
-READS = Labels, Bodies, Status, Check  # these change nothing, and so need not wait their turn
+class ReadTexts(_Request, frozen=True):
+    hour: int
+
+
+class AddTexts(_Request, frozen=True):
+    hour: int
+    texts: list[Text]
+
+
+Request: TypeAlias = Labels | Bodies | Status | Sweep | Survey | Check | Add | Merge | Move | ReadTexts | AddTexts
+READS = Labels, Bodies, Status, Check, ReadTexts  # these change nothing, and so need not wait their turn
 
 
 class Block(Struct):
@@ -117,3 +127,5 @@ class Reply(Struct, omit_defaults=True):
     blocks: dict[int, Block] = {}
     flawed_days: list[int] = []
     left_bytes: int = 0  # that are yet to move
+    texts: list[Text] = []
+    text_digests: set[tuple[int, str]] = set()  # of a survey: each object's, with its hour

@@ -19,6 +19,7 @@ from micmesh.archive.tiers import objects
 from micmesh.archive.tiers.objects import Chunk, Keys, Name
 from micmesh.archive.tiers.slots import PAGES_A_BLOCK, SOUNDLESS, Erasure, Erasures, Slot, greatest, mask_of
 from micmesh.archive.tiers.store import Store, StoreError
+from micmesh.archive.tiers.texts import TextName, TextStore
 
 T = TypeVar("T")
 
@@ -44,6 +45,7 @@ class Day:
     names: list[Name]  # in order
     erasures: Erasures
     drafts: list[str]  # that a folder's writer has left behind
+    texts: list[TextName]
 
     def in_slot(self, slot: Slot) -> list[Name]:
         return [it for it in self.names if it.slot == slot]
@@ -65,6 +67,7 @@ class RoomStore:
         self._store, self._folder, self._keys, self._compute = store, folder, keys, compute
         self._indexes: dict[Name, list[Chunk]] = {}
         self._listed: dict[int, Day] = {}  # for readers
+        self.texts = TextStore(store, folder, keys, self.day)
 
     async def days(self) -> set[int]:
         return {int(it) for it in await self._store.names(self._folder) if it.isdecimal()}
@@ -83,7 +86,8 @@ class RoomStore:
             if packed := self._keys.open(key, await self._store.get(path) or b"", path):
                 erasures += msgspec.msgpack.decode(packed, type=list[Erasure])
         self.damaged = {it: bad for it, bad in self.damaged.items() if it.slot.day != number or it in names}
-        return Day(number, names, Erasures(erasures), [f"{folder}/{it}" for it in listed if it.endswith(".draft")])
+        drafts = [f"{folder}/{it}" for it in listed if it.endswith(".draft")]
+        return Day(number, names, Erasures(erasures), drafts, [*filter(None, map(TextName.parse, listed))])
 
     def forget_listings(self) -> None:
         self._listed = {}
@@ -154,7 +158,7 @@ class RoomStore:
             is_due = day.is_unswept(name) or day.erasures.take_all(name.slot, name.mask)
             if name == (names := day.in_slot(name.slot))[0] and (is_due or len(names) > 1):
                 due.append(name.slot)
-        await self.try_each(partial(self.merge, it) for it in due)
+        await self.try_each([*(partial(self.merge, it) for it in due), partial(self.texts.sweep, number, day)])
         return await self.day(number)
 
     async def try_each(self, steps: Iterable[Callable[[], Awaitable[object]]]) -> None:
