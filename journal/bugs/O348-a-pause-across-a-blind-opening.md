@@ -14,10 +14,14 @@ Scripted variants then lost saved frames too: a gateway that was only cut off er
 Ending the pause at the floor of an order that the gateway had left out would not do: whether it is left out depends on ages, which lose time, and it may have no floor.
 The rule's first form still lost sound, since a new gateway got the mute one request before the opening. Crossed orders now go in the same offer.
 
-**What is left.** Nodes erase as soon as a gateway knows of the mute. If it learns that from the archive while only the cut-off proxy has the opening, they erase as before. So they may if the muted meeting's document fills an offer alone.
-An opening is not seen as crossed if the gateway lacks the other order of its rank, and the ages put it first.
+Nodes still erased as soon as a gateway found the mute in the archive, while only the cut-off proxy had the opening. A gateway's own frames already waited until a proxy
+had told it all that it knew. Now the nodes' sound waits for that too.
+
+**What is left.** With two proxies, the one that is in reach may speak while only the other has the opening. Nobody can know of that order, whose answer was 503: it is the first of [the limits](../../docs/orders.md#limits).
+An opening is not seen as crossed if the gateway lacks the other order of its rank, and the ages put it first. No story has shown that, since a holder that has the mute has the earlier ranks too.
 
 **Cost.** In a room that has had a crossed order, more sound waits for a person. See [the limits](../../docs/orders.md#limits).
 
 **Test.** `tests/life/test_found.py::test_a_missed_mute_takes_nothing_of_a_meeting_that_was_then_opened_blindly`, of which 9 cases in 12 fail without the fix,
+`tests/life/test_found.py::test_a_missed_mute_that_is_learnt_from_the_archive_erases_only_once_a_proxy_has_spoken` (2 in 6),
 and `tests/orders/test_recorder.py::test_a_missed_mute_is_no_pause_if_an_opening_of_a_lower_rank_may_lie_in_it`.

@@ -241,6 +241,38 @@ async def test_a_missed_mute_takes_nothing_of_a_meeting_that_was_then_opened_bli
     assert it.is_whole(it.venue.ledger.sounds.keys() - own)
 
 
+@pytest.mark.parametrize("opens", [True, False])
+@pytest.mark.parametrize("gateway", ["dead", "wiped", "cut off"])
+@scripted
+async def test_a_missed_mute_that_is_learnt_from_the_archive_erases_only_once_a_proxy_has_spoken(
+    it: Script, gateway: str, opens: bool
+) -> None:
+    await it.hold()
+    await it.open()
+    await it.say()
+    it.cut(GATEWAYS)
+    async with it.without(ARCHIVE, of=GATEWAYS):
+        if gateway != "cut off":
+            await it.venue.room.take_a_gateway_away(wipes=gateway == "wiped")
+        await it.order("mute")
+        await it.wait(30)
+        await it.order("name")  # so the archive has that age
+        await it.wait(1)
+        it.cut(ARCHIVE)
+        if opens:
+            await it.restart(LOST)
+            await it.open()
+        earlier = {*it.venue.ledger.sounds}
+        await it.say()
+    await it.venue.room.start_the_gateways()
+    await it.wait(15)
+    assert not it.listens
+    await it.faults.heal_all()
+    await it.wait(15)
+    said = it.venue.ledger.sounds.keys() - earlier
+    assert it.is_whole(said) if opens else said.isdisjoint(it.judge.on_disk)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="O350: every date says that the sound is older")
 @scripted
 async def test_sound_that_every_clock_dated_too_early_is_served_for_the_rooms_whole_retention(it: Script) -> None:

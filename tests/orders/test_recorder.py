@@ -107,6 +107,7 @@ def test_an_age_that_contradicts_the_floor_only_withholds():
     stop = proxy.giver.stop(proxy.meeting, closes=False)
     frames += gateway.record(2)
     gateway.ledger.merge(Document(stop.meeting, tuple(proxy.meeting.facts), {stop.id: 10.0}))
+    gateway.recorder.brief(gateway.date())
     gateway.react()
     assert gateway.kinds(frames) == {"served", "held", "stopped"} and gateway.meeting.all(Withhold)
     assert spans_of(gateway) == [(1, 20.97)]

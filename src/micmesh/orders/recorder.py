@@ -194,12 +194,19 @@ class Recorder:
         if floor > ceiling + SLIVER_S and self._reach.get(listen.label, -math.inf) > ceiling > self._true_from:
             take, spans = take_for(self._term, listen.label), ((ceiling, floor),)
             self._ledger.add(Withhold(stop.meeting, take, spans, "clock"))  # one of the two clocks has stood still
-        if any(not stop.has_seen(it) and self._ceiling(it, now) > floor for it in self._crossed):
-            ceiling = self._erased_from.get(stop.id, math.inf)  # the room may have been told to listen again at once
-        elif self._briefed_at > self._learnt_at[stop.id] - _CLOSE_S:
+        is_crossed = any(not stop.has_seen(it) and self._ceiling(it, now) > floor for it in self._crossed)
+        if not is_crossed and self._briefed_at > self._learnt_at[stop.id] - _CLOSE_S:
             self._erased_from[stop.id] = ceiling
+        elif is_crossed or self._was_missed(stop, listen):  # the room may have been told to listen again at once
+            ceiling = self._erased_from.get(stop.id, math.inf)
         cut = max(ceiling, floor, self._true_from)
         return min(max(cut, self._attended_until(listen, cut)), self._learnt_at[stop.id])
+
+    def _was_missed(self, stop: Stop, listen: Listen) -> bool:
+        """It came late, and no other gateway has had the nodes erase for it."""
+        placements = self._ledger.meeting(listen.meeting).placements(listen)
+        was_placed = any(it.stop < LAST and term_of_take(it.take) != self._term for it in placements)
+        return not was_placed and self._ceilings[stop.id] < self._learnt_at[stop.id] - SLIVER_S
 
     def _is_a_pause(self, listen: Listen, later: Span) -> bool:
         """Whether the room was surely not to listen again any sooner. Nodes erase what they have of a pause."""
