@@ -34,6 +34,7 @@ from tests.archive.memory_store import KEYS, answer, at_hand
 from tests.archive.test_real_stores import await_the_move, span
 from tests.archive.tier_races import ROOM, TAKES, Run, _frame, _in_store, _keys
 from tests.archive.tiered import AT_ONCE, S3_SECRETS, Seaweed, TieredServers, record
+from tests.ports import reserved_port
 
 FRAMES = 70  # 12 s apart. Blocks begin at frames 5, 25 (a midnight), 45 and 65.
 AN_OBJECT = f"fir/1/360_none_0_a_{'-'.join('1' * 16)}_a_0_a"
@@ -245,12 +246,26 @@ def test_the_oldest_sound_is_not_said_to_be_outside_the_archive_when_every_store
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Q409: an old bucket is not checked")
 def test_a_bucket_that_still_has_sound_is_not_left_for_another_store(tmp_path, monkeypatch):
     for name, value in S3_SECRETS.items():
         monkeypatch.setenv(name, value)
     (tmp_path / "new").mkdir()
     with (weed := Seaweed(tmp_path / "weed")).running():
         asyncio.run(open_store(tmp_path / "server", weed.url, "token").put(AN_OBJECT, b"sound"))
-        with pytest.raises(InputError, match="no erasure would reach"):
+        with pytest.raises(InputError, match="has sound, which no erasure would reach"):
             open_store(tmp_path / "server", str(tmp_path / "new"), "token")
+        asyncio.run(open_store(tmp_path / "server", None, "token").delete(AN_OBJECT))
+        open_store(tmp_path / "server", str(tmp_path / "new"), "token")
+
+
+@pytest.mark.parametrize("has_credentials", [True, False])
+def test_a_bucket_that_cannot_be_checked_is_left_only_on_a_persons_word(has_credentials, tmp_path, monkeypatch):
+    for name, value in S3_SECRETS.items():
+        monkeypatch.setenv(name, value)
+    open_store(tmp_path / "server", f"http://127.0.0.1:{reserved_port()}/sound", "token")
+    for name in () if has_credentials else S3_SECRETS:
+        monkeypatch.delenv(name)
+    with pytest.raises(InputError, match=r"may have sound.*remove .*store\.place"):
+        open_store(tmp_path / "server", str(tmp_path), "token")
+    (tmp_path / "server" / "store.place").unlink()
+    open_store(tmp_path / "server", str(tmp_path), "token")
