@@ -134,6 +134,19 @@ def test_only_a_presenters_track_leaps_to_another_mouth_behind_the_loudspeakers(
     assert after_a_leap(hearings, 30, is_amplified=True).holder == holder
 
 
+@pytest.mark.parametrize(("odds", "tracks"), [(2, 2), (1000, 1)], ids=["perhaps theirs", "surely theirs"])
+def test_a_voice_that_the_loudspeakers_do_not_carry_takes_a_presenters_track_only_at_long_odds(odds, tracks) -> None:
+    tracker = TableTracker()
+    tracker._likeness = lambda *_: 0.0  # a mouth behind loudspeakers has too few paths to tell
+    for refresh in [*range(60), *range(76, 84)]:
+        heard = detection(1, 8, slot := REFRESH_SLOTS * (refresh + 1))
+        heard.held_hearings, heard.held_slot = int(refresh < 60), slot * (refresh < 60)
+        if refresh > 60:
+            heard.paths.delays[1], tracker.odds = 31, {(2, 1): odds}
+        tracker.update([heard], slot)
+    assert len(tracker.confirmed) == tracks
+
+
 _UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X5: only sway that was measured is allowed for")
 
 

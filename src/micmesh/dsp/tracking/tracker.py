@@ -181,10 +181,12 @@ class Tracker:
         """Whether a new track may be joined to a silent one at short odds.
 
         Not if the loudspeakers' microphone may have changed hands, since a mouth behind them is placed only roughly.
+        Nor to a presenter if they do not carry the new voice: that is as likely somebody in the front row.
         """
         is_first_use = not other.held_hearings and other.hearings > self.thresholds.patience
         is_elsewhere = other.is_amplified and other.move_to(heard) > self.thresholds.jump
         is_doubtful = heard.is_amplified and (is_first_use or is_elsewhere)
+        is_doubtful |= other is self.presenter and other.is_amplified and not heard.is_amplified
         return heard.serial is None and other.heard_slot < self._slot and not is_doubtful
 
     def _is_ready(self, track: Track, log_odds: Mapping[Track, float]) -> bool:
