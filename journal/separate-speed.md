@@ -33,9 +33,9 @@ Mean gain in dB, by `benchmarks/separate.py` on LibriSpeech. Both versions found
 | 8 with `--apart`, at 48 kHz (4430) | 11.79 | 10.58 | 11.04 |
 | 6 of 40 microphones with `--apart` (4450) | 11.93 | 11.20 | not run |
 
-**Recordings that start at different times gain less than they did.** That is older than the speed work: room 4430 has 14.2 dB at 419c8d74, 12.3 at b0bde145, and 12.4 after it.
+**Recordings that start at different times gained less than they had.** That is older than the speed work: room 4430 has 14.2 dB at 419c8d74, 12.3 at b0bde145, and 12.4 after it.
 The cause is `Programme.away`, without which that room has 14.2 again. After the rehearsal the sound starts over, the devices that began later are away, and the filter forgot what it had learned of them.
-It now keeps such a microphone for 8 s, which made no room worse and gave back 0.5 of the 1.2 dB. How the rest is lost is not known.
+It now keeps such a microphone for 8 s, which made no room worse and gave back 0.5 of the 1.2 dB. [H101](bugs/H101-staggered-starts-spoiled-the-rehearsal.md) gave back the rest, and those rooms now gain 12.06 dB.
 
 In one other room, of 40 microphones with a slip, three talkers got four rows, where b0bde145 gave three. That was not traced.
 

@@ -23,7 +23,7 @@ from micmesh.lab.rooms import render
 from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene
 from micmesh.offline import pipeline, programme, separation
-from micmesh.offline.stages import Stages
+from micmesh.offline.stages import Filter, Stages
 
 NODES = range(4)
 NOISE = np.random.default_rng(0).normal(0, 0.01, (3, 2 * RATE_HZ))
@@ -249,6 +249,31 @@ def test_the_filter_keeps_a_reference_that_is_away_for_some_seconds_but_not_for_
             is_kept.append((gone, 0) in stages.cue.arrangement.channels)
             assert all(gone not in group.nodes for group in stages.cue.groups)
     assert all(is_kept[:20]) and not is_kept[-1]
+
+
+def test_a_device_that_comes_back_is_in_a_group_at_once() -> None:
+    stages, sounds = Stages(0), recorded(RATE_HZ)
+    for slot in range(88):
+        stages.away = {1, 2, 3} if 70 <= slot < 76 else {3} if 76 <= slot < 82 else set()
+        stages.push([*sounds[:, None, slot * BLOCK : (slot + 1) * BLOCK].astype(np.float32)])
+    assert {node for group in stages.cue.groups for node in group.nodes} == {*NODES}
+
+
+def test_the_filter_keeps_nothing_of_the_seconds_in_which_the_devices_were_started() -> None:
+    """It has far references then, and what it learned with those cost a decibel over the next minute."""
+    references, arrange = [], Filter.arrange
+
+    def noting(self: Filter, arrangement: Any) -> None:
+        self.had = {*getattr(self, "had", ()), frozenset(arrangement.plan.senders)}
+        references.append(self.had)
+        arrange(self, arrangement)
+
+    sounds = [sound[(node > 0) * 3 * RATE_HZ // 2 :] for node, sound in enumerate(recorded(RATE_HZ))]
+    with patch.object(Filter, "arrange", noting):
+        voices = micmesh.separate(sounds, rate_hz=RATE_HZ)
+    assert any({0} in had for had in references) and {0} not in references[-1]
+    heard, given = (it[: 48 * BLOCK].reshape(-1, BLOCK).std(axis=1) for it in (sounds[0], voices.sum(axis=0)))
+    assert (given / heard)[heard > heard.max() / 3].min() > 0.1  # no words are lost there, nor at the seam
 
 
 def test_a_recorders_offset_is_not_in_the_first_words_of_a_talker_who_is_found_late() -> None:

@@ -26,11 +26,15 @@ from micmesh.offline.threads import overlapped
 _REHEARSAL = 90 * RATE_HZ
 _BACKFILL = 2 * RATE_HZ  # of a talker whom the rehearsal did not meet: what they said before they were found
 _SLOTS_A_READ = 64
+_OPENING = _REHEARSAL // 6  # devices are started by hand, within so long of each other
+_RUN_UP_SLOTS = 2  # that fill a filter's windows
 _NOTICE = RATE_HZ // 2  # that the stages get of a device's end, to give its talker another
 _SEAM = RATE_HZ // 5  # a shorter gap is not worth that
 _LEAST_STRETCH_S = 3
 _ONSET_FRAMES, _ONSET_SHARE = 4, 0.1  # speech begins when so many frames have this share of a voice's mean energy
 _SPEECH_SEGMENTS, _SPEECH_SHARE = 30, 0.3  # either makes a voice a talker's
+
+_Frames = tuple[int, dict[int, Heard]]  # where they start, and each stream's
 
 
 class _Slot(NamedTuple):
@@ -142,7 +146,7 @@ def play(programme: Programme, caution: float, advance: Advance, allocate: Alloc
             for start in starts:
                 rehearsed |= _push(programme, stages, start, sounds[..., start - starts[0] :]).keys()
                 advance(share)
-        for start, frames in _perform(programme, performance, stages):
+        for start, frames in _perform_from_the_start(programme, performance, stages):
             for stream, (samples, microphone) in frames.items():
                 reference = (programme.recordings_at(microphone, start, BLOCK) or programme.microphones[microphone])[0]
                 gain, at = programme.recordings[reference].gain, start - span.start + programme.lags.get(reference, 0)
@@ -201,13 +205,26 @@ def _push(programme: Programme, stages: Stages, start: int, sounds: Samples) -> 
     return stages.push([*sounds[..., :BLOCK]])
 
 
-def _perform(programme: Programme, slots: range, stages: Stages) -> Iterator[tuple[int, dict[int, Heard]]]:
+def _perform_from_the_start(programme: Programme, slots: range, stages: Stages) -> Iterator[_Frames]:
+    """Until all devices have started, talkers have far references, with which the filter unlearns its rehearsal."""
+    latecomers = programme.away(slots.start) - programme.away(slots.start + min(_OPENING, len(programme.span) // 6))
+    if opening := next(index for index, start in enumerate(slots) if not latecomers & programme.away(start)):
+        opening += _RUN_UP_SLOTS + 1
+        with stages.aside():
+            yield from _perform(programme, slots[:opening], stages)
+    yield from _perform(programme, slots[opening:], stages)
+
+
+def _perform(programme: Programme, slots: range, stages: Stages) -> Iterator[_Frames]:
     """For the slots that start at those samples, and those half way between them: frames, and where they start.
 
     Those between go to a second filter, which starts with all that the first has learned. The two filters' errors
     differ, so the mean of their frames is better than either. Nothing is decided from the second, so it runs behind.
     """
     second = deepcopy(stages.filter)
+    ((_, run_up),) = _read(programme, range(slots.start - _RUN_UP_SLOTS * BLOCK, slots.start, BLOCK))
+    for half, each in enumerate([stages.filter, second] * _RUN_UP_SLOTS):
+        each.push([*run_up[..., half * BLOCK // 2 :][..., :BLOCK]])
 
     def lead(starts: range, sounds: Samples) -> list[_Slot]:
         each = ((start, sounds[..., start - starts[0] :]) for start in starts)

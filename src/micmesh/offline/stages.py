@@ -1,7 +1,9 @@
 """What a whole mesh does to a slot of sound, in one place: find places, choose microphones, filter, guard and name."""
 
 from collections import Counter
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Iterator, Mapping, Sequence, Set
+from contextlib import contextmanager
+from copy import deepcopy
 from dataclasses import replace
 from itertools import count
 from typing import NamedTuple
@@ -69,11 +71,14 @@ class Filter:
     def arrange(self, arrangement: _Arrangement) -> None:
         references = {group.track: (group.room_reference, 0) for group in arrangement.plan.groups}
         self._feed.arrange(*arrangement.plan.feed)
-        for track in arrangement.moved:
-            self._separator.forget(track)
+        self.forget(arrangement.moved)
         self._separator.arrange(arrangement.channels, references, references)
         self._separator.aim(arrangement.paths)
         self._guards = {it: self._guards.get(it) or Guard(self._caution, silent_rests=True) for it in references}
+
+    def forget(self, tracks: Set[int]) -> None:
+        for track in tracks:
+            self._separator.forget(track)
 
     def push(self, devices: Sequence[Samples]) -> dict[int, Estimate]:
         blocks = {(device, mic): block for device, its in enumerate(devices) for mic, block in enumerate(its)}
@@ -105,8 +110,19 @@ class Stages:
         self._groups: tuple[Group, ...] = ()
         self._chosen_slots: dict[Channel, int] = {}  # when each was last in a group
         self._slot = self._regrouped_slot = 0
+        self._were_away: Set[int] = frozenset()  # at the last regrouping
+        self._moved: set[int] = set()  # the tracks that have jumped during an `aside`
+        self._is_arranged = True  # the filter has the present groups
         self.away: Set[int] = frozenset()  # devices that have no sound now, or soon will have none
         self.segments = Counter[tuple[int, bool]]()  # by stream, and whether they sounded like speech
+
+    @contextmanager
+    def aside(self) -> Iterator[None]:
+        """The filter and the groups go back to what they were when this ends. What is known of the talkers stays."""
+        before, self._moved = (deepcopy(self.filter), self._groups), set()
+        yield
+        (self.filter, self._groups), self._is_arranged = before, False
+        self.filter.forget(self._moved)
 
     def push(self, devices: Sequence[Samples]) -> dict[int, Heard]:
         """Takes slot n + 1 of each device, as (microphone, sample). Returns frame n of the talkers who sound."""
@@ -119,8 +135,11 @@ class Stages:
             self._finder.refresh(self._slot, self._talkers.two_people())
             self._talkers.follow(self._finder.news)
             self._finder.keep(self._talkers.seats)
+            self._moved, self._is_arranged = self._moved | self._finder.news.moved, False
+        if not self._is_arranged:
             self._regroup(len(devices))
             self.filter.arrange(arrangement := self._arrange(devices))
+            self._is_arranged = True
         estimates = self.filter.push(devices)
         for track, estimate in estimates.items():
             self._segmenters[track].push(self._slot - 2, estimate.voice, estimate.active)
@@ -141,7 +160,8 @@ class Stages:
         scores_db = {track: self._finder.places[track].scores for track in tracks}
         usable = {*range(devices)} - self._finder.faulty - {self._finder.desk} - self.away
         situation = grouping.Situation(scores_db, usable, ready)
-        revise = grouping.improve if self._slot >= self._regrouped_slot + _IMPROVE_EVERY_SLOTS else grouping.follow
+        is_due = self._slot >= self._regrouped_slot + _IMPROVE_EVERY_SLOTS or not self._were_away <= self.away
+        revise, self._were_away = grouping.improve if is_due else grouping.follow, self.away
         groups = tuple(group for group in grouping.mend(revise(groups, situation), situation) if group.nodes)
         if groups != tuple(known.values()):
             self._regrouped_slot = self._slot
