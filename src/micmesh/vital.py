@@ -1,6 +1,5 @@
 """Work that goes on in the background. If it dies its process ends, and is restarted whole, not left half alive."""
 
-import asyncio
 import logging
 import os
 import threading
@@ -26,6 +25,8 @@ def start_thread(name: str, work: Callable[[], object]) -> threading.Thread:
 @asynccontextmanager
 async def alongside(*work: Coroutine[None, None, object]) -> AsyncIterator[None]:
     """Runs each of these as a task until the block ends. If one fails, the block is interrupted with its exception."""
+    import asyncio  # here, since with the TLS library it would add 5 MB to every node
+
     try:
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(each) for each in work]
