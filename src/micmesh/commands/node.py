@@ -6,6 +6,7 @@ It drops all sound until a meeting is open, and exits when its sound ends. docs/
 examples:
   micmesh node --disk /var/lib/micmesh --interface wlan0
   arecord -t raw -f S16_LE -r 16000 -F 8000 | micmesh node table-7 --disk node7 --stdin
+  micmesh node rack-1 --disk /var/lib/micmesh --no-microphone
 """
 
 import argparse
@@ -34,10 +35,11 @@ from micmesh.common import InputError, log_as_json
 from micmesh.devices.battery import battery_percent
 from micmesh.devices.disk import FolderDisk
 from micmesh.devices.driver import Driver
+from micmesh.devices.hardware import HardwareGauge
 from micmesh.devices.keys import RosterFile, read_identity
 from micmesh.devices.multicast import LOBBY
 from micmesh.devices.protocols import Devices, Radio
-from micmesh.devices.sound import LiveSound, SoundEndedError, pipe, sound_card
+from micmesh.devices.sound import LiveSound, NoSound, SoundEndedError, pipe, sound_card
 from micmesh.devices.suspension import SuspensionWatch
 from micmesh.node.enrolment import Enrolment
 from micmesh.node.node import Node
@@ -73,6 +75,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     source = parser.add_mutually_exclusive_group()
     source.add_argument("--device", help="a sound card's place, number, or part of its name (default: the system's)")
     source.add_argument("--stdin", action="store_true", help="take the sound from standard input")
+    source.add_argument("--no-microphone", action="store_true", help="only lend the room a processor and a disk")
 
 
 def run(arguments: argparse.Namespace) -> int:
@@ -85,7 +88,7 @@ def run(arguments: argparse.Namespace) -> int:
     trusted = stations.trusted_gateway(arguments)
     if not 1 <= channels <= _MOST_MICROPHONES:
         raise InputError(f"--channels must be from 1 to {_MOST_MICROPHONES}")
-    sound = LiveSound(pipe(sys.stdin.fileno()) if arguments.stdin else sound_card(arguments.device, channels), channels)
+    sound = _open_sound(arguments)
     lobby = stations.open_radio(arguments, LOBBY, lambda _: 0.0)
     disk, key = _open_disk(arguments.disk), arguments.key or arguments.disk / "node.key"
     identity, roster_file = read_identity(key), RosterFile(key)
@@ -101,9 +104,11 @@ def run(arguments: argparse.Namespace) -> int:
     vital.start_thread("lobby", partial(_attend, lobby, enrolment, roster_file))
     try:
         with threadpool_limits(1):
+            gauge = HardwareGauge(arguments.interface, not arguments.no_microphone)
+            vital.start_thread("hardware", gauge.watch)
             while True:
                 if seat := enrolment.seat:
-                    _serve(arguments, seat, enrolment, sound, disk, settings)
+                    _serve(arguments, seat, enrolment, sound, disk, settings, gauge)
                 time.sleep(0.1)
                 sound.read(sound.now_s())  # and drops it: a node in no room keeps nothing
                 disk.finished()
@@ -112,18 +117,27 @@ def run(arguments: argparse.Namespace) -> int:
     return 0 if arguments.stdin else 1
 
 
+def _open_sound(arguments: argparse.Namespace) -> LiveSound | NoSound:
+    if arguments.no_microphone:
+        return NoSound()
+    source = pipe(sys.stdin.fileno()) if arguments.stdin else sound_card(arguments.device, arguments.channels)
+    return LiveSound(source, arguments.channels)
+
+
 def _serve(
     arguments: argparse.Namespace,
     seat: tuple[int, Keyring],
     enrolment: Enrolment,
-    sound: LiveSound,
+    sound: LiveSound | NoSound,
     disk: FolderDisk,
     settings: NodeSettings,
+    gauge: HardwareGauge,
 ) -> None:
     """Until the node is moved or revoked, or its machine has slept: then it begins again, as after a reboot."""
     me, keys = seat
     _log.info("joined a room", extra={"room": keys.roster.room, "node": me})
-    node, watch = Node(me, keys, SystemRandom(), settings, disk.load()), SuspensionWatch()
+    node, watch = Node(me, keys, SystemRandom(), settings, disk.load(), gauge.hardware), SuspensionWatch()
+    gauge.standing = node.standing
     gc.freeze()  # or a full collection walks every imported module, which takes longer than a frame can wait
     with closing(stations.open_radio(arguments, keys.roster.gateway, sound.local_s)) as radio:
         driver = Driver(node, Devices(sound, radio, disk, stations.log_note, sound))

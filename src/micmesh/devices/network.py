@@ -48,6 +48,10 @@ def routed_interface(group: ipaddress.IPv4Address) -> str | None:
     return min(routes)[2] if routes else None
 
 
+def is_wifi(interface: str) -> bool:
+    return (_INTERFACES / interface / "phy80211").exists()
+
+
 def report_groups(groups: Sequence[str], interface: int) -> None:
     """Sends IGMPv3 reports (RFC 3376), if this process may open a raw socket.
 
@@ -85,7 +89,7 @@ def keep_awake(interface: str | None, group: ipaddress.IPv4Address) -> None:
 def turn_off_power_saving(interface: str) -> str | None:
     """Returns why it could not, and None also for an interface that is not Wi-Fi."""
     if not (iw := shutil.which("iw") or shutil.which("iw", path="/usr/sbin:/sbin")):
-        return "install iw, with which it is turned off" if (_INTERFACES / interface / "phy80211").exists() else None
+        return "install iw, with which it is turned off" if is_wifi(interface) else None
 
     def ask(*words: str) -> subprocess.CompletedProcess[bytes]:
         command = [iw, "dev", interface, *words]

@@ -9,11 +9,12 @@ import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from micmesh.protocol import pairing
+from micmesh.protocol import fitness, pairing
 from micmesh.protocol.plan import Group
 
 SENDERS = 24
@@ -44,11 +45,24 @@ class Situation:
     limits: Limits = field(default_factory=Limits)
     relieved: Collection[int] = ()  # they still send, but head a group only if no other node can
     empty_seats: int = 0  # that count among the senders
+    handicaps: Mapping[int, int] = field(default_factory=dict)  # see `fitness`. A node without one is not yet known
+    lenders: Collection[int] = ()  # not usable, but they may be of a pair
+
+    @cached_property
+    def fast(self) -> set[int]:
+        """The nodes that could filter."""
+        nodes = {*self.usable, *self.lenders}
+        if not self.handicaps:
+            return nodes
+        return {node for node in nodes & self.handicaps.keys() if fitness.can_filter(self.handicaps[node])}
 
 
 def mend(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
     """Only what cannot wait: a reference and a head for every talker."""
-    broken = any(not group.nodes or not {group.reference, group.head} <= {*situation.usable} for group in groups)
+    heads: set[int | None] = {*situation.usable, *situation.lenders}
+    if situation.limits.heads and not situation.fast:
+        heads = {None}
+    broken = any(not it.nodes or it.reference not in situation.usable or it.head not in heads for it in groups)
     return improve(groups, situation) if broken else tuple(groups)
 
 
@@ -109,23 +123,31 @@ def _references(groups: Sequence[Group], situation: Situation) -> "_Seating":
 def improve(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
     """Shares all the senders evenly among the talkers, however few they are: every head filters with all of them."""
     seats = _references(groups, situation)
-    if situation.limits.heads:
-        seats.keep_the_pair()
+    if pair := _choose_pair(groups, situation, [node for nodes in seats.nodes for node in nodes]):
+        seats.seat_the_pair(pair.nodes)
     else:
         seats.keep_heads()
-    for size in range(2, math.ceil(situation.limits.senders / max(sum(not it.is_waiting for it in groups), 1)) + 1):
+    senders = 0 if pair and not pair.nodes else situation.limits.senders  # with no head, only references are of use
+    for size in range(2, math.ceil(senders / max(sum(not it.is_waiting for it in groups), 1)) + 1):
         seats.fill(size, _MEMBER_MARGIN_DB, [group.nodes[:size] for group in groups])
     staffed = [replace(group, nodes=tuple(nodes)) for group, nodes in zip(groups, seats.nodes, strict=True)]
     filtered = [it for it in staffed if not it.is_waiting]
-    if situation.limits.heads:
-        able = {node for group in staffed for node in group.nodes if node not in situation.relieved}
-        headed = pairing.share(filtered, pairing.choose_pair(filtered, able)[: situation.limits.heads], situation.ready)
-    else:
-        headed = _appoint_heads(filtered, situation)
+    headed = pairing.share(filtered, pair, situation.ready) if pair else _appoint_heads(filtered, situation)
     led = {it.stream: it for it in headed}
     # A waiting stream goes to the head that knows best when its place sounds.
     heads = {it.track: it.head for it in led.values()}
     return tuple(led.get(it.stream) or replace(it, head=heads.get(it.place) if it.nodes else None) for it in staffed)
+
+
+def _choose_pair(groups: Sequence[Group], situation: Situation, references: Sequence[int]) -> pairing.Pair | None:
+    """None where each group has a head. A reference is a good choice, since its own signal need not cross the air."""
+    if not situation.limits.heads:
+        return None
+    able = situation.fast.difference(situation.relieved) or situation.fast
+    scores = [situation.scores_db.get(group.stream, {}) for group in groups]
+    nearest = sorted(able, key=lambda node: (-max((it.get(node, _UNRANKED_DB) for it in scores), default=0), node))
+    preferred = [*sorted(situation.lenders), *references, *nearest]
+    return pairing.choose_pair(groups, fitness.tiers(situation.handicaps, able), preferred, situation.limits.heads)
 
 
 class _Seating:
@@ -168,11 +190,11 @@ class _Seating:
             if group.head in self._free and group.head in group.nodes and not relieved:
                 self._seat(index, group.head)
 
-    def keep_the_pair(self) -> None:
-        """Each stays a sender, however badly it hears: its signal tells its partner that it lives."""
+    def seat_the_pair(self, pair: Iterable[int]) -> None:
+        """Each that can is a sender, however badly it hears: its signal tells its partner that it lives."""
         groups = {index: it for index, it in enumerate(self._groups) if self.nodes[index] and not it.is_waiting}
-        for node in pairing.serving(self._groups)[: self._situation.limits.heads]:
-            if groups and node in self._free and node not in self._situation.relieved:
+        for node in pair:
+            if groups and node in self._free:
                 bids = (
                     (node in it.nodes, self._situation.scores_db.get(it.stream, {}).get(node, _UNRANKED_DB), index)
                     for index, it in groups.items()
@@ -186,6 +208,7 @@ class _Seating:
 
 def _appoint_heads(groups: Sequence[Group], situation: Situation) -> tuple[Group, ...]:
     seated = {node for group in groups for node in group.nodes if node not in situation.relieved}
+    seated = seated & situation.fast or seated
     serving = Counter(group.head for group in groups if group.head is not None and group.head in seated)
     load = Counter(dict(serving.most_common(_MOST_HEADS)))
     most_streams = max(_STREAMS_PER_HEAD, math.ceil(len(groups) / _MOST_HEADS))

@@ -41,7 +41,7 @@ class Group(Struct, array_like=True, frozen=True):
     stream: Serial  # a candidate's is its track
     born_slot: Slot
     nodes: tuple[NodeId, ...]  # best first, and each sends its signal; empty if no node is left for this talker
-    head: NodeId | None  # filters and emits the stream; another group's head while the standby head learns
+    head: NodeId | None  # filters and emits the stream; None if no node can
     standby: NodeId | None = None  # filters without emitting, until it has learned enough to be head
     moves: Annotated[int, Meta(ge=0, le=255)] = 0  # changes when its track jumps, and must be relearned
     lead_slots: Annotated[int, Meta(ge=0, le=255)] = 0  # how long before `born_slot` its talker began to speak
@@ -126,3 +126,8 @@ class Plan(Struct, array_like=True, frozen=True, dict=True, cache_hash=True):
     def filterers(self) -> frozenset[int]:
         """Its heads and standby heads."""
         return frozenset(node for group in self.groups for node in (group.head, group.standby) if node is not None)
+
+    @cached_property
+    def outside_heads(self) -> frozenset[int]:
+        """Those of them that are in no group, as when they have no microphone."""
+        return self.filterers - self.senders

@@ -5,6 +5,7 @@ from collections import deque
 
 from msgspec.structs import replace
 
+from micmesh.protocol.fitness import Standing
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Frame, Heartbeat, HighestEpoch, Outdated, ReplicaSet, Topic, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID, Plan, counter_of
@@ -18,7 +19,7 @@ _PROTEST_EVERY_S = 1.0
 
 
 class PlanFollower:
-    def __init__(self, link: Link) -> None:
+    def __init__(self, link: Link, standing: Standing | None = None) -> None:
         self._link = link
         self._plans: deque[Plan] = deque(maxlen=32)
         self.newest: Plan | None = None
@@ -30,6 +31,7 @@ class PlanFollower:
         self.attended_s = 0.0  # for how long, in all, gateways have been heard
         self.congestion_level = 0
         self.starvation = Starvation()
+        self.standing = standing or Standing()
         self.doubts: tuple[tuple[int, int], ...] = ()
         self.blind_from: int | None = None  # see `Heartbeat`
         self.missed_opening: int | None = None  # a meeting's first slot, if the last one's streams outlasted that
@@ -82,6 +84,7 @@ class PlanFollower:
         self._most_following[beat.plan.epoch] = max(beat.following, self._most_following.get(beat.plan.epoch, 0))
         self.heard_at_s, self.blind_from = max(self.heard_at_s, at_s), beat.blind_from
         self.starvation.hear(beat.shortage, beat.slack_ms / 1000, at_s)
+        self.standing.hear(beat.best_handicap, at_s)
 
     def adopt(self, plan: Plan) -> None:
         """Takes a plan known from elsewhere, so that no lower epoch is followed again."""

@@ -9,9 +9,11 @@ from typing import Protocol
 
 from micmesh.dsp.primitives.units import RATE_HZ
 from micmesh.lab.emulation.microphone import LabMicrophone
+from micmesh.lab.emulation.slow_nodes import SLOWDOWN, slow_nodes
 from micmesh.lab.recording import Recording
 from micmesh.lab.scenario import Room, Scenario, random_for
 from micmesh.lab.scene import Scene
+from micmesh.protocol.fitness import Hardware
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.security.keyring import Keyring
 from micmesh.protocol.station import Capture
@@ -28,6 +30,7 @@ class Boot:
     key: Keyring
     random: Random
     files: Mapping[str, bytes]
+    hardware: Hardware
 
 
 class ClockModel(Protocol):
@@ -53,6 +56,14 @@ class UnixClockModel:
 
 def seeded(scenario: Scenario, *purpose: str | int) -> Random:
     return Random(random_for(scenario.seed, *purpose).bytes(16))
+
+
+def hardware_of(scenario: Scenario, room: Room, node: int, slowness: float = 1.0, machine: int = 0) -> Hardware:
+    """`slowness` is that of the lab's own processor."""
+    on_wifi = scenario.radio.wifi is not None and node >= scenario.radio.wired_nodes
+    if node in slow_nodes(scenario, room):
+        slowness = SLOWDOWN * max(slowness, 1)
+    return Hardware(slowness, on_wifi, on_wifi, machine, node >= room.nodes_without_microphone)
 
 
 def open_sound(room: Room, scene: Path | None) -> Recording:

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Sequence
+from typing import Any
 
 from micmesh.lab.scenario import Room, Scenario, random_for
 from micmesh.protocol.station import Effect, Input, Station
@@ -16,16 +17,22 @@ def slow_nodes(scenario: Scenario, room: Room) -> frozenset[int]:
 
 
 class SlowStation:
-    """For real time. It sleeps out the rest of each step, so that it takes no processor from the other nodes."""
+    """For real time. It sleeps out the rest of each step, so that it takes no processor from the other nodes.
+
+    The driver's work since the last step counts too.
+    """
 
     def __init__(self, station: Station, sleep: Callable[[float], None] = time.sleep) -> None:
         self._station = station
         self._sleep = sleep
-        self.wake_at_s = station.wake_at_s
+        self._paid_until_s: float | None = None  # in CPU time
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._station, name)
 
     def step(self, now_s: float, inputs: Sequence[Input]) -> list[Effect]:
-        began_s = time.thread_time()
+        began_s = self._paid_until_s or time.thread_time()
         effects = self._station.step(now_s, inputs)
         self._sleep((SLOWDOWN - 1) * (time.thread_time() - began_s))
-        self.wake_at_s = self._station.wake_at_s
+        self._paid_until_s = time.thread_time()
         return effects

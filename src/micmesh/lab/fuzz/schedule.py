@@ -8,7 +8,7 @@ from typing import Any, Literal, TypeAlias
 from msgspec.structs import replace
 
 from micmesh.lab.fuzz.stubs import ScriptedTalker
-from micmesh.lab.scenario import Fault
+from micmesh.lab.scenario import Fault, Wifi
 from micmesh.node.settings import Heads
 
 # A fault waits for its moment: a node adopts a plan, a keeper writes, or the gateway replicates, appends or recovers.
@@ -42,6 +42,9 @@ class Schedule:
     # `standby_gateway` is off, as in a scenario, whose comment says what it gains and when (journal/live-path.md).
     standby_gateway: bool = False
     heads: Heads = "auto"
+    wifi: Wifi | None = None
+    slow_nodes: float = 0.0
+    nodes_without_microphone: int = 0
 
 
 def draw(seed: int) -> Schedule:

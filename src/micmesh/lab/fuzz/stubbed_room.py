@@ -28,16 +28,17 @@ class StubbedRoom(ExitStack):
         standby_gateway: bool = False,
         loss: float = 0.02,
         wifi: Wifi | None = None,
+        **room_keys: Any,
     ) -> None:
         super().__init__()
         self.frames: list[tuple[Frame, float]] = []
         self.notices: list[tuple[Event, float]] = []
-        room = Room(name="stubbed", nodes=nodes, standby_gateway=standby_gateway)
+        room = Room(name="stubbed", nodes=nodes, standby_gateway=standby_gateway, **room_keys)
         scenario = Scenario(seed=seed, duration_s=10**6, radio=Radio(loss=loss, wifi=wifi), room_tables=(room,))
         self._room = VirtualRoom(scenario, room, _make_node, ZigzagMicrophone, self._receive)
         self.world, self._name = self._room.world, room.name
         self.cast = [ScriptedTalker(-math.inf, math.inf, math.inf)] * talkers
-        self.enter_context(stubbed_sound(self.cast, lambda: self.world.now_s))
+        self.world.cpu_s = self.enter_context(stubbed_sound(self.cast, lambda: self.world.now_s)).read_s
         self.world.run_until(0)
 
     @property
@@ -85,4 +86,4 @@ class StubbedRoom(ExitStack):
 
 
 def _make_node(boot: Boot) -> Node:
-    return Node(boot.me, boot.key, boot.random, NodeSettings(), boot.files)
+    return Node(boot.me, boot.key, boot.random, NodeSettings(), boot.files, boot.hardware)

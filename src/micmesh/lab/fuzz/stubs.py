@@ -32,6 +32,7 @@ from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 LEVEL_A_SECOND = 0.01
 _SWEEP_S = 2.0
+_STEP_CPU_S, _REFRESH_CPU_S = 0.0002, 0.015
 _SOUND_BUFFER = 2 * RATE_HZ
 _HISS = np.random.default_rng(0).normal(0, 3e-4, 4 * RATE_HZ)
 
@@ -64,12 +65,29 @@ class ScriptedTalker:
     moves_every_s: float
 
 
+class ScriptedProcessor:
+    """The CPU time that the stubbed work would have taken, so that slow nodes are slow, and alike in every run."""
+
+    def __init__(self) -> None:
+        self.spent_s = 0.0
+
+    def read_s(self) -> float:
+        """It is read before each step and after it."""
+        self.spent_s += _STEP_CPU_S
+        return self.spent_s
+
+
 class _ScriptedFinder:
     """Knows the talkers from a script, but gives them tracks as a real tracker would: its own, or those it adopts."""
 
     def __init__(
-        self, cast: Sequence[ScriptedTalker], true_s: Callable[[], float], new_serial: Callable[[], int]
+        self,
+        cast: Sequence[ScriptedTalker],
+        true_s: Callable[[], float],
+        processor: ScriptedProcessor,
+        new_serial: Callable[[], int],
     ) -> None:
+        self._processor = processor
         self.awaited_nodes = 0
         self.places: Mapping[int, Place] = {}
         self.faulty, self.desk, self.holder = frozenset[int](), None, None
@@ -87,6 +105,7 @@ class _ScriptedFinder:
 
     def refresh(self, until_slot: int, two_people: object = ()) -> None:
         self._refreshes += 1
+        self._processor.spent_s += _REFRESH_CPU_S
         merged = {track: self._tracks[talker] for track, talker in self._twins.items() if talker in self._tracks}
         self._twins = {}
         for talker, script in enumerate(self._cast):
@@ -144,7 +163,8 @@ class _ScriptedHead:
         self._emitted: dict[tuple[int, int], Frame] = {}
 
     def hear(self, slot: int, block: Samples) -> None:
-        self._blocks = {old: kept for old, kept in self._blocks.items() if old > slot - 4} | {slot: block[0]}
+        if len(block):
+            self._blocks = {old: kept for old, kept in self._blocks.items() if old > slot - 4} | {slot: block[0]}
         self._due_s[slot - 1] = (slot + 1) * SLOT_S + 0.025 + self._random.expovariate(1 / 0.012)
 
     def receive(self, heard: Heard) -> None:
@@ -217,12 +237,13 @@ def _pcm_with_rumble(coded: bytes) -> bytes:
 
 
 @contextmanager
-def stubbed_sound(cast: Sequence[ScriptedTalker], true_s: Callable[[], float]) -> Iterator[None]:
+def stubbed_sound(cast: Sequence[ScriptedTalker], true_s: Callable[[], float]) -> Iterator[ScriptedProcessor]:
+    processor = ScriptedProcessor()
     with (
-        patch.object(coordinator, "PlaceFinder", partial(_ScriptedFinder, cast, true_s)),
+        patch.object(coordinator, "PlaceFinder", partial(_ScriptedFinder, cast, true_s, processor)),
         patch.object(capture_buffer, "passthrough_frame", framing.join_halves),
         patch.object(versions, "pcm_of", lru_cache(256)(_pcm_with_rumble)),
         patch.object(node, "Head", _ScriptedHead),
         patch.object(sketcher, "sketch", lambda blocks: [b""] * len(blocks)),
     ):
-        yield
+        yield processor

@@ -3,6 +3,7 @@
 Every fault strikes as it was drawn. Liveness is counted from the end of the last one, or from its start if it is for
 good. Within `RECOVERY_S`, frames are on time and not degraded, whatever state the archive is in. Within `RECOVERY_S`
 and the length of the longest outage, new frames are being saved, and so is all that the faults did not destroy.
+Only a room that is left with no fast node may stay degraded.
 """
 
 import math
@@ -18,6 +19,7 @@ from msgspec.structs import replace
 from micmesh.events import Event
 from micmesh.gateway.core import Gateway
 from micmesh.lab.emulation.equipment import Boot
+from micmesh.lab.emulation.slow_nodes import slow_nodes
 from micmesh.lab.fuzz.damage import Damage, Span
 from micmesh.lab.fuzz.gateways import APPENDING, CLOSING_S, ROOM, Gateways
 from micmesh.lab.fuzz.liar import make_lie
@@ -54,7 +56,10 @@ class Trial:
         self._schedule = schedule
         self._random = Random(schedule.seed)
         room = Room(name=ROOM, nodes=schedule.nodes, standby_gateway=schedule.standby_gateway)
-        scenario = Scenario(seed=schedule.seed, radio=Radio(loss=schedule.loss), room_tables=(room,))
+        room = replace(room, slow_nodes=schedule.slow_nodes, nodes_without_microphone=schedule.nodes_without_microphone)
+        radio = Radio(loss=schedule.loss, wifi=schedule.wifi)
+        scenario = Scenario(seed=schedule.seed, radio=radio, room_tables=(room,))
+        self._fast = {*range(room.nodes)} - slow_nodes(scenario, room)  # and not gone for good
         self.world = world = World(scenario, room, self._make_station, ZigzagMicrophone)
         self.archive = VirtualArchive(world, scenario)
         self._damage = Damage(world, self.archive.memory, ROOM, schedule.nodes)
@@ -77,9 +82,10 @@ class Trial:
 
     def run(self) -> Verdict:
         world, promises = self.world, self.promises
-        with stubbed_sound(self._schedule.cast, lambda: world.now_s):
+        with stubbed_sound(self._schedule.cast, lambda: world.now_s) as processor:
+            world.cpu_s = processor.read_s
             self._wait("calm", math.inf, lambda: not self._waiting and world.now_s > self._calm_from_s)
-            promises.good_in_a_row = 0
+            promises.good_in_a_row, promises.has_a_fast_node = 0, bool(self._fast)
             self._wait("recovery", RECOVERY_S, lambda: promises.good_in_a_row >= _RECOVERED_FRAMES)
             self._wait("calm", math.inf, lambda: world.now_s > self._archive_calm_from_s)
             self._wait_for_saving()
@@ -139,7 +145,7 @@ class Trial:
         self._planned.pop(boot.me, None)
         if boot.me < GATEWAY_ID:
             settings = NodeSettings(heads=self._schedule.heads)
-            self._nodes[boot.me] = Node(boot.me, boot.key, boot.random, settings, boot.files)
+            self._nodes[boot.me] = Node(boot.me, boot.key, boot.random, settings, boot.files, boot.hardware)
             return self._nodes[boot.me]
         standby = self._schedule.standby_gateway
         machine = Gateways(boot, self.world, self.archive.memory, self._client, self.promises.see_told, standby)
@@ -207,6 +213,8 @@ class Trial:
             faults.begin(strike)
         if strike.until_s is not None:
             self.world.at(strike.until_s, partial(faults.end, strike))
+        elif not on_archive:
+            self._fast.difference_update(strike.victims)
         self._longest_s = max(self._longest_s, fault.for_s or 0)
         if on_archive:
             self._archive_calm_from_s = max(self._archive_calm_from_s, strike.until_s or strike.at_s)

@@ -47,7 +47,8 @@ def folders_for(specs: list[RoomSpec]) -> list[Path]:
         room = replace(room, responses=None, mic_responses=None)
         room = replace(room, capture_delay_ms=0.0, slow_nodes=0.0, standby_gateway=False)  # these make no sound
         voices = [fingerprint(reader) for reader in spec.readers + spec.crowd_readers]
-        content = _VERSION, spec.seed, room, spec.samples, voices, measured, spec.sounds.fingerprint()
+        keys = {key: value for key, value in msgspec.to_builtins(room).items() if key != "nodes_without_microphone"}
+        content = _VERSION, spec.seed, keys, spec.samples, voices, measured, spec.sounds.fingerprint()
         return cache_folder() / f"{spec.room.name}-{hashlib.sha256(msgspec.json.encode(content)).hexdigest()[:16]}"
 
     return [folder_for(spec) for spec in specs]

@@ -3,6 +3,7 @@
 A room begins with the pair, since its nodes may share a machine that could carry no more. It gives each group a head
 after an unbroken spell with time to spare. The later that spell begins, the longer it must last, so a room settles in
 its first seconds. One that has had to go back to the pair waits many minutes, and longer each time.
+The pair stays for as long as some nodes are fitter for the work than the microphones.
 """
 
 import math
@@ -20,9 +21,14 @@ class _Policy(NamedTuple):
     calm_s: float  # that it takes to leave the pair again
     calm_share: float = 1.0  # of the nodes may be woken late meanwhile, by as little as a few milliseconds
     crowded_share: float = 1.0  # with more than this it goes back to the pair, before any frame is late
+    heeds_hardware: bool = False
 
 
-_POLICIES: dict[Heads, _Policy] = {"auto": _Policy(600.0, 0.1, 0.35), "each": _Policy(90.0), "2": _Policy(math.inf)}
+_POLICIES: dict[Heads, _Policy] = {
+    "auto": _Policy(600.0, 0.1, 0.35, True),
+    "each": _Policy(90.0),
+    "2": _Policy(math.inf),
+}
 
 
 class HeadChoice:
@@ -31,6 +37,7 @@ class HeadChoice:
         self.is_paired = heads != "each"
         self._policy = _POLICIES[heads]
         self._is_settling = heads == "auto"
+        self.are_nodes_alike = True  # see `Membership.are_alike`
         self._retreats = 0
         self._began_s = self._calm_since_s = now_s
         if inherited and inherited.filterers:
@@ -45,8 +52,9 @@ class HeadChoice:
 
     def review(self, plan: Plan, is_strained: bool, late_share: float, now_s: float) -> None:
         """`late_share` of the nodes have lately been woken late."""
-        if late_share > self._policy.crowded_share:
+        if late_share > self._policy.crowded_share or (self._policy.heeds_hardware and not self.are_nodes_alike):
             self.retreat()
+            is_strained = True
         if self._is_settling and not plan.filterers:  # a room that filters nothing shows nothing
             self._began_s = self._calm_since_s = now_s
         elif is_strained or late_share > self._policy.calm_share or not self.is_paired:

@@ -2,10 +2,13 @@
 
 import math
 from collections import Counter
+from collections.abc import Iterable
+from statistics import median_high
 
 from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.protocol.fitness import Ranking, can_filter, outranks
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import DeadReference, Signal, Sketches
+from micmesh.protocol.messages import DeadReference, Pulse, Signal, Sketches
 
 _SPARE_SILENCE_S = 1.6  # six batches of sketches
 _ROLL_CALL_S = 0.55  # two batches
@@ -29,15 +32,17 @@ class Membership:
         self._alive: dict[tuple[float, float, bool], frozenset[int]] = {}  # the last answer: a step asks many times
         self._reported_dead_at_s: dict[int, float] = {}
         self.reports: dict[int, Sketches] = {}
+        self.ranking = Ranking()
         self.jammed = False
         self.slack_s = 0.0  # see `Starvation`
 
     def note(self, heard: Heard) -> None:
         node, at_s = heard.sender, heard.at_s
-        if isinstance(message := heard.message, Signal):
+        if isinstance(message := heard.message, Signal | Pulse):
             self._signalled_at_s[node], is_alone = at_s, False
         elif isinstance(message, Sketches):
             self.reports[node] = message
+            self.ranking.note(node, message)
             is_alone = not _has_sound(message) and self._most_have_sound(at_s)
         else:
             if isinstance(message, DeadReference):
@@ -68,17 +73,30 @@ class Membership:
 
     @property
     def soundless(self) -> set[int]:
-        """They live, but their cards have stopped, or their sound is withheld since its time is in doubt."""
-        return {node for node, batches in self._empty_batches.items() if batches >= _SOUNDLESS_BATCHES}
+        """They live, but have no card or one that has stopped, or withhold their sound since its time is in doubt."""
+        silent = {node for node, batches in self._empty_batches.items() if batches >= _SOUNDLESS_BATCHES}
+        return silent | self.ranking.without_microphone
 
     def reported_dead(self, now_s: float) -> set[int]:
         """The nodes whose microphones a head has lately found dead."""
         return {node for node, at_s in self._reported_dead_at_s.items() if now_s < at_s + _REPORTED_DEAD_S}
 
-    def following(self, coordinator: int, now_s: float) -> int:
-        return len(
-            self.alive(now_s).intersection([node for node, it in self.reports.items() if it.follows == coordinator])
-        )
+    def followers(self, coordinator: int, now_s: float) -> frozenset[int]:
+        return self.alive(now_s).intersection([node for node, it in self.reports.items() if it.follows == coordinator])
+
+    def are_alike(self, now_s: float) -> bool:
+        """Whether the usual microphone would make as good a head as any node."""
+        alive, ranking = self.alive(now_s), self.ranking
+        handicaps = [ranking.handicaps[node] for node in alive & ranking.handicaps.keys()] or [0]
+        best, usual = min(handicaps), median_high(handicaps)
+        lent = (ranking.handicaps[node] for node in alive & ranking.without_microphone)
+        return can_filter(usual) and not outranks(best, usual) and all(outranks(usual, it) for it in lent)
+
+    def lenders(self, seatless: Iterable[int], usable: Iterable[int]) -> set[int]:
+        """Those that may be heads outside any group: they have no microphone, or are fitter than the usable nodes."""
+        handicaps = self.ranking.handicaps
+        usual = median_high([handicaps.get(node, 0) for node in usable] or [0])
+        return {it for it in seatless if it in self.ranking.without_microphone or outranks(handicaps[it], usual)}
 
     def _most_have_sound(self, now_s: float) -> bool:
         alive = self.alive(now_s) & self.reports.keys()

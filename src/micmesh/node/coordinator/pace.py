@@ -43,6 +43,7 @@ class Pace:
         self.shortage, self.slack_s = starvation.shortage, starvation.slack_s
         self._own = starvation.oversleeps
         self.late_share = 0.0  # of the nodes, which have lately been woken late at all
+        self.is_slow = False  # this node: its tracker would leave it no time for heartbeats
         self.hold_s = 0.0  # for which the access point holds multicast back
         self.rests_until_s = -math.inf  # the tracker
         self._starved = _Spell(self.shortage >= Shortage.STARVED, now_s)
@@ -61,20 +62,20 @@ class Pace:
         return batched_slots + math.ceil(self.hold_s / SLOT_S)
 
     def stride_slots(self, has_candidates: bool) -> int:
-        """A starved tracker's windows do not overlap, unless somebody is waiting for a stream."""
-        return WINDOW_SLOTS if self.is_starved and not has_candidates else REFRESH_SLOTS
+        """A starved or slow tracker's windows do not overlap, unless somebody is waiting for a stream."""
+        return WINDOW_SLOTS if (self.is_starved or self.is_slow) and not has_candidates else REFRESH_SLOTS
 
     def refresh_begins(self, now_s: float) -> None:
         self.began_s = now_s
 
     def step(self, now_s: float) -> None:
-        """A step has no clock, so only the next shows how long a refresh took. A starved tracker rests as long."""
+        """A step has no clock, so the next shows how long a refresh took. A starved or slow tracker rests as long."""
         if self.began_s is None:
             return
         took_s, self.began_s = now_s - self.began_s, None
         if took_s < MOST_SLACK_S:  # or the node was paused
             self._refreshes.note(took_s, now_s)
-        if self.is_starved:
+        if self.is_starved or self.is_slow:
             self.rests_until_s = now_s + min(took_s, _LONGEST_REST_S)
 
     def review(self, members: Membership, now_s: float) -> None:

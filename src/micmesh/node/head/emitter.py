@@ -146,6 +146,8 @@ class Emitter:
 
     def _has_fallen_silent(self, partner: int, plan: Plan, slot: int) -> bool:
         """It may have died, and the plan that says so takes half a second."""
+        if partner in plan.outside_heads:
+            return self._jitter_buffer.pulsed_slots.get(partner, 0) < slot
         should_send = partner in by_rank(plan, BITRATE_PROFILES[self._plans.congestion_level].depth)
         return should_send and partner in self._assignment.nodes and not self._jitter_buffer.signals(partner, slot)
 

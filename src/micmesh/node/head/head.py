@@ -213,6 +213,8 @@ class Head:
             plan = self._plans.newest  # not yet on duty: start early, so that the first frame has a whole window
         if plan is None:
             return
+        if self._link.me in plan.outside_heads:  # if it has a microphone, that is faulty
+            own = own[:0]
         self._rearranged = plan is not self._plan
         if self._rearranged:
             self._arrange(plan, microphones=len(own))

@@ -16,6 +16,7 @@ from micmesh.protocol.messages import (
     GROUP_SOURCES,
     GroupSignal,
     GroupSignalsRequest,
+    Pulse,
     Signal,
     SignalsRequest,
     group_source,
@@ -88,6 +89,7 @@ class JitterBuffer:
         self._link = link
         self._arrivals = ArrivalEstimator()
         self._work_s = 0.0
+        self.pulsed_slots: dict[int, int] = {}  # the last of each head that sends no signal
         self.serves_all = False  # as one of a pair: a thin window then spoils many streams, and few others ask for air
         self._signals: defaultdict[int, dict[int, Signal]] = defaultdict(dict)  # by slot, then node
         self._members: defaultdict[int, dict[int, tuple[int, ...]]] = defaultdict(dict)  # by slot, then reference
@@ -113,6 +115,8 @@ class JitterBuffer:
     def receive(self, heard: Heard, room_s: float) -> None:
         node, signal = heard.sender, heard.message
         self._channel.observe(room_s)
+        if isinstance(signal, Pulse):
+            self.pulsed_slots[node] = signal.slot
         if not (isinstance(signal, Signal | GroupSignal) and 0 < room_s / SLOT_S - signal.slot < 4):
             return
         if isinstance(signal, GroupSignal):

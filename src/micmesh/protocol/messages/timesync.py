@@ -7,7 +7,7 @@ from typing import Annotated, TypeAlias
 
 from msgspec import Meta, Struct
 
-from micmesh.protocol.messages.wire import Wire
+from micmesh.protocol.messages.wire import Handicap, Wire
 from micmesh.protocol.plan import Serial
 
 MOST_CRYSTAL_PPM = 2000
@@ -66,6 +66,7 @@ class TimeRequest(Wire, frozen=True, tag=2):
     """Any beacon may be a recording, so a station takes up a time base only from an answer to this."""
 
     challenge: Serial
+    handicap: Handicap = 0
 
 
 class TimeReply(Wire, frozen=True, tag=3):

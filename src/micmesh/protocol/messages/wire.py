@@ -1,11 +1,14 @@
 """The topics that a station can listen to, and the form of every message."""
 
 from enum import IntEnum
+from typing import Annotated, TypeAlias
 
-from msgspec import DecodeError, Struct
+from msgspec import DecodeError, Meta, Struct
 
 # All that a decoder may raise on bytes from the radio. The last is what deep nesting causes.
 MALFORMED = (ValueError, DecodeError, RecursionError)
+
+Handicap: TypeAlias = Annotated[int, Meta(ge=0, le=127)]  # see `protocol.fitness`
 
 
 class Topic(IntEnum):

@@ -4,6 +4,7 @@ import math
 from collections import deque
 from random import Random
 
+from micmesh.protocol.fitness import Standing
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import TimeRequest, Topic
 from micmesh.protocol.plan import GATEWAY_ID
@@ -15,7 +16,8 @@ _BEGIN_ANYWAY_AFTER_S = 1.5
 
 
 class TimeBootstrap:
-    def __init__(self, link: Link, random: Random) -> None:
+    def __init__(self, link: Link, random: Random, standing: Standing) -> None:
+        self._standing = standing
         self._link = link
         self._random = random
         self._asked: deque[tuple[float, int]] = deque(maxlen=16)  # when, and the challenge
@@ -24,12 +26,12 @@ class TimeBootstrap:
         self._must_verify = False
         self._outranked_at_s = -math.inf
 
-    def overhear(self, asker: int, at_s: float) -> None:
-        if asker < self._link.me:
+    def overhear(self, asker: int, handicap: int, at_s: float) -> None:
+        if asker != GATEWAY_ID and (handicap, asker) < (self._standing.hardware.handicap, self._link.me):
             self._outranked_at_s = at_s
 
     def may_begin(self, now_s: float, asking_since_s: float) -> bool:
-        """The lowest node that asks goes first, so that a room that boots together has one time base."""
+        """Of the nodes that ask, the fittest and then the lowest goes first. So a room boots with one time base."""
         outranked = now_s - self._outranked_at_s < _BEGIN_AFTER_S
         wait_s = _BEGIN_ANYWAY_AFTER_S if outranked else _BEGIN_AFTER_S
         return self._link.me != GATEWAY_ID and now_s - asking_since_s >= wait_s
@@ -51,5 +53,5 @@ class TimeBootstrap:
             self._count += 1
             self._due_s = now_s + min(_ASK_EVERY_S * max(1, self._count / 8), 1) * self._random.uniform(0.8, 1.2)
             self._asked.append((now_s, challenge := self._random.getrandbits(53)))
-            self._link.send(Topic.TIME, TimeRequest(challenge))
+            self._link.send(Topic.TIME, TimeRequest(challenge, self._standing.hardware.handicap))
         self._must_verify = False

@@ -64,7 +64,7 @@ class TimeMaster:
         self._trips: deque[tuple[float, float]] = deque()  # when each ended, and how long it took
         self._echoed_at_s: dict[int, float] = {}  # by follower
         self._early_at_s: dict[int, float] = {}  # the same, for echoes that came before they were sent
-        self._began_s = self._due_s = now_s
+        self.began_s = self._due_s = now_s
         self._topic = Topic.TIME  # of the next beacon
         self._delay_due_s = self._delay_held_at_s = now_s
         # Several may stand in for a dead master at once, and must not fill the channel before they hear each other.
@@ -153,7 +153,7 @@ class TimeMaster:
         is_queue = spread_s > _SHARP_S or len(halves_s) < _FEWEST_TRIPS or halves_s[0] > FULL_QUEUE_S
         if rise_s < most_rise_s and not (is_queue and rise_s > _SHARP_S):
             self._delay_held_at_s = now_s
-        patience_s = _LONGEST_QUEUE_S if is_queue else _TRIPS_FOR_S * (now_s < self._began_s + _TRIPS_FOR_S)
+        patience_s = _LONGEST_QUEUE_S if is_queue else _TRIPS_FOR_S * (now_s < self.began_s + _TRIPS_FOR_S)
         has_risen = rise_s >= most_rise_s and now_s >= self._delay_held_at_s + patience_s
         if self.delay_s is None or rise_s <= -_DELAY_SLACK_S or has_risen:
             self.delay_s, self._delay_held_at_s = halves_s[0], now_s

@@ -1,0 +1,81 @@
+"""What a node finds out about its own machine: its speed, its link and its power. `protocol.fitness` ranks by them."""
+
+import logging
+import socket
+import time
+import zlib
+from collections import deque
+from contextlib import suppress
+from dataclasses import asdict
+from pathlib import Path
+
+import numpy as np
+
+from micmesh.devices.battery import is_on_battery
+from micmesh.devices.multicast import FIRST_GROUP
+from micmesh.devices.network import is_all_here, is_wifi, routed_interface
+from micmesh.protocol.fitness import Hardware, Standing
+from micmesh.protocol.messages.groups import MACHINES
+
+_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+_REFERENCE_S = 0.00045  # for `_sample_of_work`, on one core of an AMD EPYC of the Zen 5 generation
+_TRIES = 5
+_READINGS, _READ_EVERY_S = 6, 10.0
+_CLEAR_CHANGE = 1.5
+_log = logging.getLogger(__name__)
+
+
+def measure_slowness() -> float:
+    """In CPU time, and the best of several tries, so that other programs do not count."""
+    spent_s = []
+    for _ in range(_TRIES):
+        began_s = time.thread_time()
+        _sample_of_work()
+        spent_s.append(time.thread_time() - began_s)
+    return min(spent_s) / _REFERENCE_S
+
+
+def _sample_of_work() -> None:
+    """Like a head's slot, it is half interpreted and half products of small matrices."""
+    counts: dict[int, int] = {}
+    for number in range(2500):
+        counts[number % 64] = counts.get(number % 61, 0) + 1
+    matrix = np.ones((64, 64), np.float32)
+    for _ in range(20):
+        np.matmul(matrix, matrix)
+
+
+def machine_number() -> int:
+    """Containers on one machine have the same, and boards that were cloned from one image do not."""
+    name = socket.gethostname()
+    with suppress(OSError):
+        name = _BOOT_ID.read_text()
+    return 1 + zlib.crc32(name.encode()) % MACHINES
+
+
+class HardwareGauge:
+    def __init__(self, interface: str | None, has_microphone: bool) -> None:
+        self._interface = interface
+        self._has_microphone = has_microphone
+        self._machine = machine_number()
+        self._readings = deque([measure_slowness()], maxlen=_READINGS)
+        self._slowness = self._readings[0]
+        self.hardware = self.read()
+        self.standing = Standing()  # of the node that is running, which `watch` keeps up to date
+
+    def watch(self) -> None:
+        """A cable may be pulled, and a board that grows hot slows down. It never returns."""
+        logged = None
+        while True:
+            if self.hardware != logged:
+                _log.info("hardware", extra={**asdict(logged := self.hardware), "handicap": logged.handicap})
+            time.sleep(_READ_EVERY_S)
+            self.standing.hardware = self.hardware = self.read()
+
+    def read(self) -> Hardware:
+        self._readings.append(measure_slowness())
+        if not self._slowness / _CLEAR_CHANGE < (best := min(self._readings)) < self._slowness * _CLEAR_CHANGE:
+            self._slowness = best
+        name = self._interface or routed_interface(FIRST_GROUP)
+        on_wifi = name is not None and is_wifi(name) and not is_all_here()
+        return Hardware(self._slowness, on_wifi, is_on_battery(), self._machine, self._has_microphone)
