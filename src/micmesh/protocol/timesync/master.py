@@ -19,7 +19,7 @@ _QUIET_FROM_S = 0.029  # signals fill the channel for the first part of each slo
 _DENSE, _SPARSE, _RIVALLED = 14, 4, 1  # beacons a slot
 _WHEN_STARVED = 2, 1  # dense and sparse. Opening beacons is a third of the work of most nodes
 _DENSE_FOR_S = 4.0
-_TRIPS_FOR_S = 4.0
+_TRIPS_FOR_S, _LATEST_S = 4.0, 0.5
 _DELAY_SLACK_S = 200e-6
 _SHARP_S, _FEWEST_TRIPS = 2e-3, 4
 FULL_QUEUE_S = 0.045  # a queue that overflows has one length, but no radio that could carry live audio is so slow
@@ -121,9 +121,10 @@ class TimeMaster:
     @property
     def _is_jammed(self) -> bool:
         """Only a beacon that meets no queue tells the time, and more of them would keep the references' sound out."""
-        latest_s = [trip_s for _, trip_s in islice(reversed(self._trips), _FEWEST_TRIPS)]
+        latest = islice(reversed(self._trips), _FEWEST_TRIPS)  # fewer may have got through
+        latest_s = [trip_s for at_s, trip_s in latest if at_s > self._trips[-1][0] - _LATEST_S]
         is_quick_radio = self.delay_s is not None and self.delay_s < FULL_QUEUE_S / 2
-        return is_quick_radio and len(latest_s) == _FEWEST_TRIPS and min(latest_s) > 2 * FULL_QUEUE_S
+        return is_quick_radio and min(latest_s, default=0) > 2 * FULL_QUEUE_S
 
     def _schedule(self, now_s: float, into_slot_s: float, is_starved: bool) -> None:
         is_dense = now_s < self._dense_until_s and not self._is_jammed
