@@ -6,10 +6,10 @@ import time
 import zlib
 from collections import deque
 from contextlib import suppress
-from dataclasses import asdict
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import asdict
 
 from micmesh.devices.battery import is_on_battery
 from micmesh.devices.multicast import FIRST_GROUP

@@ -9,8 +9,10 @@ a `Standing`, which says how long it lets others go first, and when it should gi
 
 import math
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
 from functools import cached_property
+from typing import Annotated
+
+from msgspec import Meta, Struct
 
 from micmesh.protocol.messages import Sketches
 
@@ -21,9 +23,8 @@ _GOES_FIRST_S = 0.8  # longer than equal nodes differ in standing for an office
 _LEAST_PROOF_S, _MOST_PROOF_S = 5.0, 320.0
 
 
-@dataclass(frozen=True)
-class Hardware:
-    slowness: float = 1.0  # its processor's time for some work, against a core of a current server
+class Hardware(Struct, array_like=True, frozen=True, dict=True):
+    slowness: Annotated[float, Meta(ge=0)] = 1.0  # its time for some work, against a core of a current server
     on_wifi: bool = False
     on_battery: bool = False
     machine: int = 0  # the same for nodes that share one; 0 if it shares none
