@@ -3,6 +3,7 @@
 python -m tests.life 0 1000            seeds 0 to 999, with the archive's servers in memory
 python -m tests.life 0 30 --real       with real servers
 python -m tests.life 0 30 --redundant  with two proxies, a standby and splits
+python -m tests.life 0 30 --episodes   with faults that are drawn to meet the orders
 python -m tests.life 17                one story, step by step
 """
 
@@ -18,18 +19,20 @@ from contextlib import nullcontext
 from functools import partial
 
 import micmesh.commands  # noqa: F401  # before numpy, which would spin a BLAS thread on every core
+from tests.life.episodes import Episodes
 from tests.life.safeguards import REMOVALS
-from tests.life.story import Outcome, play
+from tests.life.story import Outcome, Story, play
 
 _HANGS_AFTER_S = 180, 900
 
 
-def _outcome(seed: int, is_real: bool, is_redundant: bool, without: str | None) -> Outcome:
+def _outcome(asked: argparse.Namespace, seed: int) -> Outcome:
     signal.signal(signal.SIGALRM, signal.default_int_handler)
-    signal.alarm(_HANGS_AFTER_S[is_real])
+    signal.alarm(_HANGS_AFTER_S[asked.real])
     try:
-        with REMOVALS[without].applied() if without else nullcontext():
-            return play(seed, is_real=is_real, is_redundant=is_redundant)
+        with REMOVALS[asked.without].applied() if asked.without else nullcontext():
+            story = Episodes if asked.episodes else Story
+            return play(seed, is_real=asked.real, is_redundant=asked.redundant, story=story)
     except (Exception, KeyboardInterrupt):
         return Outcome(seed, breach=f"crashed\n{traceback.format_exc()}")
     finally:
@@ -44,16 +47,14 @@ def main() -> int:
     # was not recorded. Turn it on after a change to the archive. See journal/life.md.
     parser.add_argument("--real", action="store_true")
     parser.add_argument("--redundant", action="store_true")
+    parser.add_argument("--episodes", action="store_true")
     parser.add_argument("--without", choices=REMOVALS, metavar="RULE", help="of safeguards.py")
     arguments, totals = parser.parse_args(), Counter[str]()
     seeds = range(arguments.first, arguments.stop or arguments.first + 1)
     gc.freeze()
     gc.set_threshold(20_000)
     with ProcessPoolExecutor(min(len(os.sched_getaffinity(0)), len(seeds))) as pool:
-        for outcome in pool.map(
-            partial(_outcome, is_real=arguments.real, is_redundant=arguments.redundant, without=arguments.without),
-            seeds,
-        ):
+        for outcome in pool.map(partial(_outcome, arguments), seeds):
             if len(seeds) == 1:
                 print(*outcome.told, sep="\n")
             if outcome.breach:

@@ -33,6 +33,10 @@ class Faults:
             it for it in (*kinds, self._set_a_clock, self._restore, self._cut) if random.random() < 0.6
         ] or kinds
 
+    @property
+    def are_in_force(self) -> bool:
+        return bool(self._remedies)
+
     async def begin(self) -> None:
         if self._random.random() < 0.2:
             self._set_a_date()

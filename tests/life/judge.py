@@ -19,7 +19,7 @@ _UNFETCHED = Frame(ROOM, "0", 0, 0, (), (), 0, False, False, 0, "", 0.0, 0.0)
 
 
 class BreachError(AssertionError):
-    """Its first word is its kind: `destroyed`, `unreadable`, `readable` or `kept`."""
+    """Its first word is its kind: `destroyed`, `unreadable`, `readable`, `kept`, `listening` or `unheard`."""
 
 
 class Judge:
@@ -34,6 +34,11 @@ class Judge:
     @property
     def saved(self) -> set[Key]:
         return {key for key, it in self._ledger.sounds.items() if it.saved_s < math.inf}
+
+    @property
+    def stored_orders(self) -> Ledger:
+        """As of the last check."""
+        return self._stored.ledger
 
     @property
     def on_disk(self) -> set[Key]:
