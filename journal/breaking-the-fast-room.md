@@ -10,7 +10,7 @@ This is half an hour's check of that, by a model that wrote none of it, at 7e555
 | [Q500](bugs/Q500-uncut-sound-before-an-overrun.md): a spare lost up to three blocks before an overrun | Yes | Fixed |
 | [Q501](bugs/Q501-sketches-of-erased-sound.md): a few erased blocks were still sketched | No | Fixed |
 | [Q502](bugs/Q502-an-offset-in-a-late-talkers-first-words.md): `separate` left a DC offset in a late talker's first words | No | Fixed |
-| 59 misses of the 1 dB promise in a room of twelve talkers, below | Not known | Not traced, and it has no test of its own |
+| 59 misses of the 1 dB promise in a room of twelve talkers, below | No | Traced in [H102](bugs/H102-a-stand-in-head-made-a-stranger.md) |
 
 Q500 was found by reading, and the first tests for it passed. The stubbed tracker makes nearly every node a sender, 23 of 24.
 So **the explorer's rooms of 5 to 9 nodes have next to no spares**, and spares are the nodes that put work off.
@@ -32,7 +32,7 @@ These are single runs, and one room varies by 1 to 2 dB. No frame was lost or le
 | The same with no faults | 2 | 13.0 | 1.0% | 2 | | kept |
 
 The room of twelve is worse than before with both designs. Of its 59 misses, 57 are of identity and none of the filter: a stream had the wrong talker, as in [A7](bugs/A7-the-1-db-promise-is-missed.md).
-The pair also peaked at 4,877 kbps there, against 3,505 before. One room cannot tell a regression from luck, so **paired rooms with many talkers and dying heads are still owed**.
+The pair also peaked at 4,877 kbps there, against 3,505 before. One room cannot tell a regression from luck, so [H102](bugs/H102-a-stand-in-head-made-a-stranger.md) has paired rooms.
 That room has `seed = 7770004`, `at_once = 4`, `rt60_s = 0.3` and `size_m = [12, 9, 3]`, the development voices, and its faults at 9, 14, 19 and 25 s.
 
 ## What held

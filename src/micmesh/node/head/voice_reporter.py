@@ -8,16 +8,24 @@ from micmesh.dsp.speaker.embedding import trained_net
 from micmesh.node.head.assignment import Assignment
 from micmesh.protocol.messages import VoiceReport
 
+_SETTLING_SLOTS = 24
+
 
 class VoiceReporter:
     def __init__(self) -> None:
         self._net = trained_net()
         self._segmenters: dict[int, Segmenter] = {}  # by track
         self._last: dict[int, bytes] = {}
+        self._unsettled_slots: dict[int, int] = {}  # by each track that it filters
         self._reports: list[VoiceReport] = []
 
     def push(self, slot: int, assignment: Assignment, estimates: Mapping[int, Estimate]) -> None:
-        tracks = [group.track for group in assignment.emits]
+        """A head that stands in at no notice has lost the talker's best microphone, and at first leaks other voices."""
+        self._unsettled_slots = {
+            it.track: max(self._unsettled_slots.get(it.track, 0 if it.is_candidate else _SETTLING_SLOTS) - 1, 0)
+            for it in assignment.groups
+        }
+        tracks = [group.track for group in assignment.emits if not self._unsettled_slots[group.track]]
         self._segmenters = {track: self._segmenters.get(track) or Segmenter(self._net) for track in tracks}
         self._last = {track: segment for track, segment in self._last.items() if track in tracks}
         for track, segmenter in self._segmenters.items():
