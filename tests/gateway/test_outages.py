@@ -145,8 +145,9 @@ def test_after_a_long_outage_talkers_are_live_at_once_and_the_past_follows(monke
         assert not any(frame.lost for frame, _ in room.frames)
 
 
-def test_frames_that_the_keepers_miss_while_the_gateway_catches_up_are_sent_again_within_a_second() -> None:
-    with StubbedRoom(nodes=8, talkers=4, seed=3, loss=0.1) as room:
+@pytest.mark.parametrize("seed", [3, 7])
+def test_frames_that_the_keepers_miss_while_the_gateway_catches_up_are_sent_again_within_a_second(seed: int) -> None:
+    with StubbedRoom(nodes=8, talkers=4, seed=seed, loss=0.1) as room:
         room.run(3)
         room.strike(do="pause", target="gateway", for_s=12)
         room.run(17)
