@@ -2,13 +2,15 @@
 
 State: open
 
-Found by: `micmesh explore --lasting --seed 772014`, which also fails at b0bde145.
+Found by: `micmesh explore --lasting --seed 772014`, at b0bde145 and cc0e9a8e.
 
-**How it showed.** The archive was paused, the gateway was cut off one way, and then it lost its disk. The explorer reports no catching up by 70 s.
-The successor takes both streams over from frames 59 and 60, and is live. But the old streams' frames from 64 and 65 on, which a client got, never get their `saved`.
+**How it showed.** The archive was paused, the gateway was cut off one way, and two seconds later it lost its disk. 21 frames that a client had got never had their `saved`.
 
-**Cause.** Not traced. Either a copy survives that is not rescued, or the explorer fails to excuse frames that the faults destroyed.
+**Cause.** They left in the 0.64 s from the cut, which the lease allows. No node heard them and the archive took nothing, so the journal had their only copy. That is the case which [X57](X57-live-frames-with-no-copy.md) shows that no system can close.
+Their sound is not lost: the successor begins five frames before them. The explorer excuses no frame from after a cut, and stays so.
 
-**Open:** no fix has been tried.
+**What was tried.** While the archive has been silent for 0.7 s, each frame waited until one keeper had it (the commit "Try holding each frame for a keeper while the archive is silent"). The seed then breaks no promise.
+But a frame that may wait for any time must be degraded. In a stubbed room of three talkers with only the archive away, 375 of 375 frames were degraded instead of none, and the median delay rose from 138 to 201 ms.
+So every outage of the archive would lose all its gain, to keep 0.7 s of digests after two more faults. It would still fail if the cut came within the 0.7 s. It was taken out again.
 
-**Test.** The expected failure is `tests/lab/test_fuzz.py::test_frames_are_saved_though_an_unheard_gateway_loses_its_disk_while_the_archive_is_paused`.
+**Test.** `tests/gateway/test_saving.py::test_an_unheard_gateway_that_loses_its_disk_while_the_archive_is_paused_takes_nothing_along` requires the sound. The frames themselves are its expected failure.

@@ -1,12 +1,16 @@
 # Q710: A gateway that restarted while catching up was slow to finish
 
-State: open
+State: fixed
 
 Found by: the slow tests, at 6aa2b89f.
 
 **How it showed.** The gateway of eight talkers was cut off for 35 s, and killed a second after its return. Two talkers' past was still being fetched 25 s later, with 20 s and 8 s of sound to go.
 Both streams had published in the last 0.3 s, no frame was `lost`, and every talker was live.
 
-**Cause.** Not traced. The test's checks hold at 412fc17d, with its own seed and with seeds 2 and 3. Nothing was changed for this bug, so a shift of timing may only hide it.
+**Cause.** Nothing was stuck. The 280 s of sound come with the spare air, 1.1 to 1.6 Mbps, and four seeds took 20 to 22 s of the test's 25.
+The fetches also swing the congestion level between 0 and 1. Each fall cut them to 400 kbps for 0.8 s, since the rise in live traffic was taken to be unknown.
 
-**Test.** `tests/gateway/test_owed_sound.py::test_a_restart_while_catching_up_forgets_no_sound`. There is no expected failure, since no seed is known that fails now.
+**Fix.** A level that was left under 4 s ago is expected to cost what it did then. The same seeds take 22, 19, 20 and 17 s, where they took 22, 21, 22 and 20. The rest is the channel's limit.
+
+**Test.** `tests/gateway/test_owed_sound.py::test_a_restart_while_catching_up_forgets_no_sound`, and
+`tests/gateway/test_repair_budget.py::test_repairs_keep_their_rate_when_the_level_only_swings_back`.

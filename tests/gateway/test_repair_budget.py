@@ -43,3 +43,14 @@ def test_asking_many_nodes_at_once_for_sound_that_others_lack_fits_the_channel()
         backfill.fetch(slots, nodes, frozenset(), ms / 1000)
     answers = sum(len(request.slots) for (_, request), _ in link.send.call_args_list)
     assert 1000 < answers * received.backfill_bytes / 125 < 4000
+
+
+def test_repairs_keep_their_rate_when_the_level_only_swings_back() -> None:
+    budget, waits_s = RepairBudget(), []
+    for step, level in enumerate([0] * 20 + [1] * 4 + [0] * 2):
+        budget.follow(level, now_s := step / 4)
+        budget.measure(2000 - 300 * level, 0, now_s)
+        budget.spend(20_000, now_s)
+        waits_s.append(budget.free_at_s - now_s)
+        budget.spend(-20_000, now_s)
+    assert waits_s[-1] < 1.1 * waits_s[19]

@@ -863,6 +863,28 @@ def test_a_client_gets_the_saved_of_streams_that_it_had_to_leave_out_while_the_a
     assert "unsaved" not in visitor.progress.query()
 
 
+def test_a_client_gets_the_saved_of_frames_that_are_rescued_after_many_later_streams(loop: asyncio.Runner) -> None:
+    visitor = Visitor(room := ScriptedRoom())
+    room.begin("1-1")
+    loop.run(visitor.visit(12))
+    room.archive_is_up = False
+    loop.run(visitor.visit(12))
+    room.end("1")
+    with_absent_keepers = [it for it in room._unstored if isinstance(it[1], Frame)]
+    room._unstored = [it for it in room._unstored if it not in with_absent_keepers]
+    room.archive_is_up = True
+    for talker in range(2, 72):
+        room.begin(f"{talker}-1")
+        loop.run(visitor.visit(4))
+        room.end(str(talker))
+    room.advance(40)
+    loop.run(visitor.visit(4))
+    assert "forgot" in visitor.progress.query()
+    room._unstored += with_absent_keepers
+    loop.run(visitor.visit(20))
+    assert [it.seq for it in of_kind(visitor.got, Saved) if it.stream == "1-1"] == [*range(24)]
+
+
 @pytest.mark.parametrize("unsaved", [1, 70])
 def test_a_client_does_not_ask_for_ever_for_a_saved_that_never_comes(unsaved: int) -> None:
     room, progress = ScriptedRoom(), Progress(from_start=True)

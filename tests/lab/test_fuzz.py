@@ -127,12 +127,6 @@ def test_a_random_schedule_of_lasting_faults_breaks_no_promise(seed: int) -> Non
     assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q600: some published frames never get their `saved`")
-def test_frames_are_saved_though_an_unheard_gateway_loses_its_disk_while_the_archive_is_paused() -> None:
-    assert not play(lasting.draw(772014)).broken
-
-
 ONCE_FAILED = {
     "room time began anew and came back": 301387,
     "no node remembered the frontier": 322012,

@@ -23,7 +23,8 @@ class RepairBudget:
         self.live_kbps = 0.0  # all traffic but repairs
         self._latest_kbps = 0.0  # its last measure: a rise is believed at once
         self._congestion_level = 0
-        self._rising_until_s = -math.inf
+        self._rising_until_s, self._rising_to_kbps = -math.inf, math.inf
+        self._left = 0, -math.inf, math.inf  # the last level that it rose from, when, and the live traffic then
         self._use = 0.0
         self._bearable_kbps = float(_MOST_KBPS)  # halves while there is a queue, since the channel may have shrunk
         self._first_cut_kbps, self._was_congested = 0.0, False
@@ -53,9 +54,16 @@ class RepairBudget:
         self._free_at_s = min(max(self._free_at_s, now_s) + size / self._bytes_per_s, now_s + _MOST_DEBT_S)
 
     def follow(self, congestion_level: int, now_s: float) -> None:
-        """When the level falls, live traffic rises by more than anyone knows yet."""
+        """When the level falls, live traffic rises before anyone can report it.
+
+        Repairs themselves make the level swing, so a level that was left a moment ago is expected to cost as it did.
+        """
         if congestion_level < self._congestion_level:
-            self._rising_until_s = now_s + _UNREPORTED_S
+            level, left_at_s, kbps = self._left
+            is_back = level == congestion_level and now_s < left_at_s + _LULL_S
+            self._rising_until_s, self._rising_to_kbps = now_s + _UNREPORTED_S, kbps if is_back else math.inf
+        elif congestion_level > self._congestion_level and self._measured_at_s >= self._rising_until_s:
+            self._left = self._congestion_level, now_s, max(self.live_kbps, self._latest_kbps)
         self._congestion_level = congestion_level
 
     def measure(self, nodes_kbps: int, sent_bytes: int, now_s: float) -> None:
@@ -85,6 +93,6 @@ class RepairBudget:
 
     @property
     def _bytes_per_s(self) -> float:
-        is_known = self._measured_at_s >= self._rising_until_s
-        spare_kbps = _CEILING_KBPS - max(self.live_kbps, self._latest_kbps) if is_known else 0
+        expected_kbps = 0.0 if self._measured_at_s >= self._rising_until_s else self._rising_to_kbps
+        spare_kbps = _CEILING_KBPS - max(self.live_kbps, self._latest_kbps, expected_kbps)
         return _BYTES_PER_KBIT * min(max(spare_kbps, _LEAST_KBPS), self._bearable_kbps)
