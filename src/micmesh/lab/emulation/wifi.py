@@ -13,8 +13,10 @@ from random import Random
 from typing import NamedTuple
 
 from micmesh.lab.emulation.channel import HEADER_BYTES, STAMP_NOISE_S, Channel, Conditions, Reception
+from micmesh.lab.emulation.equipment import BOOT_S
 from micmesh.lab.scenario import Radio, Wifi
 from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.station import Tune
 
 _AP, _NEIGHBOUR, _EVERYONE = -1, -2, -3
 _SLOT_S, _AIFS_S, _ACK_S, _PREAMBLE_S, _HT_PREAMBLE_S = 9e-6, 37e-6, 46e-6, 28e-6, 44e-6
@@ -50,13 +52,22 @@ class WifiChannel(Channel):
         self._has_neighbour = False
         self._sags: dict[int, tuple[float, float]] = {}
         self._left_s = defaultdict[int, float](lambda: -math.inf)
+        self._joined_s: dict[int, dict[int, float]] = {}  # by station and topic
+        self._now_s = -BOOT_S  # as of the last datagram
 
     def impose(self, conditions: Conditions) -> None:
         super().impose(conditions)
         self._wifi = conditions.radio.wifi or self._wifi
 
+    def tune(self, station: int, tune: Tune) -> None:
+        super().tune(station, tune)
+        if not self._wifi.querier:
+            joined_s = self._joined_s.get(station, {})
+            self._joined_s[station] = {topic: joined_s.get(topic, self._now_s) for topic in tune.lazy | tune.urgent}
+
     def send(self, sender: int, topic: int, size: int, at_s: float, deliver: _Deliver) -> None:
         self._meter(size + HEADER_BYTES, at_s)
+        self._now_s = at_s
         if self._wifi.neighbour_mbps and not self._has_neighbour:
             self._burst(at_s)
         size += HEADER_BYTES + _LINK_BYTES
@@ -82,6 +93,8 @@ class WifiChannel(Channel):
         audience = [
             it for it in self._audience(topic) if it[0] != sender and not any(cut.blocks(sender, it[0]) for cut in cuts)
         ]
+        if not wifi.querier:
+            audience = [it for it in audience if now_s < self._joined_s[it[0]][topic] + wifi.membership_s]
         hear([it for it in audience if self._is_wired(it[0])], False, now_s + _WIRE_S)
         wireless = [it for it in audience if not self._is_wired(it[0])]
         if wifi.unicast_up_to is None or len(wireless) > wifi.unicast_up_to:

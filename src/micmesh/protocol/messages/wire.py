@@ -26,6 +26,8 @@ class Topic(IntEnum):
     RECORDS = 12  # replication that asks for no ack, and so need not wake the keepers
     CLEAR = 20  # the clear signal's frames, for the gateway alone
     CLEAR_WANTED = 21  # for heads
+    PROBES = 24  # this and the next only during a check-up
+    PROBE_REPLIES = 25
 
 
 GROUP_SOURCES = 2048  # and up

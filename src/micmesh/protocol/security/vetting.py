@@ -21,10 +21,12 @@ from micmesh.protocol.messages import (
     Replicate,
     Takeover,
 )
+from micmesh.protocol.messages.checkup import Checkup
 from micmesh.protocol.plan import GATEWAY_ID, Plan, counter_of
 
 GATEWAY_ONLY = (
     Archived,
+    Checkup,
     Copied,
     ClearWanted,
     DateReply,

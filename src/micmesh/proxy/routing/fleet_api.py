@@ -24,7 +24,8 @@ class FleetRelay:
         node = fleet + "/{node:[0-9a-f]+}"
         changes = web.post(fleet, self._relay), web.delete(node, self._relay), web.post(f"{node}/identify", self._relay)
         marks = web.put(f"{node}/off", self._relay), web.delete(f"{node}/off", self._relay)
-        return [web.get(fleet, self._list), *changes, *marks]
+        checkup = (route("/v1/rooms/{room}/checkup", self._relay) for route in (web.post, web.get))
+        return [web.get(fleet, self._list), *changes, *marks, *checkup]
 
     async def _relay(self, request: web.Request) -> web.StreamResponse:
         room, resource = request.match_info["room"], request.rel_url.parts[4:]
