@@ -22,8 +22,9 @@ _AP, _NEIGHBOUR, _EVERYONE = -1, -2, -3
 _SLOT_S, _AIFS_S, _ACK_S, _PREAMBLE_S, _HT_PREAMBLE_S = 9e-6, 37e-6, 46e-6, 28e-6, 44e-6
 _LINK_BYTES = 54  # MAC, LLC and WPA2
 _LEAST_WINDOW, _TRIES, _MOST_AGGREGATED_BYTES, _STALE_S = 16, 7, 24_000, 0.5
+_LONGEST_QUEUE = 1000  # frames
 _WIRE_S = 100e-6
-_BURST_FRAMES, _BURST_FRAME_BYTES = 8, 1540
+_BURST_FRAMES, _BURST_FRAME_BYTES, _NEIGHBOURS_LINK_MBPS = 8, 1540, 39
 _DRIVER_SPREAD, _SAG_MEMORY_S = 0.5, 3.0
 _Deliver = Callable[[Reception], None]
 
@@ -150,7 +151,8 @@ class WifiChannel(Channel):
                 mac.due = self._slots + self._random.randrange(_LEAST_WINDOW)
             self._waiting[station] = mac
             self._schedule(mac.due)
-        mac.queue.append(frame)
+        if len(mac.queue) < _LONGEST_QUEUE:
+            mac.queue.append(frame)
 
     def _schedule(self, due: int) -> None:
         if (at_s := self._idle_from_s + _AIFS_S + (due - self._slots) * _SLOT_S) < self._next_s:
@@ -180,7 +182,8 @@ class WifiChannel(Channel):
             ends_s = free_s = now_s + _PREAMBLE_S + first.size * 8e-6 / self._wifi.multicast_mbps
         else:
             frames = [it for it in mac.queue if it.to == first.to][: max(_MOST_AGGREGATED_BYTES // first.size, 1)]
-            ends_s = now_s + _HT_PREAMBLE_S + sum(it.size for it in frames) * 8e-6 / self._wifi.unicast_mbps
+            mbps = _NEIGHBOURS_LINK_MBPS if station == _NEIGHBOUR else self._wifi.unicast_mbps
+            ends_s = now_s + _HT_PREAMBLE_S + sum(it.size for it in frames) * 8e-6 / mbps
             fails = station != _NEIGHBOUR and (collides or self._is_lost(max(station, first.to), now_s))
             free_s = ends_s + _ACK_S
         mac.tries = (mac.tries + 1) % _TRIES if fails and first.to != _EVERYONE else 0
