@@ -3,7 +3,7 @@
     python -m benchmarks.clear OUT --speech DIR --noises DIR --seeds 3000 3001 ... [--jobs 8]
 
 With no seeds, it only prints the table of what is in OUT. Processor time is that of the clear signal's own code in the
-heads and the gateway. The best microphone is also read by the captions' recogniser, to show what its search is worth.
+heads and the gateway. The best microphone is also read by the captions' recogniser.
 """
 
 import argparse
@@ -18,20 +18,16 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any
-from unittest.mock import patch
 
 import numpy as np
 
-from micmesh.client.asr import Recogniser
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.gateway.clear import ClearFrames
 from micmesh.lab import scenario as scenarios
-from micmesh.lab.check import words
 from micmesh.lab.check.report import check_run
 from micmesh.lab.day import draw
 from micmesh.lab.rooms import render
 from micmesh.lab.runs.run_folder import Job
-from micmesh.lab.scene import Scene
 from micmesh.lab.simulator.run import run_virtual
 from micmesh.node.head.clear import ClearEmitter
 from micmesh.node.settings import NodeSettings
@@ -44,7 +40,7 @@ MEDIANS = (
     "clear_wer",
     "caption_wer",
     "wer_best_mic",
-    "searched_best_mic",
+    "caption_wer_best_mic",
     "clear_stand_in_share",
     "kbps",
     "cores",
@@ -88,12 +84,6 @@ class Meter:
         return timed
 
 
-def searched_best_mic(scene: Scene, report: dict[str, Any]) -> float | None:
-    nodes = [talker["best_mic"] for talker in report["rooms"][scene.room.name]["talkers"]]
-    with patch.object(words, "Recogniser", Recogniser.for_captions):
-        return words.word_error_rate(scene, lambda who, *span: scene.mic(nodes[who], *span) * scene.in_turn(who, *span))
-
-
 def run_room(out: Path, speech: Path, noises: Path, seed: int) -> None:
     kind, scratch, reports = draw.kind_of(seed), out / str(seed), {}
     os.environ |= {"MICMESH_JOBS": "1", "MICMESH_CACHE": str(scratch / "cache")}
@@ -105,7 +95,6 @@ def run_room(out: Path, speech: Path, noises: Path, seed: int) -> None:
         assert not crashes, crashes
         reports[name] = check_run(scratch / name, words=True, html=False)
     reports["on"] |= meter.figures(scenario.duration_s)
-    reports["on"]["searched_best_mic"] = searched_best_mic(Scene.load(scenes[kind]), reports["on"])
     (out / f"{seed}.json").write_text(json.dumps({"kind": kind, **reports}))
     shutil.rmtree(scratch)
 
@@ -113,7 +102,7 @@ def run_room(out: Path, speech: Path, noises: Path, seed: int) -> None:
 def print_table(rooms: list[dict[str, Any]]) -> None:
     for kind in (*draw.KINDS, "all"):
         if on := [room["on"] for room in rooms if kind in ("all", room["kind"])]:
-            ratio = np.median([it["caption_wer"] / it["wer_best_mic"] for it in on])
+            ratio = np.median([it["caption_wer"] / it["caption_wer_best_mic"] for it in on])
             print(f"{kind}, {len(on)} rooms: captions over the best microphone {ratio:.2f}")
             print("  medians:", *(f"{key} {np.median([it[key] for it in on]):.3f}" for key in MEDIANS))
             print("  most:", *(f"{key} {max(it[key] for it in on):.4g}" for key in MAXIMA))

@@ -42,6 +42,7 @@ def _own_environment(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]
         patch.setenv("TMPDIR", scratch)
         patch.setenv("MICMESH_CACHE", str(folder.parent if "PYTEST_XDIST_WORKER" in os.environ else folder))
         patch.setenv("MICMESH_JOBS", "1")
+        patch.setenv("MICMESH_RECOGNISER", "moonshine")  # Whisper is a large download
         patch.setattr(os, "setpriority", lambda *_: None)  # on a busy machine, a child that gives way gets no time
         patch.delenv("PYTHONUNBUFFERED", raising=False)  # it would hide a program's failure to flush
         yield

@@ -14,7 +14,8 @@ from micmesh.archive import spans
 from micmesh.archive.spans import Span
 from micmesh.archive.summary import FRAME_S
 from micmesh.client import Client, transcript
-from micmesh.client.captions import Captioner
+from micmesh.client.asr.passes import Heard
+from micmesh.client.captioner import Captioner
 from micmesh.client.progress import Progress
 from micmesh.commands import listen
 from micmesh.common import InputError
@@ -147,9 +148,9 @@ def test_captions_have_the_words_that_come_late_at_a_takeover_under_the_same_tal
         captioner.receive(event)
     covered = set[int]()
     while task := captioner.next_task():
-        start, end = (round((it - STARTED_AT) / FRAME_S) for it in (task[0].start, task[0].end))
-        covered |= {*range(start, end)} if task[0].final else set()
-        captioner.done(task[0].stream)
+        start, end = (round((it - STARTED_AT) / FRAME_S) for it in (task.blank.start, task.blank.end))
+        covered |= {*range(start, end)} if task.blank.final else set()
+        captioner.done(task, Heard())
     assert len(covered & {*range(20, 150)}) > 100 and captioner.talkers.of("7-b") == "7-a"
 
 

@@ -11,7 +11,10 @@ import pytest
 from micmesh.archive.export import export
 from micmesh.archive.spans import Kept, Span
 from micmesh.client import attribution, transcript
-from micmesh.client.captions import Caption, Captioner, caption
+from micmesh.client.asr import Passes
+from micmesh.client.asr.passes import Heard
+from micmesh.client.captioner import Captioner
+from micmesh.client.captions import Caption, caption
 from micmesh.common import RATE_HZ, Samples
 from micmesh.events import SOMEONE, Frame, Saved, Talkers
 from tests.speech import STARTED_AT, frames_of, voice
@@ -22,9 +25,9 @@ def final_captions(frames: Iterable[Frame], unintelligible: str = "") -> list[Ca
 
     def recognise() -> None:
         while task := captioner.next_task():
-            has_words = len(task[1]) > 0 and task[0].stream != unintelligible
-            captions.extend([task[0]] * (task[0].final and has_words))
-            captioner.done(task[0].stream, has_words)
+            has_words = len(task.request.samples) > 0 and task.blank.stream != unintelligible
+            captions.extend([task.blank] * (task.blank.final and has_words))
+            captioner.done(task, task.heard_by(Passes.of(lambda _: "word")) if has_words else Heard())
 
     for frame in frames:
         captioner.receive(frame)

@@ -7,7 +7,7 @@ Where a second voice has made it another sound, it still claims the words.
 """
 
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from difflib import SequenceMatcher
 from itertools import pairwise
 
@@ -15,6 +15,8 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.ndimage import uniform_filter1d
 
+from micmesh.client.asr.engine import bare
+from micmesh.client.lines import Word
 from micmesh.common import RATE_HZ, Floats, Samples
 from micmesh.events import Frame
 
@@ -114,12 +116,12 @@ class ShownWords:
     def __init__(self) -> None:
         self._phrases = deque[tuple[float, float, list[str]]](maxlen=_KEPT_CLAIMS)  # start, end, words
 
-    def add(self, start: float, end: float, text: str) -> None:
-        self._phrases.append((start, end, _bare(text)))
+    def add(self, start: float, end: float, words: Sequence[Word]) -> None:
+        self._phrases.append((start, end, [bare(it.text) for it in words]))
 
-    def unshown(self, start: float, end: float, text: str) -> str:
-        """The text, less each run of words that another phrase has at the same moment."""
-        words, repeated = _bare(text), set[int]()
+    def unshown(self, start: float, end: float, heard: Sequence[Word]) -> list[Word]:
+        """The words, less each run that another phrase has at the same moment."""
+        words, repeated = [bare(it.text) for it in heard], set[int]()
         for its_start, its_end, its_words in self._phrases:
             if min(end, its_end) <= max(start, its_start):
                 continue
@@ -129,7 +131,7 @@ class ShownWords:
                     its_at = its_start + (its_end - its_start) * (its_first + count / 2) / len(its_words)
                     if abs(at - its_at) < _SAME_MOMENT_S and start < its_at < end and its_start < at < its_end:
                         repeated.update(range(first, first + count))
-        return " ".join(word for index, word in enumerate(text.split()) if index not in repeated)
+        return [word for index, word in enumerate(heard) if index not in repeated]
 
 
 def _alike_windows(one: Floats, other: Floats) -> int:
@@ -149,10 +151,6 @@ def _is_from_one_place(one: Floats, other: Floats) -> bool:
     weights = (energies / energies.sum(axis=1, keepdims=True)).mean(axis=0)
     ratios_db = 10 * np.log10(energies[0] / energies[1])
     return bool(weights @ (ratios_db - weights @ ratios_db) ** 2 < _ONE_PLACE_DB**2)
-
-
-def _bare(text: str) -> list[str]:
-    return ["".join(filter(str.isalnum, word.casefold())) for word in text.split()]
 
 
 def _magnitudes(windows: Samples) -> Floats:

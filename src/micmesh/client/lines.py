@@ -1,6 +1,7 @@
 """A line of captions, and what a meeting tells its recogniser. It needs no model, so any program may import it."""
 
-from dataclasses import dataclass
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
 
 from micmesh.common import InputError
 
@@ -49,6 +50,17 @@ class Renaming:
 
     id: str
     voice: str
+
+
+def final_lines(news: Iterable[Caption | Renaming]) -> list[Caption]:
+    """Those that have words, in order, and with their last voices."""
+    lines: dict[str, Caption] = {}
+    for it in news:
+        if isinstance(it, Renaming):
+            lines[it.id] = replace(lines[it.id], voice=it.voice)
+        elif it.final and it.text:
+            lines[it.id] = it
+    return sorted(lines.values())
 
 
 @dataclass(frozen=True)

@@ -2,20 +2,22 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable, Mapping
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 from micmesh import vital
+from micmesh.client.asr import Passes, Transcribe
 from micmesh.client.captions import Caption, caption
 from micmesh.client.live import UnreachableError
-from micmesh.common import Samples
-from micmesh.events import Event, Frame
+from micmesh.events import Event, Frame, plan_id_of
+from micmesh.stitching import published_id
 
 LONGEST_BREAK_S = 30.0  # that is caught up on. A gateway needs the archive for much more, and that may be away too.
 BACK_S = 40.0  # such a break and the phrase that it cut. A gateway has that in memory, with any stream that was young.
 
 _PAST_AWAITED_S = 5.0  # a gateway that has restarted too needs the archive for it
+_SHOWN_S = 60.0  # before an earlier recogniser's last line; older sound comes only if the room's clock has gone back
 _BEAT_EVERY_S = 1.0
 _LONGEST_RECOGNITION_S = 15.0
 
@@ -29,7 +31,7 @@ class Sequel(NamedTuple):
 
 async def caption_the_present(
     follow: Callable[[], AsyncIterator[Event]],
-    transcribe: Callable[[Samples], str],
+    transcribe: Passes | Transcribe,
     show: Callable[[Caption], None],
     beat: Callable[[], None],
     threads: int,
@@ -38,12 +40,17 @@ async def caption_the_present(
     """Follows the room afresh after each long break. There is no `beat` while a recognition hangs."""
     began_s: list[float] = []  # of the recognitions that are under way
 
-    def timed(samples: Samples) -> str:
+    @contextmanager
+    def timed() -> Iterator[None]:
         began_s.append(now_s := time.monotonic())
         try:
-            return transcribe(samples)
+            yield
         finally:
             began_s.remove(now_s)
+
+    def is_read(frame: Frame) -> bool:
+        until = sequel.shown_until.get(plan_id_of(published_id(frame.stream)), 0) if sequel else 0
+        return 0 < until - frame.captured_at < _SHOWN_S
 
     async def keep_beating() -> None:
         while True:
@@ -53,10 +60,9 @@ async def caption_the_present(
 
     async with vital.alongside(keep_beating()):
         events = _until_a_break(sequel.events, _PAST_AWAITED_S) if sequel else _until_a_break(follow())
-        shown_until = sequel.shown_until if sequel else None
         while True:
             with suppress(UnreachableError):
-                return await caption(events, timed, show, threads=threads, shown_until=shown_until)
+                return await caption(events, transcribe, show, threads=threads, is_read=is_read, watch=timed)
             events = _until_a_break(follow())
 
 

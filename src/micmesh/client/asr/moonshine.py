@@ -12,13 +12,13 @@ import numpy as np
 import onnxruntime
 from scipy.special import log_softmax
 
+from micmesh.client.asr.engine import Reading, Request, before_a_loop, evenly_timed, levelled, split_words
 from micmesh.common import RATE_HZ, InputError, Samples
 
 _START, _END = 1, 2
 _HEADS, _HEAD_WIDTH = 8, 36
 _MOST_TOKENS_A_SECOND = 6.5  # the authors' limit, which ends a decoder that has fallen into a loop
 _SHORTEST = RATE_HZ // 2
-_LEVEL_RMS = 0.06
 _SHORTEST_LOOP = 12  # triples of tokens
 _BEAM_DEPTH = 4.0  # a reading whose score is this far behind the best is dropped
 
@@ -59,31 +59,51 @@ class Recogniser:
 
     def transcribe(self, samples: Samples) -> str:
         """The words of one phrase, of up to about 20 s and at any level."""
+        return self._text(self._tokens(samples, self._beams))
+
+    def read(self, request: Request) -> Reading:
+        """As an engine of captions. It would make English nonsense of a meeting that has no English."""
+        if "en" not in request.languages:
+            return Reading()
+        tokens = self._tokens(request.samples, 1 if request.is_draft else self._beams, request.prefix)
+        tokens = tokens[: before_a_loop(tokens)]
+        return Reading(evenly_timed(split_words(self._text(tokens)), 0, request.seconds), "en", tuple(tokens))
+
+    def is_common(self, word: str) -> bool:
+        return f"\u2581{word}".encode() in self._pieces
+
+    def _tokens(self, samples: Samples, beams: int, prefix: tuple[int, ...] = ()) -> list[int]:
         if not samples.any():
-            return ""
-        audio = np.pad(samples * (_LEVEL_RMS / np.sqrt(np.mean(samples**2))), (0, max(0, _SHORTEST - len(samples))))
+            return []
+        audio = np.pad(levelled(samples), (0, max(0, _SHORTEST - len(samples))))
         mask = np.ones((1, len(audio)), np.int64)
-        (encoded,) = self._encoder.run(None, {"input_values": audio[None].astype(np.float32), "attention_mask": mask})
-        score, tokens, _ = self._search(encoded, mask, math.ceil(_MOST_TOKENS_A_SECOND * len(audio) / RATE_HZ) + 2)
+        (encoded,) = self._encoder.run(None, {"input_values": audio[None], "attention_mask": mask})
+        most_steps = max(2, math.ceil(_MOST_TOKENS_A_SECOND * len(audio) / RATE_HZ) + 2 - len(prefix))
+        score, tokens, _ = self._search(encoded, mask, most_steps, beams, prefix)
         if score / (len(tokens) - 1) < self._least_score or (self._drops_loops and _is_a_loop(tokens)):
-            return ""
-        text = b"".join(self._pieces[token] for token in tokens if token > _END).decode(errors="ignore")
+            return []
+        return [token for token in tokens if token > _END]
+
+    def _text(self, tokens: list[int]) -> str:
+        text = b"".join(self._pieces[token] for token in tokens).decode(errors="ignore")
         return " ".join(text.replace("\u2581", " ").split())
 
-    def _search(self, encoded: np.ndarray, mask: np.ndarray, most_steps: int) -> _Reading:
+    def _search(
+        self, encoded: np.ndarray, mask: np.ndarray, most_steps: int, beams: int, prefix: tuple[int, ...]
+    ) -> _Reading:
         """Beam search. Of the readings that end, the one whose tokens are likeliest on average wins."""
         caches = dict.fromkeys(self._cache_names, np.zeros((1, _HEADS, 0, _HEAD_WIDTH), np.float32))
         state: dict[str, np.ndarray] = {"encoder_hidden_states": encoded, "encoder_attention_mask": mask, **caches}
-        readings, ended = [_Reading(0.0, [_START], 0)], list[_Reading]()
+        readings, ended = [_Reading(0.0, [_START, *prefix], 0)], list[_Reading]()
         for step in range(most_steps):
-            newest = np.array([reading.tokens[-1:] for reading in readings])
+            newest = np.array([reading.tokens[-1:] if step else reading.tokens for reading in readings])
             logits, *outputs = self._decoder.run(
                 None, state | {"input_ids": newest, "use_cache_branch": np.array([step > 0])}
             )
-            best = self._extended(readings, log_softmax(logits[:, -1], axis=1))
+            best = self._extended(readings, log_softmax(logits[:, -1], axis=1), beams)
             ended += [reading for reading in best if reading.tokens[-1] == _END]
             width, readings = len(readings), [reading for reading in best if reading.tokens[-1] != _END]
-            if not readings or len(ended) >= self._beams:
+            if not readings or len(ended) >= beams:
                 break
             # What the caches hold of the audio is worked out only once, and is the same in every row.
             fresh = {name: it for name, it in zip(caches, outputs, strict=True) if step == 0 or ".decoder." in name}
@@ -91,14 +111,14 @@ class Recogniser:
             state = {name: it if same_width and name not in fresh else it[rows] for name, it in (state | fresh).items()}
         return max(ended or readings, key=lambda reading: reading.score / len(reading.tokens))
 
-    def _extended(self, readings: list[_Reading], log_chances: np.ndarray) -> list[_Reading]:
+    def _extended(self, readings: list[_Reading], log_chances: np.ndarray, beams: int) -> list[_Reading]:
         """The best readings that are one token longer."""
         longer = [
             _Reading(reading.score + float(log_chances[row, token]), [*reading.tokens, int(token)], row)
             for row, reading in enumerate(readings)
-            for token in np.argpartition(-log_chances[row], self._beams)[: self._beams]
+            for token in np.argpartition(-log_chances[row], beams)[:beams]
         ]
-        best = sorted(longer, reverse=True)[: self._beams]
+        best = sorted(longer, reverse=True)[:beams]
         return [reading for reading in best if reading.score > best[0].score - _BEAM_DEPTH]
 
 

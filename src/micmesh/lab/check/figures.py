@@ -24,6 +24,7 @@ _WORD_FIGURES = (
     "wer_best_mic",
     "wer_dry",
     "caption_wer",
+    "caption_wer_best_mic",
     "wer_first_5s",
     "wer_first_5s_best_mic",
 )

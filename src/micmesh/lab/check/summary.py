@@ -21,6 +21,7 @@ SECTIONS = {
         "wer_best_mic": "on the best microphones",
         "wer_dry": "on the dry voices",
         "caption_wer": "in the captions",
+        "caption_wer_best_mic": "by their recogniser, on the best microphones",
         "wer_first_5s": "in each talker's first 5 s",
         "wer_first_5s_best_mic": "in those, on the best microphones",
     },

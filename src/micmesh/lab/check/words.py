@@ -1,9 +1,8 @@
 """Word error rates: one recogniser, cutting phrases in one way, on the streams, the best microphones and dry voices."""
 
-import asyncio
 import re
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import NamedTuple
 
@@ -12,10 +11,13 @@ from meeteval.wer.wer.siso import siso_word_error_rate
 from numpy.typing import NDArray
 from scipy.optimize import linear_sum_assignment
 
-from micmesh.client.asr import PhraseCutter, Recogniser
-from micmesh.client.captions import Caption, caption
+from micmesh.client.asr import Passes, PhraseCutter, Recogniser, Transcribe, load_recogniser
+from micmesh.client.asr.engine import Request
+from micmesh.client.captioner import Captioner
+from micmesh.client.lines import Caption, Renaming, final_lines
+from micmesh.client.phrasing import phrase_cutter
 from micmesh.common import RATE_HZ, Samples
-from micmesh.events import Event, Frame
+from micmesh.events import Frame
 from micmesh.gate import Gate
 from micmesh.lab.check.clear import clear_stream, has_clear
 from micmesh.lab.check.replay import replay
@@ -45,7 +47,7 @@ def word_errors(evidence: Evidence, scene: Scene) -> dict[str, WordErrors]:
     said, recogniser = _said(scene), Recogniser()
     if not any(said.values()):
         return {}
-    read = partial(_transcript, recogniser)
+    read, passes = partial(_transcript, recogniser), load_recogniser()
     sounds = [sound for sound in evidence.sounds if sound.talker is None or sound.talker in said]
     left_out = {sound.stream.id for sound in evidence.sounds} - {sound.stream.id for sound in sounds}
 
@@ -54,7 +56,8 @@ def word_errors(evidence: Evidence, scene: Scene) -> dict[str, WordErrors]:
         return np.asarray(scene.recorded(node, start, stop)[mic] * scene.in_turn(talker, start, stop))
 
     phrases = [
-        _in_true_time(sound, _phrases(recogniser, sound.stream.audio, sound.stream.edges[-1])) for sound in sounds
+        _in_true_time(sound, _phrases(recogniser.transcribe, sound.stream.audio, sound.stream.edges[-1]))
+        for sound in sounds
     ]
     streams = list(map(_joined, phrases))
     by_talker = defaultdict[str, list[_Text]](list)
@@ -67,7 +70,8 @@ def word_errors(evidence: Evidence, scene: Scene) -> dict[str, WordErrors]:
         "talker_wer": map(_joined, by_talker.values()),
         "wer_best_mic": best_mics.values(),
         "wer_dry": [read(partial(scene.dry, talker), scene.samples) for talker in said],
-        "caption_wer": _captions(evidence, Recogniser.for_captions(), left_out),
+        "caption_wer": _captions(evidence, passes, left_out),
+        "caption_wer_best_mic": [_captioned(passes, partial(best_mic, talker), scene.samples) for talker in said],
     }
     if has_clear(evidence.run):
         clear = (clear_stream(evidence.run, evidence.truth.room.name, sound.stream) for sound in sounds)
@@ -101,19 +105,27 @@ def _said(scene: Scene) -> dict[int, str]:
     return {talker: plain(" ".join(turns)) for talker, turns in texts.items() if any(turns) or not turns}
 
 
-def _captions(evidence: Evidence, recogniser: Recogniser, left_out: set[str]) -> list[str]:
+def _captions(evidence: Evidence, passes: Passes, left_out: set[str]) -> list[str]:
     """The final captions of each talker that the client can tell apart, from the clear signal if the run has it."""
-    history, lines = evidence.history, list[Caption]()
-
-    async def events() -> AsyncIterator[Event]:
-        for event in replay(evidence.run, evidence.truth.room.name, history, clear=has_clear(evidence.run)):
-            yield event
-
-    asyncio.run(caption(events(), recogniser.transcribe, lines.append))
+    history, captioner, news = evidence.history, Captioner(), list[Caption | Renaming]()
+    for event in replay(evidence.run, evidence.truth.room.name, history, clear=has_clear(evidence.run)):
+        captioner.receive(event)
+        news += captioner.finals(passes)
+    captioner.close()
     texts = defaultdict[str, list[str]](list)
-    for line in sorted(line for line in lines if line.final and line.stream not in left_out):
-        texts[history.identity(line.stream)].append(line.text)
+    for line in final_lines([*news, *captioner.finals(passes)]):
+        if line.speaker not in left_out:
+            texts[history.identity(line.speaker)].append(line.text)
     return [plain(" ".join(phrases)) for phrases in texts.values()]
+
+
+def _captioned(passes: Passes, read: Callable[[int, int], Samples], length: int) -> str:
+    """One signal, cut and recognised as captions are."""
+
+    def transcribe(samples: Samples) -> str:
+        return "".join(word.text for word in passes.hear(Request(samples)).reading.words)
+
+    return _joined(_phrases(transcribe, read, length, phrase_cutter()))
 
 
 def _gated(evidence: Evidence, left_out: set[str]) -> list[NDArray[np.int16]]:
@@ -163,16 +175,18 @@ def distance_to_a_prefix(said: list[str], heard: list[str]) -> int:
 
 
 def _transcript(recogniser: Recogniser, read: Callable[[int, int], Samples], length: int) -> str:
-    return _joined(_phrases(recogniser, read, length))
+    return _joined(_phrases(recogniser.transcribe, read, length))
 
 
-def _phrases(recogniser: Recogniser, read: Callable[[int, int], Samples], length: int) -> list[_Text]:
-    cutter, texts = PhraseCutter(_LONGEST_PHRASE_S), []
+def _phrases(
+    transcribe: Transcribe, read: Callable[[int, int], Samples], length: int, cutter: PhraseCutter | None = None
+) -> list[_Text]:
+    cutter, texts = cutter or PhraseCutter(_LONGEST_PHRASE_S), []
     for start in range(0, length, _READ):
         audio = in_band(read(start - SETTLE, min(start + _READ, length) + SETTLE))[SETTLE:-SETTLE]
-        texts += [_Text(phrase.start, recogniser.transcribe(phrase.samples)) for phrase in cutter.push(audio)]
+        texts += [_Text(phrase.start, transcribe(phrase.samples)) for phrase in cutter.push(audio)]
     if last := cutter.unfinished():
-        texts.append(_Text(last.start, recogniser.transcribe(last.samples)))
+        texts.append(_Text(last.start, transcribe(last.samples)))
     return texts
 
 

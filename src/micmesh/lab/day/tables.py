@@ -42,14 +42,14 @@ TABLES = {
         Column("kbps", "kbps_mean", median, ".0f"),
         Column("peak", "kbps_peak", median, ".0f"),
     ),
-    "Word errors: medians over rooms; a ratio is the median before it over the best microphone's": (
+    "Word errors: medians over rooms; a ratio is the median before it over its recogniser's on the best mic": (
         Column("best mic", "wer_best_mic", median, ".1%"),
         _WER,
         Column("ratio", "wer", median, ".2f", "wer_best_mic"),
         Column("gated", "gated_wer", median, ".1%"),
         Column("ratio", "gated_wer", median, ".2f", "wer_best_mic"),
         Column("captions", "caption_wer", median, ".1%"),
-        Column("ratio", "caption_wer", median, ".2f", "wer_best_mic"),
+        Column("ratio", "caption_wer", median, ".2f", "caption_wer_best_mic"),
         Column("by talker", "talker_wer", median, ".1%"),
         Column("clear", "clear_wer", median, ".1%"),
         Column("first 5 s", "wer_first_5s", median, ".1%"),

@@ -1,0 +1,81 @@
+"""What every speech engine is asked and gives, and what they share."""
+
+import re
+from collections.abc import Callable, Hashable, Sequence
+from itertools import accumulate, pairwise, takewhile
+from operator import eq
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+
+from micmesh.client.lines import Word
+from micmesh.common import RATE_HZ, Samples
+
+_LEVEL_RMS = 0.06
+_SHORT_RUN = 4  # tokens. People repeat fewer, up to three times
+# A run between spaces; but Chinese and Japanese, which have none, go by the character, with any punctuation after it.
+_UNSPACED = "\u3040-\u30ff\u3400-\u9fff"
+_WORD = re.compile(rf" ?(?:[{_UNSPACED}][^\w\s]*|[^\s{_UNSPACED}]+)")
+
+
+class Request(NamedTuple):
+    samples: Samples  # one phrase, at any level
+    languages: tuple[str, ...] = ("en",)
+    last_language: str = ""  # of this talker
+    is_draft: bool = False  # it needs no exact times, and no second try
+    prefix: tuple[int, ...] = ()  # tokens from this engine's earlier drafts of the phrase, to go on from
+
+    @property
+    def seconds(self) -> float:
+        return len(self.samples) / RATE_HZ
+
+
+class Reading(NamedTuple):
+    words: tuple[Word, ...] = ()  # timed from the phrase's start
+    language: str = ""
+    tokens: tuple[int, ...] = ()
+
+
+class NoAnswerError(Exception):
+    """A server has not read the phrase."""
+
+
+Engine: TypeAlias = Callable[[Request], Reading]  # called from several threads at once
+
+
+def split_words(text: str) -> list[str]:
+    """Each with the space before it."""
+    return _WORD.findall(" " + " ".join(text.split()))
+
+
+def evenly_timed(words: Sequence[str], start: float, end: float) -> tuple[Word, ...]:
+    """Shares out the time by the words' lengths."""
+    edges = [0, *accumulate(map(len, words))]
+    times = (start + (end - start) * it / max(edges[-1], 1) for it in edges)
+    return tuple(Word(*span, word) for span, word in zip(pairwise(times), words, strict=True))
+
+
+def bare(word: str) -> str:
+    """With no case, spaces or punctuation."""
+    return "".join(filter(str.isalnum, word.casefold()))
+
+
+def levelled(samples: Samples) -> Samples:
+    return np.asarray(samples * (_LEVEL_RMS / (np.sqrt(np.mean(samples**2)) + 1e-12)), np.float32)
+
+
+def shared_start(one: Sequence[object], other: Sequence[object]) -> int:
+    """How many items both begin with."""
+    return sum(takewhile(bool, map(eq, one, other)))
+
+
+def before_a_loop(tokens: Sequence[Hashable], *, has_ended: bool = True) -> int:
+    """How many tokens come before a decoder began to repeat itself. A person who does goes on to something new."""
+    for end in range(_SHORT_RUN, len(tokens) + 1):
+        if has_ended and not set(tokens[end:]) <= set(tokens[:end]):
+            continue
+        for run in range(1, end // 2 + 1):
+            repeated = run if run >= _SHORT_RUN else run * (_SHORT_RUN - 1)
+            if end >= run + repeated and tokens[end - repeated : end] == tokens[end - repeated - run : end - run]:
+                return end - repeated
+    return len(tokens)

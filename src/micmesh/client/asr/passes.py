@@ -1,0 +1,60 @@
+"""What reads a phrase: a voice detector, a quick engine for drafts, a better one for the final text, and its voice."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import NamedTuple, Self, TypeAlias
+
+from micmesh.client.asr.engine import Engine, NoAnswerError, Reading, Request, evenly_timed, split_words
+from micmesh.client.asr.spelling import respelt
+from micmesh.common import Floats, Samples
+
+Transcribe: TypeAlias = Callable[[Samples], str]  # one phrase at 16 kHz to its text; called from several threads
+
+
+class Heard(NamedTuple):
+    reading: Reading = Reading()
+    is_draft: bool = False  # it only adds to the words that are shown
+    voiceprint: Floats | None = None
+
+
+@dataclass(frozen=True)
+class Passes:
+    """Any number of threads and rooms may share one."""
+
+    draft: Engine
+    final: Engine
+    has_speech: Callable[[Samples], bool] = lambda _: True
+    is_common: Callable[[str], bool] = lambda _: True  # of a word in lower case
+    voiceprint: Callable[[Samples], Floats | None] = lambda _: None
+    trouble: Callable[[], str] = str
+
+    @classmethod
+    def of(cls, recogniser: Self | Transcribe) -> Self:
+        """A plain function does both passes."""
+        if not callable(recogniser):
+            return recogniser
+
+        def read(request: Request) -> Reading:
+            language = request.languages[0] if len(request.languages) == 1 else ""
+            return Reading(evenly_timed(split_words(recogniser(request.samples)), 0, request.seconds), language)
+
+        return cls(read, read)
+
+    @property
+    def notice(self) -> str:
+        """What the staff should know, if captions are worse than they could be."""
+        return self.trouble()
+
+    def hear(self, request: Request, listed: tuple[str, ...] = (), *, is_whole: bool = True) -> Heard:
+        """A draft of a whole phrase is its last reading, as when the final pass is behind."""
+        if not len(request.samples) or not (request.prefix or self.has_speech(request.samples)):
+            return Heard()
+        try:
+            reading = (self.draft if request.is_draft else self.final)(request)
+        except NoAnswerError:
+            reading = self.draft(request := request._replace(is_draft=True))
+        if not is_whole:
+            return Heard(reading, True)
+        reading = reading._replace(words=respelt(reading.words, listed, self.is_common))
+        voiceprint = self.voiceprint(request.samples) if reading.words else None
+        return Heard(reading, request.is_draft and self.draft is not self.final, voiceprint)

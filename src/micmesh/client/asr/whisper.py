@@ -1,0 +1,123 @@
+"""Whisper (Radford et al. 2022, arXiv:2212.04356) on CTranslate2, with 8-bit weights and one core for each phrase.
+
+The encoder gets the phrase and a little silence, and not the 30 s that it was trained on. That is five times cheaper,
+but the decoder then sometimes repeats itself, so its reading is cut there. See journal/recogniser.md.
+"""
+
+import math
+import os
+from itertools import accumulate
+from pathlib import Path
+
+import ctranslate2
+import numpy as np
+import tokenizers
+from faster_whisper.feature_extractor import FeatureExtractor
+from faster_whisper.tokenizer import Tokenizer
+
+from micmesh.client.asr.engine import Reading, Request, bare, before_a_loop, evenly_timed, levelled, split_words
+from micmesh.client.lines import Word
+from micmesh.common import RATE_HZ
+
+_SILENCE_S = 2.0
+_LONGEST_WINDOW_S = 30.0
+_STEPS_A_SECOND = 50  # of the encoder
+_MOST_TOKENS = 224  # that the decoder gives
+_MOST_TOKENS_A_SECOND = {"en": 7}
+_MOST_FOREIGN_TOKENS_A_SECOND = 22  # some scripts take a token for each byte
+_LEAST_SCORE = -1.2  # the mean log chance of a reading's tokens
+_SAME_LANGUAGE_LOG_ODDS = 2.0  # that a talker goes on in their last language
+_TELLING_S = 3.0  # a shorter phrase says less about its language
+
+
+class Whisper:
+    def __init__(self, folder: Path) -> None:
+        """`folder` is what `models.converted` gives."""
+        self.folder = folder
+        at_once = min(os.cpu_count() or 1, 32)  # they share the weights
+        self._model = ctranslate2.models.Whisper(
+            str(folder), compute_type="int8", intra_threads=1, inter_threads=at_once
+        )
+        self._pieces = tokenizers.Tokenizer.from_buffer((folder / "tokenizer.json").read_bytes())
+        self._log_mel = FeatureExtractor(self._model.n_mels)
+
+    def read(self, request: Request) -> Reading:
+        if not (self._model.is_multilingual or "en" in request.languages):
+            return Reading()
+        encoded = self.encode(request)
+        tokenizer = self._tokenizer(language := self.language_of(encoded, request))
+        tokens = self._decode(encoded, tokenizer, request)
+        words = split_words(tokenizer.decode(tokens).replace("\ufffd", ""))
+        if request.is_draft:
+            return Reading(evenly_timed(words, 0, request.seconds), language, tuple(tokens))
+        return Reading(self.timed(encoded, words, language, request.seconds), language)
+
+    def is_common(self, word: str) -> bool:
+        return len(self._pieces.encode(f" {word}", add_special_tokens=False)) == 1
+
+    def encode(self, request: Request) -> ctranslate2.StorageView:
+        window_s = min(request.seconds + _SILENCE_S, _LONGEST_WINDOW_S)
+        window = np.zeros(math.ceil(window_s * _STEPS_A_SECOND) * RATE_HZ // _STEPS_A_SECOND, np.float32)
+        window[: len(request.samples)] = levelled(request.samples)
+        features = np.ascontiguousarray(self._log_mel(window, padding=0)[None])
+        return self._model.encode(ctranslate2.StorageView.from_array(features))
+
+    def language_of(self, encoded: ctranslate2.StorageView, request: Request) -> str:
+        """The likeliest of the request's."""
+        if not self._model.is_multilingual:
+            return "en"
+        if len(request.languages) == 1:
+            return request.languages[0]
+        chances, weight = dict(self._model.detect_language(encoded)[0]), min(1, request.seconds / _TELLING_S)
+
+        def score(language: str) -> float:
+            is_same = language == request.last_language
+            return weight * math.log(chances[f"<|{language}|>"] + 1e-20) + is_same * _SAME_LANGUAGE_LOG_ODDS
+
+        return max(request.languages, key=score)
+
+    def timed(
+        self, encoded: ctranslate2.StorageView, words: list[str], language: str, seconds: float
+    ) -> tuple[Word, ...]:
+        """Finds any words in the sound, by where the decoder attends as it reads them."""
+        tokenizer = self._tokenizer(language)
+        tokens = [tokenizer.encode(word) for word in words]
+        firsts = [0, *accumulate(map(len, tokens))]
+        if not 0 < firsts[-1] <= _MOST_TOKENS:
+            return evenly_timed(words, 0, seconds)
+        steps = max(20, int(2 * _STEPS_A_SECOND * seconds))  # of the spectrogram
+        (found,) = self._model.align(encoded, tokenizer.sot_sequence, [[it for its in tokens for it in its]], steps)
+        rows, columns = np.array(found.alignments).T
+        starts = np.append(columns / _STEPS_A_SECOND, seconds)[np.searchsorted(rows, np.arange(firsts[-1] + 1))]
+        times, timed = np.minimum(starts, seconds).tolist(), []
+        for word, its, first in zip(words, tokens, firsts, strict=False):
+            has_a_mark = len(its) > 1 and not word[-1].isalnum()  # which takes up the pause after the word
+            timed.append(Word(times[first], times[first + len(its) - has_a_mark], word))
+        return tuple(timed)
+
+    def _tokenizer(self, language: str) -> Tokenizer:
+        return Tokenizer(self._pieces, self._model.is_multilingual, "transcribe", language)
+
+    def _decode(self, encoded: ctranslate2.StorageView, tokenizer: Tokenizer, request: Request) -> list[int]:
+        """The tokens before any loop."""
+        pace = _MOST_TOKENS_A_SECOND.get(tokenizer.language_code, _MOST_FOREIGN_TOKENS_A_SECOND)
+        most = min(_MOST_TOKENS, round(pace * (request.seconds + 1)))
+        (result,) = self._model.generate(
+            encoded,
+            [[*tokenizer.sot_sequence, tokenizer.no_timestamps, *request.prefix]],
+            beam_size=1,
+            max_length=2 * most,  # it gives half of that
+            return_scores=True,
+            suppress_blank=not request.prefix,
+        )
+        tokens = [it for it in result.sequences_ids[0] if it < tokenizer.eot]
+        spelt = [(at, letters) for at, it in enumerate(tokens) if (letters := self._letters(it))]
+        kept = before_a_loop([letters for _, letters in spelt], has_ended=len(tokens) < most)
+        if not spelt or (result.scores[0] < _LEAST_SCORE and not request.prefix):
+            return []
+        return tokens[: spelt[kept][0]] if kept < len(spelt) else tokens
+
+    def _letters(self, token: int) -> str:
+        """So that a loop is seen whatever its case and punctuation. A part of a character stands for itself."""
+        text = self._pieces.decode([token])
+        return f"#{token}" if "\ufffd" in text else bare(text)
