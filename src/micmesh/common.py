@@ -31,6 +31,11 @@ IDEMPOTENCY_KEY = "Idempotency-Key"  # a header. Requests that have the same one
 TRY_NUMBER = "Micmesh-Try"  # another: 1 says that no other proxy has been sent that key yet
 
 
+def timestamp(elapsed_s: float) -> str:
+    seconds, milliseconds = divmod(max(0, round(1000 * elapsed_s)), 1000)
+    return f"{seconds // 3600:02}:{seconds // 60 % 60:02}:{seconds % 60:02}.{milliseconds:03}"
+
+
 class InputError(Exception):
     """Bad input. The message is one line that names what is wrong and says what to do about it."""
 

@@ -1,6 +1,5 @@
 """The archive keeps sound as the nodes coded it, with the clear signal of an open meeting."""
 
-import asyncio
 import zlib
 from unittest.mock import Mock
 
@@ -10,13 +9,12 @@ import soundfile
 from msgspec.structs import replace
 
 from micmesh.archive.copy import write_copy
-from micmesh.archive.export import export
 from micmesh.archive.segment import Coded, cut
-from micmesh.archive.spans import Span, kept_of
-from micmesh.archive.stores import RunCopy
+from micmesh.archive.spans import stamp
+from micmesh.commands.cli import main
 from micmesh.dsp import codec
 from micmesh.dsp.codec.pcm import pcm_of
-from micmesh.events import Frame, Talkers
+from micmesh.events import Frame
 from micmesh.gateway.versions import frame_event, with_digest
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
@@ -90,13 +88,14 @@ def test_an_erasure_takes_the_coded_and_the_clear_sound_off_the_servers(room):
 
 
 @pytest.mark.parametrize("clear", [False, True])
-def test_an_export_transcribes_the_clear_signal_and_has_its_sound_if_asked(room, clear, tmp_path):
+def test_an_export_transcribes_the_clear_signal_and_has_its_sound_if_asked(room, clear, tmp_path, monkeypatch):
     listening_from_boot(room)
     room.run(8)
     write_copy(tmp_path / "archive", "stubbed", pages_of(room))
-    span, out, transcript = Span(STARTED_AT + 3, STARTED_AT + 6), tmp_path / "out", Mock()
-    frames = kept_of(RunCopy(tmp_path), "stubbed", span)
-    asyncio.run(export("stubbed", span, frames, out, {}, Talkers(), transcript, gated=False, clear=clear))
-    assert [call.args[0].audio for call in transcript.receive.mock_calls].count(pcm_of(CLEAR)) > 40
-    written = soundfile.read(out / "mixdown.flac", dtype="int16")[0].tobytes().count(pcm_of(CLEAR))
+    monkeypatch.setattr("micmesh.client.transcript.Transcript.receive", receive := Mock())
+    words = f"stubbed --start {stamp(STARTED_AT + 3)} --stop {stamp(STARTED_AT + 6)} --ungated {'--clear' * clear}"
+    words += " --transcript --recogniser tests.proxy.recognisers:Stopwatch"
+    assert main(["archive", "export", str(tmp_path), *words.split(), "--out", str(tmp_path / "out")]) == 0
+    assert [call.args[0].audio for call in receive.mock_calls].count(pcm_of(CLEAR)) > 40
+    written = soundfile.read(tmp_path / "out/mixdown.flac", dtype="int16")[0].tobytes().count(pcm_of(CLEAR))
     assert written > 40 if clear else not written

@@ -51,7 +51,14 @@ def test_an_export_has_an_outages_words_once_and_under_no_name(tmp_path: Path, m
 
     monkeypatch.setattr(transcript, "load_recogniser", lambda _: lambda it: f"{len(it) / RATE_HZ:.1f}" * (len(it) > 0))
     names, folder = {"1": "Bob", "2": "Ada", "3": "Cat"}, tmp_path / "export"
-    written = transcript.Transcript(None, STARTED_AT, names.__getitem__)
+
+    async def written() -> list[Caption]:
+        reading = transcript.Transcript(None, STARTED_AT, str, (captions := list[Caption]()).append)
+        async for kept in saved():
+            reading.receive(kept.frame)
+        reading.close()
+        return sorted(captions)
+
     asyncio.run(export("aspen", Span(STARTED_AT, STARTED_AT + 15), saved(), folder, names, Talkers(), written))
     lines = re.findall(r"<v (.*)>(.*)", (folder / "transcript.vtt").read_text())
     assert {name for name, _ in lines} == {SOMEONE}

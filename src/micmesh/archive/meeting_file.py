@@ -11,3 +11,4 @@ class MeetingFile(Struct):
     names: dict[str, str]  # these two are by stream
     numbers: dict[str, str]
     is_saving: bool
+    title: str = ""

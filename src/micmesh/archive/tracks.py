@@ -80,8 +80,13 @@ def write_mix(tracks: Sequence[Track], length: int, path: Path, *, repeats: bool
 
 
 def _mixed(tracks: Sequence[Track], length: int, *, repeats: bool) -> Iterator[NDArray[np.int16]]:
+    return (it.clip(-32768, 32767).astype(np.int16) for it in summed(tracks, length, repeats=repeats))
+
+
+def summed(tracks: Sequence[Track], length: int, *, repeats: bool = False) -> Iterator[NDArray[np.int32]]:
+    """Ten seconds at a time."""
     for start in range(0, length, _CHUNK):
         total = np.zeros(min(_CHUNK, length - start), np.int32)
         for samples in (track.read(start, start + len(total), repeats=repeats) for track in tracks):
             total[: len(samples)] += samples
-        yield total.clip(-32768, 32767).astype(np.int16)
+        yield total

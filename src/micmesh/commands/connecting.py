@@ -5,6 +5,7 @@ import os
 import re
 from pathlib import Path
 
+from micmesh.archive.deliverable.wishes import USUAL_LUFS
 from micmesh.client.failover import DEFAULT_URL
 from micmesh.client.live import Client
 from micmesh.common import InputError
@@ -28,6 +29,15 @@ def add_ungated(parser: argparse.ArgumentParser) -> None:
     # not 26.9%. Turn it on for the exact frames, as for evidence or further processing. See journal/gate.md.
     meaning = "give every frame exactly, and do not mute a stream between its talker's turns"
     parser.add_argument("--ungated", action="store_true", help=meaning)
+
+
+def add_deliverable(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--loudness", default=f"{USUAL_LUFS:g}", metavar="LUFS", help="of the mix (default: %(default)s)"
+    )
+    # It makes an export several times as quick and as small. It is off since people want the client's folder. Turn it
+    # on for a program that reads only the FLAC files. See journal/deliverable.md.
+    parser.add_argument("--streams-only", action="store_true", help="leave out the client's folder of 48 kHz files")
 
 
 def add_clear(parser: argparse.ArgumentParser, *, default: bool) -> None:

@@ -1,19 +1,24 @@
 """Sends a meeting as a ZIP file. `micmesh archive export` makes its contents, in a child process."""
 
 import asyncio
+import io
 import shutil
 from asyncio.subprocess import PIPE
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from tempfile import mkdtemp
-from zipfile import ZipFile
+from typing import Any
+from urllib.parse import quote
+from zipfile import ZipFile, ZipInfo
 
 import msgspec
 from aiohttp import web
 
 from micmesh import vital
+from micmesh.archive.deliverable.wishes import USUAL_LUFS, file_name, loudness_from
 from micmesh.archive.meeting_file import MeetingFile
+from micmesh.common import InputError
 from micmesh.proxy.meetings.view import MeetingView
 from micmesh.proxy.meetings.watch import EditionWatch
 from micmesh.proxy.programs import MICMESH, job
@@ -21,10 +26,11 @@ from micmesh.web.access import RefusalError
 
 _AT_ONCE = 4
 _NICENESS = 19
-_CHUNK_BYTES = 65_536
+_CHUNK_BYTES = 2**18
 _STUCK_S = 30.0
 _RECHECK_S = 0.5
 _GATES = {"on": (), "off": ("--ungated",)}
+_FILES = {"all": (), "streams": ("--streams-only",)}
 
 
 class Exporter:
@@ -40,20 +46,18 @@ class Exporter:
 
     async def send(self, request: web.Request, meeting: MeetingView, watch: EditionWatch) -> web.StreamResponse:
         """Making and sending can take many minutes, so nothing more goes once the watch refuses it."""
-        # `gate=off` keeps the 0.14% of a talker's own energy that the gate mutes. It is not the default since word
-        # errors are then 27.8%, and not 26.9%. Ask for it to get the exact frames. See journal/gate.md.
-        if (gate := _GATES.get(request.query.get("gate", "on"))) is None:
-            raise RefusalError(400, "gate must be on or off")
+        wishes, title = _wishes(request), quote(file_name(meeting.title))
+        disposition = f"attachment; filename=\"meeting-{meeting.id}.zip\"; filename*=UTF-8''{title}.zip"
         async with self._turn, watch.watching():
             self._scratch.mkdir(mode=0o700, exist_ok=True)
             scratch = Path(mkdtemp(dir=self._scratch))
             try:
                 # Or an erased voice would stay on this disk.
                 async with vital.alongside(_keep_requiring(watch.require_allowed)):
-                    packed = await self._make(meeting, gate, scratch)
+                    packed = await self._make(meeting, wishes, scratch)
                 await watch.look()
                 watch.require_allowed()
-                response = web.StreamResponse(headers={"Content-Disposition": f'attachment; filename="{packed.name}"'})
+                response = web.StreamResponse(headers={"Content-Disposition": disposition})
                 response.content_type, response.content_length = "application/zip", packed.stat().st_size
                 response.force_close()
                 with packed.open("rb") as file:
@@ -71,22 +75,38 @@ class Exporter:
                     self._scratch.rmdir()
         return response
 
-    async def _make(self, meeting: MeetingView, gate: Sequence[str], scratch: Path) -> Path:
+    async def _make(self, meeting: MeetingView, wishes: Sequence[str], scratch: Path) -> Path:
         folder, meeting_file = scratch / f"meeting-{meeting.id}", scratch / "meeting.json"
         numbers = {stream: str(number) for number, it in meeting.talkers.items() for stream in it.streams}
         start, stop = meeting.span[0], None if meeting.state == "open" else meeting.span[1]
-        about = MeetingFile(meeting.room, meeting.id, start, stop, meeting.names, numbers, meeting.is_saving)
+        about = MeetingFile(
+            meeting.room, meeting.id, start, stop, meeting.names, numbers, meeting.is_saving, meeting.title
+        )
         try:
             meeting_file.write_bytes(msgspec.json.encode(about))
         except OSError as error:
             raise RefusalError(409, f"cannot export {meeting.title!r}: {error}") from None
         words = ["archive", "export", self._source, meeting.room, "--meeting", str(meeting_file), "--out", str(folder)]
-        async with job([*MICMESH, *words, *gate, *self._options], self._secrets, _NICENESS, stderr=PIPE) as process:
+        async with job([*MICMESH, *words, *wishes, *self._options], self._secrets, _NICENESS, stderr=PIPE) as process:
             _, complaint = await process.communicate()
         if not folder.exists():  # one that lacks saved sound is sent all the same, and says so
             why = complaint.decode(errors="replace").strip().rpartition("\n")[2].removeprefix("micmesh: ")
             raise RefusalError(409, f"cannot export {meeting.title!r}: {why or 'its process has hung or was killed'}")
         return await asyncio.to_thread(_pack, folder)
+
+
+def _wishes(request: web.Request) -> list[str]:
+    """As options of the command."""
+    # `gate=off` keeps the 0.14% of a talker's own energy that the gate mutes. It is not the default since word errors
+    # are then 27.8%, and not 26.9%. Ask for it to get the exact frames. See journal/gate.md.
+    if (gate := _GATES.get(request.query.get("gate", "on"))) is None:
+        raise RefusalError(400, "gate must be on or off")
+    if (files := _FILES.get(request.query.get("files", "all"))) is None:
+        raise RefusalError(400, "files must be all or streams")
+    try:
+        return [*gate, *files, f"--loudness={loudness_from(request.query.get('loudness', str(USUAL_LUFS)))}"]
+    except InputError as error:
+        raise RefusalError(400, str(error)) from None
 
 
 async def _keep_requiring(require_allowed: Callable[[], None]) -> None:
@@ -95,8 +115,24 @@ async def _keep_requiring(require_allowed: Callable[[], None]) -> None:
         await asyncio.sleep(_RECHECK_S)
 
 
+class _SparseWriter(io.BufferedWriter):
+    """Leaves a hole for each whole chunk of zeros: a person's file is mostly silence."""
+
+    _ZEROS = bytes(_CHUNK_BYTES)
+
+    def write(self, data: Any, /) -> int:
+        if data != self._ZEROS:
+            return super().write(data)
+        self.seek(_CHUNK_BYTES, io.SEEK_CUR)
+        return _CHUNK_BYTES
+
+
 def _pack(folder: Path) -> Path:
-    with ZipFile(packed := folder.with_suffix(".zip"), "w") as archive:
-        for path in sorted(folder.iterdir()):
-            archive.write(path, f"{folder.name}/{path.name}")
+    packed = folder.with_suffix(".zip")
+    with _SparseWriter(io.FileIO(packed, "x")) as file, ZipFile(file, "w") as archive:
+        for path in sorted(it for it in folder.rglob("*") if it.is_file()):
+            entry = ZipInfo.from_file(path, path.relative_to(folder.parent))
+            with path.open("rb") as source, archive.open(entry, "w") as sink:
+                shutil.copyfileobj(source, sink, _CHUNK_BYTES)
+            path.unlink()
     return packed

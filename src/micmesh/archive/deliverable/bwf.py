@@ -1,0 +1,79 @@
+"""Mono 48 kHz Broadcast WAV files (EBU Tech 3285), which become RF64 (Tech 3306) at 4 GiB."""
+
+import struct
+from collections.abc import Iterable, Iterator
+from datetime import datetime
+from itertools import chain
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from micmesh.common import RATE_HZ, Samples, to_pcm16
+from micmesh.dsp.native.polyphase import Resampler
+
+BWF_RATE_HZ = 48_000
+_UP = BWF_RATE_HZ // RATE_HZ
+_REACH, _CUTOFF = 31, 0.94  # of the filter, in samples; flat to 7 kHz
+_SILENCE = np.zeros(1, np.float32)
+_LARGEST = 2**32 - 1
+_UNKNOWN = 0x7FFF  # of a loudness field
+_DS64 = struct.Struct("<3QI")
+_BEXT = struct.Struct("<256s32s32x18sQH64x5h180x")
+
+
+def upsampled(chunks: Iterable[NDArray[np.integer]]) -> Iterator[Samples]:
+    """Each chunk at 48 kHz, with a full scale of 1. Its neighbours' edges are filtered too, so it has no seam."""
+    before, present = np.zeros(_REACH, np.int16), None
+    for following in chain(chunks, [before]):
+        if present is not None:
+            after = np.pad(following[:_REACH], (0, _REACH))
+            sound = np.concatenate([before, present, after])
+            if sound.any():
+                out = Resampler(RATE_HZ, BWF_RATE_HZ, _REACH, _CUTOFF).push(
+                    np.divide(sound[None], 32768, dtype=np.float32)
+                )
+                yield out[0, _UP * _REACH : _UP * (_REACH + len(present))]
+            else:
+                yield np.broadcast_to(_SILENCE, _UP * len(present))
+            before = sound[len(present) : len(present) + _REACH]
+        present = following
+
+
+def write_bwf(path: Path, chunks: Iterable[Samples], start: datetime, about: str, lufs: float | None = None) -> None:
+    """Silence is left as a hole in the file."""
+    with path.open("xb") as file:
+        size, sound_from = 0, file.seek(len(header(0, start, about, lufs)))
+        for chunk in chunks:
+            if chunk.base is not _SILENCE:
+                file.seek(sound_from + size)
+                file.write(to_pcm16(chunk).tobytes())
+            size += 2 * len(chunk)
+        file.truncate(sound_from + size)
+        file.seek(0)
+        file.write(header(size, start, about, lufs))
+
+
+def header(size: int, start: datetime, about: str, lufs: float | None) -> bytes:
+    """All that comes before so many bytes of sound. Editors place a file by its samples since midnight."""
+    since_midnight = start - start.replace(hour=0, minute=0, second=0, microsecond=0)
+    bext = _BEXT.pack(
+        about.encode()[:255].decode(errors="ignore").encode(),
+        b"micmesh",
+        f"{start:%Y-%m-%d%H:%M:%S}".encode(),
+        round(since_midnight.total_seconds() * BWF_RATE_HZ),
+        2,
+        _UNKNOWN if lufs is None else round(100 * lufs),
+        *[_UNKNOWN] * 4,
+    )
+    rest = _chunk(b"bext", bext) + _chunk(b"fmt ", struct.pack("<HHIIHH", 1, 1, BWF_RATE_HZ, 2 * BWF_RATE_HZ, 2, 16))
+    whole = len(b"WAVE") + 8 + _DS64.size + len(rest) + 8 + size
+    if whole < _LARGEST:
+        first = b"RIFF" + struct.pack("<I", whole) + b"WAVE" + _chunk(b"JUNK", bytes(_DS64.size))
+        return first + rest + b"data" + struct.pack("<I", size)
+    first = b"RF64" + struct.pack("<I", _LARGEST) + b"WAVE" + _chunk(b"ds64", _DS64.pack(whole, size, size // 2, 0))
+    return first + rest + b"data" + struct.pack("<I", _LARGEST)
+
+
+def _chunk(name: bytes, content: bytes) -> bytes:
+    return name + struct.pack("<I", len(content)) + content

@@ -1,0 +1,40 @@
+"""Writes the client's folder of an export."""
+
+from collections.abc import Sequence
+from datetime import datetime
+from pathlib import Path
+
+from micmesh.archive.deliverable.bwf import upsampled, write_bwf
+from micmesh.archive.deliverable.loudness import Levelling
+from micmesh.archive.deliverable.subtitles import Utterance, one_line
+from micmesh.archive.deliverable.texts import write_texts
+from micmesh.archive.deliverable.wishes import Deliverable, distinct, file_name
+from micmesh.archive.tracks import Track, summed
+
+_MIX = "Mix"
+
+
+def write_folder(
+    folder: Path,
+    wanted: Deliverable,
+    start: datetime,
+    people: Sequence[tuple[str, Sequence[Track]]],
+    length: int,
+    utterances: Sequence[Utterance] | None,
+    missing: Sequence[str],
+) -> float | None:
+    """Returns the loudness of the mix. `people` are names with their tracks."""
+    folder.mkdir()
+    mix, *stems = distinct([_MIX, *(file_name(name) for name, _ in people)])
+    for stem, (name, tracks) in zip(stems, people, strict=True):
+        about = one_line(f"{name}: {wanted.title}")
+        write_bwf(folder / f"{stem}.wav", upsampled(summed(tracks, length)), start, about)
+    everyone = [track for _, tracks in people for track in tracks]
+    levelling = Levelling(upsampled(summed(everyone, length)), wanted.lufs)
+    levelled = levelling.applied(upsampled(summed(everyone, length)))
+    write_bwf(folder / f"{mix}.wav", levelled, start, one_line(wanted.title), levelling.lufs)
+    if utterances is not None:
+        when = f"{start:%Y-%m-%d, %H:%M:%S} (UTC{start:%z}). Times count from then, as do the sound files."
+        notes = [when, f"Speakers: {', '.join(name for name, _ in people)}.", *missing]
+        write_texts(folder, wanted.title, notes, utterances)
+    return levelling.lufs
