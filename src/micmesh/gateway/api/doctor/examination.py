@@ -58,6 +58,11 @@ class Evidence:
     was_muted: bool = False
     is_complete: bool = False
 
+    @property
+    def light_for_s(self) -> float:
+        """So long the load is half, or weak links would fill the channel and hide their own rate."""
+        return (self.ends_s - self.began_s) / 4
+
 
 class _Gateway(Protocol):
     link: Link
@@ -104,7 +109,9 @@ class Doctor:
         self._rejoin_if_deaf(seen, now_s)
         if now_s >= self._order_at_s:
             self._order_at_s = now_s + _ORDER_EVERY_S
-            self._link.send(Topic.HEARTBEATS, _order(seen, now_s > seen.ends_s, is_listening=is_listening))
+            is_light = now_s < seen.began_s + seen.light_for_s
+            order = _order(seen, now_s > seen.ends_s, is_listening=is_listening, is_light=is_light)
+            self._link.send(Topic.HEARTBEATS, order)
         elif seen.ends_s > now_s >= self._train_at_s:
             self._train_at_s = now_s + _TRAIN_EVERY_S * self._random.uniform(0.5, 1.5)
             self._send_a_train(seen, now_s)
@@ -167,10 +174,9 @@ def _asked(seen: Evidence, is_ending: bool) -> tuple[int, ...]:
     return tuple(node for node, it in seen.records.items() if not it.facts or it.facts.is_final < is_ending)
 
 
-def _order(seen: Evidence, is_ending: bool, *, is_listening: bool) -> Checkup:
+def _order(seen: Evidence, is_ending: bool, *, is_listening: bool, is_light: bool) -> Checkup:
     """A meeting is its own load. Otherwise the fittest nodes play the heads, as they would in one."""
     fittest = sorted((it.facts.handicap, node) for node, it in seen.records.items() if it.facts)
     cast = () if is_listening or is_ending else tuple(node for _, node in fittest)
-    return Checkup(
-        seen.id, cast[:_HEADS], cast[_HEADS:][-_MEMBERS:], _asked(seen, is_ending), not seen.was_muted, is_ending
-    )
+    members = () if is_light else cast[_HEADS:][-_MEMBERS:]
+    return Checkup(seen.id, cast[:_HEADS], members, _asked(seen, is_ending), not seen.was_muted, is_ending)

@@ -75,7 +75,7 @@ def measure(seen: Evidence) -> Figures:
             it.answers, it.card_delay_ms = True, seen.card_delays_ms.get(it.node)
             it.was_away = record.has_restarted or record.replies[-1][2] < seen.ends_s - seen.began_s - _GONE_S
             _copy_the_facts(it, record, with_levels=not seen.was_muted)
-            if np.isfinite(down_s := _measure_the_link(it, record, left_s)).sum() >= _FEWEST_PROBES:
+            if np.isfinite(down_s := _measure_the_link(it, record, left_s, seen.light_for_s)).sum() >= _FEWEST_PROBES:
                 it.delay_down_p99_ms, delays_s[it.node] = _p99_ms(down_s), down_s
     wired, wireless = ([it for it in nodes if it.node in delays_s and it.on_wifi is on] for on in (False, True))
     for peers in (it for it in (wired, wireless) if len(it) >= _FEWEST_PEERS):
@@ -103,7 +103,7 @@ def _copy_the_facts(it: NodeFigures, record: NodeRecord, *, with_levels: bool) -
             it.quiet_db, it.loud_db, it.peak_db = facts.sound.quiet_db, facts.sound.loud_db, facts.sound.peak_db
 
 
-def _measure_the_link(it: NodeFigures, record: NodeRecord, left_s: _Doubles) -> _Doubles:
+def _measure_the_link(it: NodeFigures, record: NodeRecord, left_s: _Doubles, light_for_s: float) -> _Doubles:
     """Returns each probe's delay. The quickest datagrams up and down are taken to have been equally quick."""
     numbers, sent_s, arrived_s, paddings = np.array(sorted(record.replies)).T
     it.sent_up = int(numbers[-1] - numbers[0]) + 1
@@ -120,8 +120,9 @@ def _measure_the_link(it: NodeFigures, record: NodeRecord, left_s: _Doubles) -> 
     up_s, down_s = arrived_s - (1 + slope) * sent_s, (1 + slope) * stamps_s - left_s
     offset_s = (up_s.min() - np.nanmin(down_s)) / 2 if record.stamps_s else up_s.min()
     it.drift_ppm, it.delay_up_p99_ms = round(-1e6 * slope), _p99_ms(up_s - offset_s)
-    if it.on_wifi:
-        it.link_mbps = _rate_mbps(REPLY_PADDING_BYTES, up_s[paddings == 0], up_s[paddings > 0])
+    for until_s in (math.inf, light_for_s) if it.on_wifi else ():
+        small_s, large_s = (up_s[(paddings == size) & (arrived_s < until_s)] for size in (0, REPLY_PADDING_BYTES))
+        it.link_mbps = it.link_mbps or _rate_mbps(REPLY_PADDING_BYTES, small_s, large_s)
     return np.asarray(down_s + offset_s)
 
 
