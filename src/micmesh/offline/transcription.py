@@ -8,17 +8,16 @@ import soundfile
 
 from micmesh.archive.deliverable.subtitles import as_text, utterances_of
 from micmesh.archive.deliverable.texts import write_texts
-from micmesh.client.lines import Caption
+from micmesh.client.lines import Vocabulary
 from micmesh.client.transcript import Transcript
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.events import Frame
 
 
 class Transcription:
-    def __init__(self, recogniser: str | None) -> None:
+    def __init__(self, recogniser: str | None, vocabulary: Vocabulary) -> None:
         """Raises InputError if the recogniser cannot be had, so make it before the long work."""
-        self._lines = list[Caption]()
-        self._transcript = Transcript(recogniser, 0, str, self._lines.append)
+        self._transcript = Transcript(recogniser, 0, str, vocabulary=vocabulary)
 
     def write(self, files: Sequence[Path], title: str, folder: Path, advance: Callable[[float], object]) -> None:
         """The files are in step, and the first is Talker 1's. `advance` gets each share of the work as it is done."""
@@ -28,7 +27,7 @@ class Transcription:
             self._transcript.receive(frame)
             advance(share)
         self._transcript.close()
-        utterances = utterances_of(sorted(self._lines), 0, "Talker {}".format)
+        utterances = utterances_of(self._transcript.lines, 0, "Talker {}".format)
         (folder / "transcript.txt").write_text(as_text(utterances), "utf-8")
         write_texts(folder, title, ["Times count from the start of the talkers' files."], utterances)
 
