@@ -6,6 +6,7 @@ speech, so that no onset is clipped, stays open for the echo, and moves smoothly
 
 from collections import deque
 from itertools import islice
+from operator import attrgetter
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,9 +15,10 @@ from micmesh.common import RATE_HZ, Samples
 from micmesh.events import Frame, to_audio
 
 _LEAST_ACTIVE = 0.4  # a frame that no head judged has 0.5
-_LOOK_AHEAD = 2  # frames
+LOOK_AHEAD = 2  # frames
 _HANGOVER = 4  # frames
 _RAMP = RATE_HZ // 200
+_activity_of = attrgetter("active")
 
 
 class Gate:
@@ -34,7 +36,7 @@ class Gate:
     def push(self, frame: Frame) -> list[Frame]:
         """The frames that can now be judged, muted. A frame that the gate has changed no longer has its digest."""
         self.announce(frame)
-        return [self._muted()] if len(self._held) > _LOOK_AHEAD else []
+        return [self._muted()] if len(self._held) > LOOK_AHEAD else []
 
     def flush(self) -> list[Frame]:
         return [self._muted() for _ in range(len(self._held))]
@@ -44,24 +46,29 @@ class Gate:
 
     def gains(self) -> Samples:
         """For each sample of the oldest frame that has been announced, which is then forgotten."""
-        return _ramp(*self._judge())
+        frame, before, gain = self.judge()
+        return _ramp(frame.samples, before, gain)
 
-    def _judge(self) -> tuple[Frame, float, float]:
-        """The oldest frame, with the gain before it and at its end."""
+    def judge(self) -> tuple[Frame, float, float]:
+        """The oldest frame, which is then forgotten, with the gain before it and at its end."""
         frame = self._held.popleft()
         self._quiet_frames = 0 if frame.active >= _LEAST_ACTIVE else self._quiet_frames + 1
-        coming = islice(self._held, _LOOK_AHEAD)
-        gain = float(self._quiet_frames <= _HANGOVER or any(later.active >= _LEAST_ACTIVE for later in coming))
+        coming = map(_activity_of, islice(self._held, LOOK_AHEAD))
+        gain = float(self._quiet_frames <= _HANGOVER or max(coming, default=0) >= _LEAST_ACTIVE)
         before, self._gain = gain if self._gain is None else self._gain, gain
         return frame, before, gain
 
     def _muted(self) -> Frame:
-        frame, before, gain = self._judge()
-        if not frame.audio or before == gain == 1:
-            return frame
-        return replace(frame, audio=to_audio(frame.waveform * _ramp(frame, before, gain)) if before or gain else b"")
+        return muted(*self.judge())
 
 
-def _ramp(frame: Frame, before: float, gain: float) -> Samples:
-    through = np.sin(np.pi / 2 * np.minimum(np.arange(1, frame.samples + 1) / min(_RAMP, frame.samples), 1)) ** 2
+def muted(frame: Frame, before: float, gain: float) -> Frame:
+    if not frame.audio or before == gain == 1:
+        return frame
+    audio = to_audio(frame.waveform * _ramp(frame.samples, before, gain)) if before or gain else b""
+    return replace(frame, audio=audio)
+
+
+def _ramp(samples: int, before: float, gain: float) -> Samples:
+    through = np.sin(np.pi / 2 * np.minimum(np.arange(1, samples + 1) / min(_RAMP, samples), 1)) ** 2
     return np.asarray(before + (gain - before) * through, np.float32)

@@ -1,6 +1,9 @@
 """The sound files of an export: each stream laid out in time, and mixes of those as FLAC."""
 
-from collections.abc import Iterator, Sequence
+import os
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from operator import call
 from pathlib import Path
 
 import numpy as np
@@ -12,7 +15,8 @@ from micmesh.events import RATE_HZ, Frame
 HOP = RATE_HZ // 50
 _CHUNK = 10 * RATE_HZ
 _SLIP = RATE_HZ // 50  # room time drifts against Unix time; a stream is put right at 20 ms, or 10 in a silence
-_BUFFERED_FRAMES = 32
+_BUFFERED_FRAMES = 128
+_THREADS = 4
 
 
 class Track:
@@ -39,20 +43,27 @@ class Track:
         at, self._last_seq = self.length if follows else due, frame.seq
         start = max(self.length, min(at, limit))
         self.length = max(start, min(at + frame.samples, limit))
-        if frame.audio and self.length > start:
-            self.first, self.stop = self.first if self.stop else start, self.length
-            self._unwritten.append((start, frame.audio[2 * (start - at) : 2 * (self.length - at)]))
-            if len(self._unwritten) == _BUFFERED_FRAMES:
-                self._flush()
+        if frame.audio:
+            self.put(frame.audio, at, start, self.length)
         return at
 
+    def put(self, audio: bytes, at: int, start: int, stop: int) -> None:
+        """Those samples, of audio that begins at the sample `at`."""
+        if audio and stop > start:
+            self.first, self.stop = self.first if self.stop else start, stop
+            self._unwritten.append((start, audio[2 * (start - at) : 2 * (stop - at)]))
+            if len(self._unwritten) == _BUFFERED_FRAMES:
+                self._flush()
+
     def read(self, start: int, stop: int, *, repeats: bool) -> NDArray[np.int16]:
-        """Fewer samples than that if only silence follows."""
+        """No samples at all, if they lie before or after all of its sound."""
         if stop <= self.first or start >= self.stop:
             return np.zeros(0, np.int16)
         if self._unwritten:
             self._flush()
-        samples = np.fromfile(self.path, "<i2", stop - start, offset=2 * start)
+        samples = np.zeros(stop - start, "<i2")
+        with self.path.open("rb", buffering=0) as file:
+            os.preadv(file.fileno(), [samples.data], 2 * start)
         for repeat in () if repeats else self.repeats:
             samples[max(repeat.start - start, 0) : max(repeat.stop - start, 0)] = 0
         return samples
@@ -73,20 +84,26 @@ class Track:
         self._unwritten.clear()
 
 
+def in_parallel(jobs: Iterable[Callable[[], object]]) -> None:
+    """Each job writes a file, and spends its time in libraries and on the disk."""
+    with ThreadPoolExecutor(_THREADS) as pool:
+        list(pool.map(call, jobs))
+
+
 def write_mix(tracks: Sequence[Track], length: int, path: Path, *, repeats: bool = False) -> None:
-    with soundfile.SoundFile(path, "w", RATE_HZ, 1, "PCM_16") as mix:
+    with soundfile.SoundFile(path, "w", RATE_HZ, 1, "PCM_16", compression_level=0) as mix:
         for chunk in _mixed(tracks, length, repeats=repeats):
             mix.write(chunk)
 
 
 def _mixed(tracks: Sequence[Track], length: int, *, repeats: bool) -> Iterator[NDArray[np.int16]]:
-    return (it.clip(-32768, 32767).astype(np.int16) for it in summed(tracks, length, repeats=repeats))
+    return (np.asarray(it.clip(-32768, 32767), np.int16) for it in summed(tracks, length, repeats=repeats))
 
 
-def summed(tracks: Sequence[Track], length: int, *, repeats: bool = False) -> Iterator[NDArray[np.int32]]:
+def summed(tracks: Sequence[Track], length: int, *, repeats: bool = False) -> Iterator[NDArray[np.signedinteger]]:
     """Ten seconds at a time."""
     for start in range(0, length, _CHUNK):
-        total = np.zeros(min(_CHUNK, length - start), np.int32)
+        total = np.zeros(min(_CHUNK, length - start), np.int32 if len(tracks) > 1 else np.int16)
         for samples in (track.read(start, start + len(total), repeats=repeats) for track in tracks):
             total[: len(samples)] += samples
         yield total

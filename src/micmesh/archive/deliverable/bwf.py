@@ -7,36 +7,45 @@ from itertools import chain
 from pathlib import Path
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
+from micmesh import durable
 from micmesh.common import RATE_HZ, Samples, to_pcm16
-from micmesh.dsp.native.polyphase import Resampler
 
 BWF_RATE_HZ = 48_000
 _UP = BWF_RATE_HZ // RATE_HZ
-_REACH, _CUTOFF = 31, 0.94  # of the filter, in samples; flat to 7 kHz
-_SILENCE = np.zeros(1, np.float32)
+_BLOCK, _CUTOFF, _KAISER_BETA = 32, 0.95, 7.5  # flat to 7 kHz
+_PIECE = RATE_HZ // 2
+_SILENCE = np.zeros(_UP * _PIECE, np.float32)
 _LARGEST = 2**32 - 1
 _UNKNOWN = 0x7FFF  # of a loudness field
 _DS64 = struct.Struct("<3QI")
 _BEXT = struct.Struct("<256s32s32x18sQH64x5h180x")
 
 
+def _interpolator() -> Samples:
+    """(sample of three blocks, sample at 48 kHz of the middle one): a windowed sinc, as a matrix for BLAS."""
+    lags = _BLOCK + np.arange(_UP * _BLOCK) / _UP - np.arange(3 * _BLOCK)[:, None]
+    window = np.i0(_KAISER_BETA * np.sqrt(np.maximum(1 - (lags / _BLOCK) ** 2, 0))) * (abs(lags) < _BLOCK)
+    taps = np.sinc(_CUTOFF * lags) * window
+    return np.asarray(taps / taps.sum(axis=0) / 32768, np.float32)
+
+
 def upsampled(chunks: Iterable[NDArray[np.integer]]) -> Iterator[Samples]:
-    """Each chunk at 48 kHz, with a full scale of 1. Its neighbours' edges are filtered too, so it has no seam."""
-    before, present = np.zeros(_REACH, np.int16), None
-    for following in chain(chunks, [before]):
+    """At 48 kHz with a full scale of 1, half a second at a time. Every chunk but the last is whole seconds."""
+    taps, before, present = _interpolator(), np.zeros(_BLOCK, np.float32), None
+    for following in chain(chunks, [np.zeros(0, np.int16)]):
         if present is not None:
-            after = np.pad(following[:_REACH], (0, _REACH))
-            sound = np.concatenate([before, present, after])
-            if sound.any():
-                out = Resampler(RATE_HZ, BWF_RATE_HZ, _REACH, _CUTOFF).push(
-                    np.divide(sound[None], 32768, dtype=np.float32)
-                )
-                yield out[0, _UP * _REACH : _UP * (_REACH + len(present))]
-            else:
-                yield np.broadcast_to(_SILENCE, _UP * len(present))
-            before = sound[len(present) : len(present) + _REACH]
+            sound = np.concatenate([before, present, following[:_BLOCK], np.zeros(2 * _BLOCK)], dtype=np.float32)
+            threes = sliding_window_view(sound, 3 * _BLOCK)
+            for start in range(0, len(present), _PIECE):
+                count = _UP * min(_PIECE, len(present) - start)
+                if sound[start : start + _PIECE + 2 * _BLOCK].any():
+                    yield np.dot(threes[start : start + _PIECE : _BLOCK].copy(), taps).ravel()[:count]
+                else:
+                    yield _SILENCE[:count]
+            before = sound[len(present) : len(present) + _BLOCK]
         present = following
 
 
@@ -52,6 +61,7 @@ def write_bwf(path: Path, chunks: Iterable[Samples], start: datetime, about: str
         file.truncate(sound_from + size)
         file.seek(0)
         file.write(header(size, start, about, lufs))
+    durable.sync(path)  # now, while other files are being made
 
 
 def header(size: int, start: datetime, about: str, lufs: float | None) -> bytes:

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from datetime import datetime
+from functools import partial
 from pathlib import Path
 
 from micmesh.archive.deliverable.bwf import upsampled, write_bwf
@@ -9,7 +10,7 @@ from micmesh.archive.deliverable.loudness import Levelling
 from micmesh.archive.deliverable.subtitles import Utterance, one_line
 from micmesh.archive.deliverable.texts import write_texts
 from micmesh.archive.deliverable.wishes import Deliverable, distinct, file_name
-from micmesh.archive.tracks import Track, summed
+from micmesh.archive.tracks import Track, in_parallel, summed
 
 _MIX = "Mix"
 
@@ -26,13 +27,14 @@ def write_folder(
     """Returns the loudness of the mix. `people` are names with their tracks."""
     folder.mkdir()
     mix, *stems = distinct([_MIX, *(file_name(name) for name, _ in people)])
-    for stem, (name, tracks) in zip(stems, people, strict=True):
-        about = one_line(f"{name}: {wanted.title}")
-        write_bwf(folder / f"{stem}.wav", upsampled(summed(tracks, length)), start, about)
     everyone = [track for _, tracks in people for track in tracks]
     levelling = Levelling(upsampled(summed(everyone, length)), wanted.lufs)
     levelled = levelling.applied(upsampled(summed(everyone, length)))
-    write_bwf(folder / f"{mix}.wav", levelled, start, one_line(wanted.title), levelling.lufs)
+    jobs = [partial(write_bwf, folder / f"{mix}.wav", levelled, start, one_line(wanted.title), levelling.lufs)]
+    for stem, (name, tracks) in zip(stems, people, strict=True):
+        about = one_line(f"{name}: {wanted.title}")
+        jobs.append(partial(write_bwf, folder / f"{stem}.wav", upsampled(summed(tracks, length)), start, about))
+    in_parallel(jobs)
     if utterances is not None:
         when = f"{start:%Y-%m-%d, %H:%M:%S} (UTC{start:%z}). Times count from then, as do the sound files."
         notes = [when, f"Speakers: {', '.join(name for name, _ in people)}.", *missing]

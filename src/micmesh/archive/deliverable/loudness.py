@@ -56,7 +56,7 @@ def _measure(chunks: Iterable[Samples]) -> tuple[NDArray[np.float64], NDArray[np
     """The weighted power and the peak of each hop."""
     state, powers, peaks = np.zeros((len(_K_WEIGHTING), 2)), [], []
     for chunk in chunks:
-        whole = np.pad(chunk, (0, -len(chunk) % _HOP))
+        whole = np.append(chunk, np.zeros(-len(chunk) % _HOP, np.float32))
         whole[::_HOP] += _NOT_SUBNORMAL
         weighted, state = sosfilt(_K_WEIGHTING, whole, zi=state)
         peaks.append(np.abs(whole).reshape(-1, _HOP).max(axis=1).astype(np.float64))
