@@ -25,7 +25,7 @@ from micmesh.common import InputError
 from micmesh.events import Frame
 from micmesh.proxy.access import tokens
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
-from micmesh.proxy.meetings.exporting import Exporter
+from micmesh.proxy.meetings.exporting import Exporter, _pack
 from micmesh.upgrade.format_2 import Listening
 from tests.archive.test_archivist import store
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
@@ -89,6 +89,10 @@ def test_a_meeting_is_exported_under_its_talkers_names_and_an_erased_one_is_gone
             "talker-Bob",
         ]
         assert [b'"gated": true' in each.read("meeting-b0a2d/export.json") for each in (before, after)] == [True, False]
+        assert {"Ada _Byron_.wav", "Bob.wav", "Mix.wav", "Subtitles.srt", "Subtitles.vtt", "Transcript.docx"} == {
+            it.removeprefix("meeting-b0a2d/Board/") for it in before.namelist() if "/Board/" in it
+        }
+        assert before.testzip() is None and not any("Ada" in name for name in after.namelist())
         assert not any(b"Ada" in after.read(name) for name in after.namelist())
     assert not (tmp_path / "state/exports").exists()
     assert (tmp_path / "state/access.jsonl").read_text().count('"did": "export"') == 2
@@ -269,3 +273,12 @@ def test_what_was_saved_after_a_mute_is_not_exported_or_played_while_no_gateway_
         asyncio.run(story(settings, *muted))
     streams = {Path(name).stem for name in ZipFile(packed).namelist()}
     assert "702" in streams and "703" not in streams
+
+
+def test_long_silences_come_out_of_the_zip_file_whole(tmp_path: Path) -> None:
+    (folder := tmp_path / "meeting/取締役会").mkdir(parents=True)
+    files = {"a.wav": b"a" + bytes(2**21) + b"b", "b.wav": bytes(2**20)}
+    for name, content in files.items():
+        (folder / name).write_bytes(content)
+    with ZipFile(_pack(folder.parent)) as packed:
+        assert {name: packed.read(f"meeting/取締役会/{name}") for name in files} == files

@@ -103,7 +103,7 @@ def _mixed(tracks: Sequence[Track], length: int, *, repeats: bool) -> Iterator[N
 def summed(tracks: Sequence[Track], length: int, *, repeats: bool = False) -> Iterator[NDArray[np.signedinteger]]:
     """Ten seconds at a time."""
     for start in range(0, length, _CHUNK):
-        total = np.zeros(min(_CHUNK, length - start), np.int32 if len(tracks) > 1 else np.int16)
+        total = np.zeros(min(_CHUNK, length - start), "i4" if len(tracks) > 1 else "i2")
         for samples in (track.read(start, start + len(total), repeats=repeats) for track in tracks):
             total[: len(samples)] += samples
         yield total
