@@ -3,6 +3,7 @@
 Playout knows nothing of it. A client of the clear signal follows the same events as any other, and each frame's audio
 is exchanged as it leaves. So the labels and the order are the same, and a missing clear frame can delay nobody else.
 The heads make it while a client wants it, or a meeting is open. The archive keeps whatever they make.
+Where there are loudspeakers, the virtual desk's frames replace those of a head for whoever speaks through them.
 """
 
 import math
@@ -17,6 +18,8 @@ from micmesh.dsp.codec.pcm import pcm_of
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.gateway.versions import ClearVersion
+from micmesh.gateway.virtual_desk.feed import VirtualDesk
+from micmesh.gateway.virtual_desk.jobs import Answer
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import ClearFrame, ClearWanted, Topic
 from micmesh.protocol.messages.clear import CLEAR_ACTIVE
@@ -39,6 +42,7 @@ _BYTES_PER_KBIT = 125
 class ClearFrames:
     def __init__(self, link: Link, time: Timekeeper, plans: PlanFollower, budget: RepairBudget) -> None:
         self.watchers: list[Callable[[], None]] = []  # one for each client, called when a clear frame has come
+        self.desk = VirtualDesk(time, plans, self._heads_version)
         self._is_in_a_meeting = False
         self._link = link
         self._time = time
@@ -53,10 +57,18 @@ class ClearFrames:
             with suppress(ValueError):
                 pcm_of(frame.coded or b"")
                 version = self._versions.setdefault((frame.stream, frame.slot), ClearVersion())
-                version.has_come, version.coded = True, frame.coded
+                if not version.has_come:
+                    version.has_come, version.coded = True, frame.coded
                 self._metered.append(frame)
             for watcher in self.watchers:
                 watcher()
+
+    def take_from_the_desk(self, answer: Answer, now_s: float) -> None:
+        if self.desk.accepts(answer, now_s) and answer.stream is not None:
+            version = self._versions.setdefault((answer.stream, answer.slot), ClearVersion())
+            version.has_come, version.coded = True, answer.coded
+        for watcher in self.watchers:
+            watcher()
 
     @property
     def _is_wanted(self) -> bool:
@@ -69,6 +81,8 @@ class ClearFrames:
     def step(self, now_s: float, *, is_in_a_meeting: bool = False) -> float:
         """For the gateway that leads. Returns when to call it again."""
         self._is_in_a_meeting = is_in_a_meeting
+        self._link.listen(self, lazy=[Topic.PATHS] * self._is_wanted)  # they tell the desk who is amplified
+        job_at_s = self.desk.step(now_s, is_wanted=self._is_wanted)
         if not (self._is_wanted or self._versions):
             return math.inf
         if now_s >= self._asks_at_s:
@@ -78,12 +92,13 @@ class ClearFrames:
             self._metered = deque(frame for frame in self._metered if abs(slot - frame.slot) < _METERED_SLOTS)
             if self._is_wanted:
                 self._link.send(Topic.CLEAR_WANTED, self._wish(now_s))
-        return self._asks_at_s
+        return min(self._asks_at_s, job_at_s)
 
     def due_at_s(self, frame: events.Frame) -> float:
         """Until when a client should wait for the clear version of a published frame."""
         is_owed = bool(frame.audio) or frame.active >= CLEAR_ACTIVE
         is_awaited = is_owed and frame.captured_at > self._shed_until_s and not self._version(frame).has_come
+        is_awaited = is_awaited or self.desk.owes(self._slot_at(frame.captured_at))
         return frame.captured_at + CLEAR_DUE_S if is_awaited else -math.inf
 
     def version_of(self, frame: events.Frame) -> events.Clear:
@@ -110,6 +125,9 @@ class ClearFrames:
         plan = self._plans.at(frame.slot)
         is_head = plan is not None and any((g.stream, g.head) == (frame.stream, sender) for g in plan.published)
         return self._is_wanted and is_head and abs(self._slot_at(at_s) - frame.slot) < _METERED_SLOTS
+
+    def _heads_version(self, stream: int, slot: int) -> bytes | None:
+        return next((it.coded for it in reversed(self._metered) if it.slot == slot and it.stream == stream), None)
 
     def _version(self, frame: events.Frame) -> ClearVersion:
         return self._versions.get((events.plan_id_of(frame.stream), self._slot_at(frame.captured_at))) or ClearVersion()

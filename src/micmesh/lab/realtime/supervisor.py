@@ -112,8 +112,8 @@ class Supervisor:
 
 
 def _processes(role: Role, pid: int) -> list[psutil.Process]:
-    """A proxy's children, such as its copier, count as the proxy."""
-    return [process := psutil.Process(pid), *(process.children() if role.kind == "door" else ())]
+    """A proxy's children, such as its copier, count as the proxy, and a gateway's likewise."""
+    return [process := psutil.Process(pid), *(process.children() if role.kind in ("door", "gateway") else ())]
 
 
 def _cpu_s(role: Role, pid: int) -> float:
