@@ -141,9 +141,9 @@ def test_a_heads_clear_frame_that_comes_second_does_not_replace_the_workers() ->
 def test_no_sound_from_before_a_break_comes_out_after_it_and_bytes_that_are_no_sound_do_no_harm() -> None:
     worker, blocks = Worker(), hall()[0]
     for slot in range(1, 90):
-        claim = Claim(PRESENTER, 1, 100, coded(join_halves(*blocks[1, slot - 1 : slot + 1])))
+        claim = Claim(PRESENTER, 100, coded(join_halves(*blocks[1, slot - 1 : slot + 1])))
         signals = {node: coded(blocks[node, slot + 1]) for node in range(NODES)} | {9: b"\xfe"}
-        answer = worker.answer(Job(slot, signals, [claim, Claim(7, 9, 100, b"\xfe")], is_amplified=True))
+        answer = worker.answer(Job(slot, signals, [claim, Claim(7, 100, b"\xfe")], is_amplified=True))
         worker.learn()
     assert answer.stream == PRESENTER
     for slot in range(200, 204):

@@ -42,7 +42,7 @@ _BYTES_PER_KBIT = 125
 class ClearFrames:
     def __init__(self, link: Link, time: Timekeeper, plans: PlanFollower, budget: RepairBudget) -> None:
         self.watchers: list[Callable[[], None]] = []  # one for each client, called when a clear frame has come
-        self.desk = VirtualDesk(time, plans, self._heads_version)
+        self.desk = VirtualDesk(time, plans)
         self._is_in_a_meeting = False
         self._link = link
         self._time = time
@@ -125,9 +125,6 @@ class ClearFrames:
         plan = self._plans.at(frame.slot)
         is_head = plan is not None and any((g.stream, g.head) == (frame.stream, sender) for g in plan.published)
         return self._is_wanted and is_head and abs(self._slot_at(at_s) - frame.slot) < _METERED_SLOTS
-
-    def _heads_version(self, stream: int, slot: int) -> bytes | None:
-        return next((it.coded for it in reversed(self._metered) if it.slot == slot and it.stream == stream), None)
 
     def _version(self, frame: events.Frame) -> ClearVersion:
         return self._versions.get((events.plan_id_of(frame.stream), self._slot_at(frame.captured_at))) or ClearVersion()

@@ -18,13 +18,13 @@ from micmesh.dsp.primitives.fft import irfft, rfft
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Floats, Samples, Spectra
 from micmesh.dsp.tracking.tdoa import power
 
-SPEECH_BINS = slice(10, 288)
+_SPEECH_BINS = slice(10, 288)
 _HOP, _BINS = BLOCK // FRAMES, 456
-WINDOW = np.hanning(BLOCK + 1)[:-1].astype(np.float32)
+_WINDOW = np.hanning(BLOCK + 1)[:-1].astype(np.float32)
 # A window adds nothing to its first hop, so a slot's last one completes the frame that ends half a block before it.
 _SYNTHESIS = np.pad(np.hanning(BLOCK - _HOP + 1)[:-1], (_HOP, 0)).astype(np.float32)
-_SYNTHESIS /= np.tile((WINDOW * _SYNTHESIS).reshape(FRAMES, _HOP).sum(axis=0), FRAMES)
-_NEWER_SHARES = np.cumsum(WINDOW[::-1] ** 2)[_HOP - 1 :: _HOP] / np.square(WINDOW).sum()  # of each window
+_SYNTHESIS /= np.tile((_WINDOW * _SYNTHESIS).reshape(FRAMES, _HOP).sum(axis=0), FRAMES)
+_NEWER_SHARES = np.cumsum(_WINDOW[::-1] ** 2)[_HOP - 1 :: _HOP] / np.square(_WINDOW).sum()  # of each window
 _HIGH_PASS = np.clip(np.arange(_BINS, dtype=np.float32)[:, None] / 2 - 1.5, 0, 1)
 _GONE_SLOTS = 8  # a node that is unheard for so long gives its channel to any other
 _LEAST_HEARD = 0.6  # of the channels in use, or the slot teaches nothing
@@ -34,7 +34,7 @@ _HEARD_SHARE, _FLOOR = 0.1, 0.03  # of a bin's expected power: the microphones' 
 
 class Recovered(NamedTuple):
     samples: Samples
-    presence: Floats  # (bin): how far the loudspeakers' direct sound fills each, from 0 to 1
+    presence: float  # the mean square of the share of each bin that the loudspeakers' direct sound has
     is_whole: bool  # enough senders were heard
 
 
@@ -51,7 +51,7 @@ class LoudspeakerVoice:
         self._anchor = 0  # the channel whose phases the voice has
         self._usual = np.full((2, _BINS, 1), 1e-12, np.float32)  # the power of the voice, and of a microphone
         self._tail = np.zeros(BLOCK // 2, np.float32)
-        self._lesson: tuple[Spectra, Spectra, Spectra, Spectra, Floats]  # what the last `push` left for `learn`
+        self._lesson: tuple[Spectra, Spectra, Spectra, Spectra, float]  # what the last `push` left for `learn`
 
     def interrupt(self) -> None:
         """The next slot does not follow the last. What was learned stays."""
@@ -65,13 +65,13 @@ class LoudspeakerVoice:
         self._seat(blocks)
         here = np.outer(_NEWER_SHARES, self._unheard_slots == 0) + np.outer(1 - _NEWER_SHARES, was_here)
         windows = sliding_window_view(self._blocks.reshape(-1, 2 * BLOCK), BLOCK, 1)[:, _HOP::_HOP]
-        heard = np.ascontiguousarray(rfft(windows * WINDOW)[..., :_BINS].T)
+        heard = np.ascontiguousarray(rfft(windows * _WINDOW)[..., :_BINS].T)
         steps = (slice(at, at + DELAY_FRAMES) for at in range(0, FRAMES, DELAY_FRAMES))
         parts = [self._beam(heard[:, it], here[it]) for it in steps]
         voice, direct, regressors = (np.concatenate(each, 1) for each in zip(*parts, strict=True))
         beam = power(voice) * ((power(self._steering) / self._noise) @ here.T)
         rest = (power(direct - self._steering[:, None] * voice[..., None]) / self._noise[:, None]).sum(axis=2)
-        presence = (beam / (beam + rest + 1e-20))[:, :3].mean(axis=1)
+        presence = float(np.square((beam / (beam + rest + 1e-20))[_SPEECH_BINS, :3].mean(axis=1)).mean())
         beam = uniform_filter1d(beam, 3, 0).clip(0)
         gains = _HIGH_PASS * beam / (beam + rest / np.maximum(here.sum(axis=1) - 1, 1) + 1e-20)
         is_whole = bool(here.sum(axis=1).min() > _LEAST_HEARD * max((self._unheard_slots < _GONE_SLOTS).sum(), 4))
@@ -93,7 +93,7 @@ class LoudspeakerVoice:
         noise = (direct_power / expected[..., None]).mean(axis=1) + 1e-12
         self._noise += FRAMES / self._learned_frames.clip(2 * FRAMES, _NOISE_FRAMES) * (noise - self._noise)
         if is_amplified:
-            weight = 0.01 + np.square(presence[SPEECH_BINS]).mean()  # so applause cannot capture the beam
+            weight = 0.01 + presence  # so applause cannot capture the beam
             weights = weight / (0.5 + (direct_power / self._noise[:, None]).mean(axis=2))
             self._steer(direct * np.sqrt(weights)[..., None])
         self._echoes.learn(regressors, heard, expected, self._learned_frames)

@@ -47,12 +47,10 @@ class _Hearings:
 class VirtualDesk:
     """A host sets `submit`, and shows every message to `receive`."""
 
-    def __init__(self, time: Timekeeper, plans: PlanFollower, heads_clear: Callable[[int, int], bytes | None]) -> None:
-        """`heads_clear` gives a head's clear version of a frame, by stream and slot."""
+    def __init__(self, time: Timekeeper, plans: PlanFollower) -> None:
         self.submit: Callable[[Job], None] | None = None  # the host's. It must not wait, and may drop the job.
         self._time = time
         self._plans = plans
-        self._heads_clear = heads_clear
         self._hearings: dict[int, _Hearings] = {}  # by track
         self._amplified_at_s = -math.inf
         self._slot: int | None = None  # of the next job, while it runs
@@ -117,11 +115,8 @@ class VirtualDesk:
 
     def _job(self, slot: int, plan: Plan, now_s: float) -> Job:
         holders = {it.stream for it in plan.groups if (its := self._hearings.get(it.track)) and its.has_microphone}
-        claims = [
-            Claim(it.stream, it.reference, it.active_percent, self._heads_clear(it.stream, it.slot) or it.coded)
-            for it in self._frames.pop(slot - 1, {}).values()
-            if it.stream in holders
-        ]
+        frames = self._frames.pop(slot - 1, {}).values()
+        claims = [Claim(it.stream, it.active_percent, it.coded) for it in frames if it.stream in holders]
         return Job(slot, self._signals.pop(slot + 1, {}), claims, now_s < self._amplified_at_s + _AMPLIFIED_S)
 
     def _hear_the_tracker(self, told: TrackSnapshot, now_s: float) -> None:

@@ -7,9 +7,8 @@ class Claim(Struct, frozen=True, array_like=True):
     """A head's frame in which its talker may have spoken, and had a microphone by the tracker's word."""
 
     stream: int
-    reference: int
     active_percent: int
-    coded: bytes  # its clear version, if it has one
+    coded: bytes
 
 
 class Job(Struct, frozen=True, array_like=True):

@@ -1,25 +1,22 @@
-"""Recovers the loudspeakers' voice, and gives it to the stream whose head keeps the bins in which they sound."""
+"""Recovers the loudspeakers' voice, and gives it to the stream whose talker has lately spoken whenever they sounded."""
 
 import math
-from collections.abc import Mapping
 
 import numpy as np
 
 from micmesh.dsp import codec
-from micmesh.dsp.clear.loudspeaker_voice import SPEECH_BINS, WINDOW, LoudspeakerVoice, Recovered
-from micmesh.dsp.codec.framing import decode_frame, join_halves
-from micmesh.dsp.primitives.fft import rfft
-from micmesh.dsp.primitives.units import BLOCK, Floats, Samples
+from micmesh.dsp.clear.loudspeaker_voice import LoudspeakerVoice, Recovered
+from micmesh.dsp.codec.framing import decode_frame
+from micmesh.dsp.primitives.units import BLOCK, Floats
 from micmesh.gateway.virtual_desk.jobs import Answer, Claim, Job
 from micmesh.protocol.grouping import SENDERS
 
 _LEAST_LEARNED_SLOTS = 60  # of amplified speech
-_SOUNDING = 0.03  # the mean square of their presence
+_SOUNDING = 0.03  # a presence
 _HANGOVER_SLOTS = 10
-_SCORE_KEPT, _LEAST_SCORE = 0.75, 0.002
+_SCORE_KEPT, _LEAST_SCORE = 0.75, 0.003
 _INCUMBENCY = 1.5  # a factor of the present holder's score
-_LEAST_SHARE = 0.1  # of the loudspeakers' sound. A stream that keeps less has lost the microphone to somebody new.
-_UNKNOWN_SHARE = 0.4  # of each bin, that a frame is taken to keep if its microphone's signal was lost
+_LEAST_SHARE = 0.1  # of the loudspeakers' sound. A talker who spoke in less has lost the microphone to somebody new.
 _ENERGY_KEPT = 0.99
 _FADE_IN = np.minimum(np.arange(BLOCK, dtype=np.float32) / 128, 1)
 _STEP_PER_RMS, _FRAME_BYTES = 0.02, 480  # as a head's clear frames have at best
@@ -32,24 +29,22 @@ class Worker:
     def __init__(self) -> None:
         self._voice = LoudspeakerVoice(SENDERS)
         self._job = Job(0, {}, [], is_amplified=False)
-        self._blocks: Mapping[int, Samples] = {}  # by node, as the last job had them
-        self._earlier_blocks: Mapping[int, Samples] = {}
         self._recovered: Recovered | None = None  # for that job
         self._scores: dict[int, float] = {}  # by stream
         self._energies: dict[int, Floats] = {}  # by stream: fading sums of its own frames, the recovered ones, and 1
-        self._most_score = 0.0  # of a stream that kept all of the loudspeakers' sound
+        self._most_score = 0.0  # of a talker who spoke whenever they sounded
         self._holder: int | None = None
         self._quiet_slots = _HANGOVER_SLOTS + 1
 
     def answer(self, job: Job) -> Answer:
         if job.slot != self._job.slot + 1:
             self._voice.interrupt()
-            self._blocks, self._scores, self._holder = {}, {}, None
+            self._scores, self._holder = {}, None
         elif self._recovered:
             self._weigh(job.claims, self._recovered)
-        self._job, self._earlier_blocks, self._blocks = job, self._blocks, codec.decode_each(job.signals)
+        self._job = job
         with np.errstate(all="ignore"):
-            self._recovered = recovered = self._voice.push(self._blocks)
+            self._recovered = recovered = self._voice.push(codec.decode_each(job.signals))
         if not np.isfinite(recovered.samples).all():  # one NaN would stay in its sums for ever
             self._voice, self._recovered, self._holder = LoudspeakerVoice(SENDERS), None, None
             return Answer(job.slot)
@@ -67,16 +62,14 @@ class Worker:
                 self._voice.learn(self._job.is_amplified)
 
     def _weigh(self, claims: list[Claim], recovered: Recovered) -> None:
-        weights = np.square(recovered.presence[SPEECH_BINS])
         self._scores = {stream: _SCORE_KEPT * it for stream, it in self._scores.items() if it > _LEAST_SCORE / 100}
-        self._most_score = _SCORE_KEPT * self._most_score + float(weights.mean())
+        self._most_score = _SCORE_KEPT * self._most_score + recovered.presence
         for claim in claims:
             try:
                 own = decode_frame(claim.coded)
             except ValueError:
                 continue
-            kept = float(np.mean(weights * self._shares_kept(own, claim.reference)))
-            if score := kept * claim.active_percent / 100 * own.any():
+            if score := recovered.presence * claim.active_percent / 100 * own.any():
                 self._scores[claim.stream] = self._scores.get(claim.stream, 0) + score
                 energies = score * np.array([own @ own, recovered.samples @ recovered.samples, 1])
                 self._energies[claim.stream] = _ENERGY_KEPT * self._energies.pop(claim.stream, 0) + energies
@@ -84,17 +77,8 @@ class Worker:
             del self._energies[stream]
             self._scores.pop(stream, None)
 
-    def _shares_kept(self, own: Samples, reference: int) -> Floats | float:
-        """Of each bin at the stream's microphone."""
-        if reference not in self._earlier_blocks or reference not in self._blocks:
-            return _UNKNOWN_SHARE
-        heard = join_halves(self._earlier_blocks[reference], self._blocks[reference])
-        kept, whole = rfft(np.array([own, heard]) * WINDOW)[:, SPEECH_BINS]
-        return np.asarray((kept / (whole + 1e-12)).real.clip(0, 1))
-
     def _choose(self, recovered: Recovered) -> int | None:
-        is_sounding = np.square(recovered.presence[SPEECH_BINS]).mean() > _SOUNDING
-        self._quiet_slots = 0 if is_sounding else self._quiet_slots + 1
+        self._quiet_slots = 0 if recovered.presence > _SOUNDING else self._quiet_slots + 1
         if not recovered.is_whole or self._voice.amplified_slots < _LEAST_LEARNED_SLOTS:
             return None
         bids = {it: score * (_INCUMBENCY if it == self._holder else 1) for it, score in self._scores.items()}
