@@ -10,7 +10,7 @@ from micmesh.dsp.codec.pcm import pcm_of
 from micmesh.gateway.clear import ClearFrames
 from micmesh.lab.emulation.memory_archive import MemoryArchive
 
-ROOM = "duration_s = 18\n[[room]]\nname = 'hall'\nnodes = 16\ntalkers = 1\nat_once = 1\nrt60_s = 0.6\nsize_m = [14, 10, 4]\n"
+ROOM = "name = 'hall'\nnodes = 16\ntalkers = 1\nat_once = 1\nrt60_s = 0.6\nsize_m = [14, 10, 4]\n"
 
 
 def spy(kind, method):
@@ -20,7 +20,7 @@ def spy(kind, method):
 @pytest.mark.slow
 @pytest.mark.parametrize("pa", ["presenter", "none"])
 def test_only_with_loudspeakers_does_the_desk_run_and_its_frames_reach_the_client_and_the_archive(pa, tmp_path) -> None:
-    (scenario := tmp_path / "hall.toml").write_text(f"{ROOM}layout = 'classroom'\npa = '{pa}'")
+    (scenario := tmp_path / "hall.toml").write_text(f"duration_s = 18\n[[room]]\n{ROOM}layout = 'classroom'\npa = '{pa}'")
     with spy(ClearFrames, "take_from_the_desk") as answered, spy(MemoryArchive, "read_back") as read_back:
         assert main(["run", str(scenario), "--virtual", "--clear", "--out", str(tmp_path / "run")]) == 0
     assert answered.called == (pa == "presenter")

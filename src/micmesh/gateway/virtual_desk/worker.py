@@ -12,6 +12,7 @@ from micmesh.gateway.virtual_desk.jobs import Answer, Claim, Job
 from micmesh.protocol.grouping import SENDERS
 
 _LEAST_LEARNED_SLOTS = 60  # of amplified speech
+_MATURE_SLOTS, _MATURE_STRIDE = 99999, 3  # after so many it learns from one slot in so many, which halves its cost
 _SOUNDING = 0.03  # a presence
 _HANGOVER_SLOTS = 10
 _SCORE_KEPT, _LEAST_SCORE = 0.75, 0.003
@@ -57,9 +58,11 @@ class Worker:
         return Answer(job.slot, self._holder, codec.encode(samples.clip(-1, 1), step, _FRAME_BYTES))
 
     def learn(self) -> None:
-        if self._recovered and self._recovered.is_whole and (self._job.is_amplified or self._voice.amplified_slots):
+        job, learned_slots = self._job, self._voice.amplified_slots
+        is_due = learned_slots < _MATURE_SLOTS or job.slot % _MATURE_STRIDE == 0
+        if is_due and self._recovered and self._recovered.is_whole and (job.is_amplified or learned_slots):
             with np.errstate(all="ignore"):
-                self._voice.learn(self._job.is_amplified)
+                self._voice.learn(job.is_amplified)
 
     def _weigh(self, claims: list[Claim], recovered: Recovered) -> None:
         self._scores = {stream: _SCORE_KEPT * it for stream, it in self._scores.items() if it > _LEAST_SCORE / 100}
