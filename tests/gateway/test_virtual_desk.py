@@ -62,6 +62,7 @@ class Bench:
             for stream in PRESENTER, QUESTIONER:
                 self._hear_of(stream, slot, is_amplified=stream == amplified)
             self.clear.step(start_s + 0.144, is_in_a_meeting=is_in_a_meeting)
+            self.clear.desk.step(start_s + 0.144, is_wanted=self.clear.is_wanted)
             self.stored |= {(it, slot): self.clear.expect(it, slot) for it in (PRESENTER, QUESTIONER)}
             for answer in filter(None, map(self.answer, self.jobs[jobs:])):
                 self.clear.take_from_the_desk(answer, frame_start_s(answer.slot) + answer_age_s)

@@ -20,7 +20,9 @@ def spy(kind, method):
 @pytest.mark.slow
 @pytest.mark.parametrize("pa", ["presenter", "none"])
 def test_only_with_loudspeakers_does_the_desk_run_and_its_frames_reach_the_client_and_the_archive(pa, tmp_path) -> None:
-    (scenario := tmp_path / "hall.toml").write_text(f"duration_s = 18\n[[room]]\n{ROOM}layout = 'classroom'\npa = '{pa}'")
+    (scenario := tmp_path / "hall.toml").write_text(
+        f"duration_s = 18\n[[room]]\n{ROOM}layout = 'classroom'\npa = '{pa}'"
+    )
     with spy(ClearFrames, "take_from_the_desk") as answered, spy(MemoryArchive, "read_back") as read_back:
         assert main(["run", str(scenario), "--virtual", "--clear", "--out", str(tmp_path / "run")]) == 0
     assert answered.called == (pa == "presenter")

@@ -71,28 +71,27 @@ class ClearFrames:
             watcher()
 
     @property
-    def _is_wanted(self) -> bool:
+    def is_wanted(self) -> bool:
         return self._is_in_a_meeting or bool(self.watchers)
 
     def expect(self, stream: int, slot: int) -> ClearVersion | None:
         """It is filled in when it comes, so the frame has it however long the archive is away."""
-        return self._versions.setdefault((stream, slot), ClearVersion()) if self._is_wanted else None
+        return self._versions.setdefault((stream, slot), ClearVersion()) if self.is_wanted else None
 
     def step(self, now_s: float, *, is_in_a_meeting: bool = False) -> float:
         """For the gateway that leads. Returns when to call it again."""
         self._is_in_a_meeting = is_in_a_meeting
-        self._link.listen(self, lazy=[Topic.PATHS] * self._is_wanted)  # they tell the desk who is amplified
-        job_at_s = self.desk.step(now_s, is_wanted=self._is_wanted)
-        if not (self._is_wanted or self._versions):
+        self._link.listen(self, lazy=[Topic.PATHS] * self.is_wanted)  # they tell the desk who is amplified
+        if not (self.is_wanted or self._versions):
             return math.inf
         if now_s >= self._asks_at_s:
             self._asks_at_s, slot = now_s + _ASK_EVERY_S, self._slot_at(now_s)
             for key in [*takewhile(lambda it: abs(slot - it[1]) >= _KEPT_SLOTS, self._versions)]:  # the oldest first
                 del self._versions[key]
             self._metered = deque(frame for frame in self._metered if abs(slot - frame.slot) < _METERED_SLOTS)
-            if self._is_wanted:
+            if self.is_wanted:
                 self._link.send(Topic.CLEAR_WANTED, self._wish(now_s))
-        return min(self._asks_at_s, job_at_s)
+        return self._asks_at_s
 
     def due_at_s(self, frame: events.Frame) -> float:
         """Until when a client should wait for the clear version of a published frame."""
@@ -124,7 +123,7 @@ class ClearFrames:
         """Whether it was asked for, is of the present, and comes from the stream's head."""
         plan = self._plans.at(frame.slot)
         is_head = plan is not None and any((g.stream, g.head) == (frame.stream, sender) for g in plan.published)
-        return self._is_wanted and is_head and abs(self._slot_at(at_s) - frame.slot) < _METERED_SLOTS
+        return self.is_wanted and is_head and abs(self._slot_at(at_s) - frame.slot) < _METERED_SLOTS
 
     def _version(self, frame: events.Frame) -> ClearVersion:
         return self._versions.get((events.plan_id_of(frame.stream), self._slot_at(frame.captured_at))) or ClearVersion()

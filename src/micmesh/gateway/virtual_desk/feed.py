@@ -45,8 +45,6 @@ class _Hearings:
 
 
 class VirtualDesk:
-    """A host sets `submit`, and shows every message to `receive`."""
-
     def __init__(self, time: Timekeeper, plans: PlanFollower) -> None:
         self.submit: Callable[[Job], None] | None = None  # the host's. It must not wait, and may drop the job.
         self._time = time
