@@ -12,7 +12,7 @@ from micmesh.gateway.virtual_desk.jobs import Answer, Claim, Job
 from micmesh.protocol.grouping import SENDERS
 
 _LEAST_LEARNED_SLOTS = 60  # of amplified speech
-_MATURE_SLOTS, _MATURE_STRIDE = 1000, 3  # after so many it learns from one slot in so many, to save time
+_MATURE_SLOTS, _MATURE_STRIDE = 500, 3  # after so many it learns from one slot in so many, to save time
 _SOUNDING = 0.03  # a presence
 _HANGOVER_SLOTS = 10
 _SCORE_KEPT, _LEAST_SCORE = 0.75, 0.003
