@@ -34,7 +34,7 @@ async def listen_until_saved(venue: Venue, wanted: int) -> dict[str, list[Frame]
     while '"listening"' not in venue.log("gateway"):
         assert venue.processes["gateway"].poll() is None, venue.log("gateway")
         await asyncio.sleep(0.2)
-    await approve_all(venue.url, ROOM["nodes"])
+    await approve_all(venue.url, sum(name.startswith(("node", "lender")) for name in venue.processes))
     venue.open_meeting()
     async with aclosing(client.events("aspen", from_start=True)) as events:
         async for event in events:
@@ -55,6 +55,7 @@ def test_piped_sound_becomes_saved_frames(
     scenario = parse({"duration_s": 20, "room": [ROOM]})
     with Venue(tmp_path, ports=[reserved_port() for _ in range(4)]) as venue:
         venue.start(scenario, Scene.load(render(scenario)["aspen"]), "--caution", "0")
+        venue.lend_a_processor()
         for frames in asyncio.run(listen_until_saved(venue, 10)).values():
             assert [frame.seq for frame in frames] == list(range(len(frames)))
             assert all(frame.is_intact() for frame in frames)

@@ -81,6 +81,9 @@ class Venue(ExitStack):
         pipes = [self.processes[f"node-{n}"].stdin for n in range(room.nodes)]
         self.enter_context(playing(scenario, scene, [pipe.fileno() for pipe in pipes if pipe], delivery))
 
+    def lend_a_processor(self) -> None:
+        self._launch("lender", ["node", "lender", "--no-microphone", "--disk", self._folder / "lender", *self._radio])
+
     def open_meeting(self) -> None:
         """As the proxy would, it repeats the order every second."""
         staff, closed = _RemoteStaff(self.url), threading.Event()

@@ -8,6 +8,7 @@ from micmesh.lab.fuzz import schedule
 from micmesh.lab.fuzz.schedule import FIRST_FAULT_S, Schedule, ScheduledFault
 from micmesh.lab.scenario import Fault, Wifi
 
+_LEAST_BOARDS = 5  # groups are disjoint, so a talker can have no stream if too few microphones are left
 _HANDED_BACK_AFTER_S = 0, 6, 12, 32  # about when wired nodes that have returned take each role
 
 
@@ -36,6 +37,5 @@ def draw(seed: int) -> Schedule:
         faults += [ScheduledFault(at_s, Fault(target=node, **loss)) for node in lost]
     lent = random.choice((0, random.randint(0, wired)))
     slow = random.choice((1.0, 1.0, 0.5, 0.0))
-    return replace(
-        brief, faults=tuple(faults), nodes=brief.nodes + lent, wifi=wifi, slow_nodes=slow, nodes_without_microphone=lent
-    )
+    nodes = max(brief.nodes + lent, wired + _LEAST_BOARDS)
+    return replace(brief, faults=tuple(faults), nodes=nodes, wifi=wifi, slow_nodes=slow, nodes_without_microphone=lent)
