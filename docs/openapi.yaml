@@ -172,9 +172,12 @@ paths:
               type: object
               required: [title, retention_days]
               properties:
-                title: { type: string, maxLength: 200 }
-                retention_days: { type: number, exclusiveMinimum: 0, maximum: 36500 }
+                title: &title { type: string, maxLength: 200 }
+                retention_days: &retention { type: number, exclusiveMinimum: 0, maximum: 36500 }
                 hours: { type: number, default: 12, description: After which it closes by itself. }
+                languages: &texts { type: array, items: { type: string } }
+                words: *texts
+                private: &private { type: boolean, description: The room's lasting links do not show it. }
       responses:
         "201": &one_meeting { description: The meeting., content: { application/json: { schema: { $ref: "#/components/schemas/Meeting" } } } }
         default: *refused
@@ -185,6 +188,10 @@ paths:
     get:
       summary: One meeting.
       responses: &the_meeting { "200": *one_meeting, default: *refused }
+    patch:
+      summary: Change its settings.
+      requestBody: { required: true, content: { application/json: { schema: { type: object, properties: { title: *title, retention_days: *retention, languages: *texts, words: *texts, private: *private } } } } }
+      responses: *the_meeting
     delete:
       summary: Erase a closed meeting for good. The status is 202 while the disks are still being swept.
       responses: &erased { "200": *one_meeting, "202": *one_meeting, default: *refused }
@@ -239,7 +246,7 @@ paths:
               required: [who, role]
               properties:
                 who: { type: string, maxLength: 80 }
-                role: { enum: [metrics, captions, audio, archive, operate, staff, owner] }
+                role: { enum: [metrics, captions, audio, captioner, archive, operate, staff, owner] }
                 room: { type: string, default: "*" }
                 days: { type: number, default: 90, maximum: 366 }
       responses:
@@ -297,8 +304,43 @@ paths:
   /v1/rooms/{room}/meetings/{meeting}/transcript:
     parameters: *of_a_meeting
     get:
-      summary: A closed meeting's transcript, as far as it is made. Ask again until it is whole.
+      summary: A meeting's corrected transcript, as far as it is made. Ask again until it is whole.
+      parameters: [{ name: details, in: query, description: Adds `details` with each line's id., schema: { type: string } }]
       responses: { "200": { description: '`{"whole", "saving", "lines": [[STREAM, START, END, TEXT]]}`. A line has a fifth item, `true`, if its words may be those of anybody.', content: { application/json: {} } }, default: *refused }
+  /v1/rooms/{room}/meetings/{meeting}/transcript/{line}:
+    parameters: [*room, *meeting, { name: line, in: path, required: true, schema: { type: string } }]
+    patch:
+      summary: Correct a line. Talker 0 is nobody, and null undoes a correction.
+      requestBody: { required: true, content: { application/json: { schema: { type: object, properties: { text: { type: [string, "null"], maxLength: 2000 }, talker: { type: [integer, string, "null"] } } } } } }
+      responses: &any_json { "200": { description: As in api.md., content: { application/json: {} } }, default: *refused }
+  /v1/transcripts:
+    get:
+      summary: The ten latest meetings in which all of these words were said.
+      parameters: [{ name: q, in: query, schema: { type: string } }, { name: before, in: query, schema: { type: number } }]
+      responses: *any_json
+  /v1/rooms/{room}/meetings/{meeting}/guests:
+    parameters: *of_a_meeting
+    get: { summary: The read-only links to a meeting., responses: *any_json }
+    post:
+      summary: Make one.
+      requestBody: { required: true, content: { application/json: { schema: { type: object, properties: { who: { type: string, maxLength: 80 }, days: { type: number, default: 30, maximum: 366 } } } } } }
+      responses: { "201": { description: The link., content: { application/json: {} } }, default: *refused }
+  /v1/rooms/{room}/meetings/{meeting}/guests/{guest}:
+    parameters: [*room, *meeting, { name: guest, in: path, required: true, schema: { type: string } }]
+    delete: { summary: Revoke one., responses: *any_json }
+  /v1/rooms/{room}/links:
+    parameters: [*room]
+    get: { summary: The links that follow the room's meetings., responses: *any_json }
+  /v1/rooms/{room}/links/{kind}:
+    parameters: [*room, { name: kind, in: path, required: true, schema: { enum: [screen, overlay, poster] } }]
+    put: { summary: Make one unless it exists., responses: *any_json }
+    delete: { summary: Revoke one., responses: *any_json }
+  /v1/captioners:
+    get: { summary: The captioners that are connected to this proxy., responses: *any_json }
+  /v1/captioners/jobs:
+    get:
+      summary: The WebSocket of `micmesh captioner`. Its messages are internal.
+      responses: { "101": { description: A WebSocket. }, default: *refused }
   /v1/rooms/{room}/outputs:
     parameters: [*room]
     get:
@@ -410,6 +452,9 @@ components:
         closed_at: *number_or_null
         retention_days: *number_or_null
         expires_at: *number_or_null
+        languages: *texts
+        words: *texts
+        private: *private
         talkers:
           type: object
           additionalProperties:

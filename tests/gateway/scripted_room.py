@@ -232,7 +232,7 @@ class ScriptedRoom:
         self._unstored, self._unrecovered = [], self._unrecovered[len(recovered) :]
         self._publish([*late, *(event for _, event in saves)])
 
-    def store_early(self, stream: str, slots: int) -> None:
+    def store_early(self, stream: str, slots: int) -> Request:
         """A stream that only the archive learns of, and that is never saved."""
         self._next_seq[stream], early = 0, list[Record]()
         for _ in range(slots):
@@ -241,7 +241,8 @@ class ScriptedRoom:
         del self._next_seq[stream]
         self.orders.note([event for _, event in early], self.clock())
         originals = tuple(Original(stream, seq, b"coded") for seq in range(slots))
-        at_once(self._writer.exchange(Request(self._term, early=tuple(early), originals=originals)))
+        at_once(self._writer.exchange(request := Request(self._term, early=tuple(early), originals=originals)))
+        return request
 
     def erasures(
         self, start: float = FIRST, stop: float | None = None, only: str = "", why: Why = "deleted"

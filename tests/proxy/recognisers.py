@@ -8,13 +8,18 @@ import pytest
 from micmesh.common import RATE_HZ, Samples
 from micmesh.proxy import programs
 from micmesh.proxy.captions import captioning
+from micmesh.proxy.transcripts.lines import Line
 
 _SCRIPT = """import json, time
 for caption in {captions!r}:
     fields = dict(zip(("stream", "text", "final", "sure"), caption))
-    print(json.dumps(dict(start=time.time(), end=time.time() + 1, **fields)), flush=True)
+    print(json.dumps(dict(start=time.time(), end=time.time() + 1, talker=caption[0], **fields)), flush=True)
     time.sleep({every_s})
 time.sleep(600)"""
+
+
+def spoken(start, end, stream, text, final):
+    return Line(start, end, stream, text, final, stream)
 
 
 def script_captions(

@@ -16,7 +16,7 @@ from micmesh.client import Client
 from micmesh.orders.facts import Erase
 from micmesh.orders.takes import UNLABELLED
 from micmesh.proxy import programs
-from micmesh.proxy.captions.board import TICK_S, Caption, CaptionBoard
+from micmesh.proxy.captions.board import TICK_S, CaptionBoard
 from micmesh.proxy.meetings.hidden import Hidden, hidden_in
 from tests.gateway.scripted_room import ScriptedRoom, until_connected, venue
 from tests.gateway.test_live_api import UPGRADE
@@ -31,7 +31,7 @@ from tests.proxy.chromium import (
     until,
 )
 from tests.proxy.earlier import Meeting, Talker, room_of, view_of
-from tests.proxy.recognisers import script_captions
+from tests.proxy.recognisers import script_captions, spoken
 
 OVERHEAD_BYTES = 4 + 22 + 2 * 66  # of a message: WebSocket, TLS, and its TCP segment and acknowledgement on Ethernet
 CURRENT = "rooms", "aspen", "meetings", "current"
@@ -66,13 +66,13 @@ def test_a_phone_keeps_its_lines_across_a_restart_of_the_proxy_unless_one_may_ha
     """It drops them when it is sent another edition. The new board has none of them."""
     meeting, old, new = view_of("m", "aspen", "Board", 0, 1), CaptionBoard(), CaptionBoard()
     old.tick(None)
-    old.add(Caption(10, 12, "1", "before", True))
+    old.add(spoken(10, 12, "1", "before", True))
     old.tick(meeting)
     editions = {json.loads(old.snapshot())["edition"]}
     for step in ("before the restart", "after the restart", "a new line", "after the first new line"):
         new.hidden = [Hidden(-1, 9, 13)] if step == erased else new.hidden
         if step == "a new line":
-            new.add(Caption(20, 22, "1", "after", True))
+            new.add(spoken(20, 22, "1", "after", True))
         if (message := json.loads(new.tick(meeting) or b"{}")).get("reset"):
             editions.add(message["edition"])
     assert (len(editions) == 1) == (erased == "nothing")
@@ -84,7 +84,7 @@ def test_after_a_restart_no_phone_keeps_its_lines_until_the_archive_has_said_wha
         return str(json.loads(board.snapshot())["edition"])
 
     meeting, old, new = view_of("m", "aspen", "Board", 0, 1), CaptionBoard(), CaptionBoard()
-    old.add(Caption(10, 12, "1", "before", True))
+    old.add(spoken(10, 12, "1", "before", True))
     missed_the_deletion = edition(old)
     old.hidden = [Hidden(-1, 9, 13)]
     obeyed_it, new.is_unsure = edition(old), True
@@ -96,7 +96,7 @@ def test_after_a_restart_no_phone_keeps_its_lines_until_the_archive_has_said_wha
 def test_a_proxy_that_captioned_before_the_archive_answered_then_has_the_edition_that_the_next_will_have() -> None:
     meeting, board, following = view_of("m", "aspen", "Board", 0, 1), CaptionBoard(), CaptionBoard()
     board.is_unsure = True
-    board.add(Caption(10, 12, "1", "meanwhile", True))
+    board.add(spoken(10, 12, "1", "meanwhile", True))
     board.tick(meeting)
     board.is_unsure = False
     message = json.loads(board.tick(meeting) or b"{}")
@@ -146,7 +146,7 @@ def test_a_phrase_that_a_restart_of_the_proxy_cuts_is_captioned_whole_and_no_lin
 
     def noted_until() -> float:
         file = tmp_path / "captions.json"
-        return float(json.loads(file.read_text())["aspen"]["ends"].get("1", 0)) if file.exists() else 0
+        return float(json.loads(file.read_text())["aspen"]["read"].get("1-*", [[0, 0]])[-1][1]) if file.exists() else 0
 
     async def caption(slots: int, phrases: int) -> None:
         async with (
@@ -177,7 +177,7 @@ def test_a_phrase_that_a_restart_of_the_proxy_cuts_is_captioned_whole_and_no_lin
 def test_a_phone_drops_an_earlier_proxys_erased_line_though_the_new_one_has_caught_up_on_an_older_phrase() -> None:
     meeting, board = view_of("m", "aspen", "Board", 0, 1), CaptionBoard()
     board.goes_on = True
-    board.add(Caption(10, 19, "2", "a long phrase that the restart cut", True))
+    board.add(spoken(10, 19, "2", "a long phrase that the restart cut", True))
     board.tick(meeting)
     edition = json.loads(board.snapshot())["edition"]
     board.hidden = [Hidden(1, 12, 14)]
@@ -190,7 +190,7 @@ def test_eight_talkers_whose_drafts_never_settle_take_under_10_kbps_and_lose_no_
     for tick in range(ticks):
         for talker in range(8):
             age = (tick + talker) % 8 + 1  # 16 characters a second
-            board.add(caption := Caption(1e9, 1e9, str(10**15 + talker), random.randbytes(4 * age).hex(), age == 8))
+            board.add(caption := spoken(1e9, 1e9, str(10**15 + talker), random.randbytes(4 * age).hex(), age == 8))
             said += [caption.text] * caption.final
         message = board.tick(meeting)
         assert message
@@ -206,26 +206,26 @@ def test_an_erased_talker_a_deleted_span_and_an_earlier_meeting_leave_every_scre
     room = room_of(Meeting("m", "aspen", "Board", 0, 1, talkers={1: Talker(["1"], erased_at=7), 2: Talker(["2"])}))
     board, reader, meeting = CaptionBoard(), Reader(), room.latest
     for start, stream, text in [(1, "1", "secret"), (2, "2", "leaked"), (4, "2", "public"), (6, "1", "sec")]:
-        board.add(Caption(start, start + 2, stream, text, start < 6))
+        board.add(spoken(start, start + 2, stream, text, start < 6))
     reader.apply(board.tick(meeting) or "{}")
     board.hidden = hidden_in(room, meeting)
-    board.add(Caption(6, 8, "1", "secret too", True))
-    board.add(Caption(9, 10, "1", "later", True))
+    board.add(spoken(6, 8, "1", "secret too", True))
+    board.add(spoken(9, 10, "1", "later", True))
     reader.apply(board.tick(meeting) or "{}")
     assert (reader.lines, reader.drafts) == (["leaked", "public", "later"], {})
     board.hidden = [*board.hidden, Hidden(-1, 1, 3)]
     reader.apply(board.tick(meeting) or "{}")
     assert reader.lines == ["public", "later"]
-    board.add(Caption(11, 12, "2", "last words", True))
+    board.add(spoken(11, 12, "2", "last words", True))
     reader.apply(board.tick(view_of("n", "aspen", "Next", 20, 1)) or "{}")
     assert reader.lines == []
 
 
 def test_a_meeting_that_opens_at_once_shows_none_of_the_last_ones_words() -> None:
     board, reader, meeting = CaptionBoard(), Reader(), view_of("n", "aspen", "Next", 20, 1)
-    board.add(Caption(19.4, 19.98, "1", "last words", True))
-    board.add(Caption(19.93, 20.02, "2", "oh", False))
-    board.add(Caption(19.97, 21, "3", "first words", True))
+    board.add(spoken(19.4, 19.98, "1", "last words", True))
+    board.add(spoken(19.93, 20.02, "2", "oh", False))
+    board.add(spoken(19.97, 21, "3", "first words", True))
     reader.apply(board.tick(meeting) or "{}")
     assert (reader.lines, reader.drafts) == (["first words"], {})
 
@@ -233,8 +233,8 @@ def test_a_meeting_that_opens_at_once_shows_none_of_the_last_ones_words() -> Non
 def test_a_deleted_streams_words_go_though_they_have_its_id_from_before_a_takeover() -> None:
     room = room_of(Meeting("m", "aspen", "Board", 0, 1))
     board, reader, meeting = CaptionBoard(), Reader(), room.latest
-    board.add(Caption(10, 12, "1-a", "secret", True))
-    board.add(Caption(10, 12, "2-a", "public", True))
+    board.add(spoken(10, 12, "1-a", "secret", True))
+    board.add(spoken(10, 12, "2-a", "public", True))
     reader.apply(board.tick(meeting) or "{}")
     room.ledger.add(Erase("m", UNLABELLED, ((0, 20),), "1-b"))
     board.hidden = hidden_in(room, room.latest)
@@ -268,6 +268,7 @@ def test_one_recogniser_serves_500_readers(monkeypatch: pytest.MonkeyPatch) -> N
 
 def test_a_reader_who_never_reads_is_dropped_and_holds_up_nobody(monkeypatch: pytest.MonkeyPatch) -> None:
     flood = "import json, time\nfor n in range(1500):\n print(json.dumps(dict(start=9e9, end=9e9, stream='1', "
+    flood += "talker='1', "
     flood += "text=f'{n:1000}', final=True)), flush=True); time.sleep(0.0005)\ntime.sleep(600)"
     script_captions(monkeypatch, [])
     monkeypatch.setattr(programs, "MICMESH", [*programs.MICMESH[:2], flood])
@@ -307,7 +308,7 @@ def test_the_page_on_a_phone(monkeypatch: pytest.MonkeyPatch) -> None:
             await page.goto(invitation["site"])
             await enter(page, "input", "0")
             await until(page, "document.querySelector('#state').textContent.includes('No open meeting')")
-            assert await accessibility_faults(page) == {} and "English" in (await texts(page, "#about"))[0]
+            assert await accessibility_faults(page) == {} and "Machine captions" in (await texts(page, "#about"))[0]
             await shoot(page, "code")
             await page.keyboard.press("Backspace")
             await enter(page, "input", invitation["code"].lower().replace("-", " "))
@@ -357,15 +358,15 @@ def test_a_quiet_feed_has_a_heartbeat(monkeypatch: pytest.MonkeyPatch) -> None:
     asyncio.run(story())
 
 
-def test_the_draft_of_a_recogniser_that_died_is_finished_as_it_stands(monkeypatch: pytest.MonkeyPatch) -> None:
-    script_captions(monkeypatch, [("1", "I do not", False)], every_s=1)
-    monkeypatch.setattr(programs, "MICMESH", [*programs.MICMESH[:2], programs.MICMESH[2].replace("600", "0")])
-
-    async def story() -> None:
-        async with venue(ScriptedRoom()) as access, aiohttp.ClientSession(access.url) as session:
-            feed, reader = await session.ws_connect("/v1/rooms/aspen/captions"), Reader()
-            while not reader.lines:
-                reader.apply(await feed.receive_str())
-            assert (reader.lines, reader.drafts) == (["I do not"], {})
-
-    asyncio.run(asyncio.wait_for(story(), 60))
+def test_the_draft_of_a_recogniser_that_died_stands_until_the_next_replaces_it_but_not_for_ever() -> None:
+    board, reader, meeting = CaptionBoard(), Reader(), view_of("m", "aspen", "Board", 0, 1)
+    for stream in "12":
+        board.add(spoken(10, 11, stream, "I do not", False))
+    for _ in range(round(10 / TICK_S)):
+        reader.apply(board.tick(meeting) or "{}")
+    board.add(spoken(10, 12, "1", "I do not agree", True))
+    reader.apply(board.tick(meeting, is_early=True))
+    assert (reader.lines, reader.drafts) == (["I do not agree"], {"2": "I do not"})
+    for _ in range(round(60 / TICK_S)):
+        reader.apply(board.tick(meeting) or "{}")
+    assert (reader.lines, reader.drafts) == (["I do not agree", "I do not"], {})

@@ -13,15 +13,16 @@ from pathlib import Path
 import pytest
 
 from micmesh import vital
-from micmesh.archive.spans import Span
 from micmesh.common import InputError
 from micmesh.proxy import programs
 from micmesh.proxy.captions import attendee_process
 from micmesh.proxy.captions.attendee_process import AttendeeProcess
+from micmesh.proxy.captions.attendees import Bulletin
 from micmesh.proxy.meetings import archive_reader
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.programs import child
 from micmesh.web.access import Access
+from tests.proxy.earlier import view_of
 
 
 def test_a_child_runs_at_the_priority_that_it_is_given(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -41,7 +42,7 @@ def test_an_attendees_server_that_is_paused_is_replaced(monkeypatch: pytest.Monk
 
             async def publish_until(is_done: Callable[[], object]) -> None:
                 while not is_done():
-                    attendees.publish({"aspen": ("CODE", None, b"{}", False)})
+                    attendees.publish({"aspen": Bulletin("CODE", None, "{}")}, are_all=True)
                     await asyncio.sleep(0.02)
 
             async with asyncio.timeout(60), vital.alongside(attendees.run()):
@@ -68,7 +69,14 @@ def test_a_reading_of_the_archive_whose_process_hangs_fails_and_so_holds_up_no_o
     monkeypatch.setattr(archive_reader, "__name__", "hangs")
     monkeypatch.setattr(programs, "_IDLE_S", 1.0)
     with pytest.raises(InputError, match="has hung"):
-        asyncio.run(asyncio.wait_for(ArchiveReader([], None, None).transcribe("aspen", "m", Span(0, 1), []), 60))
+        asyncio.run(
+            asyncio.wait_for(
+                ArchiveReader([], None, None).transcribe(
+                    view_of("m", "aspen", "Board", 0, 1, closed_at=1), [], {}, None
+                ),
+                60,
+            )
+        )
 
 
 def test_a_job_that_works_is_let_be_however_long_it_takes(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -47,7 +47,7 @@ now = time.time()
 for n in range(260):  # every tenth phrase is long, and others have finished meanwhile. Some may be anybody's.
     start, stream = now + n - 9 * (n % 10 == 0 and n > 0), str(1 + (n % 10 == 0))
     line = dict(start=start, end=now + n + 1, stream=stream, text=f"line {n}", final=True, sure=n % 7 > 0)
-    print(json.dumps(line), flush=True)
+    print(json.dumps(line | {"talker": stream}), flush=True)
 time.sleep(600)"""
 NOTE_SOCKETS = """window.sockets = [];
 window.WebSocket = class extends WebSocket { constructor(url) { super(url); sockets.push(this); } };"""

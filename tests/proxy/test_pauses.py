@@ -9,9 +9,10 @@ import pytest
 from micmesh.orders.facts import Erase, Listen
 from micmesh.orders.takes import take_of
 from micmesh.protocol.messages.listening import MOST_SPANS
-from micmesh.proxy.captions.board import Caption, CaptionBoard
+from micmesh.proxy.captions.board import CaptionBoard
 from micmesh.proxy.meetings.hidden import hidden_in
 from micmesh.proxy.routing.gateways import Gateways
+from tests.proxy.recognisers import spoken
 from tests.proxy.virtual_venue import ROOM, VirtualVenue
 
 
@@ -183,12 +184,12 @@ def test_no_caption_of_a_missed_mute_is_shown_while_the_archive_is_away(venue: V
     async def story() -> bytes:
         await begin(venue)
         board, meeting, now = CaptionBoard(), venue.meetings.find(ROOM, "current"), venue.clock("gateway")
-        board.add(Caption(now - 2, now - 1, "701", "for the minutes", True))
+        board.add(spoken(now - 2, now - 1, "701", "for the minutes", True))
         board.tick(meeting)
         venue.gateway_answers, venue.room.archive_is_up, venue.request_s = False, False, 0.8
         for order in orders.split():
             await venue.switch(order)
-        board.add(Caption(now + 0.1, now + 0.7, "701", "between ourselves", True))
+        board.add(spoken(now + 0.1, now + 0.7, "701", "between ourselves", True))
         board.hidden = hidden_in(venue.orders, meeting := venue.orders.current)
         return (board.tick(meeting) or b"") + board.snapshot()
 

@@ -12,14 +12,14 @@ import aiohttp
 import pytest
 
 from micmesh import vital
-from micmesh.client import Client, supervised
+from micmesh.client import Client
 from micmesh.client.captions import Caption
-from micmesh.client.supervised import BACK_S, Sequel, caption_the_present
 from micmesh.common import Samples
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Event
 from micmesh.proxy import programs
-from micmesh.proxy.captions import captioning
+from micmesh.proxy.captions import jobs, live, supervised
+from micmesh.proxy.captions.supervised import BACK_S, Sequel, caption_the_present
 from tests.gateway.scripted_room import ScriptedRoom, free_access, venue
 from tests.outputs.test_faults import talking
 from tests.proxy.recognisers import script_captions
@@ -28,8 +28,8 @@ from tests.proxy.recognisers import script_captions
 def test_a_recogniser_that_freezes_is_reported_and_replaced(monkeypatch: pytest.MonkeyPatch) -> None:
     frozen = "import os, signal; print(flush=True); os.kill(os.getpid(), signal.SIGSTOP)"
     monkeypatch.setattr(programs, "MICMESH", [sys.executable, "-c", frozen])
-    monkeypatch.setattr(captioning, "_STUCK_S", 0.5)
-    monkeypatch.setattr(captioning, "_RESTART_AFTER_S", 0.5)
+    monkeypatch.setattr(jobs, "_STUCK_S", 0.5)
+    monkeypatch.setattr(live, "_RESTART_AFTER_S", 0.5)
 
     async def story() -> None:
         async with (
@@ -146,14 +146,25 @@ def test_a_recogniser_that_goes_on_from_another_does_not_wait_for_the_archive(
     asyncio.run(story())
 
 
-def test_a_recogniser_that_has_replaced_a_failed_one_ends_the_warning_though_nobody_speaks() -> None:
-    async def story() -> bool:
-        room = captioning.RoomCaptions(has_failed=True)
-        async with programs.child([sys.executable, "-c", "print('\\n' * 9)"], {}, 0) as recogniser:
-            await captioning._read(recogniser, room)
-        return room.has_failed
+def test_a_recogniser_that_has_replaced_a_failed_one_ends_the_warning_though_nobody_speaks(monkeypatch) -> None:
+    monkeypatch.setattr(programs, "MICMESH", [sys.executable, "-c", "raise SystemExit(1)"])
+    monkeypatch.setattr(live, "_RESTART_AFTER_S", 0.5)
+    beating = "import time; print('\\n' * 9, flush=True); time.sleep(600)"
 
-    assert not asyncio.run(story())
+    async def story() -> None:
+        async with (
+            venue(ScriptedRoom(now=time.time())) as access,
+            aiohttp.ClientSession(access.url) as session,
+            session.ws_connect("/v1/rooms/aspen/captions") as feed,
+            asyncio.timeout(60),
+        ):
+            while '"recogniser_failed":true' not in await feed.receive_str():
+                pass
+            monkeypatch.setattr(programs, "MICMESH", [sys.executable, "-c", beating])
+            while '"recogniser_failed":false' not in await feed.receive_str():
+                pass
+
+    asyncio.run(story())
 
 
 def test_a_supervised_recogniser_waits_for_a_room_that_does_not_answer() -> None:

@@ -12,3 +12,5 @@ class MeetingFile(Struct):
     numbers: dict[str, str]
     is_saving: bool
     title: str = ""
+    languages: tuple[str, ...] = ("en",)
+    words: tuple[str, ...] = ()

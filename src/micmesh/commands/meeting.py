@@ -7,6 +7,8 @@ examples:
   micmesh meeting mute aspen
   micmesh meeting name aspen 2 "Ada Byron"
   micmesh meeting find board 2027-01
+  micmesh meeting share aspen --id 9f2c0b6d --who "Acme Ltd"
+  micmesh meeting link aspen screen
   micmesh meeting export aspen --id 9f2c0b6d --out board.zip
   micmesh meeting erase aspen 2 --id 9f2c0b6d --yes
 """
@@ -25,7 +27,9 @@ import segno
 
 from micmesh import durable
 from micmesh.client import Client
+from micmesh.commands import meeting_text
 from micmesh.commands.connecting import add_client_arguments, add_ungated, client_from
+from micmesh.commands.meeting_text import summary_of
 from micmesh.common import InputError, printable
 
 _PROGRESS_EVERY_S = 2.0
@@ -35,6 +39,7 @@ _ACTIONS = {
     "unmute": "make them listen again",
     "close": "end the meeting",
     "show": "print a meeting and its talkers",
+    "change": "change a meeting's title, retention, languages or word list",
     "invite": "print the address and the QR code of the meeting's captions",
     "name": "name a talker",
     "channel": "put a talker on a numbered channel of the outputs",
@@ -44,6 +49,7 @@ _ACTIONS = {
     "erase": "erase the moments in which a talker spoke, from everyone's streams",
     "delete": "erase a whole meeting",
     "settle": "erase or keep what is withheld because it is in doubt",
+    **meeting_text.ACTIONS,
 }
 
 
@@ -52,20 +58,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     for action, summary in _ACTIONS.items():
         sub = actions.add_parser(action, help=summary, description=summary)
         add = sub.add_argument
-        if action == "find":
-            add("words", nargs="*", metavar="WORD")
+        if action in ("find", "search"):
+            add("words", nargs="*" if action == "find" else "+", metavar="WORD")
         else:
             add("room", metavar="ROOM")
         if action in ("name", "channel", "merge", "erase"):
             add("talker", metavar="TALKER")
-        if action in ("show", "name", "merge", "export"):
+        if action in ("show", "name", "merge", "export", "change", "transcript", "correct", "share"):
             add("--id", default="latest", help="of the meeting (default: the room's latest)")
         if action in ("erase", "delete"):
             add("--id", help="of the meeting; --yes needs it (default: the one that is open)")
             add("--yes", action="store_true", help="do it; this cannot be undone")
         if action == "open":
-            add("--title", required=True)
-            add("--retain-days", type=float, required=True, metavar="N", help="from its close until it is erased")
             add("--hours", type=float, default=12, help="after which it closes by itself (default: %(default)g)")
         elif action == "name":
             add("name", metavar="NAME")
@@ -79,6 +83,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             add("--out", type=Path, required=True, metavar="FILE.zip", help="a new file")
             add_ungated(sub)
         add_client_arguments(sub)
+    meeting_text.add_arguments(actions.choices)
     heard = "if the mesh has joined their streams by voice: those that you have heard to be theirs"
     actions.choices["erase"].add_argument("--streams", default="", metavar="ID,...", help=heard)
     (settle := actions.choices["settle"]).add_argument("--id", required=True, help="of the meeting")
@@ -94,9 +99,11 @@ def run(arguments: argparse.Namespace) -> int:
 
 async def _act(client: Client, arguments: argparse.Namespace) -> bool:
     """Returns whether the whole job is done."""
+    if arguments.action in meeting_text.ACTIONS:
+        return await meeting_text.act(client, arguments)
     if arguments.action == "find":
         for meeting in (await client.request("GET", "meetings", q=" ".join(arguments.words)))["meetings"]:
-            print(_line(meeting))
+            print(summary_of(meeting))
         return True
     path = "rooms", arguments.room, "meetings", getattr(arguments, "id", None) or "current"
     if arguments.action == "invite":
@@ -151,8 +158,10 @@ async def _change(client: Client, path: tuple[str, ...], arguments: argparse.Nam
                 raise InputError(
                     "--retain-days must be above 0 and at most 36500, and --hours above 0 and at most a year"
                 )
-            body = {"title": arguments.title, "retention_days": arguments.retain_days, "hours": arguments.hours}
+            body = meeting_text.settings_from(arguments) | {"hours": arguments.hours}
             return await client.request("POST", *path[:-1], body=body)
+        case "change":
+            return await client.request("PATCH", *path, body=meeting_text.settings_from(arguments))
         case "settle":
             verdict = {"erase": arguments.erase, "doubts": arguments.doubt}
             return await client.request("POST", *path, "settle", body=verdict)
@@ -215,13 +224,8 @@ def _require_new(out: Path) -> None:
         raise InputError(f"{out} exists already; name a new file, so that nothing is overwritten")
 
 
-def _line(meeting: dict[str, Any]) -> str:
-    opened = time.strftime("%Y-%m-%d %H:%M", time.localtime(meeting["opened_at"]))
-    return "\t".join([meeting["id"], meeting["room"], opened, meeting["state"], meeting["title"]])
-
-
 def _show(meeting: dict[str, Any]) -> None:
-    print(_line(meeting))
+    print(summary_of(meeting))
     for number, talker in meeting["talkers"].items():
         fate = time.strftime("erased up to %H:%M:%S", time.localtime(at)) if (at := talker.get("erased_at")) else ""
         print(f"  talker {number}\tchannel {talker.get('channel', '-')}\t{talker.get('name', '')}\t{fate}".rstrip())

@@ -4,6 +4,7 @@ MICMESH_TOKEN holds the venue's secret, or an owner's token and then the proxy i
   metrics   reads /metrics, for Prometheus, and nothing else; it is for '*', and lasts a year
   captions  reads the captions, and gets no audio
   audio     also hears the talkers, from now on
+  captioner is for `micmesh captioner`, and so hears the rooms that it is given; it lasts a year
   archive   finds, exports and erases meetings, and hears their history
   operate   opens and mutes meetings, looks after the nodes, and hears the talkers and the raw microphones
   staff     is archive and operate together
@@ -36,7 +37,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("room", metavar="ROOM")
     add_url(parser)
     parser.add_argument("--who", metavar="NAME", help="who will hold it, for the access log")
-    parser.add_argument("--hours", type=float, help="until it expires (default: 12, and a year for metrics)")
+    parser.add_argument(
+        "--hours", type=float, help="until it expires (default: 12, and a year for metrics or a captioner)"
+    )
 
 
 def run(arguments: argparse.Namespace) -> int:
@@ -60,7 +63,7 @@ def run(arguments: argparse.Namespace) -> int:
     if arguments.role == "metrics" and arguments.room != tokens.EVERY_ROOM:
         raise InputError("the metrics are of the whole venue; give '*' as the room")
     if arguments.hours is None:
-        arguments.hours = _MOST_HOURS if arguments.role == "metrics" else 12
+        arguments.hours = _MOST_HOURS if arguments.role in ("metrics", "captioner") else 12
     if not 0 < arguments.hours <= _MOST_HOURS:
         raise InputError(f"--hours must be above 0 and at most {_MOST_HOURS}")
     if tokens.id_in(secret):

@@ -55,7 +55,11 @@ def origin_of(request: web.Request) -> URL:
     raise RefusalError(400, "the request's Host is not an address")
 
 
-def link_and_qr(page: URL, **secrets: str) -> dict[str, str]:
+def link_to(page: URL, **secrets: str) -> str:
     """The secrets go after the #, where they stay out of every log and Referer."""
-    url = f"{page.with_path(page.path)}#{URL().with_query(secrets).raw_query_string}"
+    return f"{page.with_path(page.path)}#{URL().with_query(secrets).raw_query_string}"
+
+
+def link_and_qr(page: URL, **secrets: str) -> dict[str, str]:
+    url = link_to(page, **secrets)
     return {"url": url, "qr": segno.make_qr(url).svg_data_uri(light="#fff", omitsize=True)}

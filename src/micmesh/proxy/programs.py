@@ -99,12 +99,15 @@ class ChildClients:
     def __init__(self, secret: str | None, listener: socket.socket) -> None:
         """The listener is on loopback, with no TLS."""
         self._secret = secret
-        self._url = "http://{}:{}".format(*listener.getsockname())
+        self.url = "http://{}:{}".format(*listener.getsockname())
 
     def start(
-        self, command: str, room: str, options: Sequence[str], niceness: int, back_s: float = 0.0
+        self, command: str, room: str, options: Sequence[str], niceness: int
     ) -> contextlib.AbstractAsyncContextManager[Process]:
-        grant = tokens.new_grant(f"the proxy's {command}", "audio", room, _TOKEN_S)
-        token = self._secret and tokens.signed(self._secret, replace(grant, back_s=back_s))
-        words = [*MICMESH, command, "--url", self._url, *options, "--", room]
-        return child(words, {"MICMESH_TOKEN": token or ""}, niceness)
+        words = [*MICMESH, command, "--url", self.url, *options, "--", room]
+        return child(words, {"MICMESH_TOKEN": self.token(command, room)}, niceness)
+
+    def token(self, command: str, room: str, maker: tokens.Grant | None = None, back_s: float = 0.0) -> str:
+        """With a `maker`, it is for a child of theirs."""
+        grant = tokens.new_grant(maker.who if maker else f"the proxy's {command}", "audio", room, _TOKEN_S, maker)
+        return tokens.signed(self._secret, replace(grant, back_s=back_s)) if self._secret else ""

@@ -55,9 +55,9 @@ def require_room(request: web.Request, room: str) -> None:
 
 
 async def accept_websocket(
-    request: web.Request, autoping: bool = True, closing_s: float = CLOSING_S
+    request: web.Request, autoping: bool = True, closing_s: float = CLOSING_S, longest_bytes: int = 1024
 ) -> web.WebSocketResponse:
-    accepted = web.WebSocketResponse(compress=False, max_msg_size=1024, timeout=closing_s, autoping=autoping)
+    accepted = web.WebSocketResponse(compress=False, max_msg_size=longest_bytes, timeout=closing_s, autoping=autoping)
     handshake = "".join(value for name, value in request.headers.items() if name.lower().startswith("sec-websocket"))
     if not handshake.isascii() or not accepted.can_prepare(request):
         raise RefusalError(400, "this address is a WebSocket; open it with a WebSocket client")

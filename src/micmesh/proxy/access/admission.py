@@ -12,7 +12,7 @@ from aiohttp import web
 from micmesh.archive.spans import stamp
 from micmesh.proxy.access import tokens
 from micmesh.proxy.access.log import AccessLog
-from micmesh.proxy.access.tokens import EVERY_ROOM, Grant, Role
+from micmesh.proxy.access.tokens import EVERY_ROOM, AnyRole, Grant
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import FIRST_USE
 from micmesh.web.access import HISTORY_FROM, HISTORY_OF, Access, RefusalError, offered_token
@@ -21,10 +21,11 @@ from micmesh.web.server import HUNG_UP
 
 _ROOM = "/v1/rooms/{room}"
 _MEETING = f"{_ROOM}/meetings/{{meeting}}"
-_LISTENERS: tuple[Role, ...] = ("audio", "operate")
-_STAFF: tuple[Role, ...] = ("archive", "operate")
+_LISTENERS: tuple[AnyRole, ...] = ("audio", "operate")
+_STAFF: tuple[AnyRole, ...] = ("archive", "operate")
+_READERS: tuple[AnyRole, ...] = ("archive", "guest")
 # The roles that may use each route, and what the access log calls that. Any other route needs `operate`.
-_RULES: dict[str, tuple[tuple[Role, ...], str | None]] = {
+_RULES: dict[str, tuple[tuple[AnyRole, ...], str | None]] = {
     "GET /metrics": (("metrics", "operate"), None),
     "GET /v1/rooms": (("audio", *_STAFF), None),
     "GET /v1/meetings": (_STAFF, None),
@@ -42,12 +43,21 @@ _RULES: dict[str, tuple[tuple[Role, ...], str | None]] = {
     f"PUT {_ROOM}/fleet/{{node}}/off": (("operate",), "mark a node as off"),
     f"GET {_ROOM}/mute": (("operate",), None),
     f"POST {_ROOM}/meetings": (("operate",), "open"),
-    f"GET {_MEETING}": (_STAFF, None),
+    f"GET {_MEETING}": ((*_STAFF, "guest"), None),
+    f"PATCH {_MEETING}": (_STAFF, "change a meeting"),
     f"DELETE {_MEETING}": (("archive",), "delete"),
     f"POST {_MEETING}/settle": (("archive",), "settle a doubt"),
-    f"GET {_MEETING}/export": (("archive",), "export"),
-    f"GET {_MEETING}/transcript": (("archive",), "read the transcript"),
-    f"GET {_MEETING}/talkers/{{talker}}/audio": (("archive",), "hear a talker"),
+    f"GET {_MEETING}/export": (_READERS, "export"),
+    f"GET {_MEETING}/transcript": (_READERS, "read the transcript"),
+    f"PATCH {_MEETING}/transcript/{{line}}": (("archive",), "correct the transcript"),
+    "GET /v1/transcripts": (("archive",), "search the transcripts"),
+    f"GET {_MEETING}/guests": (("archive",), None),
+    f"POST {_MEETING}/guests": (("archive",), "share a meeting"),
+    f"DELETE {_MEETING}/guests/{{guest}}": (("archive",), "revoke a meeting's link"),
+    f"PUT {_ROOM}/links/{{kind}}": (("operate",), "make a room's link"),
+    f"DELETE {_ROOM}/links/{{kind}}": (("operate",), "revoke a room's link"),
+    "GET /v1/captioners/jobs": (("captioner",), "offer a captioner"),
+    f"GET {_MEETING}/talkers/{{talker}}/audio": (_READERS, "hear a talker"),
     f"GET {_MEETING}/talkers/{{talker}}/erasure": (("archive",), None),
     f"GET {_MEETING}/invitation": (("operate",), "invite"),
     f"POST {_MEETING}/invitation": (("operate",), "change the code"),
@@ -58,7 +68,8 @@ _RULES: dict[str, tuple[tuple[Role, ...], str | None]] = {
     f"PATCH {_MEETING}/talkers/{{talker}}": (_STAFF, "name or merge"),
     f"DELETE {_MEETING}/talkers/{{talker}}": (("archive",), "erase"),
 }
-_LISTS = ("GET /v1/rooms", "GET /v1/meetings")  # each shows a token its own room
+# Each of these shows a token its own room.
+_LISTS = ("GET /v1/rooms", "GET /v1/meetings", "GET /v1/transcripts", "GET /v1/captioners/jobs")
 _MUTES = ("GET /v1/rooms", f"GET {_ROOM}/mute", f"POST {_MEETING}/mute")  # the first gives a page its button
 _UNCHECKED = (
     "the proxy's folder may have been restored, and the archive or a gateway has yet to say whether your token "
@@ -87,7 +98,7 @@ class Attempt:
     is_logged: bool = False
 
     @property
-    def rule(self) -> tuple[tuple[Role, ...], str | None]:
+    def rule(self) -> tuple[tuple[AnyRole, ...], str | None]:
         return _RULES.get(self.route, (("operate",), None if self.route.startswith("GET ") else "operate"))
 
 
@@ -139,13 +150,16 @@ class Admission:
 
     def admit(self, attempt: Attempt) -> None:
         """Raises RefusalError unless it may be served. Either way, `answered` must follow."""
-        attempt.meeting = self.meeting_of(attempt)
+        named, attempt.meeting = attempt.meeting, self.meeting_of(attempt)
         attempt.grant, attempt.is_identified = (grant := self._identify(attempt)), True
         client = grant and (grant.id, attempt.room if attempt.room in self._rooms else None)
         if grant:
             self.require_current(grant)
             if grant.roles.isdisjoint(roles := attempt.rule[0]):
-                raise RefusalError(403, f"this needs a token for {' or '.join(roles)}, and yours is for {grant.role}")
+                needed = " or ".join(it for it in roles if it != "guest")
+                raise RefusalError(403, f"this needs a token for {needed}, and yours is for {grant.role}")
+            if grant.role == "guest" and named != grant.meeting:
+                raise RefusalError(403, f"your link is only for meeting {grant.meeting}")
             if attempt.route not in _LISTS and not grant.covers(attempt.room or EVERY_ROOM):
                 raise RefusalError(403, f"your token is only for room {grant.room!r}")
             if attempt.route not in _MUTES and self.may_be_revoked(grant):

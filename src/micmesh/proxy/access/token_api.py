@@ -23,6 +23,8 @@ from micmesh.web.server import json_response, read_json
 
 T = TypeVar("T")
 
+NO_SECRET = "this proxy has no secret, so it lets in everyone on its machine and nobody else"
+
 
 class _Wish(Struct, forbid_unknown_fields=True):
     who: Annotated[str, Meta(max_length=80)]
@@ -46,12 +48,12 @@ class TokenApi:
 
     async def _issue(self, request: web.Request) -> web.StreamResponse:
         if not self._secret:
-            raise RefusalError(409, "this proxy has no secret, so it lets in everyone on its machine and nobody else")
+            raise RefusalError(409, NO_SECRET)
         if not printable((wish := await read_json(request, _Wish)).who):
             raise RefusalError(400, "the name has nothing that can be shown")
         grant = tokens.new_grant(wish.who, wish.role, wish.room, wish.days * DAY_S, request[ATTEMPT].grant)
         key = key_of(request, request[ATTEMPT].grant, wish)  # a repeat has the same id, so one revocation ends both
-        grant = await _saving(self._book.issue(replace(grant, id=key[:12] or grant.id)))
+        grant = await saving(self._book.issue(replace(grant, id=key[:12] or grant.id)))
         token = tokens.signed(
             self._secret,
             grant if "archive" in grant.roles else replace(grant, ahead_s=self._leads_s(grant.room)),
@@ -66,7 +68,7 @@ class TokenApi:
         id = request.match_info["token"]
         if len(id) != 12 or id.strip("0123456789abcdef"):
             raise RefusalError(404, "a token's id is the 12 characters that the access log has as `token`")
-        await _saving(self._book.revoke(id))
+        await saving(self._book.revoke(id))
         return await self._list(request)
 
     def _leads_s(self, room: str) -> Leads:
@@ -77,7 +79,7 @@ class TokenApi:
         return tuple((name, UNKNOWN_LEAD_S if it is None else math.ceil(100 * it) / 100) for name, it in leads_s)
 
 
-async def _saving(change: Awaitable[T]) -> T:
+async def saving(change: Awaitable[T]) -> T:
     try:
         return await asyncio.shield(change)
     except OSError as error:

@@ -14,27 +14,29 @@ from msgspec import Struct, field
 
 from micmesh.common import MALFORMED, printable
 
-Role: TypeAlias = Literal["metrics", "captions", "audio", "archive", "operate", "staff", "owner"]
+Role: TypeAlias = Literal["metrics", "captions", "audio", "captioner", "archive", "operate", "staff", "owner"]
+AnyRole: TypeAlias = Literal[Role, "guest"]  # a guest's token is made only for one meeting
 Leads: TypeAlias = tuple[tuple[str, float], ...]  # rooms, each with by how many seconds its clock is ahead
 UNKNOWN_LEAD_S = 2.0**32  # no gateway had answered, so the token counts from its first use
 
 EVERY_ROOM = "*"
-_INCLUDED: dict[Role, tuple[Role, ...]] = {"staff": ("archive", "operate"), "owner": get_args(Role)}
+_INCLUDED: dict[AnyRole, tuple[Role, ...]] = {"staff": ("archive", "operate"), "owner": get_args(Role)}
 
 
 class Grant(Struct, frozen=True, omit_defaults=True):
     who: str = field(name="sub")
-    role: Role
+    role: AnyRole
     room: str
     issued_at: float = field(name="iat")
     expires_at: int = field(name="exp")
     id: str = field(name="jti")  # by which it is logged and revoked
     via: tuple[str, ...] = ()  # the ids of the token that made it, of the one that made that, and so on
     ahead_s: Leads = field(name="ahd", default=())  # each room's clock, of the one that dated it
-    back_s: float = field(name="bck", default=0.0)  # of sound from before its issue, for the proxy's recogniser
+    back_s: float = field(name="bck", default=0.0)  # of sound from before its issue, for a recogniser
+    meeting: str = field(name="mtg", default="")  # the one that a guest may read
 
     @property
-    def roles(self) -> set[Role]:
+    def roles(self) -> set[AnyRole]:
         return {self.role, *_INCLUDED.get(self.role, ())}
 
     def covers(self, room: str) -> bool:
@@ -45,7 +47,7 @@ class Grant(Struct, frozen=True, omit_defaults=True):
         return any(id in revoked for id in (self.id, *self.via))
 
 
-def new_grant(who: str, role: Role, room: str, for_s: float, maker: Grant | None = None) -> Grant:
+def new_grant(who: str, role: AnyRole, room: str, for_s: float, maker: Grant | None = None) -> Grant:
     """It never outlasts its maker. One that is made with the venue's secret has none."""
     now, via = time.time(), (maker.id, *maker.via) if maker else ()
     expires_at = round(min(now + for_s, maker.expires_at if maker else math.inf))

@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 import msgspec
+from msgspec.structs import replace
 
 from micmesh import vital
 from micmesh.proxy.captions.attendees import Bulletin
@@ -31,22 +32,20 @@ class AttendeeProcess:
         self._listener = listener
         self._options = [str(listener.fileno()), str(access.tls_cert or ""), str(access.tls_key or ""), *origins]
         self._process: Process | None = None
-        self._snapshots: dict[str, bytes] = {}  # that the process has
+        self._snapshots: dict[str, str | None] = {}  # that the process has
 
-    def publish(self, rooms: Mapping[str, tuple[str | None, bytes | None, bytes, bool]]) -> None:
-        """Takes each room's code, change and snapshot, and whether that code must wait."""
-        if not (self._process and (pipe := self._process.stdin)) or pipe.is_closing():
+    def publish(self, rooms: Mapping[str, Bulletin], *, are_all: bool) -> None:
+        """The process serves once it has its first line, so that must have every room."""
+        if not (self._process and (pipe := self._process.stdin) and (are_all or self._snapshots)) or pipe.is_closing():
             return
         if pipe.transport.get_write_buffer_size() > _STUCK_BYTES:
             with suppress(ProcessLookupError):
                 self._process.kill()
             return
         bulletins = {}
-        for room, (code, change, snapshot, must_wait) in rooms.items():
-            is_known, self._snapshots[room] = self._snapshots.get(room) == snapshot, snapshot
-            bulletins[room] = Bulletin(
-                code, change.decode() if change else None, None if is_known else snapshot.decode(), must_wait
-            )
+        for room, it in rooms.items():
+            is_known, self._snapshots[room] = self._snapshots.get(room) == it.snapshot, it.snapshot
+            bulletins[room] = replace(it, snapshot=None) if is_known else it
         pipe.write(msgspec.json.encode(bulletins) + b"\n")
 
     async def run(self) -> None:

@@ -36,25 +36,29 @@ class Bulletin(Struct, array_like=True):
     change: str | None  # for its readers
     snapshot: str | None  # for a new reader; None if it is the same as before
     must_wait: bool = False  # the code may have been replaced in a time that a restored folder does not know of
+    links: list[str] = []  # the codes that follow the room's meetings
+    knows_the_links: bool = True
+    is_private: bool = False
 
 
 class _Hall:
     def __init__(self, seats: Seats) -> None:
         self._seats = seats
-        self._waiting: set[str] = set()  # rooms
-        self._codes: dict[str, bytes] = {}  # these three are by room
+        self._rooms: dict[str, Bulletin] = {}  # these three are by room
         self._snapshots: dict[str, bytes] = {}
         self._readers = defaultdict[str, Readers](Readers)
 
     def routes(self, origins: Sequence[str]) -> list[web.RouteDef]:
-        parts = "captions.[cj]*", "failover.js", "feed.js", "socket.js"
-        pages = page_routes(dict.fromkeys(("/", "/captions"), "captions.html"), origins, parts)
+        parts = "captions.[cj]*", "screen.[cj]*", "failover.js", "feed.js", "socket.js"
+        files = dict.fromkeys(("/", "/captions"), "captions.html") | dict.fromkeys(
+            ("/screen", "/overlay"), "screen.html"
+        )
+        pages = page_routes(files, origins, parts)
         return [*pages, web.get("/v1/room", self._room), web.get("/v1/rooms/{room}/captions", self._captions)]
 
     async def publish(self, line: bytes) -> None:
         bulletins = msgspec.json.decode(line, type=dict[str, Bulletin])
-        self._codes = {room: it.code.encode() for room, it in bulletins.items() if it.code}
-        self._waiting = {room for room, it in bulletins.items() if it.must_wait}
+        self._rooms |= bulletins
         self._snapshots |= {room: it.snapshot.encode() for room, it in bulletins.items() if it.snapshot}
         for room, it in bulletins.items():
             await self._readers[room].send(it.change.encode() if it.change else None, self._snapshots[room])
@@ -62,7 +66,7 @@ class _Hall:
 
     async def _room(self, request: web.Request) -> web.StreamResponse:
         code = _code_in(request)
-        return json_response({"room": self._require(code, *self._codes)})
+        return json_response({"room": self._require(code, *self._rooms)})
 
     async def _captions(self, request: web.Request) -> web.StreamResponse:
         code, connection = _code_in(request), connection_of(request)
@@ -71,11 +75,14 @@ class _Hall:
         return await self._readers[room].serve(request, lambda: self._require(code, room))
 
     def _require(self, code: bytes, *rooms: str) -> str:
-        """The one of these rooms whose meeting has that code."""
-        for room in rooms:
-            if room in self._codes and hmac.compare_digest(code, self._codes[room]):
-                if room in self._waiting:
+        """The one of these rooms that has that code, for its meeting or as a link."""
+        for room, it in ((room, self._rooms[room]) for room in rooms if room in self._rooms):
+            is_a_link = any(hmac.compare_digest(code, link.encode()) for link in it.links)
+            if is_a_link or (it.code and hmac.compare_digest(code, it.code.encode())):
+                if not it.knows_the_links if is_a_link else it.must_wait:
                     raise RefusalError(503, "this code cannot be checked just now; try again, or ask for a new one")
+                if is_a_link and it.is_private:
+                    raise RefusalError(409, "this meeting is private, so its captions need its own code")
                 return room
         raise RefusalError(401, "no open meeting has this code")
 

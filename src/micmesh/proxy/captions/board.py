@@ -4,41 +4,29 @@ import hashlib
 import math
 import secrets
 from collections import defaultdict, deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from dataclasses import replace
 from itertools import islice
 from typing import Any
 
 import msgspec
-from msgspec import Struct
-from msgspec.structs import replace
 
 from micmesh.events import plan_id_of
 from micmesh.orders.spans import Moments
 from micmesh.proxy.meetings.hidden import Hidden
 from micmesh.proxy.meetings.view import MeetingView
+from micmesh.proxy.transcripts.lines import Line
 
 TICK_S = 0.5
-_BYTES_A_TICK = 400  # 6.4 kbps, which leaves a reader under 10 with TLS, TCP and IP both ways
+_BYTES_A_TICK = 560  # 9 kbps
+_OVERHEAD_BYTES = 160  # of a message, with TLS, TCP and IP both ways
+_DRAFT_TICKS = (
+    100  # a draft whose recogniser has died is then finished as it stands, since no other will go back so far
+)
 _HISTORY_LINES = 200  # for a new reader
 _EDGE_S = 0.1  # by which a frame may reach across a meeting's opening or its close
 CAUGHT_UP_S = 60.0  # a recogniser that goes on from an earlier one begins no further back
 _KEPT_LINES = 5000  # as many as a page keeps
-
-
-class Caption(Struct, frozen=True):
-    """A line of `micmesh captions --json`."""
-
-    start: float
-    end: float
-    stream: str
-    text: str
-    final: bool
-    sure: bool = True
-
-    @property
-    def doubt(self) -> tuple[bool, ...]:
-        """What a line has after its text, if its words may be anybody's."""
-        return () if self.sure else (True,)
 
 
 class Redaction:
@@ -58,7 +46,7 @@ class Redaction:
         """Each with its plan id, and cut short at that time."""
         return sorted({(plan_id, start, min(stop, at)) for plan_id, start, stop in self._spans if start < at})
 
-    def hides(self, caption: Caption) -> bool:
+    def hides(self, caption: Line) -> bool:
         erased = (self._moments[it] for it in (-1, plan_id_of(caption.stream)) if it in self._moments)
         return any(moments.overlap(caption.start, caption.end) for moments in erased)
 
@@ -66,52 +54,86 @@ class Redaction:
 class CaptionBoard:
     """Finished lines are always sent. Drafts are sent as edits, and wait whenever they would exceed the budget."""
 
-    def __init__(self) -> None:
+    def __init__(self, on_news: Callable[[], None] = lambda: None) -> None:
         self.hidden: Sequence[Hidden] = ()  # in the open meeting
         self.is_unsure = self._was_unsure = False  # the archive has not answered since the proxy started
         self.goes_on = False  # from an earlier recogniser's lines
-        self.just_sent: Sequence[Caption] = ()  # the finished lines of the last tick
+        self._on_news = on_news
+        self._ticks = 0
+        self._drafted_at: dict[str, int] = {}  # by stream, in ticks
+        self._revised: list[tuple[Line, Line]] = []  # as each was sent, and as it is now
+        self._recalled: list[Line] = []
+        self._corrected: set[str] = set()  # ids
         self._meeting_id: str | None = None
         self._redaction = Redaction(())
         self._redacted_for: object = None  # until the first tick
-        self._lines = deque[Caption](maxlen=_KEPT_LINES)
-        self._drafts: dict[str, Caption] = {}  # these two, and the header, are what readers have been sent
+        self._lines = deque[Line](maxlen=_KEPT_LINES)
+        self._drafts: dict[str, Line] = {}  # these two, and the header, are what readers have been sent
         self._header: dict[str, Any] = {"meeting": None, "names": {}}
-        self._finished: list[Caption] = []
-        self._unsent: dict[str, Caption] = {}  # drafts by stream, longest waiting first
+        self._finished: list[Line] = []
+        self._unsent: dict[str, Line] = {}  # drafts by stream, longest waiting first
         self._credit_bytes = 0
         self._edition = ""  # changes whenever a line is withdrawn
         self._knows_from = math.inf  # readers may have older lines, from before a restart of the proxy
 
-    def add(self, caption: Caption) -> None:
+    @property
+    def has_news(self) -> bool:
+        return bool(self._finished or self._revised or (self._unsent and self._credit_bytes > 0))
+
+    def add(self, caption: Line) -> None:
         if caption.final:
             self._unsent.pop(caption.stream, None)
-            self._finished.append(caption)
+            recent = (*islice(reversed(self._lines), _HISTORY_LINES), *self._finished) if caption.sources else ()
+            is_shown = any(it.text and it.end > caption.start and it.repeats(caption) for it in recent)
+            self._finished.append(replace(caption, text="" if is_shown else caption.text, words=()))
         else:
             self._unsent[caption.stream] = caption if caption.sure else replace(caption, text="")
+            self._drafted_at[caption.stream] = self._ticks
+        self._on_news()
 
-    def end_drafts(self) -> None:
-        """Finishes every draft as it stands. Call it when their recogniser has gone, since no other will."""
-        finished = {it.stream for it in self._finished}
-        unfinished = {stream: it for stream, it in self._drafts.items() if stream not in finished} | self._unsent
-        for draft in unfinished.values():
-            self.add(replace(draft, final=True))
+    def revise(self, line: Line, *, is_correction: bool = False) -> None:
+        """Replaces the finished line that has its id. What staff have corrected stands against the recogniser."""
+        if line.id in self._corrected and not is_correction:
+            return
+        self._corrected.update([line.id] * is_correction)
+        self._finished = [line if it.id == line.id and it.text else it for it in self._finished]
+        for place in [place for place, it in enumerate(self._lines) if it.id == line.id]:
+            self._revised.append((self._lines[place], line))
+            self._lines[place] = line
+        self._on_news()
+
+    def recall(self, lines: Sequence[Line], corrected: set[str]) -> None:
+        """Takes stored lines. If it lacked any, readers get a snapshot."""
+        self._recalled = [replace(it, words=()) for it in lines]
+        self._corrected |= corrected
 
     def snapshot(self) -> bytes:
-        lines = [_on_the_wire(it) for it in islice(reversed(self._lines), _HISTORY_LINES)][::-1]
+        lines = [_on_the_wire(it) for it in islice(reversed(self._lines), _HISTORY_LINES) if it.text][::-1]
         drafts = {stream: (0, draft.text) for stream, draft in self._drafts.items()}
         state = {"edition": self._edition, **self._header, "lines": lines, "drafts": drafts}
         return msgspec.json.encode({"reset": True, **state})
 
-    def tick(self, meeting: MeetingView | None, has_failed: bool = False, is_confirmed: bool = True) -> bytes | None:
-        """The next message for every reader, if anything has changed. `is_confirmed`: the room is as ordered."""
+    def tick(
+        self,
+        meeting: MeetingView | None,
+        has_failed: bool = False,
+        is_confirmed: bool = True,
+        *,
+        is_early: bool = False,
+    ) -> bytes | None:
+        """The next message for every reader, if anything has changed. `is_confirmed`: the room is as ordered.
+
+        Call it every `TICK_S`. A call in between `is_early`, and adds nothing to the budget.
+        """
+        if not is_early:
+            self._count_a_tick()
         has_learnt, self._was_unsure = self._was_unsure and not self.is_unsure, self.is_unsure
         if is_reset := self._must_withdraw(meeting) or (has_learnt and len(self._lines) <= _HISTORY_LINES):
             erased = self._meeting_id, self._redaction.spans_before(math.inf)  # so that a restart leaves it the same
             edition = hashlib.sha256(msgspec.json.encode(erased)).hexdigest()[:16]
             self._edition = secrets.token_hex(8) if self.is_unsure or edition == self._edition else edition
 
-        def belongs(caption: Caption) -> bool:
+        def belongs(caption: Line) -> bool:
             since = meeting.opened_at if meeting else math.inf
             return caption.start >= since - _EDGE_S and caption.end >= since + _EDGE_S
 
@@ -121,17 +143,34 @@ class CaptionBoard:
         ]  # which ends its draft
         self._unsent = {it.stream: it for it in self._unsent.values() if belongs(it) and not self._redaction.hides(it)}
         message = self._header_changes(meeting, has_failed, is_confirmed)
-        self.just_sent = finished
+        is_reset |= self._take_the_recalled([it for it in self._recalled if belongs(it)], finished)
+        revised, self._revised = [it for it in self._revised if not self._redaction.hides(it[1])], []
+        revised += [(replace(it, voice=""), it) for it in finished if it.voice and it.text]
+        if revised:
+            message["revised"] = [[*map(_on_the_wire, it)] for it in revised]
         if finished:  # one talker's first line may be older than the last that an earlier proxy sent of another
             self._knows_from = min(self._knows_from, *(it.start + CAUGHT_UP_S * self.goes_on for it in finished))
-            message["lines"] = list(map(_on_the_wire, finished))
+            message["lines"] = [_on_the_wire(replace(it, voice="")) for it in finished]  # each ends its stream's draft
             self._lines.extend(caption for caption in finished if caption.text)
             for caption in finished:
                 self._drafts.pop(caption.stream, None)
-        self._credit_bytes = min(self._credit_bytes, 0) + _BYTES_A_TICK - len(msgspec.json.encode(message))
+        self._credit_bytes -= len(msgspec.json.encode(message))
         if edits := self._edits():
             message["drafts"] = edits
+        self._credit_bytes -= _OVERHEAD_BYTES * bool(message)
         return self.snapshot() if is_reset else msgspec.json.encode(message) if message else None
+
+    def _count_a_tick(self) -> None:
+        self._ticks, self._credit_bytes = self._ticks + 1, min(self._credit_bytes, 0) + _BYTES_A_TICK
+        self._drafted_at = {it: at for it, at in self._drafted_at.items() if self._ticks < at + _DRAFT_TICKS}
+        for stream in self._drafts.keys() - self._drafted_at.keys():
+            self._finished.append(replace(self._drafts[stream], final=True))
+
+    def _take_the_recalled(self, recalled: list[Line], finished: list[Line]) -> bool:
+        known, self._recalled = {it.id for it in (*self._lines, *finished)} if recalled else (), []
+        if new := [it for it in recalled if it.id not in known and not self._redaction.hides(it)]:
+            self._lines = deque(sorted([*new, *self._lines], key=lambda it: it.start), _KEPT_LINES)
+        return bool(new)
 
     def _must_withdraw(self, meeting: MeetingView | None) -> bool:
         """Drops what readers may no longer see, and says whether they may have had any."""
@@ -144,7 +183,7 @@ class CaptionBoard:
         may_hide_older = unknown != self._redaction.spans_before(self._knows_from)
         is_same, self._meeting_id = self._meeting_id == (meeting and meeting.id), meeting.id if meeting else None
         if not (is_same or is_first):  # it has seen this meeting open
-            self._knows_from = -math.inf
+            self._knows_from, self._corrected = -math.inf, set()
         count = len(self._lines) + len(self._drafts)
         self._lines = deque((it for it in self._lines if is_same and not self._redaction.hides(it)), _KEPT_LINES)
         self._drafts = {it.stream: it for it in self._drafts.values() if is_same and not self._redaction.hides(it)}
@@ -175,8 +214,8 @@ class CaptionBoard:
         return edits
 
 
-def _on_the_wire(caption: Caption) -> tuple[object, ...]:
-    return caption.stream, round(caption.start), caption.text, *caption.doubt
+def _on_the_wire(caption: Line) -> tuple[object, ...]:
+    return caption.speaker, round(caption.start), caption.text, *[True] * (not caption.sure)
 
 
 def _common_length(one: str, other: str) -> int:

@@ -1,53 +1,45 @@
-"""Each room's captions, from one recogniser that runs only while someone reads, for the staff and the attendees."""
+"""Each room's captions for the staff and the attendees. They are made while someone reads, or a captioner is free."""
 
 import asyncio
-import contextlib
-import logging
 import math
 import time
-from collections.abc import Callable, Iterable, Mapping
-from contextlib import AbstractAsyncContextManager
+from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
-from pathlib import Path
-from typing import TypeAlias
-
-import msgspec
 
 from micmesh import vital
-from micmesh.common import MALFORMED
 from micmesh.proxy.access.log import AccessLog
 from micmesh.proxy.captions.attendee_process import AttendeeProcess
-from micmesh.proxy.captions.board import TICK_S, Caption, CaptionBoard
-from micmesh.proxy.captions.marks import CaptionMarks
+from micmesh.proxy.captions.attendees import Bulletin
+from micmesh.proxy.captions.board import TICK_S, CaptionBoard
+from micmesh.proxy.captions.live import LiveCaptions, Means
 from micmesh.proxy.captions.readers import Readers
 from micmesh.proxy.meetings.hidden import hidden_in
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import MeetingView
-from micmesh.proxy.programs import Watchdog
+from micmesh.proxy.transcripts.library import Library
+from micmesh.proxy.transcripts.lines import Line
 
 _LINGER_S = 300.0  # after the last reader, so that a phone that was locked for a while has missed nothing
-_RESTART_AFTER_S = 5.0  # a recogniser that keeps failing must not keep a core busy
-_LOADS_WITHIN_S = 300.0
-_STUCK_S = 15.0
-_HEALTHY_BEATS = 5  # after so many a recogniser has taken over from one that failed, even if nobody speaks
 _HEARTBEAT_S = 2.0  # a browser cannot ping, so only a message shows a page that its connection lives
-
-# Takes a room, and how far each plan id's lines have come if it is to go on from there.
-Recogniser: TypeAlias = Callable[
-    [str, Mapping[int, float] | None], AbstractAsyncContextManager[asyncio.subprocess.Process]
-]
-
-_log = logging.getLogger(__name__)
+_BETWEEN_S = 0.05  # two rounds of sending
 
 
 @dataclass
 class RoomCaptions:
     board: CaptionBoard = field(default_factory=CaptionBoard)
     staff: Readers = field(default_factory=Readers)
+    live: LiveCaptions | None = None
     read_at_s: float = -math.inf
     sent_at_s: float = field(default_factory=time.monotonic)
-    has_failed: bool = False
     logged_attendees: tuple[str, int] = ("", 0)  # of which meeting, and how many
+
+    @property
+    def has_failed(self) -> bool:
+        return self.live is not None and self.live.has_failed
+
+    def is_read(self) -> bool:
+        return time.monotonic() - self.read_at_s < _LINGER_S
 
 
 class Captioning:
@@ -55,62 +47,75 @@ class Captioning:
         self,
         rooms: Iterable[str],
         meetings: Meetings,
-        recogniser: Recogniser,
+        means: Means,
+        library: Library,
         attendees: AttendeeProcess,
         access_log: AccessLog,
-        marks_file: Path | None = None,
     ) -> None:
-        self._marks = CaptionMarks(marks_file)
+        self._has_news = asyncio.Event()
         self.rooms: dict[str, RoomCaptions] = {}
         for room in rooms:
             self.add(room)
-        self._meetings = meetings
-        self._recogniser = recogniser
+        self._meetings, self._means, self._library = meetings, means, library
         self._attendees = attendees
         self._access_log = access_log
+        library.on_correction = self._correct
 
     def add(self, room: str) -> None:
         if room not in self.rooms:
-            self.rooms[room] = RoomCaptions()
+            self.rooms[room] = RoomCaptions(CaptionBoard(self._has_news.set))
             self.rooms[room].board.is_unsure = True
 
-    def is_running(self, room: str) -> bool:
-        return bool(self._meetings.current(room)) and time.monotonic() - self.rooms[room].read_at_s < _LINGER_S
-
-    def has_failed(self, room: str) -> bool:
-        """Whether readers are being told that captions have stopped."""
-        return self.rooms[room].has_failed and self.is_running(room)
-
     async def run(self) -> None:
-        served: dict[str, asyncio.Task[None]] = {}
-        async with vital.alongside(self._attendees.run(), self._marks.keep_saving()), asyncio.TaskGroup() as chores:
+        """Every room has its tick, and between those it sends new words at once."""
+        served, tick_at_s = dict[str, asyncio.Task[None]](), 0.0
+        async with (
+            vital.alongside(self._attendees.run(), self._means.marks.keep_saving()),
+            asyncio.TaskGroup() as chores,
+        ):
             while True:
-                served |= {
-                    it: chores.create_task(self._recognise_when_read(it)) for it in self.rooms if it not in served
-                }
-                self._attendees.publish({room: await self._tick(room) for room in served})
-                for room in served:
-                    self._mark(room)
-                await asyncio.sleep(TICK_S)
+                served |= {it: chores.create_task(self._caption(it, chores)) for it in self.rooms if it not in served}
+                self._has_news.clear()
+                if is_due := time.monotonic() >= tick_at_s:
+                    tick_at_s = time.monotonic() + TICK_S
+                rooms = [it for it in served if is_due or self.rooms[it].board.has_news]
+                self._attendees.publish({room: await self._tick(room, is_due) for room in rooms}, are_all=is_due)
+                await asyncio.sleep(_BETWEEN_S)
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._has_news.wait(), tick_at_s - time.monotonic())
 
-    def _mark(self, name: str) -> None:
-        """After a restart the marks wait for the first reader."""
-        room, meeting = self.rooms[name], self._meetings.current(name)
-        if meeting and room.board.just_sent:
-            self._marks.note(name, meeting.id, room.board.just_sent)
-        elif meeting is None or (room.read_at_s > -math.inf and not self.is_running(name)):
-            self._marks.forget(name)
+    async def _caption(self, name: str, chores: asyncio.TaskGroup) -> None:
+        room = self.rooms[name]
 
-    def _going_on_from(self, name: str) -> Mapping[int, float] | None:
-        """For a recogniser that is about to start. A meeting's first begins at the present."""
-        if (meeting := self._meetings.current(name)) is None:
-            return None
-        ends = self._marks.of(name, meeting.id)
-        self._marks.note(name, meeting.id, ())
-        self.rooms[name].board.goes_on |= ends is not None
-        return ends
+        def wanted() -> MeetingView | None:
+            return self._meetings.current(name) if room.is_read() or self._means.captioners.best_for(name) else None
 
-    async def _tick(self, name: str) -> tuple[str | None, bytes | None, bytes, bool]:
+        while True:
+            if meeting := wanted():
+                parts, wanted_at_s = self._meetings.of(name), time.monotonic()
+                room.live = LiveCaptions(self._means, parts, meeting, room.board, room.is_read)
+                async with vital.alongside(room.live.run()):
+                    while self._meetings.of(name) is parts and time.monotonic() < wanted_at_s + _LINGER_S:
+                        await asyncio.sleep(TICK_S / 5)
+                        wanted_at_s = time.monotonic() if wanted() else wanted_at_s
+                        if (current := parts.room.current) is None or current.id != meeting.id:
+                            break
+                chores.create_task(self._wind_up(room.live))
+                room.live = None
+            await asyncio.sleep(TICK_S / 5)
+
+    async def _wind_up(self, live: LiveCaptions) -> None:
+        await live.store()
+        if live.has_stored:
+            self._library.note_a_change(live.meeting)
+        if live.has_stored and live.leads:
+            await self._library.finish(live.meeting)
+
+    def _correct(self, meeting: MeetingView, line: Line) -> None:
+        if (room := self.rooms.get(meeting.room)) and room.live and room.live.meeting.id == meeting.id:
+            room.live.correct(line)
+
+    async def _tick(self, name: str, is_due: bool) -> Bulletin:
         room, meeting, attendees = self.rooms[name], self._meetings.current(name), self._attendees.readers.get(name, 0)
         if room.staff or attendees:
             room.read_at_s = time.monotonic()
@@ -119,16 +124,20 @@ class Captioning:
         orders, liaison, _ = self._meetings.of(name)
         room.board.hidden = hidden_in(orders, meeting) if meeting else ()
         room.board.is_unsure = not liaison.has_read_the_archive
-        change = room.board.tick(meeting, room.has_failed, meeting is None or liaison.is_in_effect(meeting))
+        is_confirmed = meeting is None or liaison.is_in_effect(meeting)
+        change = room.board.tick(meeting, room.has_failed, is_confirmed, is_early=not is_due)
         if change or time.monotonic() - room.sent_at_s >= _HEARTBEAT_S:
             change, room.sent_at_s = change or b"{}", time.monotonic()
         snapshot = room.board.snapshot()
         await room.staff.send(change, snapshot)
-        return (
+        return Bulletin(
             meeting.code if meeting else None,
-            change,
-            snapshot,
+            change.decode() if change else None,
+            snapshot.decode(),
             bool(meeting and not liaison.knows_the_code(meeting)),
+            [*orders.links.values()],
+            liaison.is_checked,
+            bool(meeting and meeting.is_private),
         )
 
     def _log_attendees(self, room: RoomCaptions, meeting: MeetingView, count: int) -> None:
@@ -137,42 +146,3 @@ class Captioning:
         if count > (2 * logged if logged_meeting == meeting.id else 0):
             room.logged_attendees = meeting.id, count
             self._access_log.write("attendees", "read captions", room=meeting.room, meeting=meeting.id, readers=count)
-
-    async def _recognise_when_read(self, room: str) -> None:
-        while True:
-            if self.is_running(room):
-                async with vital.alongside(self._keep_recognising(room)):
-                    while self.is_running(room):
-                        await asyncio.sleep(TICK_S)
-            await asyncio.sleep(TICK_S / 5)
-
-    async def _keep_recognising(self, name: str) -> None:
-        room = self.rooms[name]
-        while True:
-            try:
-                async with self._recogniser(name, self._going_on_from(name)) as process:
-                    await _read(process, room)
-                    problem = f"exit status {status}" if (status := await process.wait()) else ""
-            except (OSError, ValueError) as error:  # it cannot be started, or has printed an endless line
-                problem = str(error)
-            finally:
-                room.board.end_drafts()
-            if problem:
-                room.has_failed = True
-                _log.error("the recogniser failed", extra={"room": name, "problem": problem})
-            await asyncio.sleep(_RESTART_AFTER_S)
-
-
-async def _read(recogniser: asyncio.subprocess.Process, room: RoomCaptions) -> None:
-    """Until it ends, or is killed for hanging. An empty line is its heartbeat."""
-    assert recogniser.stdout is not None
-    watchdog, beats = Watchdog(recogniser, _LOADS_WITHIN_S), 0
-    async with vital.alongside(watchdog.run()):
-        async for line in recogniser.stdout:
-            if line == b"\n":
-                watchdog.allow(_STUCK_S)
-                beats += 1
-                room.has_failed &= beats < _HEALTHY_BEATS
-            with contextlib.suppress(*MALFORMED):  # a recogniser's library may print, too
-                room.board.add(msgspec.json.decode(line, type=Caption))
-                room.has_failed = False

@@ -1,7 +1,7 @@
-"""How far each talker's captions have come, so that a new recogniser goes on from there. It holds no words."""
+"""Which of a room's latest sound has been captioned, so that a new recogniser goes on from there. It holds no words."""
 
 import asyncio
-from collections.abc import Iterable
+import math
 from contextlib import suppress
 from pathlib import Path
 
@@ -10,19 +10,19 @@ from msgspec import Struct
 
 from micmesh import durable
 from micmesh.common import MALFORMED
-from micmesh.events import plan_id_of
-from micmesh.proxy.captions.board import Caption
+from micmesh.orders.spans import Moments
+from micmesh.proxy.transcripts.lines import Read
 
 _KEPT_S = 120.0  # before the latest line; no recogniser goes back so far
 
 
 class _Marks(Struct, frozen=True):
     meeting: str
-    ends: dict[int, float] = {}  # by plan id: the end of the last line that readers were sent, by the room's clock
+    read: Read
 
 
 class CaptionMarks:
-    """A room has them while its captions are being read. With no `file` they are only in memory."""
+    """Of each room's last meeting that had captions. With no `file` they are only in memory."""
 
     def __init__(self, file: Path | None) -> None:
         self._file = file
@@ -31,24 +31,18 @@ class CaptionMarks:
         with suppress(OSError, *MALFORMED):  # captions then begin at the present
             self._rooms = msgspec.json.decode(file.read_bytes(), type=dict[str, _Marks]) if file else {}
 
-    def of(self, room: str, meeting: str) -> dict[int, float] | None:
-        """None unless that meeting's captions were being read."""
+    def of(self, room: str, meeting: str) -> Read | None:
+        """None unless that meeting has been captioned."""
         marks = self._rooms.get(room)
-        return marks.ends if marks and marks.meeting == meeting else None
+        return marks.read if marks and marks.meeting == meeting else None
 
-    def note(self, room: str, meeting: str, lines: Iterable[Caption]) -> None:
-        ends = dict(self.of(room, meeting) or {})
-        for line in lines:
-            plan_id = plan_id_of(line.stream)
-            ends[plan_id] = max(ends.get(plan_id, 0.0), line.end)
-        kept_from = max(ends.values(), default=0.0) - _KEPT_S
-        marks = _Marks(meeting, {plan_id: end for plan_id, end in ends.items() if end > kept_from})
+    def note(self, room: str, meeting: str, more: Read) -> None:
+        earlier = self.of(room, meeting) or {}
+        read = {key: Moments([*earlier.get(key, ()), *more.get(key, ())]) for key in {*earlier, *more}}
+        kept = [(max((stop for its in read.values() for _, stop in its), default=0.0) - _KEPT_S, math.inf)]
+        marks = _Marks(meeting, {key: left.spans for key, its in read.items() if (left := its & kept)})
         if marks != self._rooms.get(room):
             self._rooms[room] = marks
-            self._has_changed.set()
-
-    def forget(self, room: str) -> None:
-        if self._rooms.pop(room, None):
             self._has_changed.set()
 
     async def keep_saving(self) -> None:

@@ -1,9 +1,7 @@
 """The endpoints that open, mute, find, erase and export meetings. docs/meetings.md describes them."""
 
 import asyncio
-import re
 import textwrap
-import unicodedata
 from datetime import datetime
 from typing import Annotated
 
@@ -16,8 +14,9 @@ from micmesh.orders.talkers import Talker
 from micmesh.outputs.desk import CHANNELS
 from micmesh.proxy.access.admission import ATTEMPT
 from micmesh.proxy.meetings.custodian import describe
+from micmesh.proxy.meetings.settings import Opening, Settings
 from micmesh.proxy.meetings.venue import Meetings
-from micmesh.proxy.meetings.view import REQUEST, MeetingView
+from micmesh.proxy.meetings.view import REQUEST, TITLE, MeetingView, folded
 from micmesh.proxy.pages import link_and_qr, origin_of
 from micmesh.web.access import RefusalError
 from micmesh.web.idempotency import key_of, scoped
@@ -25,17 +24,7 @@ from micmesh.web.server import json_response, read_json
 
 _HOUR_S = 3600
 _LAST_DATE = 2**36
-NO_RETENTION = (
-    "0 days could mean for ever, or not at all; to keep the meeting for good give 36500, "
-    "and to have it erased a quarter of an hour after its close give 0.01"
-)
 _SEARCHED_AT_ONCE = 100  # meetings; other requests get a turn in between
-
-
-class _Opening(Struct, forbid_unknown_fields=True):
-    title: Annotated[str, Meta(max_length=200)]
-    retention_days: Annotated[float, Meta(ge=0, le=36_500)]
-    hours: Annotated[float, Meta(gt=0, le=24 * 366)] = 12
 
 
 class _TalkerChange(Struct, forbid_unknown_fields=True):
@@ -60,6 +49,7 @@ class MeetingApi:
             web.get("/v1/meetings", self._search),
             web.post("/v1/rooms/{room}/meetings", self._open),
             web.get(meeting, self._get),
+            web.patch(meeting, self._change),
             web.delete(meeting, self._delete),
             *(web.post(f"{meeting}/{action}", self._switch) for action in ("mute", "unmute", "close")),
             web.post(f"{meeting}/settle", self._decide),
@@ -75,6 +65,8 @@ class MeetingApi:
         shown = "id", "room", "title", "state", "opened_at", "closed_at", "retention_days", "expires_at"
         return {
             **{key: getattr(meeting, key) for key in shown},
+            **vars(meeting.vocabulary),
+            "private": meeting.is_private,
             "talkers": meeting.listed_talkers,
             "confirmed": liaison.is_confirmed(meeting),
             "nodes": report and report.nodes,
@@ -153,7 +145,7 @@ class MeetingApi:
         return meeting
 
     async def _search(self, request: web.Request) -> web.StreamResponse:
-        grant, words = request[ATTEMPT].grant, _folded(request.query.get("q", "")).split()
+        grant, words = request[ATTEMPT].grant, folded(request.query.get("q", "")).split()
         rooms = (it.room for it in self._meetings if grant is None or grant.covers(it.room.name))
         found = list[tuple[float, dict[str, object]]]()
         for count, meeting in enumerate((it for room in rooms for it in room), 1):
@@ -165,21 +157,46 @@ class MeetingApi:
 
     async def _open(self, request: web.Request) -> web.StreamResponse:
         room, liaison, _ = self._meetings.of(request.match_info["room"])
-        asked = await read_json(request, _Opening)
-        if not printable(asked.title):
-            raise RefusalError(400, "the title has nothing that can be shown")
-        if not asked.retention_days:
-            raise RefusalError(400, NO_RETENTION)
+        notes = (asked := await read_json(request, Opening)).as_notes()
+        if asked.title is None or asked.retention_days is None:
+            raise RefusalError(400, "a meeting needs a `title` and its `retention_days`")
         await liaison.catch_up()
         if (meeting := room.done_for(key := _key(request, asked))) is None:
             liaison.require_room_to_listen()
-            meeting = room.open(printable(asked.title), asked.retention_days, asked.hours * _HOUR_S, key=key)
+            meeting = room.open(notes[TITLE], asked.retention_days, asked.hours * _HOUR_S, key=key, notes=notes)
         request[ATTEMPT].meeting = meeting.id
         return json_response(self.describe(await self._apply(meeting)), 201)
 
     async def _get(self, request: web.Request) -> web.StreamResponse:
         meeting = self.find(request, or_being_erased=True)
         return json_response(self.describe(meeting) | {"erased": meeting.erased})
+
+    async def _change(self, request: web.Request) -> web.StreamResponse:
+        change, meeting = await read_json(request, Settings), await self.find_afresh(request)
+        (room, _, custodian), grant = self._meetings.of(meeting.room), request[ATTEMPT].grant
+        if not ((notes := change.as_notes()) or change.retention_days):
+            raise RefusalError(400, "say what to change: the title, the retention, the languages, the words or private")
+        if meeting.facts.is_deleted:
+            raise RefusalError(409, "the meeting is deleted")
+        if change.retention_days and meeting.state == "closed" and grant and "archive" not in grant.roles:
+            raise RefusalError(403, "once a meeting has ended, its retention needs a token for archive")
+        if REQUEST + (key := _key(request, change)) not in meeting.notes:
+            if change.retention_days:
+                room.retain(meeting, change.retention_days)
+            for name, text in notes.items():
+                room.notes.write(meeting.id, name, text)
+            room.note_request(meeting.id, key)
+        await self.pass_on(meeting)
+        if change.retention_days:
+            try:
+                await custodian.share_only({meeting.id})  # a proxy reads the archive before it lets a meeting expire
+            except InputError as error:
+                raise RefusalError(
+                    503, f"it is noted, but another proxy may go by the old retention: {error}"
+                ) from None
+            if room.fresh(meeting).facts.is_deleted:
+                raise RefusalError(409, "it came too late: the meeting has just been deleted")
+        return json_response(self.describe(meeting))
 
     async def _switch(self, request: web.Request) -> web.StreamResponse:
         return json_response(self.describe(await self.switch(request, request.rel_url.name)))
@@ -190,17 +207,17 @@ class MeetingApi:
             return json_response(self.describe(meeting))
         room, talker = self._meetings.of(meeting.room).room, talker_in(meeting, request)
         if change.same_as is not None:
-            if (other := _talker(meeting, str(change.same_as))).erased_by or talker.erased_by:
+            if (other := talker_of(meeting, str(change.same_as))).erased_by or talker.erased_by:
                 raise RefusalError(409, "an erased talker cannot be merged; erase the other too")
             if other is not talker:
                 room.merge(meeting, talker, other)
-            talker = _talker(meeting := room.fresh(meeting), other.streams[0])
+            talker = talker_of(meeting := room.fresh(meeting), other.streams[0])
         if change.name is not None:
             room.rename(meeting, talker, printable(change.name))
         if change.channel is not None:
             room.put_on_channel(meeting, talker, change.channel)
         room.note_request(meeting.id, key)
-        await self._pass_on(meeting)
+        await self.pass_on(meeting)
         return json_response(self.describe(meeting))
 
     async def _erase_talker(self, request: web.Request) -> web.StreamResponse:
@@ -260,7 +277,7 @@ class MeetingApi:
         except InputError as error:
             await self._save(meeting)
             raise RefusalError(503, f"an erasure is noted, and waits: {error}") from None
-        await self._pass_on(meeting)
+        await self.pass_on(meeting)
         if meeting.id in custodian.doubts and not is_a_verdict:
             doubt, settle = custodian.doubt(meeting), f"micmesh meeting settle {meeting.room} --id {meeting.id}"
             raise RefusalError(409, f"some is only withheld, until `{settle}` has decided this: {doubt}")
@@ -276,7 +293,7 @@ class MeetingApi:
         key = _key(request)
         if (request.method == "POST" and REQUEST + key not in meeting.notes) or meeting.code is None:
             (room := self._meetings.of(meeting.room).room).replace_code(meeting.id, key)
-            await self._pass_on(meeting := room.fresh(meeting))
+            await self.pass_on(meeting := room.fresh(meeting))
         site, code = origin_of(request).with_port(self._attendee_port), "-".join(textwrap.wrap(meeting.code or "", 3))
         link = link_and_qr(site / "captions", room=meeting.room, token=code)
         return json_response({**link, "site": str(site), "code": code})
@@ -295,7 +312,7 @@ class MeetingApi:
             )
         return meeting
 
-    async def _pass_on(self, meeting: MeetingView) -> None:
+    async def pass_on(self, meeting: MeetingView) -> None:
         """So that it outlasts this proxy, folder and all."""
         await self._meetings.of(meeting.room).liaison.tell_all()
         await self._save(meeting)
@@ -312,10 +329,10 @@ def _key(request: web.Request, body: object = None) -> str:
 
 
 def talker_in(meeting: MeetingView, request: web.Request) -> Talker:
-    return _talker(meeting, request.match_info["talker"])
+    return talker_of(meeting, request.match_info["talker"])
 
 
-def _talker(meeting: MeetingView, key: str) -> Talker:
+def talker_of(meeting: MeetingView, key: str) -> Talker:
     """By number, or by the id of one of their streams."""
     for number, talker in meeting.talkers.items():
         if key == str(number):
@@ -329,9 +346,4 @@ def _talker(meeting: MeetingView, key: str) -> Talker:
 def _matches(meeting: MeetingView, words: list[str]) -> bool:
     day = datetime.fromtimestamp(min(max(meeting.opened_at, 0), _LAST_DATE)).date().isoformat()
     text = " ".join([meeting.id, meeting.room, meeting.title, day, *(it.name for it in meeting.talkers.values())])
-    return all(word in _folded(text) for word in words)
-
-
-def _folded(text: str) -> str:
-    """With no capitals and no accents, as the pages search too."""
-    return re.sub("[\u0300-\u036f]", "", unicodedata.normalize("NFKD", text.casefold()))
+    return all(word in folded(text) for word in words)

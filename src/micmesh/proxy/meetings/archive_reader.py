@@ -5,8 +5,8 @@ import os
 import sys
 import wave
 from collections import defaultdict
-from collections.abc import AsyncIterator, Sequence
-from contextlib import suppress
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import aclosing
 from functools import partial
 from io import BytesIO
 from tempfile import TemporaryFile
@@ -19,19 +19,24 @@ from msgspec import Struct
 from micmesh.archive import spans
 from micmesh.archive.moments import Speech, SpeechFinder
 from micmesh.archive.stores import Servers
-from micmesh.common import MALFORMED, RATE_HZ, InputError, Samples, to_pcm16
-from micmesh.events import Event, Frame, plan_id_of
+from micmesh.archive.tiers.texts import Text
+from micmesh.client.lines import Vocabulary
+from micmesh.common import RATE_HZ, InputError, Samples, to_pcm16
+from micmesh.events import Frame, plan_id_of
+from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import take_of, term_of_take
 from micmesh.orders.verdict import touched_by
 from micmesh.orphans import PARENT_PID, die_with_parent
 from micmesh.proxy import programs
-from micmesh.proxy.captions.board import Caption
-from micmesh.stitching import Stitcher
+from micmesh.proxy.meetings.view import MeetingView
+from micmesh.proxy.transcripts.lines import Read
+from micmesh.proxy.transcripts.whole import recognised, stored_script
 
 _Kind: TypeAlias = Literal["speech", "transcript", "clip"]
 
 _NICENESS = {"speech": 0, "clip": 5, "transcript": 19}  # until speech is found, an erased voice can still be heard
 _TOKEN = "MICMESH_ARCHIVE_TOKEN"
+_TEXTS = b"micmesh: texts "
 _LACKING = b"micmesh: saved sound is lacking"  # a transcript's last line, if so
 _PEAK, _MOST_GAIN = 0.7, 100
 
@@ -45,6 +50,14 @@ class _Job(Struct):
     span: spans.Span
     streams: Sequence[str]
     family: int | None = None  # of clocks, if only its takes are read
+
+
+class _Owed(Struct):
+    """For a transcript's job, on its standard input."""
+
+    spans: list[Moment]
+    read: Read
+    vocabulary: Vocabulary
 
 
 class ArchiveReader:
@@ -66,22 +79,30 @@ class ArchiveReader:
         """These streams together, as a WAV file."""
         return b"".join([piece async for piece in self._run(self._job("clip", room, meeting, span, streams, None))])
 
-    async def transcribe(self, room: str, meeting: str, span: spans.Span, lines: list[Caption]) -> bool:
-        """Appends each phrase as soon as it is recognised. False if some sound is damaged, or on a silent server."""
+    async def transcribe(
+        self, meeting: MeetingView, owed: list[Moment], read: Read, take: Callable[[list[Text]], Awaitable[None]]
+    ) -> bool:
+        """Gives lines as they are recognised. False if some sound is damaged, or on a silent server."""
+        job = self._job("transcript", meeting.room, meeting.id, spans.Span(*meeting.span), (), None)
         rest, has_all = b"", True
-        async for piece in self._run(self._job("transcript", room, meeting, span, (), None)):
-            *whole, rest = (rest + piece).split(b"\n")
-            has_all &= _LACKING not in whole
-            for line in whole:
-                with suppress(*MALFORMED):  # a recogniser's library may print, too
-                    lines.append(msgspec.json.decode(line, type=Caption))
+        async with aclosing(self._run(job, _Owed(owed, read, meeting.vocabulary))) as pieces:
+            async for piece in pieces:
+                *whole, rest = (rest + piece).split(b"\n")
+                has_all &= _LACKING not in whole
+                for line in whole:
+                    if line.startswith(_TEXTS):  # a recogniser's library may print, too
+                        await take(msgspec.json.decode(line.removeprefix(_TEXTS), type=list[Text]))
         return has_all
 
-    async def _run(self, job: _Job) -> AsyncIterator[bytes]:
+    async def _run(self, job: _Job, owed: _Owed | None = None) -> AsyncGenerator[bytes, None]:
         command = [sys.executable, "-m", __name__, msgspec.json.encode(job).decode()]
         try:
-            with TemporaryFile() as complaints:
-                async with programs.job(command, self._secrets, _NICENESS[job.kind], stderr=complaints) as it:
+            with TemporaryFile() as complaints, TemporaryFile() as given:
+                given.write(msgspec.msgpack.encode(owed))
+                given.seek(0)
+                async with programs.job(
+                    command, self._secrets, _NICENESS[job.kind], stdin=given, stderr=complaints
+                ) as it:
                     while it.stdout and (piece := await it.stdout.read(2**16)):
                         yield piece
                     if await it.wait():
@@ -120,30 +141,27 @@ def _servers(job: _Job) -> Servers:
 async def _work(job: _Job, missing: spans.Missing | None) -> None:
     if job.kind == "speech":
         speech = await find_speech(_servers(job), job.room, job.meeting, job.span, job.streams, job.family)
+        speech.guessed = (Moments(speech.guessed) | await _given_to_them(job)).spans
         sys.stdout.buffer.write(msgspec.json.encode(speech))
+    elif missing:
+        await _transcribe(job, msgspec.msgpack.decode(sys.stdin.buffer.read(), type=_Owed), missing)
     else:
-        frames = (frame async for frame, _ in spans.frames_of(_servers(job), job.room, job.span, missing))
-        await (_transcribe if job.kind == "transcript" else _cut_clip)(job, frames)
+        await _cut_clip(job, (frame async for frame, _ in spans.frames_of(_servers(job), job.room, job.span)))
 
 
-async def _transcribe(job: _Job, frames: AsyncIterator[Frame]) -> None:
-    from micmesh.client.transcript import Transcript  # only this needs the extra `captions`
+async def _given_to_them(job: _Job) -> list[Moment]:
+    """Others' sound whose lines staff or the recogniser have put under the talker's name. A person must decide it."""
+    (servers := _servers(job)).sight, plans = "all", {*map(plan_id_of, job.streams)}
+    lines = (await stored_script(servers, job.room, job.span, await servers.orders(job.room), job.meeting)).lines
+    return [
+        (it.start, it.end) for it in lines if plan_id_of(it.speaker) in plans and plan_id_of(it.stream) not in plans
+    ]
 
-    def show(phrase: object) -> None:
-        print(msgspec.json.encode(phrase).decode(), flush=True)
 
-    transcript = Transcript(job.recogniser, job.span.start, str, show)
-    stitcher = Stitcher((await spans.talkers_of(_servers(job), job.room, job.span)).takeovers)
-
-    def read(stitched: list[Event]) -> None:
-        for event in stitched:
-            if isinstance(event, Frame):
-                transcript.receive(event)
-
-    async for frame in frames:
-        read(stitcher.stitch(frame))
-    read(stitcher.flush())
-    transcript.close()
+async def _transcribe(job: _Job, it: _Owed, missing: spans.Missing) -> None:
+    found = recognised(_servers(job), job.room, job.span, it.spans, it.read, job.recogniser, it.vocabulary, missing)
+    async for lines in found:
+        print(f"\n{(_TEXTS + msgspec.json.encode([line.packed() for line in lines])).decode()}", flush=True)
 
 
 async def _cut_clip(job: _Job, frames: AsyncIterator[Frame]) -> None:

@@ -80,7 +80,15 @@ class Exporter:
         numbers = {stream: str(number) for number, it in meeting.talkers.items() for stream in it.streams}
         start, stop = meeting.span[0], None if meeting.state == "open" else meeting.span[1]
         about = MeetingFile(
-            meeting.room, meeting.id, start, stop, meeting.names, numbers, meeting.is_saving, meeting.title
+            meeting.room,
+            meeting.id,
+            start,
+            stop,
+            meeting.names,
+            numbers,
+            meeting.is_saving,
+            meeting.title,
+            **vars(meeting.vocabulary),
         )
         try:
             meeting_file.write_bytes(msgspec.json.encode(about))

@@ -114,10 +114,13 @@ class Liaison:
         report = self.report_on(meeting)
         return CONFIRMED + meeting.label in meeting.notes and not (report and report.unmuted_nodes)
 
+    @property
+    def is_checked(self) -> bool:
+        """Until then, a code or a link from the folder may have been replaced, for all but the gateways know."""
+        return self.has_heard and self.is_tried and not self.room.file.may_be_old
+
     def knows_the_code(self, meeting: MeetingView) -> bool:
-        """One from the folder may have been replaced, for all but the room's gateways know."""
-        is_checked = self.has_heard and self.is_tried and not self.room.file.may_be_old
-        return meeting.code != self._first_code or is_checked
+        return meeting.code != self._first_code or self.is_checked
 
     def awaits_the_nodes(self, meeting: MeetingView) -> bool:
         """Whether a microphone may still be on, though the meeting was stopped more than a moment ago."""

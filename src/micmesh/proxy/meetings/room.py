@@ -2,13 +2,13 @@
 
 import secrets
 import time
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path
 
 from micmesh.archive.moments import AFTER_S, BEFORE_S
 from micmesh.events import plan_id_of
 from micmesh.orders import doubts
-from micmesh.orders.facts import ROOM, Delete, Erase, Forget, Link, Release, Stop, Suspect, Why, Withhold
+from micmesh.orders.facts import ROOM, Delete, Erase, Forget, Link, Release, Retention, Stop, Suspect, Why, Withhold
 from micmesh.orders.giver import Giver
 from micmesh.orders.ledger import Ledger
 from micmesh.orders.talkers import Talker, renumbered
@@ -16,9 +16,11 @@ from micmesh.orders.verdict import Verdicts
 from micmesh.outputs.desk import CHANNELS
 from micmesh.proxy.meetings.notes import Notes, Seals
 from micmesh.proxy.meetings.room_file import RoomFile
-from micmesh.proxy.meetings.view import CHANNEL, CODE, DAY_S, REQUEST, TITLE, MeetingView
+from micmesh.proxy.meetings.view import CHANNEL, CODE, DAY_S, LINK, REQUEST, TITLE, MeetingView
 from micmesh.web.access import RefusalError
 
+LINK_KINDS = {"screen": "screen", "overlay": "overlay", "poster": "captions"}  # with the page of each
+_LINK_LETTERS = 20
 _CODE_LETTERS = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"  # Crockford's: none is taken for another
 _RECENT_LISTENS = 64  # in whose meetings a request is looked for
 
@@ -114,6 +116,7 @@ class Room:
         label: str = "",
         date: float | None = None,
         key: str = "",
+        notes: Mapping[str, str] | None = None,
     ) -> MeetingView:
         """Two proxies that are given the same `key` open the same meeting, even if neither hears of the other."""
         if other := self.current:
@@ -121,7 +124,8 @@ class Room:
         if self.view(id := key and self.seals.derived("meeting", key)[:4].hex()):
             raise RefusalError(409, "this request has opened a meeting before; give it a new Idempotency-Key")
         id = self.giver.open(None if retention_days is None else retention_days * DAY_S, for_s, label, date, id).meeting
-        self.notes.write(id, TITLE, title)
+        for name, text in {TITLE: title, **(notes or {})}.items():
+            self.notes.write(id, name, text)
         self.replace_code(id, key)
         self.follow()
         return MeetingView(self.name, self.ledger.meeting(id), self.notes.of(id))
@@ -131,6 +135,23 @@ class Room:
         derived = (_CODE_LETTERS[it % len(_CODE_LETTERS)] for it in self.seals.derived("code", key)[:9])
         self.notes.write(id, CODE, "".join(derived))
         self.note_request(id, key)
+
+    @property
+    def links(self) -> dict[str, str]:
+        """By kind, the codes that follow the room's meetings."""
+        notes = self.notes.of(ROOM)
+        return {kind: code for kind in LINK_KINDS if (code := notes.get(LINK + kind))}
+
+    def make_link(self, kind: str) -> None:
+        self.notes.write(ROOM, LINK + kind, "".join(secrets.choice(_CODE_LETTERS) for _ in range(_LINK_LETTERS)))
+
+    def retain(self, meeting: MeetingView, days: float) -> None:
+        """Raises RefusalError rather than let a slip of the finger erase it at once."""
+        closes, seconds = meeting.facts.closes, float(days * DAY_S)
+        if any(max(self.ledger.age_s(it), max(self.dates) - it.date) >= seconds for it in closes):
+            raise RefusalError(409, "nothing was done: the meeting ended longer ago than that; to erase it, delete it")
+        version = max((it.version for it in meeting.facts.all(Retention)), default=0) + 1
+        self.ledger.add(Retention(meeting.id, version, seconds))
 
     def rename(self, meeting: MeetingView, talker: Talker, name: str) -> None:
         for plan in talker.plans:

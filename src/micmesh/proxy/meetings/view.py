@@ -1,11 +1,14 @@
 """A meeting as people see it: its title, its times and its talkers. Times are by the room's clock, if that is known."""
 
 import math
+import re
+import unicodedata
 from collections.abc import Mapping
 from functools import cached_property
 
 from msgspec import Struct
 
+from micmesh.client.lines import Vocabulary
 from micmesh.events import plan_id_of
 from micmesh.orders.facts import FIRST, LAST, Erase, Extent, Forget, Order, Placement, Voice
 from micmesh.orders.meeting import Meeting
@@ -17,6 +20,9 @@ DAY_S = 86_400
 # The keys of a meeting's notes. A plan id, a label or a token's id follows the slash.
 TITLE, CODE, CHANNEL, SAVED, CONFIRMED, FIRST_USE = "title", "code", "channel/", "saved/", "confirmed/", "used/"
 REQUEST = "request/"  # and the key of one that has been carried out
+LANGUAGES, WORDS, PRIVATE = "languages", "words", "private"
+TEXT = "text/"  # and an id of a proxy that has added to the stored transcript
+LINK = "link/"  # and a guest's id or, in the room's own document, the kind of a link
 _UNTITLED = "A meeting whose title is lost"
 
 
@@ -37,6 +43,12 @@ class MeetingView:
         self.title = "" if facts.is_deleted else notes.get(TITLE, _UNTITLED)
         self.code = notes.get(CODE)  # with which attendees read its captions
         self.label = facts.listens[-1].label
+        self.is_private = bool(notes.get(PRIVATE)) or TITLE not in notes  # with the title, that note may be lost too
+
+    @cached_property
+    def vocabulary(self) -> Vocabulary:
+        languages = tuple(self.notes.get(LANGUAGES, "").split()) or Vocabulary.languages
+        return Vocabulary(languages, tuple(self.notes.get(WORDS, "").splitlines()))
 
     @cached_property
     def opened_at(self) -> float:
@@ -132,3 +144,8 @@ class MeetingView:
     def _time_of(self, order: Order) -> float:
         floors = self.facts.floors(order)
         return floors[max(floors)] if floors else order.date
+
+
+def folded(text: str) -> str:
+    """With no capitals and no accents, as the pages search too."""
+    return re.sub("[\u0300-\u036f]", "", unicodedata.normalize("NFKD", text.casefold()))

@@ -71,9 +71,10 @@ export function askPerson(question, yes, ...fields) {
   const [form, cancel, agree] = dialog.querySelectorAll("form, button");
   dialog.ariaLabel = agree.textContent = yes;
   form.prepend(element("p", question), ...fields);
+  agree.classList.toggle("danger", !form.querySelector(".field")); // such a form can be filled in again
   cancel.onclick = () => dialog.close();
   dialog.showModal();
-  (form.querySelector("input, select") ?? cancel).focus();
+  (form.querySelector("input, select, textarea") ?? cancel).focus();
   return new Promise((resolve) => {
     dialog.onclose = () => {
       dialog.remove();

@@ -1,13 +1,22 @@
 // A room's captions, kept up to date from the messages that docs/api.md describes.
 
+// Why a reader gets no captions, if that is known.
+export function troubleOf(meeting) {
+  if (!meeting) return "No meeting is open in this room.";
+  const isConfirmed = meeting.confirmed !== false;
+  if (meeting.state === "muted") return isConfirmed ? "The room is muted." : "A mute is not confirmed: microphones may be on.";
+  if (!isConfirmed) return "The room cannot be heard just now, so captions have paused.";
+  if (meeting.recogniser_failed) return "Captions have stopped. Please tell a technician.";
+}
+
 export class CaptionFeed {
   meeting = null;
   names = {};
   drafts = new Map(); // what each stream's talker is saying now
 
-  // Returns the message, whose `lines` are the phrases that have just been finished.
+  // Returns the message, whose `lines` are the phrases that have just been finished, and whose `revised` replace some.
   apply(text) {
-    const message = { lines: [], ...JSON.parse(text) };
+    const message = { lines: [], revised: [], ...JSON.parse(text) };
     if (message.reset) [this.names, this.drafts] = [{}, new Map()];
     if ("meeting" in message) this.meeting = message.meeting;
     Object.assign(this.names, message.names);
@@ -16,5 +25,9 @@ export class CaptionFeed {
       this.drafts.set(stream, [...(this.drafts.get(stream) ?? "")].slice(0, kept).join("") + rest);
     }
     return message;
+  }
+
+  hueOf(name) {
+    return 210 + 137 * [...new Set(Object.values(this.names))].indexOf(name);
   }
 }

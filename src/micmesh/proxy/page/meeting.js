@@ -2,6 +2,7 @@
 
 import { ask, escaped, follow, order } from "./api.js";
 import { askPerson, hideUnlessInUse, keyed, on, showList } from "./controls.js";
+import { changeSettings } from "./editing.js";
 import { hasOthers, newKey } from "./failover.js";
 import { may } from "./frame.js";
 import { Invitation } from "./invitation.js";
@@ -46,6 +47,8 @@ export class MeetingBar {
     on(this.#find("[data-do=unmute]"), () => this.#unmute());
     on(this.#find("[data-do=close]"), () => this.#end(this.#meeting));
     on(this.#find("[data-do=invite]"), () => this.#invitation.open(this.#meeting));
+    on(this.#find("[data-do=settings]"), () => changeSettings(this.#path + escaped`/${this.#meeting.id}`, this.#meeting));
+    this.#find(":scope > a").href = `/links#${new URLSearchParams({ room })}`;
   }
 
   update(meeting, status) {
@@ -92,9 +95,9 @@ export class MeetingBar {
   }
 
   async #open(form) {
-    const { title, days } = form.elements;
+    const { title, days, isPrivate } = form.elements;
     this.#isMuteLast = false;
-    const { meeting } = await this.#send("", { title: title.value, retention_days: days.valueAsNumber });
+    const { meeting } = await this.#send("", { title: title.value, retention_days: days.valueAsNumber, private: isPrivate.checked });
     if (!meeting) return;
     title.value = "";
     this.#find(".state").focus(); // the next Tab leads to Mute

@@ -1,13 +1,17 @@
 // The list of meetings. Each leads to its own page.
 
 import { ask } from "./api.js";
-import { keyed, showList } from "./controls.js";
-import { enter } from "./frame.js";
-import { fromTemplate, meetingFacts, say, talkerName } from "./parts.js";
+import { keyed, on, showList } from "./controls.js";
+import { enter, may } from "./frame.js";
+import { element, fromTemplate, meetingFacts, say, talkerName } from "./parts.js";
+import { marked, wordsOf } from "./search.js";
 
 const RETRY_MS = 2000;
+const TYPING_MS = 300; // a search of the transcripts waits for a pause
 
-const [search, empty, list] = ["input", ".empty", "ol"].map((selector) => document.querySelector(selector));
+const [search, empty, list, said] = ["input", ".empty", "ol", "#said"].map((selector) => document.querySelector(selector));
+const makeCard = () => fromTemplate("meeting").firstElementChild;
+let found = { meetings: [] }; // in the transcripts
 
 function showCard(item, meeting) {
   item.querySelector("a").href = `/transcript#${new URLSearchParams({ room: meeting.room, id: meeting.id })}`;
@@ -16,13 +20,39 @@ function showCard(item, meeting) {
   say(item.querySelector(".names"), Object.entries(meeting.talkers).map(talkerName).join(", "));
 }
 
+function showSaid(latest) {
+  found = latest;
+  said.hidden = !found.meetings.length && found.whole !== false;
+  said.querySelector("button").hidden = !found.before;
+  empty.hidden ||= found.meetings.length > 0;
+  say(said.querySelector("small"), found.whole === false ? "some transcripts have yet to be indexed, so there may be more" : "");
+  showList(said.querySelector("ol"), keyed(found.meetings, ({ id }) => id), makeCard, (item, meeting) => {
+    showCard(item, meeting);
+    item.querySelector(".names").replaceChildren(...meeting.lines.map(([, , , text]) => {
+      const quote = Object.assign(element("blockquote"), { dir: "auto" });
+      quote.append(...marked(text, wordsOf(search.value)));
+      return quote;
+    }));
+  });
+}
+
+async function searchTranscripts(words) {
+  const earlier = found;
+  if (words !== search.value || !words.trim() || !may("archive")) return;
+  const latest = await ask(`transcripts?${new URLSearchParams({ q: words, before: earlier.before ?? "inf" })}`);
+  if (earlier === found) showSaid({ ...latest, meetings: [...earlier.meetings, ...latest.meetings] });
+}
+
 async function refresh(words) {
   if (words !== search.value) return;
   try {
     const { meetings } = await ask(`meetings?q=${encodeURIComponent(words)}`);
     if (words !== search.value) return;
-    showList(list, keyed(meetings, ({ id }) => id), () => fromTemplate("meeting").firstElementChild, showCard);
+    showList(list, keyed(meetings, ({ id }) => id), makeCard, showCard);
     Object.assign(empty, { hidden: meetings.length > 0, textContent: "No meeting was found." });
+    showSaid({ meetings: [] });
+    await new Promise((resolve) => setTimeout(resolve, TYPING_MS));
+    await searchTranscripts(words);
   } catch (error) {
     Object.assign(empty, { hidden: false, textContent: error.message });
     if (error.status !== 403) setTimeout(refresh, RETRY_MS, words);

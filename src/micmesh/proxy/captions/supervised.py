@@ -2,43 +2,52 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 from micmesh import vital
 from micmesh.client.asr import Passes, Transcribe
-from micmesh.client.captions import Caption, caption
+from micmesh.client.captions import caption
+from micmesh.client.lines import Vocabulary
 from micmesh.client.live import UnreachableError
-from micmesh.events import Event, Frame, plan_id_of
-from micmesh.stitching import published_id
+from micmesh.events import Event, Frame
+from micmesh.proxy.transcripts.lines import Line, Read
+from micmesh.proxy.transcripts.run import Run
 
 LONGEST_BREAK_S = 30.0  # that is caught up on. A gateway needs the archive for much more, and that may be away too.
 BACK_S = 40.0  # such a break and the phrase that it cut. A gateway has that in memory, with any stream that was young.
 
 _PAST_AWAITED_S = 5.0  # a gateway that has restarted too needs the archive for it
-_SHOWN_S = 60.0  # before an earlier recogniser's last line; older sound comes only if the room's clock has gone back
 _BEAT_EVERY_S = 1.0
-_LONGEST_RECOGNITION_S = 15.0
+_SILENCES_EVERY_S = 15.0
+_LONGEST_RECOGNITION_S = 60.0
 
 
 class Sequel(NamedTuple):
     """What it takes to go on from an earlier recogniser."""
 
     events: AsyncIterator[Event]  # from `BACK_S` ago
-    shown_until: Mapping[int, float]  # by plan id, where its last line ended
+    read: Read
+
+    @property
+    def skipped(self) -> Read:
+        """Also what a talker said before the first run began. That is for the transcript, and not for the screens."""
+        return {key: [*((start - BACK_S, start) for start, _ in its[:1]), *its] for key, its in self.read.items()}
 
 
 async def caption_the_present(
     follow: Callable[[], AsyncIterator[Event]],
-    transcribe: Passes | Transcribe,
-    show: Callable[[Caption], None],
+    recogniser: Passes | Transcribe,
+    show: Callable[[Line], None],
     beat: Callable[[], None],
     threads: int,
     sequel: Sequel | None = None,
+    vocabulary: Callable[[], Vocabulary] = Vocabulary,
 ) -> None:
     """Follows the room afresh after each long break. There is no `beat` while a recognition hangs."""
     began_s: list[float] = []  # of the recognitions that are under way
+    run, told_at_s = Run(sequel.skipped if sequel else {}), time.monotonic()
 
     @contextmanager
     def timed() -> Iterator[None]:
@@ -48,22 +57,45 @@ async def caption_the_present(
         finally:
             began_s.remove(now_s)
 
-    def is_read(frame: Frame) -> bool:
-        until = sequel.shown_until.get(plan_id_of(published_id(frame.stream)), 0) if sequel else 0
-        return 0 < until - frame.captured_at < _SHOWN_S
-
     async def keep_beating() -> None:
         while True:
             if all(time.monotonic() - it < _LONGEST_RECOGNITION_S for it in began_s):
                 beat()
             await asyncio.sleep(_BEAT_EVERY_S)
 
+    def show_all(lines: list[Line]) -> None:
+        for line in lines:
+            show(line)
+
+    def settle(until: float) -> None:
+        nonlocal told_at_s
+        if time.monotonic() > told_at_s + _SILENCES_EVERY_S:
+            told_at_s = time.monotonic()
+            show_all(run.silences(until))
+
     async with vital.alongside(keep_beating()):
         events = _until_a_break(sequel.events, _PAST_AWAITED_S) if sequel else _until_a_break(follow())
         while True:
             with suppress(UnreachableError):
-                return await caption(events, transcribe, show, threads=threads, is_read=is_read, watch=timed)
+                return await caption(
+                    _noted(events, run),
+                    recogniser,
+                    lambda it: show(run.line_of(it)),
+                    threads=threads,
+                    vocabulary=vocabulary,
+                    rename=lambda it: show_all(run.renamed(it)),
+                    is_read=run.is_read,
+                    settled=settle,
+                    watch=timed,
+                )
             events = _until_a_break(follow())
+
+
+async def _noted(events: AsyncIterator[Event], run: Run) -> AsyncIterator[Event]:
+    async for event in events:
+        if isinstance(event, Frame):
+            run.note(event)
+        yield event
 
 
 async def _until_a_break(events: AsyncIterator[Event], first_frame_s: float | None = None) -> AsyncIterator[Event]:

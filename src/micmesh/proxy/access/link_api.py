@@ -1,0 +1,107 @@
+"""The endpoints for links that last: a room's own, which follow its meetings, and a guest's to one meeting."""
+
+import time
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from micmesh.common import printable
+from micmesh.orders.facts import ROOM
+from micmesh.proxy.access import tokens
+from micmesh.proxy.access.admission import ATTEMPT
+from micmesh.proxy.access.token_api import NO_SECRET, saving
+from micmesh.proxy.access.token_book import TokenBook
+from micmesh.proxy.access.tokens import Grant
+from micmesh.proxy.meetings.api import MeetingApi
+from micmesh.proxy.meetings.room import LINK_KINDS
+from micmesh.proxy.meetings.venue import Meetings
+from micmesh.proxy.meetings.view import DAY_S, LINK, MeetingView
+from micmesh.proxy.pages import link_and_qr, link_to, origin_of
+from micmesh.web.access import RefusalError
+from micmesh.web.idempotency import key_of
+from micmesh.web.server import json_response, read_json
+
+_MOST_GUESTS = 200  # of a meeting
+
+
+class _Guest(Struct, forbid_unknown_fields=True):
+    who: Annotated[str, Meta(max_length=80)]
+    days: Annotated[float, Meta(gt=0, le=366)] = 30
+
+
+class LinkApi:
+    def __init__(
+        self, meetings: Meetings, meeting_api: MeetingApi, book: TokenBook, secret: str | None, attendee_port: int
+    ) -> None:
+        self._meetings, self._meeting_api, self._book = meetings, meeting_api, book
+        self._secret, self._attendee_port = secret, attendee_port
+
+    def routes(self) -> list[web.RouteDef]:
+        links, guests = "/v1/rooms/{room}/links", "/v1/rooms/{room}/meetings/{meeting}/guests"
+        return [
+            web.get(links, self._room_links),
+            web.put(f"{links}/{{kind}}", self._room_links),
+            web.delete(f"{links}/{{kind}}", self._room_links),
+            web.get(guests, self._list_guests),
+            web.post(guests, self._add_guest),
+            web.delete(f"{guests}/{{guest}}", self._revoke_guest),
+        ]
+
+    async def _room_links(self, request: web.Request) -> web.StreamResponse:
+        room, liaison, _ = self._meetings.of(request.match_info["room"])
+        if kind := request.match_info.get("kind"):
+            if kind not in LINK_KINDS:
+                raise RefusalError(404, f"a room's links are {', '.join(LINK_KINDS)}")
+            await liaison.catch_up()
+            if request.method == "DELETE":
+                room.notes.write(ROOM, LINK + kind, "", above=int(time.time()))  # also one that it has yet to hear of
+            elif kind not in room.links:
+                room.make_link(kind)
+            await liaison.tell_all()
+            await saving(room.file.save())
+        site = origin_of(request).with_port(self._attendee_port)
+        links = {
+            kind: link_and_qr(site / LINK_KINDS[kind], room=room.name, token=code) for kind, code in room.links.items()
+        }
+        return json_response({"links": links})
+
+    async def _list_guests(self, request: web.Request) -> web.StreamResponse:
+        guests = self._guests(self._meeting_api.find(request))
+        return json_response({"guests": [self._described(request, it) for it in guests.values()]})
+
+    async def _add_guest(self, request: web.Request) -> web.StreamResponse:
+        if not self._secret:
+            raise RefusalError(409, NO_SECRET)
+        if not printable((wish := await read_json(request, _Guest)).who):
+            raise RefusalError(400, "the name has nothing that can be shown")
+        meeting, maker = await self._meeting_api.find_afresh(request), request[ATTEMPT].grant
+        if meeting.facts.is_deleted or len(guests := self._guests(meeting)) >= _MOST_GUESTS:
+            raise RefusalError(409, f"the meeting is deleted, or has {_MOST_GUESTS} links already")
+        grant = tokens.new_grant(wish.who, "guest", meeting.room, wish.days * DAY_S, maker)
+        grant = replace(grant, meeting=meeting.id, id=key_of(request, maker, meeting.id, wish)[:12] or grant.id)
+        grant = guests.get(grant.id, grant)
+        self._meetings.of(meeting.room).room.notes.write(
+            meeting.id, LINK + grant.id, msgspec.json.encode(grant).decode()
+        )
+        await self._meeting_api.pass_on(meeting)
+        return json_response(self._described(request, grant), 201)
+
+    async def _revoke_guest(self, request: web.Request) -> web.StreamResponse:
+        if LINK + (id := request.match_info["guest"]) not in (await self._meeting_api.find_afresh(request)).notes:
+            raise RefusalError(404, f"the meeting has no link {id[:40]!r}")
+        await saving(self._book.revoke(id))
+        return await self._list_guests(request)
+
+    def _guests(self, meeting: MeetingView) -> dict[str, Grant]:
+        """By id, those whose links work."""
+        noted = (msgspec.json.decode(it, type=Grant) for key, it in meeting.notes.items() if key.startswith(LINK))
+        good = (it for it in noted if it.expires_at > time.time() and not it.is_among(self._book))
+        return {it.id: it for it in sorted(good, key=lambda it: it.issued_at)}
+
+    def _described(self, request: web.Request, grant: Grant) -> dict[str, object]:
+        token = tokens.signed(self._secret or "", grant)
+        url = link_to(origin_of(request) / "guest", room=grant.room, id=grant.meeting, key=token)
+        return {"id": grant.id, "who": grant.who, "expires_at": grant.expires_at, "token": token, "url": url}

@@ -1,0 +1,41 @@
+"""A recogniser's job, and its process. That is a child of the proxy, or of a captioner on any machine."""
+
+from collections.abc import Callable
+
+import msgspec
+from msgspec import Struct
+
+from micmesh import vital
+from micmesh.client.lines import Vocabulary
+from micmesh.proxy import programs
+from micmesh.proxy.transcripts.lines import Read
+
+JOB = "MICMESH_CAPTION_JOB"  # in the environment, where `ps` does not show a meeting's word list
+_LOADS_WITHIN_S = 4 * 3600.0  # the first may have to fetch its models
+_STUCK_S = 15.0
+
+
+class Job(Struct, frozen=True):
+    room: str
+    token: str  # for that room's sound
+    vocabulary: Vocabulary
+    read: Read | None  # if it is to go on from earlier runs. Otherwise it begins at the present.
+
+
+async def recognise(url: str, recogniser: str | None, niceness: int, job: Job, take: Callable[[bytes], None]) -> str:
+    """Passes on each line of its output, of which an empty one is a heartbeat. Returns why it has failed, if it has."""
+    options = ["--json", "--supervised", *(["--recogniser", recogniser] if recogniser else [])]
+    command = [*programs.MICMESH, "captions", "--url", url, *options, "--", job.room]
+    secrets = {"MICMESH_TOKEN": job.token, JOB: msgspec.json.encode(job).decode()}
+    try:
+        async with programs.child(command, secrets, niceness) as process:
+            assert process.stdout is not None
+            watchdog = programs.Watchdog(process, _LOADS_WITHIN_S)
+            async with vital.alongside(watchdog.run()):
+                async for line in process.stdout:
+                    if line == b"\n":
+                        watchdog.allow(_STUCK_S)
+                    take(line.strip())
+            return f"exit status {status}" if (status := await process.wait()) else ""
+    except (OSError, ValueError) as error:  # it cannot be started, or has printed an endless line
+        return str(error)

@@ -1,0 +1,1 @@
+"""Each meeting's transcript: how its lines are stored, completed, corrected and searched."""

@@ -1,0 +1,119 @@
+"""The endpoints that read, correct and search transcripts. docs/api.md describes them."""
+
+import math
+from collections.abc import Awaitable
+from typing import Annotated, TypeVar
+
+from aiohttp import web
+from msgspec import UNSET, Meta, Struct, UnsetType
+
+from micmesh.common import InputError, printable
+from micmesh.proxy.access.admission import ATTEMPT
+from micmesh.proxy.meetings.api import MeetingApi, talker_of
+from micmesh.proxy.meetings.venue import Meetings
+from micmesh.proxy.meetings.view import folded
+from micmesh.proxy.transcripts.index import Index, terms_of
+from micmesh.proxy.transcripts.library import Library
+from micmesh.proxy.transcripts.lines import Correction, Line, Script
+from micmesh.web.access import RefusalError
+from micmesh.web.server import json_response, read_json
+
+T = TypeVar("T")
+
+_MEETINGS_FOUND, _LINES_FOUND = 10, 3
+
+
+class _Change(Struct, forbid_unknown_fields=True):
+    """None gives back what the recogniser had."""
+
+    text: Annotated[str, Meta(max_length=2000)] | UnsetType | None = UNSET
+    talker: int | str | UnsetType | None = UNSET  # a number or a stream; 0 is nobody
+
+
+class TranscriptApi:
+    def __init__(self, meetings: Meetings, meeting_api: MeetingApi, library: Library, index: Index) -> None:
+        self._meetings, self._meeting_api, self._library, self._index = meetings, meeting_api, library, index
+
+    def routes(self) -> list[web.RouteDef]:
+        path = "/v1/rooms/{room}/meetings/{meeting}/transcript"
+        search = web.get("/v1/transcripts", self._search)
+        return [web.get(path, self._read), web.patch(f"{path}/{{line}}", self._correct), search]
+
+    async def _read(self, request: web.Request) -> web.StreamResponse:
+        """It answers at once with what is ready."""
+        meeting = await self._meeting_api.settle_for_reading(self._meeting_api.find(request))
+        it, grant = await _or_unavailable(self._library.complete(meeting)), request[ATTEMPT].grant
+        lines, is_lacking = it.script.lines, it.lacking_since_s < math.inf
+        is_saving = meeting.state == "closed" and meeting.is_saving
+        answer = {
+            "whole": meeting.state == "closed" and not (it.is_growing or is_saving or is_lacking),
+            "saving": is_saving,
+            "lacking": is_lacking,
+            "lines": [_listed(line) for line in lines if line.text],
+        }
+        if "details" in request.query and grant and grant.meeting:  # a guest sees only what staff have left
+            answer["details"] = [_detailed(line) for line in lines if line.text]
+        elif "details" in request.query:
+            answer["details"] = [_detailed(line, it.script) for line in lines]
+        return json_response(answer)
+
+    async def _correct(self, request: web.Request) -> web.StreamResponse:
+        change, id = await read_json(request, _Change), request.match_info["line"]
+        meeting = await self._meeting_api.settle_for_reading(await self._meeting_api.find_afresh(request))
+        corrections = list[Correction]()
+        if change.text is not UNSET:
+            corrections.append(Correction(id, "text", change.text and printable(change.text)))
+        if change.talker is None or change.talker in (0, "0"):
+            corrections.append(Correction(id, "voice", None if change.talker is None else ""))
+        elif change.talker is not UNSET:
+            if (talker := talker_of(meeting, str(change.talker))).erased_by:
+                raise RefusalError(409, "that talker is erased; erase this line's sound with `micmesh archive delete`")
+            corrections.append(Correction(id, "voice", talker.streams[0]))
+        if not corrections:
+            raise RefusalError(400, "give the line's text, its talker, or both")
+        script = await _or_unavailable(self._library.correct(meeting, corrections), "the correction is not saved: ")
+        await self._meeting_api.pass_on(meeting)
+        return json_response(_detailed(script.corrected(id), script))
+
+    async def _search(self, request: web.Request) -> web.StreamResponse:
+        grant, terms = request[ATTEMPT].grant, terms_of(request.query.get("q", ""))
+        try:
+            before = float(request.query.get("before", "inf"))
+        except ValueError:
+            raise RefusalError(400, "give `before` as a Unix time") from None
+        rooms = [it for it in self._meetings.rooms if terms and (grant is None or grant.covers(it))]
+        listed = await _or_unavailable(self._index.having(terms, rooms, before, _MEETINGS_FOUND + 1))
+        found = list[dict[str, object]]()
+        for name, id in listed[:_MEETINGS_FOUND]:
+            room, _, custodian = self._meetings.of(name)
+            if meeting := room.view(id):
+                before, lines = meeting.opened_at, (await _or_unavailable(self._library.read(meeting))).script.lines
+                is_withheld = id in custodian.doubts or custodian.is_overdue(meeting) or meeting.facts.is_deleted
+                if not is_withheld and (best := _best(lines, terms)):
+                    found.append(self._meeting_api.describe(meeting) | {"lines": [*map(_listed, best)]})
+        more = before if len(listed) > _MEETINGS_FOUND else None
+        return json_response({"meetings": found, "before": more, "whole": self._index.is_whole})
+
+
+async def _or_unavailable(work: Awaitable[T], heading: str = "") -> T:
+    try:
+        return await work
+    except InputError as error:
+        raise RefusalError(503, f"{heading}{error}") from None
+
+
+def _best(lines: list[Line], terms: set[str]) -> list[Line]:
+    """Those that have the most of the terms, if together they have them all."""
+    likely = (it for it in lines if any(map(folded(it.text).__contains__, terms)))
+    hits = sorted(((terms & terms_of(it.text), it) for it in likely), key=lambda hit: -len(hit[0]))
+    return [it for its, it in hits[:_LINES_FOUND] if its] if set().union(*(its for its, _ in hits)) == terms else []
+
+
+def _listed(line: Line) -> tuple[object, ...]:
+    return line.speaker, line.start, line.end, line.text, *[True] * (not line.sure)
+
+
+def _detailed(line: Line, script: Script | None = None) -> dict[str, object]:
+    shown = {key: getattr(line, key) for key in ("id", "stream", "start", "end", "text", "language")}
+    heard = {"heard": script.heard[line.id].text} if script and script.is_corrected(line.id) else {}
+    return shown | {"speaker": line.speaker if line.sure else None} | heard

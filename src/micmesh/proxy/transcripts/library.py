@@ -1,0 +1,188 @@
+"""The proxy's transcripts: those that were lately asked for, their completion, and staff's corrections."""
+
+import asyncio
+import math
+import os
+import secrets
+import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from micmesh import vital
+from micmesh.archive.spans import Span
+from micmesh.archive.stores import Servers
+from micmesh.archive.texts import may_be_stored
+from micmesh.archive.tiers.texts import HOUR_S, Text
+from micmesh.common import InputError
+from micmesh.orders.facts import Release
+from micmesh.orders.spans import Moments
+from micmesh.proxy.meetings.archive_reader import ArchiveReader
+from micmesh.proxy.meetings.room import Room
+from micmesh.proxy.meetings.venue import Meetings
+from micmesh.proxy.meetings.view import TEXT, MeetingView
+from micmesh.proxy.transcripts.lines import Correction, Line, Script, is_served
+from micmesh.proxy.transcripts.whole import extents_of, owed_in, stored_script
+from micmesh.web.access import RefusalError
+
+_COMPLETED = "transcribed/"  # and a label, as a note: every saved segment has once been held against the lines
+_KEPT_S = 900.0  # a transcript stays in memory for so long after it was last asked for
+_MOST_KEPT = 32
+_FRESH_S = 60.0  # an export adds lines, and tells nobody
+_TEND_EVERY_S = 0.2
+_SAVED_WITHIN_S = HOUR_S  # or else a transcript is completed only when it is asked for
+_CORES_A_JOB = 4
+
+
+@dataclass
+class Transcript:
+    meeting: MeetingView
+    edition: str  # of its meeting. With another, all of this is dropped.
+    script: Script = field(default_factory=Script)
+    stamp: str = ""  # as it was read
+    read_at_s: float = -math.inf
+    asked_at_s: float = 0.0
+    made: list[Text] = field(default_factory=list)  # by this proxy, so it has them whether or not they are stored
+    is_growing: bool = False
+    completed_for: object = None  # what the archive had of its streams
+    lacking_since_s: float = math.inf  # when it was completed, if the archive did not give all of the saved sound
+    problem: str = ""
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+
+def stamp_of(room: Room, meeting: MeetingView) -> str:
+    """It changes when any proxy has completed or corrected the transcript, or the verdict on it changes."""
+    notes = sorted(text for key, text in meeting.notes.items() if key.startswith(TEXT))
+    return " ".join([_edition(room, meeting), *notes]) if notes else ""
+
+
+def _edition(room: Room, meeting: MeetingView) -> str:
+    """With its stops too, since one may be learnt of late."""
+    facts = room.ledger.meeting(meeting.id)
+    return f"{room.verdicts.edition(facts)} {len(facts.orders)} {len(facts.all(Release))}"
+
+
+class Library:
+    def __init__(self, meetings: Meetings, archive: Servers, reader: ArchiveReader) -> None:
+        self.on_correction: Callable[[MeetingView, Line], None] = lambda *_: None
+        self._meetings, self._archive, self._reader = meetings, archive, reader
+        self._key = TEXT + secrets.token_hex(4)
+        self._kept: dict[str, Transcript] = {}  # by meeting
+        self._owed = asyncio.Queue[tuple[Transcript, Moments, object]]()
+
+    async def run(self) -> None:
+        jobs = (self._keep_completing() for _ in range(max((os.cpu_count() or 1) // _CORES_A_JOB, 1)))
+        async with vital.alongside(*jobs):
+            while True:
+                latest = sorted(self._kept.values(), key=lambda it: -it.asked_at_s)
+                self._kept = {
+                    it.meeting.id: it
+                    for place, it in enumerate(latest)
+                    if self._is_current(it)
+                    if it.is_growing or (place < _MOST_KEPT and time.monotonic() < it.asked_at_s + _KEPT_S)
+                }
+                await asyncio.sleep(_TEND_EVERY_S)
+
+    async def read(self, meeting: MeetingView, *, afresh: bool = False) -> Transcript:
+        """As it stands, by the verdict at the moment of the return. Raises InputError."""
+        room = self._room(meeting)
+        while True:
+            meeting = room.fresh(meeting)
+            if (it := self._kept.get(meeting.id)) is None or not self._is_current(it):
+                it = self._kept[meeting.id] = Transcript(meeting, _edition(room, meeting))
+            it.asked_at_s = asked_at_s = time.monotonic()
+            async with it.lock:
+                is_settled = it.meeting.state == "closed" and it.stamp == stamp_of(room, meeting) and not afresh
+                if it.read_at_s < asked_at_s - _FRESH_S * is_settled:
+                    began_at_s, stamp, span = time.monotonic(), stamp_of(room, meeting), Span(*meeting.span)
+                    script = await stored_script(self._archive, room.name, span, room.verdicts, meeting.id)
+                    script.add(text for text in it.made if is_served(text, room.verdicts, time.time()))
+                    it.meeting, it.script, it.stamp, it.read_at_s = meeting, script, stamp, began_at_s
+            if self._is_current(it):
+                return it
+
+    async def complete(self, meeting: MeetingView) -> Transcript:
+        """As `read`. Sound of a closed meeting that has no lines is then recognised, in the background."""
+        span, verdicts = Span(*meeting.span), self._room(meeting).verdicts
+        extents = await extents_of(self._archive, meeting.room, span) if meeting.state == "closed" else None
+        it = await self.read(meeting)
+        if problem := it.problem:
+            it.problem = ""
+            raise InputError(problem)
+        if time.monotonic() > it.lacking_since_s + _KEPT_S:  # a silent server may be back, or the sound be repaired
+            it.completed_for, it.lacking_since_s = None, math.inf
+        if extents is not None and not it.is_growing and it.completed_for != (held := (meeting.is_saving, extents)):
+            owed = owed_in(span, extents, it.script.read, verdicts, meeting.id)
+            if owed or _COMPLETED + meeting.label not in meeting.notes:
+                it.is_growing = True
+                self._owed.put_nowait((it, owed, held))
+            else:
+                it.completed_for, it.lacking_since_s = held, math.inf
+        return it
+
+    async def correct(self, meeting: MeetingView, corrections: Sequence[Correction]) -> Script:
+        """Of one line. Returns once they are stored. Raises InputError, and RefusalError."""
+        script, id = (await self.read(meeting, afresh=True)).script, corrections[0].line
+        if (line := script.heard.get(id)) is None or not line.stream:
+            raise RefusalError(404, f"the transcript has no line {id[:40]!r}; an erasure may have taken it")
+        versions = (max(script.version_of(f"{id}/{it.field}") + 1, int(1000 * time.time())) for it in corrections)
+        texts = [line.packed(), *(it.packed(at, line.sources) for it, at in zip(corrections, versions, strict=True))]
+        if not may_be_stored(texts[0], self._room(meeting).verdicts):
+            raise InputError("that line's sound is not in the archive")
+        if not await self._archive.add_texts(meeting.room, texts):
+            raise InputError("the archive's servers have no store; start them with `micmesh archive-server`")
+        script.add(texts)
+        self.note_a_change(meeting)
+        self.on_correction(meeting, script.corrected(id))
+        return script
+
+    def note_a_change(self, meeting: MeetingView) -> None:
+        """So that every proxy reads it again."""
+        if not (room := self._room(meeting)).ledger.meeting(meeting.id).is_deleted:
+            room.notes.write(meeting.id, self._key, secrets.token_hex(4))
+
+    async def finish(self, meeting: MeetingView) -> None:
+        """Has the transcript of one that has just ended completed, once its sound is saved."""
+        room, give_up_at_s = self._room(meeting), time.monotonic() + _SAVED_WITHIN_S
+        while room.fresh(meeting).is_saving and time.monotonic() < give_up_at_s:
+            await asyncio.sleep(_TEND_EVERY_S)
+        with suppress(InputError):
+            if not room.fresh(meeting).facts.is_deleted:
+                await self.complete(room.fresh(meeting))
+
+    async def _keep_completing(self) -> None:
+        while True:
+            it, owed, held = await self._owed.get()
+            async with vital.alongside(self._complete(it, owed, held)):
+                while it.is_growing and self._is_current(it):
+                    await asyncio.sleep(_TEND_EVERY_S)
+
+    async def _complete(self, it: Transcript, owed: Moments, held: object) -> None:
+        meeting, stores = it.meeting, True
+
+        async def take(texts: list[Text]) -> None:
+            nonlocal stores
+            it.made += texts
+            it.script.add(texts)
+            try:
+                stores = stores and await self._archive.add_texts(meeting.room, texts)
+            except InputError:  # they are made again when they are next needed
+                stores = False
+
+        try:
+            has_all = await self._reader.transcribe(meeting, owed.spans, it.script.read, take)
+        except InputError as error:
+            it.problem = f"cannot make the transcript: {error}"
+        else:
+            it.completed_for, it.lacking_since_s = held, math.inf if has_all else time.monotonic()
+            if stores and has_all and not (meeting.is_saving or self._room(meeting).fresh(meeting).facts.is_deleted):
+                self._room(meeting).notes.keep(meeting.id, _COMPLETED + meeting.label)
+        if stores and it.script.heard:
+            self.note_a_change(meeting)
+        it.is_growing = False
+
+    def _is_current(self, it: Transcript) -> bool:
+        return it.edition == _edition(self._room(it.meeting), it.meeting)
+
+    def _room(self, meeting: MeetingView) -> Room:
+        return self._meetings.of(meeting.room).room

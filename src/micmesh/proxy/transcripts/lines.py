@@ -1,0 +1,159 @@
+"""A transcript's lines as texts of the archive, and what a reader makes of those. It does no I/O.
+
+Every frame that a recogniser has finished with is among the sources of a line, which is empty if it gave no words. So
+sound that no served line names has yet to be read, whatever the reason: a captioner died, an outage was fetched later,
+or an erasure took a line that had other frames too.
+"""
+
+from bisect import bisect_left, insort
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Literal, NamedTuple, TypeAlias
+
+import msgspec
+
+from micmesh.archive.tiers.texts import LONGEST_S, Source, Text
+from micmesh.client.lines import Caption
+from micmesh.common import MALFORMED
+from micmesh.events import plan_id_of
+from micmesh.orders.spans import Moment, Moments
+from micmesh.orders.verdict import FRAME_S, Verdicts, every_stream_of
+
+Field: TypeAlias = Literal["text", "voice"]
+Read: TypeAlias = Mapping[str, Sequence[Moment]]  # the places of the frames that are done, by stream or by `PLAN-*`
+
+_SHARED_S = 0.3  # two lines that have more of one talker's sound in common are two readings of it
+
+
+@dataclass(frozen=True)
+class Line(Caption):
+    """Its id is its run's, a hyphen, and a number. Runs' ids rise with time. A silence has no stream."""
+
+    sources: tuple[Source, ...] = ()  # of a final line
+    revision: int = 0
+
+    @property
+    def run(self) -> str:
+        return self.id.partition("-")[0]
+
+    def packed(self) -> Text:
+        return Text(self.id, self.revision, msgspec.msgpack.encode(replace(self, sources=())), self.sources)
+
+    def repeats(self, other: "Line") -> bool:
+        """As when both sides of a split have captioned the room."""
+        if self.run == other.run or plan_id_of(self.stream) != plan_id_of(other.stream):
+            return False
+        shared = Moments(map(places_of, self.sources)) & map(places_of, other.sources)
+        shorter_s = min(sum(it.last - it.first + FRAME_S for it in line.sources) for line in (self, other))
+        return sum(stop - start for start, stop in shared) > min(_SHARED_S, shorter_s / 2)
+
+
+class Correction(NamedTuple):
+    """It has its line's sources, and so is gone with it."""
+
+    line: str  # the id
+    field: Field
+    value: str | None  # None gives the recogniser's back. An empty voice is nobody's.
+
+    def packed(self, version: int, sources: tuple[Source, ...]) -> Text:
+        return Text(f"{self.line}/{self.field}", version, msgspec.msgpack.encode(self), sources)
+
+    def applied_to(self, line: Line) -> Line:
+        if self.value is None:
+            return line
+        if self.field == "text":
+            return replace(line, text=self.value, words=())
+        return replace(line, voice=self.value, sure=bool(self.value))
+
+
+def unpacked(text: Text) -> Line | Correction | None:
+    """None if it is neither. A stolen gateway can write anything to its own room."""
+    try:
+        if "/" in text.key:
+            return _decode_correction(text.body)
+        return replace(_decode_line(text.body), id=text.key, sources=text.sources)
+    except MALFORMED:
+        return None
+
+
+_decode_line, _decode_correction = msgspec.msgpack.Decoder(Line).decode, msgspec.msgpack.Decoder(Correction).decode
+
+
+def places_of(source: Source) -> Moment:
+    """Those of neighbouring sources join."""
+    return source.first - 0.6 * FRAME_S, source.last + 0.6 * FRAME_S
+
+
+def read_by(lines: Iterable[Line]) -> Read:
+    """Words count for all of their talker's streams, since a gateway that takes over repeats some sound."""
+    spans = defaultdict[str, list[Moment]](list)
+    for line in lines:
+        for it in line.sources:
+            spans[every_stream_of(plan_id_of(it.stream)) if line.stream else it.stream].append(places_of(it))
+    return {key: Moments(its).spans for key, its in spans.items()}
+
+
+def read_of(stream: str, read: Read) -> Moments:
+    return Moments([*read.get(stream, ()), *read.get(every_stream_of(plan_id_of(stream)), ())])
+
+
+def is_served(text: Text, verdicts: Verdicts, date: float, meeting: str | None = None) -> bool:
+    """If all of its sound is, and is that meeting's."""
+    is_its = meeting is None or all(verdicts.meeting_of(it[0], at) == meeting for it in text.sources for at in it[1:])
+    return is_its and not any(verdicts.unserved(*it, date) for it in text.sources)
+
+
+class Script:
+    """Some texts, in any order, as a transcript."""
+
+    def __init__(self) -> None:
+        self.heard: dict[str, Line] = {}  # by id, as the recognisers gave them
+        self._texts: dict[str, Text] = {}
+        self._corrections = defaultdict[str, dict[Field, Correction]](dict)  # by line
+
+    def add(self, texts: Iterable[Text]) -> None:
+        for text in texts:
+            if (text.key not in self._texts or text > self._texts[text.key]) and (it := unpacked(text)):
+                self._texts[text.key] = text
+                if isinstance(it, Line):
+                    self.heard[it.id] = it
+                else:
+                    self._corrections[it.line][it.field] = it
+
+    def version_of(self, key: str) -> int:
+        return self._texts[key].version if key in self._texts else 0
+
+    def is_corrected(self, id: str) -> bool:
+        return any(it.value is not None for it in self._corrections.get(id, {}).values())
+
+    def corrected(self, id: str) -> Line:
+        line = self.heard[id]
+        for correction in self._corrections.get(id, {}).values():
+            line = correction.applied_to(line)
+        return line
+
+    @property
+    def lines(self) -> list[Line]:
+        """Corrected, in order, and with those that staff have emptied."""
+        return sorted((self.corrected(it.id) for it in self._chosen() if it.stream), key=lambda it: (it.start, it.id))
+
+    @property
+    def read(self) -> Read:
+        return read_by(self._chosen())
+
+    def _chosen(self) -> list[Line]:
+        """Of two readings the earlier stands, unless staff have worked on the other. What only that one had is owed."""
+        kept, silences = list[Line](), [it for it in self.heard.values() if not it.stream]
+        spoken = [it for it in self.heard.values() if it.stream]
+        for line in sorted(spoken, key=lambda it: (not self.is_corrected(it.id), it.run, it.start)):
+            first, stop = (bisect_left(kept, at, key=_start) for at in (line.start - LONGEST_S, line.end))
+            if self.is_corrected(line.id) or not any(
+                it.end > line.start and it.repeats(line) for it in kept[first:stop]
+            ):
+                insort(kept, line, key=_start)
+        return kept + silences
+
+
+def _start(line: Line) -> float:
+    return line.start
