@@ -39,9 +39,12 @@ class Episodes(Script):
         for _ in range(_EPISODES):
             await self._episode()
             await self._tidy_up()
+        if self._chance(self._crashes / 3):
+            await self._go_by_an_old_folder()
 
     async def _episode(self) -> None:
         random, given = self._random, len(self.venue.ledger.orders)
+        self._attended.clear()
         await self._give("listen")
         await self._talk()
         if self._misdates:
@@ -83,6 +86,18 @@ class Episodes(Script):
             self.cut(ARCHIVE, of=GATEWAYS)
             await self._crash("power")
             await self._heal()
+
+    async def _go_by_an_old_folder(self) -> None:
+        for order in ("listen", *self._random.choice(_ORDERS).split()):
+            await self._give(order)
+            await self._talk()
+        self.cut(GATEWAYS, ARCHIVE)
+        recent = [it for it in self._folders[-3:-1] if it in self.venue.proxy.backups]
+        await self.restart(self._random.choice(recent or [LOST]))
+        if id := self._current():
+            await self.order("close", id)
+            await self.order("delete", id)
+        await self._heal()
 
     async def _heal(self) -> None:
         while self.faults.are_in_force:

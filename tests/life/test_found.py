@@ -273,6 +273,19 @@ async def test_a_missed_mute_that_is_learnt_from_the_archive_erases_only_once_a_
     assert it.is_whole(said) if opens else said.isdisjoint(it.judge.on_disk)
 
 
+@scripted
+async def test_a_holder_that_missed_the_close_does_not_put_off_the_expiry(it: Script) -> None:
+    meeting, said = await it.open(days=HOUR_S / DAY_S, hours=2), await it.say()
+    backup = await it.back_up()
+    await it.order("close")
+    await it.wait(2)
+    async with it.archive_away():
+        await it.cut_the_power(2.5 * HOUR_S, backup, wipes=True)
+        await it.wait(5)
+    await it.wait(15)
+    assert await it.is_withheld(said) and meeting in it.troubles
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="O350: every date says that the sound is older")
 @scripted
 async def test_sound_that_every_clock_dated_too_early_is_served_for_the_rooms_whole_retention(it: Script) -> None:

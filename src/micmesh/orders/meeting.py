@@ -161,9 +161,10 @@ class Meeting:
     def overdue_after(self, listen: Listen, *, by_any_clock: bool = False) -> float:
         """The date. If several holders have each closed it, the latest, since one's clock may be behind.
 
+        A person's close outweighs that of a holder which had missed it.
         `by_any_clock`, a close counts from its floor on the room's clock, if that is the earlier.
         """
-        closes = self.closes_of(listen)
+        closes = [it for it in self.closes_of(listen) if not (it.is_presumed or it.by_hours)] or self.closes_of(listen)
         if self.is_deleted or not closes:
             return math.inf
         dates = [date for it in self.where(Release, "cause", BY_DATE) for date, _ in it.spans]
