@@ -5,9 +5,11 @@ erased name leaves the disk. That would cost too much for the rest, which change
 """
 
 import hashlib
+import sys
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from itertools import filterfalse, islice
+from operator import itemgetter
 
 import msgspec
 
@@ -23,6 +25,8 @@ from micmesh.orders.verdict import Verdicts, frames_touching
 
 _TRIES = 4  # to write a document that others are writing too
 _AGED_IN_TURN = 2  # documents, at each look
+_AGED_IF_DUE = 32  # parts. After a start all are due, and to write each one's ages again would take minutes.
+_WORTH_A_BATCH = 32  # parts
 _LAST_ORDERS = 16
 _LAG_S, _LAG_SHARE = 5.0, 0.1  # by which the ages on a server may be behind, since it counts no time itself
 _UNFILED = Filed(digest=Meeting("", ()).digest)  # a part with no facts need not be stored
@@ -97,7 +101,9 @@ class StoredOrders:
         copy, ledger = self._copy(replica, view), self.ledger
         copy.turn = copy.turn + _AGED_IN_TURN if copy.turn + _AGED_IN_TURN < len(ledger.changed) else 0
         aged = [*islice(ledger.changed, copy.turn, copy.turn + _AGED_IN_TURN), *islice(reversed(ledger.changed), 1)]
-        for part in dict.fromkeys([*reversed(copy.due), *(swept or ()), *aged]):
+        due = [it for turn, it in enumerate(reversed(copy.due)) if turn < _AGED_IF_DUE or self._lacks(copy, it)]
+        copy.due = dict.fromkeys(reversed(due))
+        for part in dict.fromkeys([*due, *(swept or ()), *aged]):
             if (is_taken := await self._write(replica, copy, part, (swept or {}).get(part))) is None:
                 return False
             if not is_taken:
@@ -131,29 +137,38 @@ class StoredOrders:
     async def _list(self, replica: Replica, copy: _Copy) -> bool:
         if (found := await replica.list_orders(copy.boot, copy.listed)) is None:
             return False
-        for id, filed in sorted(found.items(), key=lambda it: it[1]):
-            if filed.sequence > copy.index.get(id, Filed()).sequence:
-                copy.index[id] = filed
-                copy.due |= _parts_of([id.removesuffix(TEXT)])
-                copy.unread.add(id)
-                copy.unswept.add(id)
-            copy.listed = max(copy.listed, filed.sequence)
+        in_order = sorted(found.items(), key=itemgetter(1))
+        new = {sys.intern(id): it for id, it in in_order if it.sequence > copy.index.get(id, _UNFILED).sequence}
+        copy.index |= new
+        copy.due |= _parts_of(it.removesuffix(TEXT) for it in new)
+        copy.unread.update(new)
+        copy.unswept.update(new)
+        copy.listed = max([copy.listed, *(it.sequence for _, it in in_order[-1:])])
         return True
 
     async def _fetch(self, replica: Replica, copy: _Copy) -> bool:
         """One that is damaged counts as empty, so whoever has it writes it again."""
         while copy.unread:
-            filed = copy.index[part := min(copy.unread)]
-            if filed.digest != self._digest(part) or filed.age_s > self._age_s(part) + 1:
-                if (packed := await replica.get_orders(copy.boot, part)) is None:
-                    return False
-                try:
-                    self.ledger.merge(msgspec.msgpack.decode(packed, type=Document))
-                except MALFORMED:
-                    copy.index[part] = filed = filed._replace(digest=b"")
-            if copy.index[part] == filed:
-                copy.unread.discard(part)
+            copy.unread = {it for it in copy.unread if self._has_news(copy.index[it], it)}
+            is_many, ahead = len(copy.unread) > _WORTH_A_BATCH, dict[int, bytes]()
+            for part in sorted(copy.unread, key=copy.index.__getitem__) if is_many else sorted(copy.unread):
+                filed = copy.index[part]
+                if part in copy.unread and (filed.sequence in ahead or self._has_news(filed, part)):
+                    if is_many and filed.sequence not in ahead:
+                        ahead = await replica.get_orders_from(copy.boot, filed.sequence) or {}
+                    if (packed := ahead.get(filed.sequence) or await replica.get_orders(copy.boot, part)) is None:
+                        return False
+                    try:
+                        self.ledger.merge(msgspec.msgpack.decode(packed, type=Document))
+                    except MALFORMED:
+                        copy.index[part] = filed = filed._replace(digest=b"")
+                if copy.index[part] == filed:
+                    copy.unread.discard(part)
         return True
+
+    def _has_news(self, filed: Filed, part: str) -> bool:
+        is_unknown = part.removesuffix(TEXT) not in self.ledger.changed and filed.digest != _UNFILED.digest
+        return is_unknown or filed.digest != self._digest(part) or 1 < filed.age_s > self._age_s(part) + 1
 
     def _copy(self, replica: Replica, view: View) -> _Copy:
         copy = self._copies.get(replica.name)

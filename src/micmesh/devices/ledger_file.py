@@ -1,6 +1,7 @@
 """A holder's ledger on its disk, in SQLite. It may be lost, or be any old copy: the holder is then only behind."""
 
 import asyncio
+import gc
 import sqlite3
 from collections.abc import Callable
 from contextlib import closing
@@ -34,10 +35,15 @@ class LedgerFile:
         self.counts_every_s = COUNT_EVERY_S  # so much of each age is lost in a crash, unless another holder counts it
         self._writing = asyncio.Lock()
         unsaved = set(ledger.unsaved)
+        is_collecting = gc.isenabled()
         try:
+            gc.disable()  # it would walk a year of facts again and again, and none is garbage
             uptime_s = self._load() if path.exists() else 0.0
         except (sqlite3.Error, *MALFORMED) as error:
             raise InputError(f"cannot read {path} ({error}); remove it, and the other holders fill it again") from None
+        finally:
+            if is_collecting:
+                gc.enable()
         ledger.unsaved = unsaved
         self._counted_at_s = ledger.steady_s()
         self._started_at_s, self._written_s = self._counted_at_s - uptime_s, uptime_s

@@ -69,11 +69,11 @@ class Peer:
 
         Orders that may have crossed that mute go with it, since a gateway has the nodes erase for it at once.
         """
-        ledger, differing = self._ledger, self._differing()
+        ledger, differing = self._ledger, self._differing() if self._boot else []
         recent = [*([ledger.latest.meeting] if ledger.latest else []), *islice(reversed(ledger.changed), _AGED_ALWAYS)]
         crossed = [it.meeting for it in nlargest(_MOST_CROSSED, ledger.crossed, key=ledger.learnt.__getitem__)]
         first = *recent[:1], *crossed, *recent
-        due = (id for id in (*first, *(differing if self._boot else ())) if id in ledger.changed)
+        due = (id for id in (*first, *differing) if id in ledger.changed)
         whole = _within_budget(ledger, (id for id in due if not self.has_been_given(id)))
         self._turn = self._turn + _AGED_IN_TURN if self._turn + _AGED_IN_TURN < len(ledger.changed) else 0
         aged = {*recent, *islice(ledger.changed, self._turn, self._turn + _AGED_IN_TURN)} - {it.meeting for it in whole}

@@ -37,7 +37,7 @@ class _Fact(Struct, frozen=True, array_like=True, cache_hash=True):
 
     @property
     def id(self) -> str:
-        return _digest(self)
+        return id_of(self)
 
     @property
     def slot(self) -> Hashable:
@@ -329,5 +329,5 @@ def bounded(at: float) -> float:
 
 
 @lru_cache(2**16)
-def _digest(fact: _Fact) -> str:
+def id_of(fact: _Fact) -> str:
     return hashlib.blake2b(_encode(fact), digest_size=8).hexdigest()

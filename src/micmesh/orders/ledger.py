@@ -6,9 +6,9 @@ the greater stands. Time in flight, on a disk or switched off is not counted, so
 
 import math
 from bisect import bisect_right, insort
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Collection, Hashable, Mapping
-from itertools import takewhile
+from itertools import filterfalse, takewhile
 from typing import TypeVar
 
 from msgspec import Struct
@@ -18,6 +18,7 @@ from micmesh.orders.facts import (
     ROOM,
     TOKENS,
     Clock,
+    Extent,
     Fact,
     Horizon,
     Link,
@@ -33,6 +34,7 @@ from micmesh.orders.facts import (
     as_it_travels,
 )
 from micmesh.orders.meeting import NAME, Meeting
+from micmesh.orders.spans import Moment
 from micmesh.orders.takes import label_of, term_of_take
 
 F = TypeVar("F", bound=OfATake)
@@ -63,10 +65,11 @@ class Ledger:
         self.unsaved: set[str] = set()  # documents whose facts have changed, or whose ages have leapt
         self.listens: dict[str, Listen] = {}  # by label
         self.learnt: dict[Listen | Stop, int] = {}  # in order, each with the version that brought it
+        self.extents: dict[str, Moment] = {}  # by take: the archive has no frame of it outside this
         self._accepts = accepts
-        self._born_s: dict[str, float] = {}  # by id, on the steady clock
+        self._born_s: dict[str, dict[str, float]] = {}  # by document and id, on the steady clock
         self._views: dict[str, Meeting] = {}
-        self._holders = defaultdict[str, set[str]](set)  # by take, the documents that speak of it
+        self._holders: dict[str, tuple[str, ...]] = {}  # by take, the documents that speak of it
         self._in_step_with: dict[int, int] = {}  # by term
         self._ranked: list[Listen] | None = []
         self._crossed: list[Listen] | None = []
@@ -126,15 +129,15 @@ class Ledger:
     def takes(self) -> list[str]:
         return list(self._holders)
 
-    def documents_of(self, take: str) -> set[str]:
-        return self._holders.get(take, set())
+    def documents_of(self, take: str) -> tuple[str, ...]:
+        return self._holders.get(take, ())
 
     def document_for(self, take: str) -> str:
         """Where a fact about all of that take goes."""
         return listen.meeting if (listen := self.listens.get(label_of(take))) else ROOM
 
     def of_take(self, take: str, kind: type[F]) -> list[F]:
-        return [it for id in sorted(self.documents_of(take)) for it in self.meeting(id).where(kind, "take", take)]
+        return [it for id in self.documents_of(take) for it in self.meeting(id).where(kind, "take", take)]
 
     def family(self, term: int) -> int:
         """The first of the terms whose clocks are in step with this one's."""
@@ -151,7 +154,7 @@ class Ledger:
 
     def age_s(self, fact: Fact) -> float:
         now_s = self.steady_s()
-        return max(now_s - self._born_s.get(fact.id, now_s), 0.0)
+        return max(now_s - self._born_s.get(fact.meeting, {}).get(fact.id, now_s), 0.0)
 
     def has_passed(self, seconds: float, since: Fact) -> bool:
         """Surely, though the fastest holder's clock has done the counting."""
@@ -183,25 +186,27 @@ class Ledger:
 
     def export(self, id: str, *, with_facts: bool = True) -> Document:
         meeting, now_s = self.meeting(id), self.steady_s()
-        ages = {it: max(now_s - self._born_s[it], 0.0) for it in sorted(meeting.timed)}
+        ages = {it: max(now_s - born_s, 0.0) for it, born_s in self._born_s.get(id, {}).items()}
         return Document(id, tuple(meeting.facts if with_facts else ()), ages)
 
     def merge(self, document: Document) -> None:
         id, now_s = document.meeting, self.steady_s()
-        if news := self._news_in(document):
+        if document.facts and (news := self._news_in(document)):
             self._take(id, news.values(), now_s)
-        for fact in self.meeting(id).timed.intersection(document.ages):
-            if (born_s := now_s - document.ages[fact]) < self._born_s[fact]:
-                self.unsaved.update([id] if born_s < self._born_s[fact] - _LEAP_S else ())
-                self._born_s[fact] = born_s
+        births_s = self._born_s.get(id, {})
+        for fact, age_s in document.ages.items():
+            if (born_s := now_s - age_s) < births_s.get(fact, -math.inf):
+                self.unsaved.update([id] if born_s < births_s[fact] - _LEAP_S else ())
+                births_s[fact] = born_s
 
     def _news_in(self, document: Document) -> dict[Hashable, Fact]:
         held, news = self.meeting(document.meeting), dict[Hashable, Fact]()
-        for fact in (it for it in document.facts if it not in held.ids):
-            known = news.get(fact.slot) or held.in_the_slot_of(fact)
-            if _belongs(fact, document.meeting) and self._accepts(fact):
-                joined = known.joined(fact) if known else fact  # type: ignore[arg-type]  # one slot, so one kind
-                news |= {} if joined == known else {fact.slot: joined}
+        has_orders, old = held.id != ROOM and not held.id.startswith(TOKENS), {*held.facts}
+        for fact in filterfalse(old.__contains__, document.facts):
+            if fact.meeting == held.id and (has_orders or not isinstance(fact, Order)) and self._accepts(fact):
+                known = news.get(slot := fact.slot) or (held.in_the_slot_of(fact) if old else None)
+                if not known or (fact := known.joined(fact)) != known:  # type: ignore[arg-type]  # one slot, one kind
+                    news[slot] = fact
         return news
 
     def _take(self, id: str, news: Collection[Fact], now_s: float) -> None:
@@ -210,8 +215,9 @@ class Ledger:
             merged = Meeting(id, (), merged, without=dropped)
         if not (taken := [it for it in news if it not in dropped]):
             return
-        for replaced in held.timed - merged.timed:
-            del self._born_s[replaced]
+        if births_s := self._born_s.setdefault(id, {}):
+            for replaced in filter(None, (*dropped, *map(held.in_the_slot_of, news))):
+                births_s.pop(replaced.id, None)
         for fact in taken:
             self._index(fact, now_s)
         self.version += 1
@@ -221,7 +227,7 @@ class Ledger:
 
     def _index(self, fact: Fact, now_s: float) -> None:
         if fact.is_timed:
-            self._born_s[fact.id] = now_s
+            self._born_s[fact.meeting][fact.id] = now_s
         if isinstance(fact, Listen | Stop):
             self.learnt[fact] = self.version + 1
         if isinstance(fact, Listen):
@@ -236,7 +242,11 @@ class Ledger:
         elif isinstance(fact, Clock) and fact.in_step_with:
             self._in_step_with[fact.term] = fact.in_step_with
         elif isinstance(fact, OfATake):
-            self._holders[fact.take].add(fact.meeting)
+            if fact.meeting not in (holders := self.documents_of(fact.take)):
+                self._holders[fact.take] = tuple(sorted((*holders, fact.meeting)))
+            if isinstance(fact, Extent):
+                first, last = self.extents.get(fact.take, (fact.first, fact.last))
+                self.extents[fact.take] = min(first, fact.first), max(last, fact.last)
 
     def _bound(self, by_term: Mapping[int, float], term: int, side: int) -> float:
         """The tightest, of that term's own and those that its family lends."""
@@ -253,11 +263,6 @@ def _rank(listen: Listen) -> tuple[int, str]:
     return listen.rank, listen.label
 
 
-def _belongs(fact: Fact, document: str) -> bool:
-    is_a_meetings = document != ROOM and not document.startswith(TOKENS)
-    return fact.meeting == document and (is_a_meetings or not isinstance(fact, Order))
-
-
 def _is_erased(key: str, meeting: Meeting) -> bool:
     plan = key.removeprefix(NAME).partition("/")[0]
     current = meeting.name_key(int(plan)) if plan.isascii() and plan.isdecimal() else key
@@ -266,11 +271,12 @@ def _is_erased(key: str, meeting: Meeting) -> bool:
 
 def _not_worth_keeping(meeting: Meeting) -> set[Fact]:
     """A deleted meeting has no text and no talkers, whoever still holds them."""
-    dropped: set[Fact] = {*sorted(meeting.all(Voice), key=lambda it: (it.began_at, it.stream))[MOST_VOICES:]}
-    dropped.update(sorted(meeting.all(Link), key=lambda it: (-it.merge, it.plan, it.into))[MOST_VOICES:])
-    dropped.update(it for it in meeting.all(Note) if it.key.startswith(NAME) and _is_erased(it.key, meeting))
+    dropped: set[Fact] = {it for it in meeting.all(Note) if it.key.startswith(NAME) and _is_erased(it.key, meeting)}
+    if len(meeting.all(Voice)) + len(meeting.all(Link)) > MOST_VOICES:
+        dropped.update(sorted(meeting.all(Voice), key=lambda it: (it.began_at, it.stream))[MOST_VOICES:])
+        dropped.update(sorted(meeting.all(Link), key=lambda it: (-it.merge, it.plan, it.into))[MOST_VOICES:])
     if meeting.is_deleted:
         dropped.update(meeting.all(Voice), meeting.all(Link), meeting.all(Note))
-    horizons = {it.take: it.until for it in meeting.all(Horizon)}
-    dropped.update(it for it in meeting.all(Mark) if it.until <= horizons.get(it.take, -math.inf))
+    for horizon in meeting.all(Horizon):
+        dropped.update(it for it in meeting.where(Mark, "take", horizon.take) if it.until <= horizon.until)
     return dropped

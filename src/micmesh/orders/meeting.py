@@ -4,8 +4,9 @@ import hashlib
 import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Collection, Hashable, Iterable, Sequence
 from functools import cached_property
+from itertools import chain
 from typing import Any, Literal, TypeVar
 
 from micmesh.orders.facts import (
@@ -22,6 +23,7 @@ from micmesh.orders.facts import (
     Retention,
     Stop,
     Suspect,
+    id_of,
     is_text,
 )
 
@@ -29,20 +31,30 @@ F = TypeVar("F", bound=Fact)
 
 NAME = "name/"
 BY_DATE = "date"  # as the cause of a `Release`: the meeting's dates were wrong, and count from its span's
+_FEW = 6
 
 
-class _Table:
+class _Table(list[Any]):
     """A document's facts of one kind. Later views share it, with its indexes, until that kind changes."""
 
+    __slots__ = "_by_slot", "_indexes"
+
     def __init__(self, by_slot: dict[Hashable, Fact]) -> None:
-        self.by_slot = by_slot
-        self.facts: list[Any] = [*by_slot.values()]
-        self._indexes: dict[str, dict[Hashable, list[Any]]] = {}
+        """A few facts get no indexes, which would take most of the memory of a year's meetings."""
+        self[:] = by_slot.values()
+        self._by_slot = by_slot if len(self) > _FEW else None
+        self._indexes: dict[str, dict[Hashable, list[Any]]] | None = {} if self._by_slot else None
+
+    @property
+    def by_slot(self) -> dict[Hashable, Fact]:
+        return self._by_slot or {it.slot: it for it in self}
 
     def where(self, field: str, value: Hashable) -> Sequence[Any]:
+        if self._indexes is None:
+            return [it for it in self if getattr(it, field) == value]
         if field not in self._indexes:
             index = self._indexes[field] = defaultdict(list)
-            for fact in self.facts:
+            for fact in self:
                 index[getattr(fact, field)].append(fact)
         return self._indexes[field].get(value, ())
 
@@ -76,34 +88,31 @@ _NO_FACTS, _NO_ORDERS = _Table({}), _History([])
 
 class Meeting:
     def __init__(
-        self, id: str, facts: Iterable[Fact], earlier: "Meeting | None" = None, without: Iterable[Fact] = ()
+        self, id: str, facts: Iterable[Fact], earlier: "Meeting | None" = None, without: Collection[Fact] = ()
     ) -> None:
         """It also has the facts of an `earlier` view, but for those whose slots are taken, and those `without`."""
         self.id = id
-        self.ids: dict[Fact, str] = earlier.ids.copy() if earlier else {}
-        self.timed: set[str] = earlier.timed.copy() if earlier else set()  # the ids of the facts that have an age
         self._tables: dict[type, _Table] = earlier._tables.copy() if earlier else {}
-        changed = dict[type, dict[Hashable, Fact]]()
-        for fact, stays in (dict.fromkeys(without, False) | dict.fromkeys(facts, True)).items():
-            if type(fact) not in changed:
-                changed[type(fact)] = self._tables.get(type(fact), _NO_FACTS).by_slot.copy()
-            if old := changed[type(fact)].get(fact.slot):
-                self.timed.discard(self.ids.pop(old))
-            if stays:
-                changed[type(fact)][fact.slot], self.ids[fact] = fact, fact.id
-                self.timed.update([fact.id] if fact.is_timed else ())
-            else:
-                del changed[type(fact)][fact.slot]
-        self._tables |= {kind: _Table(its) for kind, its in changed.items()}
+        changed: dict[type, dict[Hashable, Fact]] = {}
+        for fact in (*facts, *without):
+            if (kind := type(fact)) not in changed:
+                changed[kind] = self._tables[kind].by_slot.copy() if kind in self._tables else {}
+            changed[kind][fact.slot] = fact
+        for fact in without:
+            del changed[type(fact)][fact.slot]
+        self._tables.update(zip(changed, map(_Table, changed.values()), strict=True))
         self._history: _History = earlier._history if earlier else _NO_ORDERS
-        if any(issubclass(it, Order) for it in changed):
+        if not changed.keys().isdisjoint((Listen, Stop, Forget, Delete)):
             self._history = _History([*self.all(Listen), *self.all(Stop), *self.all(Forget), *self.all(Delete)])
-        self.facts = [*self.ids]
         self.orders = self._history.orders  # each after all that it has seen
         self.listens, self.closes = self._history.listens, self._history.closes
 
+    @property
+    def facts(self) -> list[Fact]:
+        return [*chain.from_iterable(self._tables.values())]
+
     def all(self, kind: type[F]) -> Sequence[F]:
-        return self._tables.get(kind, _NO_FACTS).facts
+        return self._tables.get(kind, _NO_FACTS)
 
     def where(self, kind: type[F], field: str, value: Hashable) -> Sequence[F]:
         return self._tables.get(kind, _NO_FACTS).where(field, value)
@@ -113,13 +122,13 @@ class Meeting:
 
     @cached_property
     def digest(self) -> bytes:
-        return _digest(self.ids.values())
+        return _digest(map(id_of, self.facts))
 
     @cached_property
     def digests(self) -> tuple[bytes, bytes]:
         """Of all but its text, and of that."""
         text = {it.id for it in self.all(Note) if is_text(it)}
-        return _digest({*self.ids.values()} - text), _digest(text)
+        return _digest({*map(id_of, self.facts)} - text), _digest(text)
 
     @cached_property
     def seen(self) -> tuple[tuple[str, int], ...]:

@@ -41,6 +41,7 @@ from micmesh.orders.takes import UNLABELLED, UNORDERED, is_named, label_of, take
 FRAME_S = 1024 / RATE_HZ
 SLIVER_S = 1.0  # an order's floor and ceiling are so close unless something has failed
 TOUCH_S = 1e-4  # a frame that reaches less far into a span has no sample in it
+_REMEMBERED = 256  # takes. Each change of the ledger goes through them.
 
 Kind: TypeAlias = Literal[
     "gone",
@@ -202,8 +203,7 @@ class Take:
     @cached_property
     def extent(self) -> Moments:
         """Where the archive may have its frames."""
-        extents = self._ledger.of_take(self.id, Extent)
-        return Moments([(min(it.first for it in extents), max(it.last for it in extents))] if extents else ())
+        return Moments([self._ledger.extents.get(self.id, (0, 0))])
 
     @cached_property
     def horizon(self) -> float:
@@ -313,6 +313,8 @@ class Verdicts:
         if self._version != self.ledger.version:
             self._forget_what_has_changed()
         if id not in self._takes:
+            if len(self._takes) >= _REMEMBERED:
+                del self._takes[next(iter(self._takes))]
             self._takes[id] = Take(self.ledger, id)
         return self._takes[id]
 

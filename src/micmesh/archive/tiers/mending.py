@@ -86,7 +86,7 @@ async def scrub_day(
             await _ask_all(union, [*replies], Check(block))
         replies = await _ask_all(union, [*replies], survey)
     moved = {it.slot.block for catalogue in (await union.catalogues(day)).values() for it in catalogue}
-    known = Moments(span for take in union.orders.ledger.takes for span in union.verdicts.take(take).extent)
+    known = Moments(union.orders.ledger.extents.values())
     for block in blocks:
         held = {server: reply.blocks.get(block, Block()) for server, reply in replies.items()}
         findings.flaws |= {(union.replicas[server].name, flaw) for server, it in held.items() for flaw in it.flaws}

@@ -66,8 +66,8 @@ class NatsFiles(NatsReplica):
     async def empty(self, file: File, last: Handle) -> bool | None:
         async def empty(jetstream: JetStreamContext) -> bool:
             stream, pages = self._stream("segments"), defaultdict[str, list[int]](list)
-            for message in await self._messages_in(jetstream, file.first, last.sequence + 1):
-                pages[message.subject].append(message.metadata.sequence.stream)
+            for at, message in (await self._messages_in(jetstream, file.first, last.sequence + 1)).items():
+                pages[message.subject].append(at)
             for subject, sequences in pages.items():
                 with suppress(NotFoundError):
                     oldest = await jetstream.get_msg(stream, 1, subject, direct=True, next=True)
@@ -82,10 +82,10 @@ class NatsFiles(NatsReplica):
         await asyncio.to_thread(durable.replace_file, self._begun, " ".join(map(str, begun)).encode())
         return await self._call(empty, last.boot)
 
-    async def _messages_in(self, jetstream: JetStreamContext, first: int, stop: int | None) -> list[Msg]:
+    async def _messages_in(self, jetstream: JetStreamContext, first: int, stop: int | None) -> dict[int, Msg]:
         most = None if stop is None else max(stop - first, 1)
         listed = await self._list(jetstream, "segments", f"{self._room}.segments.>", first - 1, most)
-        return [it for it in listed if stop is None or it.metadata.sequence.stream < stop]
+        return {at: it for at, it in listed.items() if stop is None or at < stop}
 
     async def _drop(self, sequence: int) -> bool:
         """nats-py can only overwrite."""

@@ -94,11 +94,12 @@ class Erasures:
 
     @staticmethod
     def by(verdicts: Verdicts, time: Moments) -> "Erasures":
-        takes = ((take, take.extent & time) for take in map(verdicts.take, verdicts.ledger.takes))
+        near = (verdicts.take(id) for id, extent in verdicts.ledger.extents.items() if time.overlap(*extent))
+        takes = ((take, take.extent & time) for take in near)
         return Erasures(
             Erasure(take.id, it.only, it.verdict.why, tuple(it.places & stored))
             for take, stored in takes
-            for it in (take.gone if stored else ())
+            for it in take.gone
         )
 
     def __iter__(self) -> Iterator[Erasure]:

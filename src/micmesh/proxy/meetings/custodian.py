@@ -16,7 +16,7 @@ from micmesh.events import plan_id_of
 from micmesh.orders.doubts import Doubt, candidates
 from micmesh.orders.facts import ROOM, Delete, Extent, Forget, Release
 from micmesh.orders.ledger import DRIFT
-from micmesh.orders.meeting import BY_DATE
+from micmesh.orders.meeting import BY_DATE, Meeting
 from micmesh.orders.takes import UNLABELLED, UNORDERED, label_of, take_of
 from micmesh.orders.verdict import FRAME_S, TOUCH_S, every_stream_of, touched_by
 from micmesh.proxy.access.log import AccessLog
@@ -75,10 +75,7 @@ class Custodian:
     def doubt(self, meeting: MeetingView) -> str | None:
         if doubts := [*map(describe, self.doubts.get(meeting.id, {}).values())]:
             return doubts[0] + f", and {len(doubts) - 1} more such" * (len(doubts) > 1)
-        counted_s = min(map(self.room.ledger.age_s, meeting.facts.closes), default=0.0)
-        overdue_s = max(self.room.dates) - meeting.facts.overdue_after(meeting.facts.listens[-1], by_any_clock=True)
-        left_s = meeting.facts.retention_s * (1 - 2 * DRIFT) - counted_s
-        if overdue_s > 0 and left_s > 0 and overdue_s + left_s > _PATIENCE_S:
+        if self._is_held_up(meeting.facts):
             return "by the date it has expired, but no proxy or gateway has seen so much time pass"
         return None
 
@@ -168,9 +165,17 @@ class Custodian:
             self._access_log.write("proxy", did, room=room.name, meeting=order.meeting)
         self._turns = self._turns or list(room.ledger.changed)
         some, self._turns = self._turns[:_IN_A_TURN], self._turns[_IN_A_TURN:]
-        for meeting in filter(None, map(room.view, [*some, *self._overdue])):
-            (self._overdue.add if self.doubt(meeting) else self._overdue.discard)(meeting.id)
+        self._overdue = {it for it in (*some, *self._overdue) if self._is_held_up(room.ledger.meeting(it))}
         room.follow()
+
+    def _is_held_up(self, meeting: Meeting) -> bool:
+        """Its expiry, by a count that is far behind the date."""
+        if not meeting.listens:
+            return False
+        counted_s = min(map(self.room.ledger.age_s, meeting.closes), default=0.0)
+        overdue_s = max(self.room.dates) - meeting.overdue_after(meeting.listens[-1], by_any_clock=True)
+        left_s = meeting.retention_s * (1 - 2 * DRIFT) - counted_s
+        return overdue_s > 0 and left_s > 0 and overdue_s + left_s > _PATIENCE_S
 
     async def _keep_sharing(self, pacer: Pacer) -> None:
         looked_at_s = dated_at_s = -math.inf

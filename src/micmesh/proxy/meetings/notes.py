@@ -61,7 +61,9 @@ class Notes:
 
     def accepts(self, fact: Fact) -> bool:
         """A stolen gateway can write a note that nobody can read. It must not take the place of a true one."""
-        if isinstance(fact, Note) and self._seals.read(fact) is None and fact.key in self.of(fact.meeting):
+        if not isinstance(fact, Note) or fact.meeting not in self.ledger.changed:
+            return True
+        if self._seals.read(fact) is None and fact.key in self.of(fact.meeting):
             self._forged.append(fact)
             return False
         return True
