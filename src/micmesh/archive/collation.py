@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from operator import itemgetter
-from typing import TypeAlias, TypeVar
+from typing import Any, TypeAlias, TypeVar
 
 from micmesh.archive.segment import page_of
 from micmesh.archive.summary import FRAME_S, Extent, Record, Summary
@@ -39,30 +39,35 @@ class Collator:
         """The page in order, and the collator for the next. A hole's time is when its first frame was captured."""
         next_seqs, told, epoch = dict(self.next_seqs), dict(self.told), self.epoch
         extents = {stream: it.whole for stream, it in summary.streams.items() if page_of(it.whole.reached_at) <= page}
-        places, vanished = _places(records), dict(self.vanished)
+        (places, notices), vanished = _sorted_out(records), dict(self.vanished)
         if self.since == -math.inf:  # a later reading cannot tell such a stream from one that lies before it
-            unlisted = {it: extent for it, extent in _vanished(records) if it not in summary.streams}
+            unlisted = {it: extent for it, extent in _vanished(notices) if it not in summary.streams}
             vanished |= dict.fromkeys(it for it in unlisted if it not in next_seqs)
             extents = unlisted | extents
         for stream in [it for it in vanished if places.get(it)]:  # a clock that was behind has dated its end
             del vanished[stream]
             next_seqs.pop(stream, None)
-        keyed, last_at = list[tuple[float, Record]](), dict[str, float]()
+        keyed, plans_and_links, last_at = list[tuple[float, Record]](), list[tuple[float, Record]](), dict[str, float]()
         for stream in sorted(places.keys() | extents.keys()):
-            for at, event in self._stream(stream, places[stream], extents.get(stream), next_seqs, holes):
-                last_at[stream] = max(last_at.get(stream, at), at)
-                keyed.append((last_at[stream], (at, event)))
+            at = -math.inf
+            for record in self._stream(stream, places[stream], extents.get(stream), next_seqs, holes):
+                if record[0] > at:
+                    last_at[stream] = at = record[0]
+                keyed.append((at, record))
         ends = [(it.reached_at, End(self.room, s, it.frames - 1)) for s, it in extents.items() if it.ended]
         # The summary's ends stand in for those whose own segments are lost.
-        for at, event in [*sorted(records, key=itemgetter(0)), *(it for it in ends if it[1].stream in next_seqs)]:
+        for at, event in [*sorted(notices, key=itemgetter(0)), *(it for it in ends if it[1].stream in next_seqs)]:
             if isinstance(event, Groups) and event.epoch + self.repeats_plans > epoch:
                 epoch = event.epoch
-                keyed.append((at, (at, event)))
+                plans_and_links.append((at, (at, event)))
             elif isinstance(event, End | SameTalker) and event not in told:
                 told[event] = None
-                keyed.append((max(at, last_at.get(event.stream, at)) if isinstance(event, End) else at, (at, event)))
+                if isinstance(event, End):
+                    keyed.append((max(at, last_at.get(event.stream, at)), (at, event)))
+                else:
+                    plans_and_links.append((at, (at, event)))
         # A plan or a link goes before the frames that were published with it.
-        keyed.sort(key=lambda it: (it[0], not isinstance(it[1][1], Groups | SameTalker)))
+        keyed = sorted([*plans_and_links, *keyed], key=itemgetter(0))
         following = replace(self, next_seqs=_last(next_seqs), told=_last(told), epoch=epoch, vanished=_last(vanished))
         return [record for _, record in keyed], following
 
@@ -77,8 +82,8 @@ class Collator:
         """One stream's frames and gaps. It moves the stream on in `next_seqs`."""
         next_seq = next_seqs.pop(stream, None)
         for seq, records in sorted(places.items()):
-            at, event = records[0]
             if next_seq is None or seq > next_seq:
+                at, event = records[0]
                 after = Extent.up_to(seq, event.captured_at if isinstance(event, Frame) else at)
                 next_seq = self._first_seq(after) if next_seq is None else next_seq
                 yield from self._gaps(stream, range(next_seq, seq), after, holes)
@@ -120,22 +125,25 @@ def _vanished(records: Sequence[Record]) -> Iterator[tuple[str, Extent]]:
             yield event.earlier, Extent.up_to(event.from_seq - 1, at)
 
 
-def _places(records: Sequence[Record]) -> defaultdict[str, dict[int, list[Record]]]:
-    """By stream and seq: a gap, or a frame with its `saved` if it has one."""
-    places = defaultdict[str, dict[int, list[Record]]](dict)
+def _sorted_out(records: Sequence[Record]) -> tuple[defaultdict[str, dict[int, list[Record]]], list[Record]]:
+    """By stream and seq: a gap, or a frame with its `saved` if it has one. And then all other records."""
+    places, notices, saves = defaultdict[str, dict[int, list[Record]]](dict), list[Record](), list[Any]()
     for record in records:
-        if isinstance(event := record[1], Gap):
-            places[event.stream][event.first] = [record]
+        if type(event := record[1]) is Saved:
+            saves.append(record)
         elif isinstance(event, Frame):
             first = places[event.stream].setdefault(event.seq, [record])[0][1]
-            if isinstance(first, Frame) and first.audio != event.audio and not first.is_intact():
+            if first is not event and isinstance(first, Frame) and first.audio != event.audio and not first.is_intact():
                 places[event.stream][event.seq] = [record]  # the first was decoded again, with other rounding
-    for record in records:
-        if isinstance(event := record[1], Saved):
-            place = places[event.stream][event.seq]
-            if isinstance(place[-1][1], Frame):
-                place.append(record)
-    return places
+        elif isinstance(event, Gap):
+            places[event.stream][event.first] = [record]
+        else:
+            notices.append(record)
+    for record in saves:
+        place = places[record[1].stream][record[1].seq]
+        if isinstance(place[-1][1], Frame):
+            place.append(record)
+    return places, notices
 
 
 def _covered(start_s: float, stop_s: float, extent: Extent, hole: range) -> range:

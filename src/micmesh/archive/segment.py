@@ -215,6 +215,11 @@ def _early_takeovers(records: Sequence[Record]) -> Iterator[tuple[float, Record]
             yield begins_at[event.stream], (at, event)
 
 
+def frames_in(records: Iterable[Record]) -> list[Frame]:
+    """Nearly all else is a `saved`, for which `isinstance` takes three times as long to say no."""
+    return [it for _, it in records if type(it) is not Saved and isinstance(it, Frame)]
+
+
 def filed(records: Sequence[Record]) -> Iterator[tuple[float, Record]]:
     """Each record with the time by which it is filed. A `saved` is filed with its frame."""
     captured_at = {(it.stream, it.seq): it.captured_at for _, it in records if isinstance(it, Frame)}
@@ -225,10 +230,12 @@ def filed(records: Sequence[Record]) -> Iterator[tuple[float, Record]]:
 def redacted(records: Sequence[Record], judge: Callable[[str, float], Verdict | None]) -> tuple[Record, ...]:
     """The records with a gap in place of each frame that has a verdict, and without its `saved`."""
     gaps, kept = dict[tuple[str, int], Gap](), list[Record]()
-    for frame in (it for _, it in records if isinstance(it, Frame)):
+    for frame in frames_in(records):
         if verdict := judge(frame.stream, frame.captured_at):
             place = frame.room, frame.stream, frame.seq, frame.seq
             gaps[frame.stream, frame.seq] = Gap(*place, verdict.why, unsure=verdict.kind == "searched")
+    if not gaps:
+        return tuple(records)
     for at, event in records:
         if not (isinstance(event, Frame | Saved) and (event.stream, event.seq) in gaps):
             kept.append((at, event))
@@ -239,8 +246,8 @@ def redacted(records: Sequence[Record], judge: Callable[[str, float], Verdict | 
 
 def of_frames(parts: Sequence[_OfAFrame], records: Sequence[Record]) -> tuple[_OfAFrame, ...]:
     """Those whose frames are among the records."""
-    frames = {(it.stream, it.seq) for _, it in records if isinstance(it, Frame)} if parts else ()
-    return tuple(it for it in parts if (it.stream, it.seq) in frames)
+    frames = {(it.stream, it.seq) for it in frames_in(records)} if parts else ()
+    return tuple([it for it in parts if it[:2] in frames])
 
 
 def _contents(

@@ -6,7 +6,7 @@ from typing import TypeAlias
 from msgspec import Struct
 from msgspec.structs import replace
 
-from micmesh.events import RATE_HZ, End, Event, Frame, Groups, SameTalker
+from micmesh.events import RATE_HZ, End, Event, Frame, Groups, SameTalker, Saved
 
 FRAME_S = 1024 / RATE_HZ
 REMEMBERED = 256  # streams, and links
@@ -79,17 +79,15 @@ class Summary(Struct, frozen=True):
         return replace(self, streams=self.streams | rescued)
 
     def after(self, events: Iterable[Event]) -> "Summary":
-        streams, links, groups, ends = (
-            dict[str, Extent](),
-            list[SameTalker](),
-            self.groups,
-            list[tuple[str, int, bool]](),
-        )
-        for event in events:
+        lasts, emitted_from = dict[str, Frame](), dict[str, float]()
+        links, groups, ends = list[SameTalker](), self.groups, list[tuple[str, int, bool]]()
+        for event in [it for it in events if type(it) is not Saved]:
             match event:
-                case Frame() if event.stream not in streams or event.seq >= streams[event.stream].frames:
-                    emitted_from = streams[event.stream].emitted_from if event.stream in streams else event.emitted_at
-                    streams[event.stream] = Extent.up_to(event.seq, event.captured_at, emitted_from)
+                case Frame():
+                    if event.stream not in lasts:
+                        emitted_from[event.stream], lasts[event.stream] = event.emitted_at, event
+                    elif event.seq > lasts[event.stream].seq:
+                        lasts[event.stream] = event
                 case End():
                     ends.append((event.stream, event.seq + 1, True))
                 case SameTalker():
@@ -97,6 +95,7 @@ class Summary(Struct, frozen=True):
                     ends.append((event.earlier, event.from_seq or 0, False))
                 case Groups() if groups is None or event.epoch > groups.epoch:
                     groups = event
+        streams = {name: Extent.up_to(it.seq, it.captured_at, emitted_from[name]) for name, it in lasts.items()}
         for stream, published, ended in ends:
             if extent := streams.get(stream) or self.streams.get(stream):
                 streams[stream] = extent.merged(replace(extent, ended=ended, published=published))
