@@ -269,6 +269,7 @@ def test_a_server_in_memory_answers_as_a_real_one(servers: Servers) -> None:
             await replica.put_orders("earlier", "b", Filed(), b""),
             await replica.get_orders(view.boot, "a"),
             [await replica.list_orders(view.boot, after) for after in (0, 2, 3)],
+            await replica.get_orders_from(view.boot, 2),
             (await replica.look()).orders_at,
         ]
         of_another_boot = Handle("earlier", first.sequence + 1)

@@ -12,6 +12,7 @@ import math
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol, TypeVar
 
@@ -22,7 +23,7 @@ from msgspec.structs import astuple, replace
 from micmesh.archive.summary import FRAME_S, Record, Summary
 from micmesh.common import MALFORMED
 from micmesh.dsp.codec.pcm import pcm_of
-from micmesh.events import Frame, Gap, SameTalker, Saved
+from micmesh.events import Frame, Gap, SameTalker, Saved, digest
 from micmesh.orders.verdict import Verdict
 
 PAGE_S = 15
@@ -160,6 +161,20 @@ class Segment:
             return self._unpacked().with_audio(pcm_of)
         except (zlib.error, *MALFORMED):
             return Contents(())
+
+    def checked(self) -> Contents | None:
+        """With no sound and no `saved`, if each frame is as its `saved` says. That is far less for a reader to hold."""
+        with suppress(zlib.error, *MALFORMED):
+            contents = self._unpacked()
+            coded = {it[:2]: it.audio for it in contents.coded}
+            saves = {(it.stream, it.seq): it.digest for _, it in contents.records if type(it) is Saved}
+            records = [it for it in contents.records if type(it[1]) is not Saved]
+            for it in frames_in(records):
+                pcm = pcm_of(coded.get(key := (it.stream, it.seq), b"")) or it.pcm
+                if not saves.get(key) == it.digest == digest(*key, it.epoch, it.nodes, it.reference, it.degraded, pcm):
+                    return None
+            return Contents(tuple(records), contents.summary)
+        return None
 
     def _unpacked(self) -> Contents:
         """Coded frames are still without their samples."""
