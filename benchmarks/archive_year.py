@@ -5,7 +5,8 @@
 
 Each of 30 rooms has three meetings on each of those days. A year of sound would fill terabytes, so the recording is
 repeated to make only so many gigabytes. The first room, which is the one measured, also has an object for every four
-minutes of ten hours a day, with one small segment in each page. FOLDER is left for you to look at and remove.
+minutes of ten hours a day, with one small segment in each page. With --s3 the store is a bucket of
+SeaweedFS, which runs on the same cores. FOLDER is left for you to look at and remove.
 """
 
 import argparse
@@ -19,7 +20,9 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
-from contextlib import aclosing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, aclosing
+from datetime import date
 from multiprocessing import get_context
 from pathlib import Path
 from urllib.error import HTTPError
@@ -34,7 +37,7 @@ from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.spans import stamp
 from micmesh.upgrade.moving import move_to_the_stores
 from tests.archive.servers import TOKEN
-from tests.archive.tiered import TieredServers, eventually
+from tests.archive.tiered import Seaweed, TieredServers, eventually
 from tests.ports import reserved_port
 
 ENVIRONMENT = os.environ | {"MICMESH_ARCHIVE_TOKEN": TOKEN, "MICMESH_TOKEN": SECRET}
@@ -49,6 +52,15 @@ def timed(what: str, work: Callable[[], object]) -> None:
 
 def memory_mb(pid: int) -> int:
     return psutil.Process(pid).memory_info().rss // 10**6
+
+
+def upload(store: Path, weed: Seaweed) -> None:
+    def move(file: Path) -> None:
+        weed.bucket.put(str(file.relative_to(store)), file.read_bytes(), use_multipart=False)
+        file.unlink()
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(move, list(store.glob("*/*/*"))))
 
 
 class Bench:
@@ -67,10 +79,13 @@ class Bench:
         for start in venue.middle_at, venue.middle_at + 600, venue.cold[0][1] + 600, venue.hot[0][1] + 600:
             timed(f"a new reader gets a page of {stamp(start)}", lambda start=start: asyncio.run(self._read(start)))
         for tier, (_, start) in ("the store", venue.cold[0]), ("NATS", venue.hot[0]):
-            timed(f"verifying 20 minutes of {tier}", lambda start=start: self._commands("verify", start, 1200, [[]]))
+            timed(f"verifying an hour of {tier}", lambda start=start: self._commands("verify", start, 3600, [[]]))
             for count in 1, 3:
                 outs = [["--out", f"{venue.folder}/export-{start}-{count}-{it}"] for it in range(count)]
-                timed(f"{count} exports of them", lambda it=start, outs=outs: self._commands("export", it, 1200, outs))
+                timed(
+                    f"{count} exports of 20 minutes",
+                    lambda it=start, outs=outs: self._commands("export", it, 1200, outs),
+                )
             timed(f"erasing a minute of {tier}", lambda start=start: self._erase_a_minute(start + 1410))
         self._with_the_proxy()
         size_mb = sum(it.stat().st_size for it in servers.disk(0).glob(f"jetstream/room-{ROOMS[1]}/**/*.blk")) // 10**6
@@ -82,10 +97,13 @@ class Bench:
         words += ["--port", str(self._port), "--attendee-port", str(reserved_port())]
         with subprocess.Popen([*MICMESH, "door", *words], env=ENVIRONMENT, stderr=subprocess.DEVNULL) as proxy:
             try:
-                timed("the proxy starts", lambda: eventually(lambda: self._ask("GET", "meetings?q=number+17") == 200))
+                latest = f"rooms/{ROOMS[0]}/meetings/latest"
+                timed("the proxy starts", lambda: eventually(lambda: self._ask("GET", latest) == 200))
+                timed("its first search", lambda: str(self._ask("GET", f"meetings?q={self._venue.hot[0][0]}")))
                 time.sleep(20)
+                day = date.fromtimestamp(self._venue.middle_at)  # 90 meetings
                 for _ in range(3):
-                    timed("a search", lambda: str(self._ask("GET", "meetings?q=number+18")))
+                    timed("a search", lambda: str(self._ask("GET", f"meetings?q=number+{day}")))
                 print(f"the proxy's memory: {memory_mb(proxy.pid)} MB")
                 for tier, (id, _) in ("the store", self._venue.cold[0]), ("NATS", self._venue.hot[0]):
                     timed(f"deleting an hour of {tier}", lambda id=id: self._delete(f"rooms/{ROOMS[0]}/meetings/{id}"))
@@ -181,11 +199,16 @@ if __name__ == "__main__":
     parser.add_argument("--days", type=int, default=365)
     parser.add_argument("--store-gb", type=float, default=20)
     parser.add_argument("--hot-gb", type=float, default=2)
+    parser.add_argument("--s3", action="store_true")
     given = parser.parse_args()
     (folder := given.folder.resolve()).mkdir()
     tiered = TieredServers(folder)
     tiered.options[:] = "--rooms", ",".join(ROOMS), "--store", folder / "store"
     aged = Venue(folder, pickle.loads(given.recording.read_bytes())[1])
     timed("making the venue", lambda: aged.make(tiered, given.days, given.store_gb, given.hot_gb))
-    with tiered:
-        Bench(aged, tiered).run()
+    with ExitStack() as stack:
+        if given.s3:
+            stack.enter_context((weed := Seaweed(folder / "weed")).running())
+            timed("uploading", lambda: upload(folder / "store", weed))
+            tiered.options[-1] = weed.url
+        Bench(aged, stack.enter_context(tiered)).run()
