@@ -64,7 +64,7 @@ class Ward:
         seen = Doctor(self.room.gateway.core, Random(1), STARTED_AT).begin(names, for_s, STARTED_AT + self.world.now_s)
         while not seen.is_complete:
             self.world.run_until(self.world.now_s + 1)
-            assert self.world.now_s < for_s + 15
+            assert self.world.now_s < for_s + 25
         return measure(seen)
 
 

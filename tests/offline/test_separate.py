@@ -7,6 +7,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+import docx
 import numpy as np
 import pytest
 import soundfile
@@ -99,6 +100,17 @@ def test_scratch_is_kept_with_the_result_and_nothing_is_left_of_it(tmp_path, mon
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "absent"))
     assert main(["separate", str(tmp_path / "in"), "--out", str(tmp_path / "new/out")]) == 0
     assert {it.suffix for it in tmp_path.rglob("*") if it.is_file()} == {".wav", ".json"}
+
+
+def test_a_transcript_has_each_talkers_lines_and_a_bad_wish_is_refused_at_once(tmp_path, capsys):
+    wav(tmp_path / "Réunion/all.wav", microphones(14))
+    words = ["separate", str(tmp_path / "Réunion"), "--transcript", "--recogniser", "tests.proxy.recognisers:Stopwatch"]
+    assert main([*words, "--languages", "Klingon"]) == 2 and not capsys.readouterr().out
+    assert main(words) == 0
+    out = tmp_path / "Réunion/talkers"
+    title, _, *turns = (it.text for it in docx.Document(str(out / "Transcript.docx")).paragraphs)
+    assert title == "Réunion" and len(turns) == (out / "transcript.txt").read_text().count("] Talker ") > 0
+    assert "Talker 1: " in (out / "Subtitles.srt").read_text("utf-8")
 
 
 def test_a_refusal_still_says_what_became_of_each_file(tmp_path, capsys):

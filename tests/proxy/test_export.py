@@ -62,7 +62,8 @@ def test_a_meeting_is_exported_under_its_talkers_names_and_an_erased_one_is_gone
             return [
                 await asyncio.to_thread(main, ["meeting", *words.split(), "--id", "b0a2d", "--url", access.url])
                 for words in (
-                    f"export aspen --out {tmp_path}/before.zip",
+                    f"export aspen --out {tmp_path}/before.zip --loudness 23",
+                    f"export aspen --out {tmp_path}/before.zip --loudness -23",
                     f"export aspen --out {tmp_path}/before.zip",
                     "erase aspen 1 --yes",
                     f"export aspen --out {tmp_path}/after.zip --ungated",
@@ -72,7 +73,7 @@ def test_a_meeting_is_exported_under_its_talkers_names_and_an_erased_one_is_gone
     with subprocess.Popen(server_command(address, tmp_path / "nats"), stderr=subprocess.DEVNULL) as server:
         try:
             store(address.url, "aspen", room.requests)
-            assert asyncio.run(story()) == [0, 2, 0, 0]
+            assert asyncio.run(story()) == [2, 0, 2, 0, 0]
         finally:
             server.kill()
     with ZipFile(tmp_path / "before.zip") as before, ZipFile(tmp_path / "after.zip") as after:
@@ -92,10 +93,11 @@ def test_a_meeting_is_exported_under_its_talkers_names_and_an_erased_one_is_gone
         assert {"Ada _Byron_.wav", "Bob.wav", "Mix.wav", "Subtitles.srt", "Subtitles.vtt", "Transcript.docx"} == {
             it.removeprefix("meeting-b0a2d/Board/") for it in before.namelist() if "/Board/" in it
         }
+        assert b'"mix_lufs": -23.0' in before.read("meeting-b0a2d/export.json")
         assert before.testzip() is None and not any("Ada" in name for name in after.namelist())
         assert not any(b"Ada" in after.read(name) for name in after.namelist())
     assert not (tmp_path / "state/exports").exists()
-    assert (tmp_path / "state/access.jsonl").read_text().count('"did": "export"') == 2
+    assert (tmp_path / "state/access.jsonl").read_text().count('"did": "export", "status": 200') == 2
 
 
 class Interrupted(ScriptedRoom):

@@ -100,6 +100,7 @@ async def archive_it(page: Page) -> None:
         await press(page, "[data-do=export]")
     with ZipFile(await (await download.value).path()) as export:
         tracks = {Path(it).stem for it in export.namelist() if "/talker-" in it}
+        assert {Path(it).stem for it in export.namelist() if it.endswith(".wav")} == {"Seán Ó Sé", "Bob", "Mix"}
     assert tracks == {"talker-Seán_Ó_Sé", "talker-Bob"}
 
     await press(page, "[aria-label='Erase Bob']")

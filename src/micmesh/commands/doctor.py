@@ -14,17 +14,18 @@ import asyncio
 import json
 import sys
 from collections.abc import Iterator, Mapping, Sequence
-from textwrap import fill
+from itertools import chain
+from textwrap import wrap
 from typing import Any
 
 from micmesh.client.live import Client
 from micmesh.commands.connecting import add_client_arguments, client_from
-from micmesh.common import InputError
+from micmesh.common import InputError, printable
 from micmesh.protocol.messages.checkup import LONGEST_CHECKUP_S, SHORTEST_CHECKUP_S, USUAL_CHECKUP_S
 
 _ASK_EVERY_S = 1.0
 _WIDTH = 110
-_COLUMNS = "node", "link", "power", "slowness", "lost up", "down", "delay up", "down", "wander", "quiet", "loud", "peak"
+_COLUMNS = "link", "power", "slowness", "lost up", "down", "delay up", "down", "wander", "quiet", "loud", "peak"
 _UNITS = (
     "Delays are in ms, at 99%. Wander is in µs. Levels are in dB of full scale. A server's core has a slowness of 1."
 )
@@ -42,8 +43,9 @@ def run(arguments: argparse.Namespace) -> int:
     if not SHORTEST_CHECKUP_S <= arguments.seconds <= LONGEST_CHECKUP_S:
         raise InputError(f"--seconds must be from {SHORTEST_CHECKUP_S} to {LONGEST_CHECKUP_S}")
     results = asyncio.run(_check_all(client_from(arguments), arguments.rooms, arguments.seconds))
-    for result in results:
-        print(json.dumps(result) if arguments.json else "\n".join(_describe(result)))
+    tables = (_table(it) for it in results if "error" not in it)
+    for line in map(json.dumps, results) if arguments.json else chain(*tables, *map(_verdict, results)):
+        print(*map(printable, line.split(" ")))
     return int(any("error" in it or _count_faults(it) for it in results))
 
 
@@ -74,21 +76,26 @@ def _count_faults(result: Mapping[str, Any]) -> int:
     return sum(it["is_fault"] for it in result["findings"])
 
 
-def _describe(result: Mapping[str, Any]) -> Iterator[str]:
-    if "error" in result:
-        yield f"{result['room']} could not be checked: {result['error']}\n"
-        return
-    rows = [_COLUMNS, *map(_row, result["figures"]["nodes"])]
+def _table(result: Mapping[str, Any]) -> Iterator[str]:
+    rows = [(result["room"], *_COLUMNS), *map(_row, result["figures"]["nodes"])]
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     for name, *cells in rows:
         yield "  ".join([name.ljust(widths[0]), *map(str.rjust, cells, widths[1:])])
-    yield f"{_UNITS}\n"
+    yield from (_UNITS, "")
+
+
+def _verdict(result: Mapping[str, Any]) -> Iterator[str]:
+    if "error" in result:
+        yield from (f"{result['room']} could not be checked: {result['error']}", "")
+        return
     faults, load = _count_faults(result), "its meeting" if result["figures"]["was_listening"] else "a lively meeting"
     verdict = f"has {faults} fault{'s' * (faults > 1)}" if faults else "is in good order"
     yield f"{result['room']} {verdict}, under the load of {load}."
     for it in result["findings"]:
         label = "FAULT  " if it["is_fault"] else "Note   "
-        yield fill(f"{it['found']} {it['remedy']}", _WIDTH, initial_indent=label, subsequent_indent=" " * len(label))
+        yield from wrap(
+            f"{it['found']} {it['remedy']}", _WIDTH, initial_indent=label, subsequent_indent=" " * len(label)
+        )
     yield ""
 
 

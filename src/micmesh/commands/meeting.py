@@ -28,7 +28,7 @@ import segno
 from micmesh import durable
 from micmesh.client import Client
 from micmesh.commands import meeting_text
-from micmesh.commands.connecting import add_client_arguments, add_ungated, client_from
+from micmesh.commands.connecting import add_client_arguments, add_deliverable, add_ungated, client_from
 from micmesh.commands.meeting_text import summary_of
 from micmesh.common import InputError, printable
 
@@ -45,7 +45,7 @@ _ACTIONS = {
     "channel": "put a talker on a numbered channel of the outputs",
     "merge": "make one talker of two who are the same person",
     "find": "list the meetings whose title, room, date or talkers have all of these words",
-    "export": "download a meeting: each talker's audio, and a transcript",
+    "export": "download a meeting: each talker's audio, a mix, subtitles and a transcript",
     "erase": "erase the moments in which a talker spoke, from everyone's streams",
     "delete": "erase a whole meeting",
     "settle": "erase or keep what is withheld because it is in doubt",
@@ -82,6 +82,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         elif action == "export":
             add("--out", type=Path, required=True, metavar="FILE.zip", help="a new file")
             add_ungated(sub)
+            add_deliverable(sub)
         add_client_arguments(sub)
     meeting_text.add_arguments(actions.choices)
     heard = "if the mesh has joined their streams by voice: those that you have heard to be theirs"
@@ -112,7 +113,8 @@ async def _act(client: Client, arguments: argparse.Namespace) -> bool:
         print("{url}\nor type the code {code} at {site}".format(**invitation))
         return True
     if arguments.action == "export":
-        return await _export(client, path, arguments.out, gated=not arguments.ungated)
+        wishes = {"loudness": arguments.loudness, "files": "streams" if arguments.streams_only else "all"}
+        return await _export(client, path, arguments.out, gated=not arguments.ungated, **wishes)
     if getattr(arguments, "yes", False) or getattr(arguments, "erase", False):
         await _require_an_id(client, path, arguments.action)
     _show(meeting := await _swept(client, await _change(client, path, arguments), arguments))
@@ -198,13 +200,13 @@ async def _what_would_go(
     )
 
 
-async def _export(client: Client, path: tuple[str, ...], out: Path, *, gated: bool) -> bool:
+async def _export(client: Client, path: tuple[str, ...], out: Path, *, gated: bool, **wishes: str) -> bool:
     """Returns whether it has all that was saved, and not erased."""
     _require_new(out)
     draft = out.with_name(f".export-{secrets.token_hex(4)}")
     try:
         with draft.open("xb") as file:
-            await client.download(file, *path, "export", gate="on" if gated else "off")
+            await client.download(file, *path, "export", gate="on" if gated else "off", **wishes)
         durable.sync(draft)  # whoever has an export may go on to delete the meeting
         _require_new(out)
         draft.rename(out)

@@ -16,6 +16,7 @@ from micmesh.common import timestamp
 from micmesh.events import SOMEONE
 
 _WIDTH, _ROWS = 42, 2
+_SHARED_EVENLY = range(80, 110)  # between two cues, so that no word is left to flash up alone
 _SHORTEST_S, _LONGEST_S = 0.8, 6.99  # so that it is 7 s at most once both ends are rounded
 _READ_A_SECOND, _MOST_LAG_S = 25, 2.0
 # A row may break after a space or an ideograph. Only a word that is longer than a row is cut, between graphemes.
@@ -118,12 +119,16 @@ def cues_of(utterances: Sequence[Utterance], *, with_names: bool = False) -> lis
         speaker, rows = one_line(utterance.speaker), [""]
         if with_names and not (cues and cues[-1].speaker == speaker):
             rows = [f"{next(_cut(speaker, _WIDTH - 1), '')}: "]
+        left = len(rows[0]) + sum(_width(text) for _, text in itertools.islice(pieces, 3 * _WIDTH))
+        enough = left / 2 if left in _SHARED_EVENLY else math.inf
         while pieces and pieces[0][0] < start_s + _LONGEST_S - _SHORTEST_S:
             if _width((rows[-1] + pieces[0][1]).rstrip()) > _WIDTH:
                 if len(rows) == _ROWS:
                     break
                 rows.append("")
             rows[-1] += pieces.popleft()[1]
+            if sum(map(_width, rows)) >= enough:
+                break
         if pieces:
             heapq.heappush(waiting, (pieces[0][0], order, utterance, pieces))
         end_s = min(max(pieces[0][0] if pieces else utterance.end_s, start_s + 0.01), start_s + _LONGEST_S)

@@ -13,6 +13,15 @@ const MARGIN_S = 0.2; // around a line that is played
 
 const find = (selector) => document.querySelector(selector);
 
+function loudnessChoice(button) {
+  const choice = Object.assign(document.createElement("select"), { name: "loudness", ariaLabel: "Loudness of the exported mix" });
+  for (const [use, lufs] of [["speech", -18], ["online video", -14], ["broadcast", -23]]) choice.add(new Option(`Mix for ${use}, ${lufs} LUFS`, lufs));
+  if (button.dataset.needs) choice.dataset.needs = button.dataset.needs;
+  choice.hidden = button.hidden;
+  button.before(choice);
+  return choice;
+}
+
 export class Reading {
   lines = [];
   #audio = new Audio();
@@ -27,7 +36,8 @@ export class Reading {
       clearTimeout(this.#searching);
       this.#searching = setTimeout(() => this.#showLines(), TYPING_MS);
     };
-    on(find("[data-do=export]"), () => this.#download(find("[data-do=export]")));
+    const button = find("[data-do=export]"), loudness = loudnessChoice(button);
+    on(button, () => this.#download(button, loudness.value));
   }
 
   get #path() {
@@ -110,11 +120,11 @@ export class Reading {
     say(find("#hits"), !words.length ? "" : hits ? `${hits} of ${this.lines.length} lines match.` : "No line matches.");
   }
 
-  async #download(button) {
+  async #download(button, lufs) {
     const label = button.textContent, name = `${this.#meeting.title}.zip`;
     button.textContent = "Exporting…";
     try {
-      const href = URL.createObjectURL(await (await request(`${this.#path}/export`, { token: this.#token })).blob());
+      const href = URL.createObjectURL(await (await request(`${this.#path}/export?loudness=${lufs}`, { token: this.#token })).blob());
       Object.assign(document.createElement("a"), { href, download: name }).click();
     } finally {
       button.textContent = label;

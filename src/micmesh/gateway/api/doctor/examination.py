@@ -20,7 +20,7 @@ from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 TRAIN = 3
 _TRAIN_EVERY_S, _ORDER_EVERY_S = 0.3, 0.5
-_ENDING_S = 4.0  # for the last answers
+_ENDING_S = 10.0  # at most, for the last answers
 _HEADS, _MEMBERS = 2, 24  # of a full room
 _SILENT_S, _AWAY_S = 4.0, 0.3
 _MOST_REPLIES_A_SECOND = 100
