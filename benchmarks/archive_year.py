@@ -81,7 +81,9 @@ class Bench:
         for tier, (_, start) in ("the store", venue.cold[0]), ("NATS", venue.hot[0]):
             timed(f"verifying an hour of {tier}", lambda start=start: self._commands("verify", start, 3600, [[]]))
             for count in 1, 3:
-                outs = [["--out", f"{venue.folder}/export-{start}-{count}-{it}"] for it in range(count)]
+                outs = [
+                    ["--streams-only", "--out", f"{venue.folder}/export-{start}-{count}-{it}"] for it in range(count)
+                ]
                 timed(
                     f"{count} exports of 20 minutes",
                     lambda it=start, outs=outs: self._commands("export", it, 1200, outs),

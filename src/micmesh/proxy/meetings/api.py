@@ -2,7 +2,6 @@
 
 import asyncio
 import textwrap
-from datetime import datetime
 from typing import Annotated
 
 from aiohttp import web
@@ -16,14 +15,13 @@ from micmesh.proxy.access.admission import ATTEMPT
 from micmesh.proxy.meetings.custodian import describe
 from micmesh.proxy.meetings.settings import Opening, Settings
 from micmesh.proxy.meetings.venue import Meetings
-from micmesh.proxy.meetings.view import REQUEST, TITLE, MeetingView, folded
+from micmesh.proxy.meetings.view import REQUEST, TITLE, MeetingView
 from micmesh.proxy.pages import link_and_qr, origin_of
 from micmesh.web.access import RefusalError
 from micmesh.web.idempotency import key_of, scoped
 from micmesh.web.server import json_response, read_json
 
 _HOUR_S = 3600
-_LAST_DATE = 2**36
 _SEARCHED_AT_ONCE = 100  # meetings; other requests get a turn in between
 
 
@@ -145,11 +143,11 @@ class MeetingApi:
         return meeting
 
     async def _search(self, request: web.Request) -> web.StreamResponse:
-        grant, words = request[ATTEMPT].grant, folded(request.query.get("q", "")).split()
+        grant, query = request[ATTEMPT].grant, request.query.get("q", "")
         rooms = (it.room for it in self._meetings if grant is None or grant.covers(it.room.name))
         found = list[tuple[float, dict[str, object]]]()
-        for count, meeting in enumerate((it for room in rooms for it in room), 1):
-            if self._meetings.is_listed(meeting) and _matches(meeting, words):
+        for count, meeting in enumerate((it for room in rooms for it in room.search(query)), 1):
+            if self._meetings.is_listed(meeting):
                 found.append((meeting.opened_at, self.describe(meeting)))
             if count % _SEARCHED_AT_ONCE == 0:
                 await asyncio.sleep(0)
@@ -341,9 +339,3 @@ def talker_of(meeting: MeetingView, key: str) -> Talker:
         return talker
     numbers = ", ".join(map(str, meeting.talkers)) or "none"
     raise RefusalError(404, f"the meeting has no talker {key!r}; its talkers are {numbers}")
-
-
-def _matches(meeting: MeetingView, words: list[str]) -> bool:
-    day = datetime.fromtimestamp(min(max(meeting.opened_at, 0), _LAST_DATE)).date().isoformat()
-    text = " ".join([meeting.id, meeting.room, meeting.title, day, *(it.name for it in meeting.talkers.values())])
-    return all(word in folded(text) for word in words)

@@ -14,6 +14,7 @@ from micmesh.orders.ledger import Ledger
 from micmesh.orders.talkers import Talker, renumbered
 from micmesh.orders.verdict import Verdicts
 from micmesh.outputs.desk import CHANNELS
+from micmesh.proxy.meetings.index import Index
 from micmesh.proxy.meetings.notes import Notes, Seals
 from micmesh.proxy.meetings.room_file import RoomFile
 from micmesh.proxy.meetings.view import CHANNEL, CODE, DAY_S, LINK, REQUEST, TITLE, MeetingView
@@ -37,6 +38,7 @@ class Room:
         self.stopped_at = 0  # the ledger's version when it last gained a stop
         self.erasing_at: dict[str, int] = {}  # likewise by meeting, for the facts that take back its past
         self.unsaved: set[str] = set()  # the meetings that `is_saving`
+        self.index = Index()
         self._views: dict[str, MeetingView] = {}
         self._counts: dict[str, tuple[int, int]] = {}  # by meeting, of those two kinds of fact
         self._followed_at = 0
@@ -53,12 +55,14 @@ class Room:
         self.notes.seal_anew(ledger.changed_since(self._followed_at))
         for meeting in map(ledger.meeting, ledger.changed_since(self._followed_at)):
             ledger.add(*renumbered(meeting))
-            erasing = sum(isinstance(it, Forget | Delete | Erase | Withhold | Suspect) for it in meeting.facts)
+            erasing = sum(len(meeting.all(it)) for it in (Forget, Delete, Erase, Withhold, Suspect))
             before, self._counts[meeting.id] = self._counts.get(meeting.id, (0, 0)), (len(meeting.all(Stop)), erasing)
             self.stopped_at = ledger.version if before[0] != len(meeting.all(Stop)) else self.stopped_at
             if before[1] != erasing:
                 self.erasing_at[meeting.id], is_erasing = ledger.version, True
-            self.unsaved.update([meeting.id] if meeting.listens else ())
+            if meeting.listens:  # its view is not kept, or a start would keep a year of them
+                self.index.note(view := MeetingView(self.name, meeting, self.notes.of(meeting.id)))
+                self.unsaved.update([meeting.id] * view.is_saving)
         self._followed_at = ledger.version
         if is_erasing:
             self.on_erasing()
@@ -97,6 +101,10 @@ class Room:
 
     def __iter__(self) -> Iterator[MeetingView]:
         return filter(None, map(self.view, [it for it in self.ledger.changed if it != ROOM]))
+
+    def search(self, query: str) -> Iterator[MeetingView]:
+        self.follow()
+        return filter(None, map(self.view, self.index.find(query)))
 
     def done_for(self, key: str) -> MeetingView | None:
         """The recent meeting for which any proxy has carried out the request with that key."""
