@@ -307,6 +307,9 @@ paths:
       summary: A meeting's corrected transcript, as far as it is made. Ask again until it is whole.
       parameters: [{ name: details, in: query, description: Adds `details` with each line's id., schema: { type: string } }]
       responses: { "200": { description: '`{"whole", "saving", "lines": [[STREAM, START, END, TEXT]]}`. A line has a fifth item, `true`, if its words may be those of anybody.', content: { application/json: {} } }, default: *refused }
+    post:
+      summary: Have a closed meeting transcribed again. Corrected lines stay.
+      responses: { "200": { description: As for `GET`., content: { application/json: {} } }, default: *refused }
   /v1/rooms/{room}/meetings/{meeting}/transcript/{line}:
     parameters: [*room, *meeting, { name: line, in: path, required: true, schema: { type: string } }]
     patch:

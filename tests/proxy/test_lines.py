@@ -2,11 +2,12 @@
 
 import asyncio
 import math
+from dataclasses import replace
 from itertools import permutations
 
 import pytest
 
-from micmesh.client.lines import Caption, Renaming
+from micmesh.client.lines import Caption, Renaming, Word
 from micmesh.events import Frame
 from micmesh.orders.verdict import FRAME_S
 from micmesh.proxy.captions.board import CaptionBoard
@@ -105,3 +106,11 @@ def test_a_line_is_served_exactly_when_all_its_frames_are_as_after_a_mute_that_t
 )
 def test_words_are_found_in_any_script(said, asked, is_found):
     assert (terms_of(asked) <= terms_of(said)) == is_found
+
+
+def test_the_words_times_are_stored_for_subtitles_until_the_words_are_corrected():
+    line = replace(heard(Run({}), "one", 0, 50), words=(Word(at(1), at(9), "one"),))
+    (script := Script(is_timed=True)).add([line.packed()])
+    assert script.lines == [line] and script_of(line.packed()).lines == [replace(line, words=())]
+    script.add([Correction(line.id, "text", "two").packed(1, line.sources)])
+    assert script.lines == [replace(line, text="two", words=())]

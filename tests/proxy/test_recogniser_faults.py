@@ -173,6 +173,24 @@ def test_a_supervised_recogniser_waits_for_a_room_that_does_not_answer() -> None
         command = [*programs.MICMESH, *words, "--url", free_access().url]
         async with programs.child(command, {}, 0, cwd=Path(__file__).parents[2]) as recogniser:
             assert recogniser.stdout
-            return await recogniser.stdout.readline()
+            return await recogniser.stdout.readuntil(b"\n\n")
 
-    assert asyncio.run(story()) == b"\n"
+    assert asyncio.run(story()) == jobs.TROUBLE + b"\n\n"
+
+
+def test_the_staff_are_told_why_captions_are_worse_than_they_could_be(monkeypatch) -> None:
+    script = f"import time; print('{jobs.TROUBLE.decode()} only English', flush=True); time.sleep(600)"
+    monkeypatch.setattr(programs, "MICMESH", [sys.executable, "-c", script])
+
+    async def story() -> None:
+        async with (
+            venue(ScriptedRoom(now=time.time())) as access,
+            aiohttp.ClientSession(access.url) as session,
+            session.ws_connect("/v1/rooms/aspen/captions"),
+            asyncio.timeout(60),
+        ):
+            while "captions_degraded" not in (status := await Client(access.url).status("aspen"))["alarms"]:
+                await asyncio.sleep(0.1)
+            assert "captions: only English" in status["troubles"]
+
+    asyncio.run(story())

@@ -93,6 +93,21 @@ def test_a_line_that_staff_gave_to_a_talker_is_withheld_when_they_are_erased_and
     asyncio.run(story())
 
 
+def test_a_meeting_is_transcribed_again_but_for_its_corrected_lines(hall):
+    async def story():
+        async with hall.running(), hall.proxy() as url:
+            await hall.open(client := Client(url, SECRET))
+            await hall.say("701", "702")
+            await hall.close(client)
+            first, second = await hall.transcript(client)
+            await client.request("PATCH", *hall.meeting, "transcript", first["id"], body={"text": CORRECTED})
+            assert await command(url, "transcript", hall.name, "--again") == 0
+            kept, new = await hall.transcript(client)
+            assert (kept["text"], new["text"]) == (CORRECTED, HEARD) and new["id"] != second["id"]
+
+    asyncio.run(story())
+
+
 def test_what_an_erasure_leaves_of_a_line_is_read_again_though_no_proxy_gave_the_order(hall):
     async def story():
         async with hall.running(), hall.proxy() as url:

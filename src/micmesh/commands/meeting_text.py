@@ -22,11 +22,13 @@ ACTIONS = {
     "link": "print or revoke a room's lasting link for its screen, its overlay or its printed QR code",
 }
 _POLL_S = 1.0
+_SAVED_WITHIN_S = 15.0
 
 
 def add_arguments(parsers: dict[str, argparse.ArgumentParser]) -> None:
     _add_settings(parsers["open"], are_needed=True)
     _add_settings(parsers["change"], are_needed=False)
+    parsers["transcript"].add_argument("--again", action="store_true", help="make it anew, but for corrected lines")
     add = parsers["correct"].add_argument
     add("line", metavar="LINE", help="its id, from `transcript`")
     add("--text", help="an empty one takes the line out")
@@ -78,10 +80,16 @@ async def act(client: Client, arguments: argparse.Namespace) -> bool:
     return await action(client, (*path, meeting["id"]), meeting, arguments)
 
 
-async def _transcript(client: Client, path: tuple[str, ...], meeting: dict[str, Any], _: argparse.Namespace, /) -> bool:
+async def _transcript(
+    client: Client, path: tuple[str, ...], meeting: dict[str, Any], given: argparse.Namespace, /
+) -> bool:
+    if given.again:
+        await client.request("POST", *path, "transcript")
+    give_up_at_s = time.monotonic() + _SAVED_WITHIN_S
     while True:
         it = await client.request("GET", *path, "transcript", details="1")
-        if it["whole"] or it["saving"] or it["lacking"] or meeting["state"] != "closed":
+        is_unsaved = it["saving"] and time.monotonic() > give_up_at_s
+        if it["whole"] or is_unsaved or it["lacking"] or meeting["state"] != "closed":
             break
         await asyncio.sleep(_POLL_S)
     for line in it["details"]:

@@ -33,6 +33,7 @@ class Alarm(StrEnum):
     SAVING_BEHIND = auto()
     MUTE_UNCONFIRMED = auto()
     CAPTIONS_DOWN = auto()
+    CAPTIONS_DEGRADED = auto()
     ERASURE_HELD = auto()
     STANDBY_DOWN = auto()
     CLOCKS_DISAGREE = auto()

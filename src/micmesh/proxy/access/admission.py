@@ -50,6 +50,7 @@ _RULES: dict[str, tuple[tuple[AnyRole, ...], str | None]] = {
     f"GET {_MEETING}/export": (_READERS, "export"),
     f"GET {_MEETING}/transcript": (_READERS, "read the transcript"),
     f"PATCH {_MEETING}/transcript/{{line}}": (("archive",), "correct the transcript"),
+    f"POST {_MEETING}/transcript": (("archive",), "transcribe again"),
     "GET /v1/transcripts": (("archive",), "search the transcripts"),
     f"GET {_MEETING}/guests": (("archive",), None),
     f"POST {_MEETING}/guests": (("archive",), "share a meeting"),

@@ -11,7 +11,8 @@ from micmesh.proxy import programs
 from micmesh.proxy.transcripts.lines import Read
 
 JOB = "MICMESH_CAPTION_JOB"  # in the environment, where `ps` does not show a meeting's word list
-_LOADS_WITHIN_S = 4 * 3600.0  # the first may have to fetch its models
+TROUBLE = b"micmesh: trouble:"  # begins a line that has a sentence for the staff, or none once all is well
+_LOADS_WITHIN_S = 300.0  # or says that it is still at it
 _STUCK_S = 15.0
 
 
@@ -30,11 +31,12 @@ async def recognise(url: str, recogniser: str | None, niceness: int, job: Job, t
     try:
         async with programs.child(command, secrets, niceness) as process:
             assert process.stdout is not None
-            watchdog = programs.Watchdog(process, _LOADS_WITHIN_S)
+            watchdog, has_loaded = programs.Watchdog(process, _LOADS_WITHIN_S), False
             async with vital.alongside(watchdog.run()):
                 async for line in process.stdout:
-                    if line == b"\n":
-                        watchdog.allow(_STUCK_S)
+                    has_loaded |= line == b"\n"
+                    if line == b"\n" or (line.startswith(TROUBLE) and not has_loaded):
+                        watchdog.allow(_STUCK_S if has_loaded else _LOADS_WITHIN_S)
                     take(line.strip())
             return f"exit status {status}" if (status := await process.wait()) else ""
     except (OSError, ValueError) as error:  # it cannot be started, or has printed an endless line

@@ -21,11 +21,11 @@ from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
 from micmesh.archive.texts import may_be_stored
 from micmesh.archive.tiers.texts import HOUR_S, LONGEST_S, Text
-from micmesh.common import MALFORMED, InputError
+from micmesh.common import MALFORMED, InputError, printable
 from micmesh.proxy.access.tokens import Grant
 from micmesh.proxy.captions.board import CaptionBoard
 from micmesh.proxy.captions.captioners import Captioner, Captioners
-from micmesh.proxy.captions.jobs import Job
+from micmesh.proxy.captions.jobs import TROUBLE, Job
 from micmesh.proxy.captions.marks import CaptionMarks
 from micmesh.proxy.captions.peers import Notice, Peers, Rank
 from micmesh.proxy.meetings.venue import Parts
@@ -66,6 +66,7 @@ class LiveCaptions:
         """Without a captioner, it runs a recogniser only while the room `is_read` here."""
         self.meeting = meeting
         self.has_stored = False
+        self.trouble = ""  # why captions are worse than they could be
         self._means, self._room, self._liaison = means, parts.room, parts.liaison
         self._board, self._is_read = board, is_read
         self._id, self._numbers = secrets.token_hex(8), count()
@@ -129,7 +130,7 @@ class LiveCaptions:
         read = {} if read is None and captioner else read  # it has the meeting from its opening
         means.marks.note(name, self.meeting.id, {})
         self._board.goes_on |= read is not None
-        self._beats = 0
+        self._beats, self.trouble = 0, ""
         job = Job(name, means.token(name, captioner.grant if captioner else None), vocabulary, read)
         run = asyncio.ensure_future((captioner or means).recognise(job, self._take))
         (rooms := captioner.rooms if captioner else set()).add(name)
@@ -154,6 +155,8 @@ class LiveCaptions:
 
     def _take(self, output: bytes) -> None:
         self._beats += not output
+        if output.startswith(TROUBLE):
+            self.trouble = printable(output.removeprefix(TROUBLE)[:500].decode(errors="replace"))
         if self._beats >= _HEALTHY_BEATS:
             self._failed_at_s = -math.inf
         with suppress(*MALFORMED):  # a recogniser's library may print, too
@@ -176,7 +179,7 @@ class LiveCaptions:
                     self._unstored[line.id] = line.packed()
 
     def _send(self, **news: Any) -> None:
-        notice = Notice(self._id, next(self._numbers), self.meeting.id, self._rank, **news)
+        notice = Notice(self._id, next(self._numbers), self.meeting.id, self._rank, self.trouble, **news)
         self._bus.send(self._cipher.encrypt(msgspec.msgpack.encode(notice), None))
 
     def _receive(self, sealed: bytes) -> None:
@@ -192,6 +195,8 @@ class LiveCaptions:
             self._send(lines=self._latest, read=marks.of(name, id))
         if notice.read or notice.rank.leads:
             marks.note(name, id, notice.read or {})
+        if notice.rank.leads and not self.leads:
+            self.trouble = notice.trouble
         self._show(it for it in notice.lines if is_news or it.sources)
         for line in notice.corrected * is_news:
             self._board.revise(line, is_correction=True)

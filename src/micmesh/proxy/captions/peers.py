@@ -27,6 +27,7 @@ class Notice(Struct, omit_defaults=True):
     number: int
     meeting: str
     rank: Rank
+    trouble: str  # of its recogniser
     lines: list[Line] = []
     corrected: list[Line] = []  # by staff
     read: Read | None = None  # for a newcomer, with the latest lines

@@ -1,17 +1,22 @@
 """Captions for people who are in the room: they keep to the present, and show their supervisor that they work."""
 
 import asyncio
+import os
+import threading
 import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
+import msgspec
+
 from micmesh import vital
-from micmesh.client.asr import Passes, Transcribe
+from micmesh.client.asr import Passes, Transcribe, load_recogniser
 from micmesh.client.captions import caption
 from micmesh.client.lines import Vocabulary
 from micmesh.client.live import UnreachableError
 from micmesh.events import Event, Frame
+from micmesh.proxy.captions.jobs import JOB, TROUBLE, Job
 from micmesh.proxy.transcripts.lines import Line, Read
 from micmesh.proxy.transcripts.run import Run
 
@@ -20,6 +25,7 @@ BACK_S = 40.0  # such a break and the phrase that it cut. A gateway has that in 
 
 _PAST_AWAITED_S = 5.0  # a gateway that has restarted too needs the archive for it
 _BEAT_EVERY_S = 1.0
+_SLOW_LOADING_S = 30.0
 _SILENCES_EVERY_S = 15.0
 _LONGEST_RECOGNITION_S = 60.0
 
@@ -34,6 +40,28 @@ class Sequel(NamedTuple):
     def skipped(self) -> Read:
         """Also what a talker said before the first run began. That is for the transcript, and not for the screens."""
         return {key: [*((start - BACK_S, start) for start, _ in its[:1]), *its] for key, its in self.read.items()}
+
+
+def work(follow: Callable[..., AsyncIterator[Event]], name: str | None, threads: int, vocabulary: Vocabulary) -> None:
+    """As the process that `jobs.recognise` starts. Its job has the last word on the vocabulary."""
+    job = msgspec.json.decode(os.environ[JOB], type=Job) if JOB in os.environ else Job("", "", vocabulary, None)
+    has_loaded = threading.Event()
+
+    def keep_saying_so() -> None:
+        while not has_loaded.wait(_SLOW_LOADING_S):
+            print(TROUBLE.decode(), "the recogniser is still fetching or loading its models", flush=True)
+
+    def show(line: Line) -> None:
+        print(msgspec.json.encode(line).decode(), flush=True)
+
+    def beat() -> None:
+        print(TROUBLE.decode(), *passes.notice.split(), end="\n\n", flush=True)
+
+    vital.start_thread("loading", keep_saying_so)
+    passes = load_recogniser(name)
+    has_loaded.set()
+    sequel = None if job.read is None else Sequel(follow(back_s=BACK_S), job.read)
+    asyncio.run(caption_the_present(follow, passes, show, beat, threads, sequel, lambda: job.vocabulary))
 
 
 async def caption_the_present(

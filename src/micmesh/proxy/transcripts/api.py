@@ -36,12 +36,18 @@ class TranscriptApi:
 
     def routes(self) -> list[web.RouteDef]:
         path = "/v1/rooms/{room}/meetings/{meeting}/transcript"
-        search = web.get("/v1/transcripts", self._search)
-        return [web.get(path, self._read), web.patch(f"{path}/{{line}}", self._correct), search]
+        return [
+            web.get(path, self._read),
+            web.post(path, self._read),
+            web.patch(f"{path}/{{line}}", self._correct),
+            web.get("/v1/transcripts", self._search),
+        ]
 
     async def _read(self, request: web.Request) -> web.StreamResponse:
         """It answers at once with what is ready."""
         meeting = await self._meeting_api.settle_for_reading(self._meeting_api.find(request))
+        if request.method == "POST":
+            await _or_unavailable(self._library.give_up(meeting))
         it, grant = await _or_unavailable(self._library.complete(meeting)), request[ATTEMPT].grant
         lines, is_lacking = it.script.lines, it.lacking_since_s < math.inf
         is_saving = meeting.state == "closed" and meeting.is_saving

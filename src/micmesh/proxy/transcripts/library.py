@@ -31,7 +31,7 @@ _MOST_KEPT = 32
 _FRESH_S = 60.0  # an export adds lines, and tells nobody
 _TEND_EVERY_S = 0.2
 _SAVED_WITHIN_S = HOUR_S  # or else a transcript is completed only when it is asked for
-_CORES_A_JOB = 4
+_CORES_A_JOB, _MOST_JOBS = 4, 4
 
 
 @dataclass
@@ -71,7 +71,7 @@ class Library:
         self._owed = asyncio.Queue[tuple[Transcript, Moments, object]]()
 
     async def run(self) -> None:
-        jobs = (self._keep_completing() for _ in range(max((os.cpu_count() or 1) // _CORES_A_JOB, 1)))
+        jobs = (self._keep_completing() for _ in range(min(max((os.cpu_count() or 1) // _CORES_A_JOB, 1), _MOST_JOBS)))
         async with vital.alongside(*jobs):
             while True:
                 latest = sorted(self._kept.values(), key=lambda it: -it.asked_at_s)
@@ -122,19 +122,38 @@ class Library:
 
     async def correct(self, meeting: MeetingView, corrections: Sequence[Correction]) -> Script:
         """Of one line. Returns once they are stored. Raises InputError, and RefusalError."""
-        script, id = (await self.read(meeting, afresh=True)).script, corrections[0].line
+        if (id := corrections[0].line) not in (kept := await self.read(meeting)).script.heard:
+            kept = await self.read(meeting, afresh=True)
+        script, room = kept.script, self._room(meeting)
         if (line := script.heard.get(id)) is None or not line.stream:
             raise RefusalError(404, f"the transcript has no line {id[:40]!r}; an erasure may have taken it")
         versions = (max(script.version_of(f"{id}/{it.field}") + 1, int(1000 * time.time())) for it in corrections)
-        texts = [line.packed(), *(it.packed(at, line.sources) for it, at in zip(corrections, versions, strict=True))]
-        if not may_be_stored(texts[0], self._room(meeting).verdicts):
+        texts = [
+            script.text_of(id),
+            *(it.packed(at, line.sources) for it, at in zip(corrections, versions, strict=True)),
+        ]
+        if not may_be_stored(texts[0], room.verdicts):
             raise InputError("that line's sound is not in the archive")
         if not await self._archive.add_texts(meeting.room, texts):
             raise InputError("the archive's servers have no store; start them with `micmesh archive-server`")
-        script.add(texts)
+        for each in (script, kept.script):  # it may have been read again meanwhile
+            each.add(texts)
+        was_current = kept.stamp == stamp_of(room, room.fresh(meeting))
         self.note_a_change(meeting)
+        kept.stamp = stamp_of(room, room.fresh(meeting)) if was_current else kept.stamp
         self.on_correction(meeting, script.corrected(id))
         return script
+
+    async def give_up(self, meeting: MeetingView) -> None:
+        """Makes all the sound owed again, but for that of corrected lines. Raises InputError, and RefusalError."""
+        if (it := await self.read(meeting, afresh=True)).is_growing or meeting.state != "closed":
+            raise RefusalError(409, "wait until the meeting has ended, and its transcript is whole")
+        texts = [Correction(line.id, "again", None).packed(0, line.sources) for line in it.script.standing]
+        try:
+            await self._archive.add_texts(meeting.room, texts)
+        finally:
+            self._kept.pop(meeting.id, None)
+            self.note_a_change(meeting)
 
     def note_a_change(self, meeting: MeetingView) -> None:
         """So that every proxy reads it again."""

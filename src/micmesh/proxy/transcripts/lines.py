@@ -20,7 +20,7 @@ from micmesh.events import plan_id_of
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.verdict import FRAME_S, Verdicts, every_stream_of
 
-Field: TypeAlias = Literal["text", "voice"]
+Field: TypeAlias = Literal["text", "voice", "again"]  # the last has its sound read again, unless it is corrected
 Read: TypeAlias = Mapping[str, Sequence[Moment]]  # the places of the frames that are done, by stream or by `PLAN-*`
 
 _SHARED_S = 0.3  # two lines that have more of one talker's sound in common are two readings of it
@@ -67,17 +67,21 @@ class Correction(NamedTuple):
         return replace(line, voice=self.value, sure=bool(self.value))
 
 
-def unpacked(text: Text) -> Line | Correction | None:
+def unpacked(text: Text, *, is_timed: bool = False) -> Line | Correction | None:
     """None if it is neither. A stolen gateway can write anything to its own room."""
     try:
         if "/" in text.key:
             return _decode_correction(text.body)
-        return replace(_decode_line(text.body), id=text.key, sources=text.sources)
+        fields = _decode_fields(text.body) | {"id": text.key, "sources": text.sources}
+        if not is_timed:  # the words' times are most of the work, and only subtitles need them
+            fields.pop("words", None)
+        return _decode_line(msgspec.msgpack.encode(fields))
     except MALFORMED:
         return None
 
 
 _decode_line, _decode_correction = msgspec.msgpack.Decoder(Line).decode, msgspec.msgpack.Decoder(Correction).decode
+_decode_fields = msgspec.msgpack.Decoder(dict[str, msgspec.Raw]).decode
 
 
 def places_of(source: Source) -> Moment:
@@ -107,19 +111,27 @@ def is_served(text: Text, verdicts: Verdicts, date: float, meeting: str | None =
 class Script:
     """Some texts, in any order, as a transcript."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, is_timed: bool = False) -> None:
+        """Unless it `is_timed`, its lines lack their `words`."""
+        self._is_timed = is_timed
+        self._choice: list[Line] | None = None
         self.heard: dict[str, Line] = {}  # by id, as the recognisers gave them
         self._texts: dict[str, Text] = {}
         self._corrections = defaultdict[str, dict[Field, Correction]](dict)  # by line
 
     def add(self, texts: Iterable[Text]) -> None:
         for text in texts:
-            if (text.key not in self._texts or text > self._texts[text.key]) and (it := unpacked(text)):
-                self._texts[text.key] = text
+            if (text.key not in self._texts or text > self._texts[text.key]) and (
+                it := unpacked(text, is_timed=self._is_timed)
+            ):
+                self._texts[text.key], self._choice = text, None
                 if isinstance(it, Line):
                     self.heard[it.id] = it
                 else:
                     self._corrections[it.line][it.field] = it
+
+    def text_of(self, id: str) -> Text:
+        return self._texts[id]
 
     def version_of(self, key: str) -> int:
         return self._texts[key].version if key in self._texts else 0
@@ -142,17 +154,26 @@ class Script:
     def read(self) -> Read:
         return read_by(self._chosen())
 
+    @property
+    def standing(self) -> list[Line]:
+        """As they were heard, but for those that are to be read again."""
+        given_up = {id for id, its in self._corrections.items() if "again" in its and not self.is_corrected(id)}
+        return [it for it in self.heard.values() if it.id not in given_up]
+
     def _chosen(self) -> list[Line]:
         """Of two readings the earlier stands, unless staff have worked on the other. What only that one had is owed."""
-        kept, silences = list[Line](), [it for it in self.heard.values() if not it.stream]
-        spoken = [it for it in self.heard.values() if it.stream]
+        if self._choice is not None:
+            return self._choice
+        kept, silences = list[Line](), [it for it in self.standing if not it.stream]
+        spoken = [it for it in self.standing if it.stream]
         for line in sorted(spoken, key=lambda it: (not self.is_corrected(it.id), it.run, it.start)):
             first, stop = (bisect_left(kept, at, key=_start) for at in (line.start - LONGEST_S, line.end))
             if self.is_corrected(line.id) or not any(
                 it.end > line.start and it.repeats(line) for it in kept[first:stop]
             ):
                 insort(kept, line, key=_start)
-        return kept + silences
+        self._choice = kept + silences
+        return self._choice
 
 
 def _start(line: Line) -> float:

@@ -33,7 +33,9 @@ async def whole_transcript(
     """Corrected, and in order. If it `keeps` its new lines, the span must cut no phrase. Raises InputError."""
     script, owed = Script(), Moments([(span.start, span.stop)])
     if isinstance(store, Servers):
-        script = await stored_script(store, room, span, verdicts := await store.orders(room), store.meeting)
+        script = await stored_script(
+            store, room, span, verdicts := await store.orders(room), store.meeting, is_timed=True
+        )
         owed = owed_in(span, await extents_of(store, room, span), script.read, verdicts, store.meeting)
     async for lines in recognised(store, room, span, owed, script.read, recogniser, vocabulary, Missing()):
         script.add(texts := [it.packed() for it in lines])
@@ -44,9 +46,11 @@ async def whole_transcript(
     return [it for it in script.lines if it.text]
 
 
-async def stored_script(servers: Servers, room: str, span: Span, verdicts: Verdicts, meeting: str | None) -> Script:
+async def stored_script(
+    servers: Servers, room: str, span: Span, verdicts: Verdicts, meeting: str | None, *, is_timed: bool = False
+) -> Script:
     """Of the texts that this reader may have, and that reach into that span. Raises InputError."""
-    ledger, script, near = verdicts.ledger, Script(), [(span.start - LONGEST_S, span.stop)]
+    ledger, script, near = verdicts.ledger, Script(is_timed=is_timed), [(span.start - LONGEST_S, span.stop)]
     takes = verdicts.takes_of(ledger.meeting(meeting)) if meeting else map(verdicts.take, ledger.takes)
     stored = [it for take in takes for it in take.extent & near]
     for hour in sorted({hour for start, stop in stored for hour in range(hour_of(start), hour_of(stop) + 1)}):
