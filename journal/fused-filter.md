@@ -75,10 +75,13 @@ covers the rounding. There is one copy, nothing overflows, and no processor need
 | Plain, as SSE2 | 33 | Likewise, and as a Nehalem under qemu |
 | Plain, as NEON | Not timed | As a Cortex-A53 under qemu |
 
-Only AVX-512 multiplies bytes. Doing so on the others is their largest saving left: the layers are about 40% of a slot with AVX2.
+In that table only AVX-512 multiplies bytes. AVX2 now does too, with inputs of seven bits, since its instruction adds two products in 16.
+That needs two multiplications for 32 products where floats need four, so it can at best halve the time. Warm, in two alternate runs on a toy room, an embedding went from 15.1 and 14.8 ms to 8.2 and 8.5.
+The filter's layers, of which some stay in floats, went from 2.1 and 2.0 ms a slot to 1.6. Six rooms of `separate` gained the same to 0.02 dB. NEON still multiplies floats.
 
 ## Wrong guesses
 - **That twins would catch a slip in the rewriting.** Two features lost their division by the room's level, in the C and in its twin alike. That cost 3.5 dB.
   The replays found it, and so did the test that level makes no difference.
 - **That the cold solve waited only for memory.** It was as slow warm, once the other cores were busy. Fewer streams helped, and more even fetching did not.
 - **That the old processor's illegal instruction was ours.** `OPENBLAS_CORETYPE` was set to a newer one.
+- **That AVX2's bytes would be faster as first written.** With the sums passed by pointer, GCC 12 kept them on the stack, and nothing was gained.

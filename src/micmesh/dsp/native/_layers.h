@@ -73,25 +73,47 @@ APART void panel_of_floats(const Job *job, const float *weights, int first_outpu
     }
 }
 
-#ifdef __AVX512VNNI__
+#ifdef __AVX2__
 enum { ROUNDS_INPUTS = true };
 
+/* `add_quads` is assembly because with intrinsics, GCC 12 copies every sum in every step. */
+#ifdef __AVX512VNNI__
+enum { TOP_BYTE = 255 };
+INLINE Bits add_quads(Bits sums, Bits inputs, const Bits *weights) {
+    __asm__("vpdpbusd %2, %1, %0" : "+v"(sums) : "v"(inputs), "v"(*weights));
+    return sums;
+}
+INLINE void store_bytes(char *to, Bits whole) { _mm_storeu_si128((__m128i *)to, _mm512_cvtusepi32_epi8((__m512i)whole)); }
+#else
+enum { TOP_BYTE = 127 }; /* so that two products fit in 16 bits */
+INLINE Bits add_quads(Bits sums, Bits inputs, const Bits *weights) {
+    Bits part;
+    __asm__("vpmaddubsw %3, %2, %1; vpmaddwd %4, %1, %1; vpaddd %1, %0, %0"
+            : "+x"(sums), "=&x"(part) : "x"(inputs), "m"(*weights), "x"(0x10001 + (Bits){0}));
+    return sums;
+}
+INLINE void store_bytes(char *to, Bits whole) {
+    const __m128i words = _mm_packs_epi32(_mm256_castsi256_si128((__m256i)whole), _mm256_extracti128_si256((__m256i)whole, 1));
+    _mm_storel_epi64((__m128i *)to, _mm_packs_epi16(words, words));
+}
+#endif
+
 /* The weights come from memory, so those of the next panel are fetched meanwhile. */
-APART void panel_of_bytes(const Job *job, const int8_t *panel, int inputs, int output, float *spare) {
-    const float *biases = job->biases + output, *steps = biases + job->padded_outputs, *totals = steps + job->padded_outputs;
+APART void panel_of_bytes(const Job *job, const int8_t *panel, int inputs, int first_output, float *spare) {
     const int8_t *ahead = panel + inputs * PANEL;
-    const int count = job->rows * job->columns, pace = lesser(CACHE_LINE, 1 + QUAD * PANEL * POINTS / (count + 1));
-    for (int first = 0; first < count; first += POINTS) {
+    const int count = job->rows * job->columns, pace = lesser(CACHE_LINE, 1 + QUAD * 2 * LANES * POINTS / (count + 1));
+    for (int first = 0; first < count; first += POINTS) for (int at = 0; at < PANEL; at += 2 * LANES) {
+        const int output = first_output + at;
+        const float *biases = job->biases + output, *steps = biases + job->padded_outputs, *totals = steps + job->padded_outputs;
         const Points points = points_from(job, first);
-        const Bits *weights = (const Bits *)panel;
+        const Bits *weights = (const Bits *)(panel + at * QUAD);
         Bits sums[POINTS][2] = {0};
         EACH(s, job->strip_count) {
             const int32_t *quads[POINTS];
             UNROLLED(p, POINTS) quads[p] = (const int32_t *)place_in(job->strips + s, points.row[p], points.column[p]);
-            for (Index k = 0, end = job->strips[s].channels / QUAD; k < end; k++, weights += 2) {
+            for (Index k = 0, end = job->strips[s].channels / QUAD; k < end; k++, weights += PANEL / LANES) {
                 __builtin_prefetch(ahead += pace, 0, 2);
-                UNROLLED(p, POINTS) UNROLLED(v, 2) /* with the intrinsic, GCC 12 copies every sum in every step */
-                    __asm__("vpdpbusd %2, %1, %0" : "+v"(sums[p][v]) : "v"(quads[p][k] + (Bits){0}), "v"(weights[v]));
+                UNROLLED(p, POINTS) UNROLLED(v, 2) sums[p][v] = add_quads(sums[p][v], quads[p][k] + (Bits){0}, weights + v);
             }
         }
         Real results[POINTS][2];
@@ -111,14 +133,13 @@ APART int round_rows(const Strip *arrays, int count, int first, int stop, int co
         for (int k = 0; k < arrays[a].channels; k += 2 * LANES) UNROLLED(v, 2)
             least[v] = at_most(least[v], load(from + k + v * LANES)), most[v] = at_least(most[v], load(from + k + v * LANES));
     }
-    const float depth = greatest(-at_most(least[0], least[1])), scale = 255 / (greatest(at_least(most[0], most[1])) + depth);
+    const float depth = greatest(-at_most(least[0], least[1])), scale = TOP_BYTE / (greatest(at_least(most[0], most[1])) + depth);
     const int zero = lrintf(depth * scale);
     for (int row = first; row < stop; row++) EACH(column, columns) {
-        __m128i *bytes = (__m128i *)place_in(to, row, column);
+        char *bytes = (char *)place_in(to, row, column);
         EACH(a, count) {
             const float *from = (const float *)place_in(arrays + a, row, column), *end = from + arrays[a].channels;
-            for (; from < end; from += LANES)
-                _mm_storeu_si128(bytes++, _mm512_cvtusepi32_epi8((__m512i)(rounded(load(from) * scale) + zero)));
+            for (; from < end; from += LANES, bytes += LANES) store_bytes(bytes, rounded(load(from) * scale) + zero);
         }
     }
     *step = 1 / scale;

@@ -11,6 +11,7 @@ from micmesh.dsp.primitives.units import Floats
 
 _PANEL = 32  # outputs that are computed together
 _QUAD = 4  # bytes that one instruction multiplies and sums
+_TOP_BYTES = {"avx512": 255, "avx2": 127}  # of a rounded input
 
 
 class Taps(NamedTuple):
@@ -49,15 +50,15 @@ class Layer(NamedTuple):
 def apply(layer: Layer, inputs: list[Floats], plus: list[Floats], relu: bool) -> Floats:
     """`inputs` are joined along their channels, and `plus` are added to the result, with broadcasting.
 
-    With AVX-512 a rounded layer also rounds its inputs to bytes: row by row, unless its taps span rows.
+    With AVX2 or AVX-512 a rounded layer also rounds its inputs to bytes: row by row, unless its taps span rows.
     """
     joined, taps = np.concatenate(inputs, -1), layer.taps
-    if layer.is_rounded and native.variant == "avx512":
+    if layer.is_rounded and (top := _TOP_BYTES.get(native.variant)):
         axes = (1, 2) if taps.rows == 1 else (0, 1, 2)
         least, most = joined.min(axes, keepdims=True, initial=0), joined.max(axes, keepdims=True, initial=1e-20)
-        scale = 255 / (most - least)
+        scale = top / (most - least)
         zero = np.rint(-least * scale)
-        joined = (np.minimum(np.rint(joined * scale) + zero, 255) - zero) / scale
+        joined = (np.minimum(np.rint(joined * scale) + zero, top) - zero) / scale
     (rows, columns, _), reach = joined.shape, taps.columns // 2 * taps.dilation
     padded = np.pad(joined, ((taps.rows // 2,) * 2, (reach, reach), (0, 0)))
     starts = [(row, column * taps.dilation) for row in range(taps.rows) for column in range(taps.columns)]
