@@ -23,13 +23,13 @@ class CardDelayMemory:
         self._due_s = -math.inf
 
     def receive(self, heard: Heard) -> None:
-        match heard.message:
-            case Sketches(card_delay_ms=int() as delay_ms):
-                self._delays_ms[heard.sender] = delay_ms
-                self._untold_at_s.pop(heard.sender, None)
-            # A node that has booted asks the time before it can give any sound.
-            case Sketches() | TimeRequest() if self._delays_ms.get(heard.sender):
-                self._untold_at_s[heard.sender] = heard.at_s
+        message = heard.message
+        if isinstance(message, Sketches) and message.card_delay_ms is not None:
+            self._delays_ms[heard.sender] = message.card_delay_ms
+            self._untold_at_s.pop(heard.sender, None)
+        # A node that has booted asks the time before it can give any sound.
+        elif self._delays_ms.get(heard.sender) and isinstance(message, Sketches | TimeRequest):
+            self._untold_at_s[heard.sender] = heard.at_s
 
     def step(self, now_s: float) -> float:
         state = self._listening.state

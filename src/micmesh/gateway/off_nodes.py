@@ -15,6 +15,9 @@ class OffNodes:
     def __contains__(self, member: Member) -> bool:
         return self._keys.get(member.node) == member.public_key
 
+    def __len__(self) -> int:
+        return len(self._keys)
+
     def mark(self, member: Member) -> None:
         self._keys[member.node] = member.public_key
 

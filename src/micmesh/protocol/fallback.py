@@ -1,7 +1,6 @@
 """Builds one-microphone fallback frames from the nodes' signals. A gateway and its keepers get the same bytes."""
 
 from collections import defaultdict
-from collections.abc import Iterator
 
 from micmesh.dsp.codec import MAX_BYTES
 from micmesh.dsp.codec.framing import pair
@@ -15,17 +14,19 @@ class Fallbacks:
         self._most_bytes = most_bytes
         self._blocks: defaultdict[int, dict[int, bytes]] = defaultdict(dict)  # by node, then slot
 
-    def hear(self, node: int, sound: Signal | BackfillFrame) -> Iterator[tuple[int, bytes]]:
+    def hear(self, node: int, sound: Signal | BackfillFrame) -> list[tuple[int, bytes]]:
         """The slot and the coded audio of each frame that this message completes."""
-        if isinstance(sound, BackfillFrame):
-            frames = [(sound.slot, sound.coded)]
-        elif sound.fused or sound.smeared:
-            frames = []
-        else:
-            blocks = self._blocks[node]
-            blocks[sound.slot] = sound.coded
-            slots = [slot for slot in (sound.slot - 1, sound.slot) if slot in blocks and slot + 1 in blocks]
-            frames = [(slot, pair(blocks[slot], blocks[slot + 1])) for slot in slots]
-            if len(blocks) > _BLOCKS_KEPT:
-                del blocks[next(iter(blocks))]
-        return (frame for frame in frames if len(frame[1]) <= self._most_bytes)
+        slot, coded = sound.slot, sound.coded
+        if type(sound) is not Signal:
+            return [(slot, coded)] if len(coded) <= self._most_bytes else []
+        if sound.fused or sound.smeared:
+            return []
+        blocks, frames = self._blocks[node], []
+        blocks[slot] = coded
+        if slot - 1 in blocks and len(both := pair(blocks[slot - 1], coded)) <= self._most_bytes:
+            frames.append((slot - 1, both))
+        if slot + 1 in blocks and len(both := pair(coded, blocks[slot + 1])) <= self._most_bytes:
+            frames.append((slot, both))
+        if len(blocks) > _BLOCKS_KEPT:
+            del blocks[next(iter(blocks))]
+        return frames

@@ -60,13 +60,12 @@ class PlanFollower:
 
     def authorises(self, sender: int, frame: Frame) -> bool:
         """Whether a plan made that sender the stream's head or its partner, and gave it the frame's nodes."""
-        plan = next((plan for plan in reversed(self._plans) if plan.epoch == frame.epoch), None)
-        return plan is not None and any(
-            group.stream == frame.stream
-            and sender in (group.head, plan.partner_of(group.head))
-            and {*frame.nodes} <= {*group.nodes}
-            for group in plan.published
-        )
+        for plan in reversed(self._plans):
+            if plan.epoch == frame.epoch:
+                for group in plan.published:
+                    if group.stream == frame.stream and {*group.nodes}.issuperset(frame.nodes):
+                        return sender == group.head or sender == plan.partner_of(group.head)
+        return False
 
     def receive(self, heard: Heard) -> None:
         if isinstance(beat := heard.message, Heartbeat) and beat.plan.coordinator == heard.sender:

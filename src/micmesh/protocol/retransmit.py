@@ -66,13 +66,14 @@ class ChannelSensor:
         self._spell = -math.inf, -math.inf  # when the last spell of loss began and ended
 
     def observe(self, at_s: float) -> None:
-        if at_s - self.heard_at_s > _IDLE_S:
+        if (silent_s := at_s - self.heard_at_s) > _IDLE_S:
             self.observe_sent(at_s)
-        if at_s - self.heard_at_s > SLOT_S:
-            self._spell = self.heard_at_s, at_s
-        if at_s - self.heard_at_s > _DEAF_S:
-            self._hearing_since_s = at_s
-        self.heard_at_s = max(at_s, self.heard_at_s)
+            if silent_s > SLOT_S:
+                self._spell = self.heard_at_s, at_s
+            if silent_s > _DEAF_S:
+                self._hearing_since_s = at_s
+        if silent_s > 0:
+            self.heard_at_s = at_s
 
     def observe_sent(self, sent_at_s: float) -> None:
         """A datagram that was sent then has come. The channel is first in, first out, so no earlier one is queued."""

@@ -40,6 +40,7 @@ _STALLED_S = 4.5
 _LATE_MS = 350
 _BACKFILL_FRAMES = 48  # a stream may open with 3 s of degraded frames, which is no trouble
 _TAP_BLOCKS = 32
+_WATCHED = frozenset({Heartbeat, NodeStatusReport, DurableAck})
 _PROCESSORS_SHORT = "the nodes lack processor time, so little or nothing is filtered: stop other programs, or add cores"
 
 
@@ -61,7 +62,7 @@ class Monitor:
         self._unsaved_of = unsaved_of
         self._stream_of = stream_of
         self.alarms = alarms
-        self.off = off or OffNodes()
+        self.off = OffNodes() if off is None else off
         self.totals = Totals()
         self.clients = 0
         self._room = room
@@ -83,6 +84,10 @@ class Monitor:
         return self._plan.senders if self._plan else frozenset()
 
     def receive(self, heard: Heard) -> None:
+        if (kind := type(heard.message)) is Sketches:  # a node sends them as long as it lives, even if they are empty
+            self._sketched_at[heard.sender] = heard.at_s
+        if kind not in _WATCHED and not self._taps:
+            return
         match heard.message:
             case Signal() as signal:
                 for queue, node in self._taps.items():
@@ -97,20 +102,18 @@ class Monitor:
             case NodeStatusReport() as census if self._plan and heard.sender == self._plan.coordinator:
                 self._air_kbps = census.nodes_kbps
                 self._health |= {health.node: health for health in census.nodes}
-            case Sketches():  # a node sends them for as long as it lives, even if they are empty
-                self._sketched_at[heard.sender] = heard.at_s
             case DurableAck(accepts_writes=False):
                 self.alarms.report(Alarm.KEEPER_DISK, f"the disk of node {heard.sender} is full or failing", heard.at_s)
 
     def count(self, events: Iterable[Event]) -> None:
         for event in events:
-            if isinstance(event, Frame) and event.stream in self._recent.own_streams:
+            if type(event) is Frame and event.stream in self._recent.own_streams:
                 self.totals.frames += 1
                 self.totals.degraded_frames += event.degraded
                 self.totals.lost_frames += event.lost
                 self._unsaved[event.stream] += 1
                 self._captured_at[event.stream] = event.captured_at
-            elif isinstance(event, End):
+            elif type(event) is End:
                 self._captured_at.pop(event.stream, None)
             elif isinstance(event, Saved):
                 self.totals.saved_frames += 1

@@ -57,8 +57,9 @@ class Strangers:
 
     def receive(self, heard: Heard, now_slot: int) -> None:
         match heard.message:
-            case Sketches(first_slot, level_db=int(level_db)) if 0 <= now_slot - first_slot <= _TOLD_SLOTS:
-                self._levels_db.setdefault(first_slot // BATCH_SLOTS, {})[heard.sender] = level_db
+            case Sketches() as it:
+                if it.level_db is not None and 0 <= now_slot - it.first_slot <= _TOLD_SLOTS:
+                    self._levels_db.setdefault(it.first_slot // BATCH_SLOTS, {})[heard.sender] = it.level_db
             case Rankings() as rankings:
                 self._rankings = rankings
             case Overheard() as overheard:
