@@ -1,10 +1,13 @@
 """What anyone can read from a gateway's term. `gateway.terms` makes them."""
 
+from functools import lru_cache
+
 TICKS_PER_S = 1024
 TICK = 1 << 10  # the rest is random
 _LAST_BELIEVED = 3 * 2**51  # in the year 2174, which leaves room for later ones below 2**53
 
 
+@lru_cache(4096)
 def term_of(stream: str) -> int:
     """0 if the id has none, as one that a client has made up may not."""
     term = [*stream.split("-"), ""][1]

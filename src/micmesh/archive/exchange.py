@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from micmesh.archive.replica import UNANNOUNCED, Announced
 from micmesh.archive.segment import Coded, Original
 from micmesh.archive.summary import Record, Summary
-from micmesh.protocol.runs import joined
+from micmesh.protocol.runs import with_run
 
 __all__ = ["UNANNOUNCED", "Announced", "Answer", "Coded", "Holds", "Known", "Original", "Record", "Request"]
 
@@ -30,13 +30,14 @@ class Holds:
         self._runs: dict[str, list[range]] = {}
 
     def add(self, stream: str, seqs: range) -> None:
-        self._runs[stream] = joined([*self.runs(stream), seqs])
+        self._runs[stream] = with_run(self._runs.get(stream, []), seqs)
 
     def runs(self, stream: str) -> list[range]:
         return self._runs.get(stream, [])
 
     def has(self, stream: str, seq: int) -> bool:
-        return any(seq in run for run in self.runs(stream))
+        runs = self._runs.get(stream)
+        return runs is not None and seq < runs[-1].stop and any(seq in run for run in runs)
 
 
 @dataclass(frozen=True, slots=True)

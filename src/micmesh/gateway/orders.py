@@ -5,11 +5,11 @@ from collections.abc import Iterable
 
 from micmesh.events import Event, Frame, SameTalker
 from micmesh.gateway.listening import FRESH_S, ListeningAnnouncer
+from micmesh.gateway.live_verdicts import LiveVerdicts
 from micmesh.orders.exchange import Reply, reply_to
 from micmesh.orders.giver import Giver
 from micmesh.orders.ledger import Ledger
 from micmesh.orders.recorder import Recorder, Span
-from micmesh.orders.verdict import Verdicts
 from micmesh.protocol.link import Link
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from micmesh.protocol.timing import SPOOL_S
@@ -22,13 +22,14 @@ class Orders:
     """Anybody may merge into the ledger. Call `follow` after that, and before anything is served."""
 
     def __init__(self, ledger: Ledger, link: Link, time: Timekeeper) -> None:
-        self.ledger, self.verdicts = ledger, Verdicts(ledger)
+        self.ledger, self.verdicts = ledger, LiveVerdicts(ledger)
         self.announcer = ListeningAnnouncer(link, time, ledger)
         self.term = 0  # until it leads
         self.true_from = math.inf  # see `Clock`
         self._time = time
         self._giver = Giver(ledger, f"g{link.boot:x}", lambda: self._now_s)
         self._recorder: Recorder | None = None
+        self._noted: set[tuple[str, float]] = set()  # the frames since the last `note`
         self._version = -1
         self._now_s = self._aged_at_s = -math.inf
 
@@ -79,14 +80,16 @@ class Orders:
 
     def note_frame(self, stream: str, captured_at: float) -> None:
         if self._recorder:
+            self._noted.add((stream, captured_at))
             self._recorder.note_frame(stream, captured_at)
 
     def note(self, events: Iterable[Event], now_s: float) -> None:
         """All that it is about to publish."""
         for event in events:
-            if isinstance(event, Frame):
+            if type(event) is Frame and (event.stream, event.captured_at) not in self._noted:
                 self.note_frame(event.stream, event.captured_at)
-            elif isinstance(event, SameTalker) and self._recorder:
+            elif type(event) is SameTalker and self._recorder:
                 self._recorder.note_link(event.stream, event.earlier)
+        self._noted.clear()
         if self.has_news:
             self.follow(now_s)

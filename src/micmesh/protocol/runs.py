@@ -20,6 +20,13 @@ def joined(ranges: Iterable[range]) -> list[range]:
     return runs
 
 
+def with_run(runs: list[range], seqs: range) -> list[range]:
+    """Nearly always, it only lengthens the last."""
+    if runs and runs[-1].stop == seqs.start < seqs.stop:
+        return [*runs[:-1], range(runs[-1].start, seqs.stop)]
+    return joined([*runs, seqs])
+
+
 def without(seqs: range, runs: Iterable[range]) -> list[range]:
     rest, start = [], seqs.start
     for run in runs:

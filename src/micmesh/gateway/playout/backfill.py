@@ -5,7 +5,6 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 from micmesh.gateway.context import GatewayContext
-from micmesh.gateway.receive_buffer import ReceivedSlot
 from micmesh.protocol.messages import SignalsRequest, inbox_topic
 from micmesh.protocol.messages.audio import grid_slot
 from micmesh.protocol.retransmit import NackScheduler
@@ -27,17 +26,13 @@ class Backfill:
     """Serves one stream. `preferred` is always its nodes, best first; after them any node will do."""
 
     def __init__(self, context: GatewayContext, offset: int = 0) -> None:
+        self.slots = context.received.grids[offset]  # those of the stream's grid
         self._link = context.link
         self._time = context.time
         self._offset = offset
         self._received = context.received
         self._budget = context.budget
         self._nacks = NackScheduler[int](context.link)  # by slot
-
-    @property
-    def slots(self) -> defaultdict[int, ReceivedSlot]:
-        """Those of the stream's grid."""
-        return self._received.grids[self._offset]
 
     def best_heard(self, slot: int, preferred: Sequence[int]) -> int | None:
         signals = self.slots[slot].signals
