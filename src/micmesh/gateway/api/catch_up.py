@@ -41,16 +41,28 @@ class CatchUp:
             if (trip_s := time.monotonic() - self._timed_at_s) < _LONGEST_WAY_S:
                 self._on_round_trip(trip_s)
 
+    def passes(self, sent: Event) -> bool:
+        """Takes an event as it would leave now, unless a ping must go `before` it."""
+        if self._is_deaf:
+            return True
+        if not isinstance(sent, Frame):
+            self._unread += _NOTICE_FRAMES
+        elif sent.late:
+            self._unread += 1
+        elif self._unread >= _FEW_FRAMES or self._is_due_to_time():
+            return False
+        else:
+            self._unread = max(self._unread - 1, 0)  # late frames that come singly never add up to a burst
+        return True
+
     async def before(self, sent: Event) -> bool:
         """Takes an event as it would leave now. Returns whether it has waited, so that `late` must be judged again."""
-        if self._is_deaf:
-            return False
-        if not isinstance(sent, Frame) or sent.late:
-            self._unread += 1 if isinstance(sent, Frame) else _NOTICE_FRAMES
+        if self.passes(sent):
             return False
         if self._unread < _FEW_FRAMES:
-            self._unread = max(self._unread - 1, 0)  # late frames that come singly never add up to a burst
-            await self._time_the_way()
+            self._timed_at_s, self._is_timing = time.monotonic(), True
+            self.passes(sent)
+            await self._socket.ping(_TIMED_PING)
             return False
         self._pong.clear()
         await self._socket.ping(_PING)
@@ -59,7 +71,6 @@ class CatchUp:
         self._unread, self._is_deaf = 0, not self._pong.is_set()  # a client that does not answer is not asked again
         return True
 
-    async def _time_the_way(self) -> None:
-        if self._on_round_trip and not self._is_timing and time.monotonic() > self._timed_at_s + _TIMED_EVERY_S:
-            self._timed_at_s, self._is_timing = time.monotonic(), True
-            await self._socket.ping(_TIMED_PING)
+    def _is_due_to_time(self) -> bool:
+        is_wanted = self._on_round_trip is not None and not self._is_timing
+        return is_wanted and time.monotonic() > self._timed_at_s + _TIMED_EVERY_S

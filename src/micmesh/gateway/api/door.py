@@ -38,16 +38,20 @@ class Door:
         self._news_from: dict[str, int] = {}  # by own stream, the first frame that was published since it came
         self._written = deque[tuple[str, float]](maxlen=_MOST_UNSENT)
 
-    def screened(self, entry: Record) -> Record:
-        """An entry of memory, as the client's cursor is to see it. Only `leaving` knows what a search means for it."""
-        at, event = entry
-        if isinstance(event, Frame) and at >= self._came_at and event.stream in self._recent.own_streams:
-            self._news_from.setdefault(event.stream, event.seq)
-        if isinstance(event, Frame | Saved) and (captured_at := self._recent.captured_at(event)) is not None:
-            verdict = self._verdicts.of(event.stream, captured_at, self._date(), at)
-            if verdict and verdict.kind != "searched":
-                return at, Gap(event.room, event.stream, event.seq, event.seq, verdict.why)
-        return entry
+    def screened(self, entries: Iterable[Record]) -> list[Record]:
+        """Entries of memory, as the client's cursor is to see them. Only `leaving` knows what a search means."""
+        recent, date, screened = self._recent, self._date(), list(entries)
+        for place, (at, event) in enumerate(screened):
+            if type(event) is Frame:
+                if at >= self._came_at and event.stream in recent.own_streams:
+                    self._news_from.setdefault(event.stream, event.seq)
+            elif not isinstance(event, Saved):
+                continue
+            if (captured_at := recent.captured_at(event)) is not None:
+                verdict = self._verdicts.of(event.stream, captured_at, date, at)
+                if verdict and verdict.kind != "searched":
+                    screened[place] = at, Gap(event.room, event.stream, event.seq, event.seq, verdict.why)
+        return screened
 
     def leaving(self, run: Iterable[Event], wants_history: Callable[[str], bool] = lambda _: False) -> Iterator[Event]:
         """A slow client takes seconds over one run, and an order may come meanwhile. Raises DropError."""
@@ -60,7 +64,7 @@ class Door:
 
     def awaits_a_search(self, run: Iterable[Event]) -> bool:
         """Whether some frame that was fetched late would be an `unsure` gap, which a live client never gets back."""
-        late = (it for it in run if isinstance(it, Frame) and it.emitted_at > it.captured_at + _FETCHED_S)
+        late = (it for it in run if type(it) is Frame and it.emitted_at > it.captured_at + _FETCHED_S)
         gaps = (self._gap_for(it) for it in late if it.emitted_at > self._came_at - _JUST_NOW_S)
         return any(it and it.unsure for it in gaps)
 
@@ -86,7 +90,7 @@ class Door:
         """No gap grows past a plan, since that would move a position."""
         events, places = list[Event](), dict[str, tuple[int, Gap]]()  # by stream, the gap that may yet grow
         for event in run:
-            if isinstance(event, Frame) and (gap := self._gap_for(event)):
+            if type(event) is Frame and (gap := self._gap_for(event)):
                 if gap.unsure and self._is_history(gap, event.emitted_at, wants_history):
                     raise _overtaken()
                 self._passed_over.add(event.stream, range(event.seq, event.seq + 1))
@@ -94,9 +98,9 @@ class Door:
                 if (last := places.get(event.stream)) and len(joined := last[1].followed_by(gap)) == 1:
                     place, gap = last[0], joined[0]
                 events[place : place + 1], places[event.stream] = [gap], (place, gap)
-            elif not (isinstance(event, Saved) and self._passed_over.has(event.stream, event.seq)):
+            elif not (type(event) is Saved and self._passed_over.has(event.stream, event.seq)):
                 events.append(event)
-                if isinstance(event, Groups):
+                if type(event) is Groups:
                     places.clear()
         return events
 

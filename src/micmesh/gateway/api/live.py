@@ -4,8 +4,9 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections.abc import AsyncGenerator, Callable, Iterable
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
 from contextlib import aclosing
+from functools import partial
 
 from aiohttp import WSCloseCode, WSMsgType, web
 
@@ -18,6 +19,7 @@ from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.door import Door, HistoryLimit
 from micmesh.gateway.api.feed import Feed, Past
 from micmesh.gateway.api.monitor import Monitor
+from micmesh.gateway.api.outlet import Outlet
 from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.clear import ClearFrames
 from micmesh.gateway.punctuality import Punctuality
@@ -135,7 +137,7 @@ class LiveApi:
         async for run in self._recent.follow(self._recent.position_at(math.inf)):
             own = [
                 event
-                for _, event in map(door.screened, run)
+                for _, event in door.screened(run)
                 if isinstance(event, Frame | End) and stream_of(event) == stream
             ]
             yield (door.write(it).pcm for it in door.leaving(own) if isinstance(it, Frame))
@@ -163,7 +165,8 @@ class LiveApi:
         self._doors = [*(it for it in self._doors if it[1].is_open), (door, Unsent(transport))]
         catch_up = CatchUp(socket, lambda trip_s: self._punctuality.note_round_trip(socket, trip_s, self._unix_s()))
         listener = asyncio.create_task(self._listen(socket, catch_up))
-        pump = asyncio.create_task(self._pump(socket, messages, catch_up, door, transport, listener))
+        writing = partial(self._write_all, Outlet(socket, transport, request.writer), messages, catch_up, door)
+        pump = asyncio.create_task(self._pump(socket, writing, transport, listener))
         self._monitor.clients += 1
         try:
             await asyncio.wait([listener])
@@ -186,16 +189,13 @@ class LiveApi:
     async def _pump(
         self,
         socket: web.WebSocketResponse,
-        messages: Messages,
-        catch_up: CatchUp,
-        door: Door,
+        write_all: Callable[[], Awaitable[None]],
         transport: asyncio.Transport,
         listener: asyncio.Task[None],
     ) -> None:
         code, reason = int(WSCloseCode.OK), "there is no more"
         try:
-            async with aclosing(messages):
-                await self._write_all(socket, messages, catch_up, door)
+            await write_all()
             # While another task reads, aiohttp closes without waiting for the client, which may have a ping to answer.
             listener.cancel()
             await asyncio.wait([listener])
@@ -212,20 +212,28 @@ class LiveApi:
             _log.exception("client failed", extra={"room": self._room})
         await socket.close(code=code, message=reason.encode()[:120], drain=False)
 
-    async def _write_all(
-        self, socket: web.WebSocketResponse, messages: Messages, catch_up: CatchUp, door: Door
-    ) -> None:
-        async for run in messages:
-            try:
-                async with asyncio.timeout(STUCK_S):
-                    for item in run:
-                        message = item if isinstance(item, bytes) else await self._as_it_leaves(item, catch_up, door)
-                        await (socket.send_str(message) if isinstance(message, str) else socket.send_bytes(message))
-            except TimeoutError:
-                text = f"too slow: you read nothing for {STUCK_S:.0f} s; resume with from="
-                raise DropError(TOO_SLOW, text) from None
+    async def _write_all(self, outlet: Outlet, messages: Messages, catch_up: CatchUp, door: Door) -> None:
+        async with aclosing(messages):
+            async for run in messages:
+                await self._write(run, outlet, catch_up, door)
 
-    async def _as_it_leaves(self, event: Event, catch_up: CatchUp, door: Door) -> bytes | str:
-        if await catch_up.before(sent := as_sent(event, self._unix_s())):
+    async def _write(self, run: Iterable[Event | bytes], outlet: Outlet, catch_up: CatchUp, door: Door) -> None:
+        try:
+            for item in run:
+                message = item if isinstance(item, bytes) else await self._as_it_leaves(item, outlet, catch_up, door)
+                if outlet.add(message):
+                    await outlet.drain(STUCK_S)
+            await outlet.drain(STUCK_S)
+        except TimeoutError:
+            text = f"too slow: you read nothing for {STUCK_S:.0f} s; resume with from="
+            raise DropError(TOO_SLOW, text) from None
+        finally:
+            outlet.flush()
+
+    async def _as_it_leaves(self, event: Event, outlet: Outlet, catch_up: CatchUp, door: Door) -> bytes | str:
+        if not catch_up.passes(sent := as_sent(event, self._unix_s())):
+            outlet.flush()
+            async with asyncio.timeout(STUCK_S):
+                await catch_up.before(sent)
             sent = as_sent(event, self._unix_s())
         return to_message(door.write(sent) if isinstance(sent, Frame) else sent)

@@ -48,7 +48,7 @@ class PlanPacer:
         while self._unpassed and self._unpassed[0][0] < captured_at:
             self._planned_term = max(self._planned_term, self._unpassed.pop(0)[1])
         position = captured_at if term <= self._planned_term else -math.inf
-        plans = self.due(passed_until=position - STORED_WITHIN_S + _JITTER_S)
+        plans = self.due(passed_until=position - STORED_WITHIN_S + _JITTER_S) if self._waiting else []
         self._position, self._unsure_until = max(self._position, position), -math.inf
         return plans
 
