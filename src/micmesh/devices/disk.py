@@ -2,17 +2,17 @@
 
 import os
 import threading
+from _thread import LockType
 from collections import deque
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from pathlib import Path
-from queue import Queue, SimpleQueue
-from typing import BinaryIO
+from queue import SimpleQueue
 
 from micmesh import durable, vital
 from micmesh.protocol.station import Append, Remove, Synced
 
-_Job = Append | Remove | threading.Event
+_Job = Append | Remove | LockType  # a lock is released when its turn comes
 _MOST_UNSYNCED = 128  # appends, each with an open file
 _RESERVE = "reserve"  # a file that holds room, so that even a full disk can be erased from
 _RESERVE_BYTES = 1 << 20
@@ -26,8 +26,8 @@ class FolderDisk:
         self._folder = folder
         self._on_synced = on_synced
         self._jobs: SimpleQueue[_Job] = SimpleQueue()
-        self._written: Queue[tuple[Append, BinaryIO | None]] = Queue(_MOST_UNSYNCED)
-        self._awaited: threading.Event | None = None
+        self._written: SimpleQueue[tuple[Append, int | None] | LockType] = SimpleQueue()
+        self._awaited = threading.Lock()  # held while the writes before it are not done
         self._results: deque[list[Synced]] = deque()
         self._wake_reader, self._wake_writer = os.pipe()
         os.set_blocking(self._wake_reader, False)
@@ -46,10 +46,10 @@ class FolderDisk:
         self._submit(Remove(file))
 
     def await_writes(self, most_s: float) -> None:
-        if self._awaited is None or self._awaited.is_set():
-            self._submit(awaited := threading.Event())
-            self._awaited = awaited
-            awaited.wait(most_s)
+        if self._awaited.acquire(blocking=False):
+            self._submit(self._awaited)
+            if self._awaited.acquire(timeout=most_s):
+                self._awaited.release()
 
     def fileno(self) -> int:
         return self._wake_reader
@@ -79,15 +79,22 @@ class FolderDisk:
                     if job.frees_room:
                         self._draw_on_the_reserve(len(job.data))
                     self._written.put((job, self._write(job)))
+                    if self._written.qsize() >= _MOST_UNSYNCED:
+                        self._await_syncs()
                 case Remove():
-                    self._written.join()
+                    self._await_syncs()
                     self._listed.discard(job.file)
                     with suppress(OSError):
                         (self._folder / job.file).unlink()
                         self._fill_the_reserve()
                         durable.sync(self._folder)  # or a power cut could bring erased sound back
                 case _:
-                    job.set()
+                    job.release()
+
+    def _await_syncs(self) -> None:
+        (turn := threading.Lock()).acquire()
+        self._written.put(turn)
+        turn.acquire()
 
     def _fill_the_reserve(self) -> None:
         """As far as there is room. Zeros would take none on a disk that compresses."""
@@ -100,43 +107,55 @@ class FolderDisk:
             left = (self._folder / _RESERVE).stat().st_size - wanted_bytes
             os.truncate(self._folder / _RESERVE, max(0, left // _BLOCK_BYTES * _BLOCK_BYTES))
 
-    def _write(self, append: Append) -> BinaryIO | None:
+    def _write(self, append: Append) -> int | None:
         """The file stays open until it is synced, so that no error of its writing goes unreported."""
-        with suppress(OSError), ExitStack() as unless_written:
-            stream = unless_written.enter_context((self._folder / append.file).open("ab"))
-            stream.write(append.data)
-            stream.flush()
-            unless_written.pop_all()
-            return stream
-        return None
+        file, rest = None, append.data
+        try:
+            file = os.open(f"{self._folder}/{append.file}", os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o666)
+            while rest:
+                rest = rest[os.write(file, rest) :]
+        except OSError:
+            _close(file)
+            return None
+        return file
 
     def _sync_all(self) -> None:
         """Appends that pile up during one sync share the next."""
         while True:
-            written = [self._written.get(), *(self._written.get() for _ in range(self._written.qsize()))]
-            oldest = {append.file: stream for append, stream in reversed(written) if stream}
-            synced = self._sync(oldest)
-            results = []
-            for append, stream in written:
-                results.append(Synced(append.token, stream is not None and append.file in synced))
-                if results[-1].ok and self._on_synced is not None:
-                    self._on_synced(append.data)
-                if stream:
-                    with suppress(OSError):
-                        stream.close()
-                self._written.task_done()
-            self._results.append(results)
-            os.write(self._wake_writer, b"!")
+            jobs = [self._written.get()]
+            while not self._written.empty():
+                jobs.append(self._written.get())
+            if written := [it for it in jobs if isinstance(it, tuple)]:
+                self._finish(written)
+            if not isinstance(last := jobs[-1], tuple):  # the writer waits for it, so nothing comes after
+                last.release()
 
-    def _sync(self, streams: dict[str, BinaryIO]) -> set[str]:
+    def _finish(self, written: list[tuple[Append, int | None]]) -> None:
+        synced = self._sync({append.file: file for append, file in reversed(written) if file is not None})
+        results = []
+        for append, file in written:
+            results.append(Synced(append.token, file is not None and append.file in synced))
+            if results[-1].ok and self._on_synced is not None:
+                self._on_synced(append.data)
+            _close(file)
+        self._results.append(results)
+        os.write(self._wake_writer, b"!")
+
+    def _sync(self, oldest: dict[str, int]) -> set[str]:
         """Returns the files that are safe. The new ones share one sync of the folder."""
         synced = set()
-        for file, stream in streams.items():
+        for name, file in oldest.items():
             with suppress(OSError):
-                os.fsync(stream.fileno())
-                synced.add(file)
+                os.fsync(file)
+                synced.add(name)
         if synced - self._listed:
             with suppress(OSError):
                 durable.sync(self._folder)
                 self._listed |= synced
         return synced & self._listed
+
+
+def _close(file: int | None) -> None:
+    if file is not None:
+        with suppress(OSError):
+            os.close(file)
