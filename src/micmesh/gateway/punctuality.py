@@ -77,14 +77,20 @@ def gathered_wake_s(wakes_s: Sequence[float], captured_at: float, now_s: float) 
     return min(*wakes_s, now_s + _LOOK_EVERY_S)
 
 
+def may_gather(captured_at: float, awaited_at: float, now_s: float) -> bool:
+    """Whether a slot's frames wait for one that is missing. Each publication costs a sync, and wakes the keepers."""
+    return awaited_at < captured_at + SLOT_S / 2 and captured_at + _GATHERS_UNTIL_AGE_S > now_s + _LOOK_EVERY_S
+
+
 def is_last_look(captured_at: float, now_s: float) -> bool:
     """A frame that is sent by the next look may come with no time left to wait for another, so it must wake."""
     return now_s + _LOOK_EVERY_S + RTT_S >= captured_at + LATEST_FRAME_AGE_S
 
 
-def chores_rest_s(room_s: float) -> float:
-    """Until a steady gateway does all that no frame waits for. That is once a slot."""
-    return _until_age_s(_CHORES_AGE_S, room_s)
+def chores_rest_s(room_s: float, announces_in_s: float) -> float:
+    """Until a steady gateway does all that no frame waits for. That is in every second slot, or for an announcement."""
+    rest_s = _until_age_s(_CHORES_AGE_S, room_s)
+    return rest_s + SLOT_S * (announces_in_s > rest_s)
 
 
 def starved_rest_s(room_s: float, give_up_age_s: float = STARVED_FALLBACK_AGE_S) -> float:
