@@ -61,7 +61,7 @@ def test_a_disk_whose_writes_are_stuck_is_waited_for_only_once(tmp_path: Path) -
     disk = FolderDisk(tmp_path)
     disk.append(Append("stuck", b"one", 1))
     disk.await_writes(0.01)
-    with patch.object(threading.Event, "wait") as wait:
-        disk.await_writes(0.01)
-    assert not wait.called and (tmp_path / "stuck").read_bytes() == b"one"
+    (again := threading.Thread(target=disk.await_writes, args=[3600], daemon=True)).start()
+    again.join(60)
+    assert not again.is_alive() and (tmp_path / "stuck").read_bytes() == b"one"
     wait_for(disk, 1)

@@ -62,17 +62,21 @@ class RoomArchive:
         await asyncio.gather(*(replica.close() for replica in self.replicas if not self._is_lent))
 
     async def gather(self, calls: Mapping[int, Awaitable[T]], enough: float) -> Mapping[int, T]:
-        tasks = {server: asyncio.ensure_future(self._when_connected(call)) for server, call in calls.items()}
+        def finish(task: asyncio.Future[T]) -> None:
+            self._calls.discard(task)
+            has_news.set()
+
+        has_news = asyncio.Event()
+        tasks = {server: asyncio.create_task(self._when_connected(call)) for server, call in calls.items()}
         for task in tasks.values():
             self._calls.add(task)
-            task.add_done_callback(self._calls.discard)
+            task.add_done_callback(finish)
         while True:
             answers = {server: task.result() for server, task in tasks.items() if task.done()}
             if len(answers) == len(tasks) or sum(map(bool, answers.values())) >= enough:
                 return answers
-            await asyncio.wait(
-                [task for task in tasks.values() if not task.done()], return_when=asyncio.FIRST_COMPLETED
-            )
+            has_news.clear()
+            await has_news.wait()
 
     async def _when_connected(self, call: Awaitable[T]) -> T:
         """Waits for a majority of the servers, or until every attempt has failed."""

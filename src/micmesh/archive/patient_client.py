@@ -27,15 +27,24 @@ class PatientClient(Client):
 
     async def patiently(self, answer: Coroutine[Any, Any, T], timeout_s: float) -> T:
         """Times out only while the link is not busy, since an answer may be queued behind sound."""
-        task, before = asyncio.create_task(answer), self._counts()
+        loop = asyncio.get_running_loop()
+
+        def look(_: int, acked: int, received: int) -> None:
+            nonlocal timer
+            now = self._counts()
+            if max(now[2] - received, (now[1] - acked) * bool(now[0])) < _BUSY_BYTES:
+                limit.reschedule(loop.time())
+            else:
+                timer = loop.call_later(timeout_s, look, *now)
+
+        timer = loop.call_later(timeout_s, look, *self._counts())
         try:
-            while not (await asyncio.wait([task], timeout=timeout_s))[0]:
-                (_, acked, received), before = before, self._counts()
-                if max(before[2] - received, (before[1] - acked) * bool(before[0])) < _BUSY_BYTES:
-                    raise nats.errors.TimeoutError
-            return task.result()
+            async with asyncio.timeout(None) as limit:
+                return await answer
+        except TimeoutError:
+            raise nats.errors.TimeoutError from None
         finally:
-            task.cancel()
+            timer.cancel()
 
     def _counts(self) -> tuple[int, ...]:
         """Another system, or a closed connection, is never busy."""

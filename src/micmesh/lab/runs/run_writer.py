@@ -11,7 +11,7 @@ import soundfile
 
 from micmesh.events import RATE_HZ, End, Event, Frame, labels
 
-_BATCH_BYTES = 16_384  # half a second: calling the encoder costs more than encoding one frame
+_BATCH_BYTES = 65_536  # two seconds: calling the encoder costs more than encoding several frames
 
 
 class _Track:
