@@ -17,8 +17,10 @@ from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.door import Door, HistoryLimit
 from micmesh.gateway.api.feed import Feed
 from micmesh.gateway.api.live import LiveApi
+from micmesh.gateway.live_verdicts import LiveVerdicts
 from micmesh.orders.facts import FIRST, LAST, ROOM, Erase, Forget, Release, Retention
 from micmesh.orders.takes import take_of
+from micmesh.orders.verdict import Verdicts
 from micmesh.web.access import DropError
 from tests.gateway.scripted_room import ScriptedRoom, free_access
 from tests.gateway.staff import ScriptedStaff
@@ -342,3 +344,25 @@ def test_a_client_that_resumes_by_its_frames_alone_gets_their_saved_though_they_
         assert not seqs(got, stream)
 
     asyncio.run(story())
+
+
+def test_verdicts_that_remember_agree_with_those_that_do_not_after_each_order() -> None:
+    room, staff, stream = in_a_meeting(40)
+    ledger, began_at = room.recent.verdicts.ledger, room.now - 3
+    remembering, kinds = LiveVerdicts(ledger), set()
+
+    def compare() -> None:
+        for at in (began_at + step / 4 for step in range(40)):
+            for date in (room.now, room.now + 1e9):
+                assert (verdict := remembering.of(stream, at, date)) == Verdicts(ledger).of(stream, at, date)
+                kinds.add(verdict and verdict.kind)
+        room.advance(16)
+
+    compare()
+    forget = staff.forget(9)
+    compare()
+    end_the_search(room, forget, stream, (began_at + 1, began_at + 2))
+    compare()
+    staff.mute()
+    compare()
+    assert {None, "searched", "gone"} <= kinds

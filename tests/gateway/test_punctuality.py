@@ -7,6 +7,7 @@ import pytest
 
 from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.events import Saved
 from micmesh.gateway.api.catch_up import CatchUp
 from micmesh.gateway.punctuality import STARVED_FALLBACK_AGE_S, Punctuality, starved_rest_s
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
@@ -32,14 +33,26 @@ def test_the_fallback_for_a_single_lost_frame_is_on_time_at_a_client_that_is_so_
     assert all(DEADLINE_S - 0.02 < age_s + way_s < DEADLINE_S for age_s in ages_s)
 
 
-def test_a_steady_gateway_does_its_chores_about_once_a_slot_and_is_on_time():
+def test_a_steady_gateway_does_its_chores_in_every_second_slot_and_is_on_time():
     with StubbedRoom(nodes=6, talkers=3, loss=0) as room:
         room.run(4)
         leader, first = room.gateway._leader, len(room.frames)
         with patch.object(leader, "step", wraps=leader.step) as whole_steps:
             room.run(50 * SLOT_S)
-    assert 50 <= whole_steps.call_count < 75 and len(room.frames) - first >= 3 * 49
+    assert 25 <= whole_steps.call_count < 45 and len(room.frames) - first >= 3 * 49
     assert not any(frame.late or frame.degraded for frame, _ in room.frames[first:])
+
+
+def test_a_steady_gateway_publishes_each_slot_at_once_and_stores_twice_a_second():
+    with StubbedRoom(nodes=10, talkers=4, loss=0) as room:
+        room.run(5)
+        since = room.now
+        room.run(5)
+    assert len({at for _, at in room.frames if at > since}) < 1.2 * 5 / SLOT_S
+    saves = [(it, at) for it, at in room.notices if isinstance(it, Saved) and at > since]
+    assert 8 <= len({at for _, at in saves}) <= 14
+    emitted_at = {it.digest: it.emitted_at for it, _ in room.frames}
+    assert max(at - emitted_at[it.digest] for it, at in saves) < 1
 
 
 def test_a_far_client_does_not_degrade_the_frames_of_a_near_one():
