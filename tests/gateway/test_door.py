@@ -354,7 +354,8 @@ def test_verdicts_that_remember_agree_with_those_that_do_not_after_each_order() 
     def compare() -> None:
         for at in (began_at + step / 4 for step in range(40)):
             for date in (room.now, room.now + 1e9):
-                assert (verdict := remembering.of(stream, at, date)) == Verdicts(ledger).of(stream, at, date)
+                verdict = remembering.of(stream, at, date)
+                assert verdict == Verdicts(ledger).of(stream, at, date)
                 kinds.add(verdict and verdict.kind)
         room.advance(16)
 
