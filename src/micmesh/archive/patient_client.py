@@ -28,16 +28,17 @@ class PatientClient(Client):
     async def patiently(self, answer: Coroutine[Any, Any, T], timeout_s: float) -> T:
         """Times out only while the link is not busy, since an answer may be queued behind sound."""
         loop = asyncio.get_running_loop()
+        timer: asyncio.TimerHandle
 
-        def look(_: int, acked: int, received: int) -> None:
+        def look(before: tuple[int, ...]) -> None:
             nonlocal timer
-            now = self._counts()
+            (_, acked, received), now = before, self._counts()
             if max(now[2] - received, (now[1] - acked) * bool(now[0])) < _BUSY_BYTES:
                 limit.reschedule(loop.time())
             else:
-                timer = loop.call_later(timeout_s, look, *now)
+                timer = loop.call_later(timeout_s, look, now)
 
-        timer = loop.call_later(timeout_s, look, *self._counts())
+        timer = loop.call_later(timeout_s, look, self._counts())
         try:
             async with asyncio.timeout(None) as limit:
                 return await answer
