@@ -24,12 +24,13 @@ import psutil
 import pytest
 
 from micmesh import vital
+from micmesh.children import child
 from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.events import Frame
 from micmesh.lab.realtime.placement import on_one_machine
 from micmesh.lab.scenario import Scenario
-from micmesh.proxy.programs import MICMESH, child
+from micmesh.proxy.programs import MICMESH
 from tests.lab.tiny_runs import launched, log, manifest, wait_for_line, write_scenario
 
 SECRET = "the secret of a venue with two proxies"

@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from micmesh import vital
+from micmesh.children import child
 from micmesh.common import InputError
 from micmesh.proxy import programs
 from micmesh.proxy.captions import attendee_process
@@ -20,7 +21,6 @@ from micmesh.proxy.captions.attendee_process import AttendeeProcess
 from micmesh.proxy.captions.attendees import Bulletin
 from micmesh.proxy.meetings import archive_reader
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
-from micmesh.proxy.programs import child
 from micmesh.web.access import Access
 from tests.proxy.earlier import view_of
 

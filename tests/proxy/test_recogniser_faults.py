@@ -12,6 +12,7 @@ import aiohttp
 import pytest
 
 from micmesh import vital
+from micmesh.children import child
 from micmesh.client import Client
 from micmesh.client.captions import Caption
 from micmesh.common import Samples
@@ -171,7 +172,7 @@ def test_a_supervised_recogniser_waits_for_a_room_that_does_not_answer() -> None
     async def story() -> bytes:
         words = "captions", "aspen", "--json", "--supervised", "--recogniser", "tests.proxy.recognisers:Stopwatch"
         command = [*programs.MICMESH, *words, "--url", free_access().url]
-        async with programs.child(command, {}, 0, cwd=Path(__file__).parents[2]) as recogniser:
+        async with child(command, {}, 0, cwd=Path(__file__).parents[2]) as recogniser:
             assert recogniser.stdout
             return await recogniser.stdout.readuntil(b"\n\n")
 

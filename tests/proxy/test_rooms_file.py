@@ -5,10 +5,11 @@ from contextlib import suppress
 
 import aiohttp
 
+from micmesh.children import child
 from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.orders.facts import TOKENS
-from micmesh.proxy.programs import MICMESH, child
+from micmesh.proxy.programs import MICMESH
 from tests.gateway.scripted_room import free_access, live_room, until_connected
 from tests.proxy.test_access import SECRET
 

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from micmesh import vital
+from micmesh.children import child
 from micmesh.client import Client
 from micmesh.commands.host_parts import RETRY_S, Parts, Work, say
 from micmesh.common import InputError
@@ -19,7 +20,6 @@ from micmesh.devices.card_numbers import CardNumbers
 from micmesh.devices.keys import RosterFile, read_identity
 from micmesh.protocol.security.identity import fingerprint
 from micmesh.protocol.security.roster import verified
-from micmesh.proxy.programs import child
 
 _LOOK_EVERY_S = 1.0
 _ASK_EVERY_S, _ANSWER_WITHIN_S = 4.0, 90.0  # PortAudio

@@ -9,9 +9,10 @@ from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO, TypeAlias
 
+from micmesh.children import child
 from micmesh.common import InputError
 from micmesh.devices.network import ALL_HERE
-from micmesh.proxy.programs import MICMESH, child
+from micmesh.proxy.programs import MICMESH
 
 RETRY_S = 2.0
 _BAD_INPUT = 2  # a command's exit status

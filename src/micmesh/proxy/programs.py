@@ -3,10 +3,9 @@
 import asyncio
 import contextlib
 import logging
-import os
 import socket
 import sys
-from asyncio.subprocess import DEVNULL, PIPE, Process
+from asyncio.subprocess import Process
 from collections.abc import AsyncIterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -14,7 +13,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from micmesh import vital
-from micmesh.orphans import PARENT_PID
+from micmesh.children import child
 from micmesh.proxy.access import tokens
 
 MICMESH = [sys.executable, "-m", "micmesh"]
@@ -23,25 +22,6 @@ _WATCH_EVERY_S = 0.25
 _IDLE_S = 60.0  # no job waits so long for the archive
 
 _log = logging.getLogger(__name__)
-
-
-@contextlib.asynccontextmanager
-async def child(
-    command: Sequence[str], secrets: Mapping[str, str], niceness: int, **options: Any
-) -> AsyncIterator[Process]:
-    """Runs it with no secret but those given. It is killed on leaving, or if its parent is. Raises OSError."""
-    environment = {name: value for name, value in os.environ.items() if not name.endswith("_TOKEN")} | dict(secrets)
-    environment[PARENT_PID] = str(os.getpid())
-    options = {"stdin": DEVNULL, "stdout": PIPE, **options}
-    process = await asyncio.create_subprocess_exec(*command, env=environment, **options)
-    try:
-        with contextlib.suppress(ProcessLookupError):
-            os.setpriority(os.PRIO_PROCESS, process.pid, max(niceness, os.getpriority(os.PRIO_PROCESS, 0)))
-        yield process
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            process.kill()
-        await process.wait()
 
 
 class Watchdog:

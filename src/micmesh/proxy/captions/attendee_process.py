@@ -12,8 +12,9 @@ import msgspec
 from msgspec.structs import replace
 
 from micmesh import vital
+from micmesh.children import child
 from micmesh.proxy.captions.attendees import Bulletin
-from micmesh.proxy.programs import Watchdog, child
+from micmesh.proxy.programs import Watchdog
 from micmesh.web.access import Access
 
 _NICENESS = 10

@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Struct
 
 from micmesh import vital
+from micmesh.children import child
 from micmesh.client.lines import Vocabulary
 from micmesh.proxy import programs
 from micmesh.proxy.transcripts.lines import Read
@@ -29,7 +30,7 @@ async def recognise(url: str, recogniser: str | None, niceness: int, job: Job, t
     command = [*programs.MICMESH, "captions", "--url", url, *options, "--", job.room]
     secrets = {"MICMESH_TOKEN": job.token, JOB: msgspec.json.encode(job).decode()}
     try:
-        async with programs.child(command, secrets, niceness) as process:
+        async with child(command, secrets, niceness) as process:
             assert process.stdout is not None
             watchdog, has_loaded = programs.Watchdog(process, _LOADS_WITHIN_S), False
             async with vital.alongside(watchdog.run()):

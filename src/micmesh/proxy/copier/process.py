@@ -10,10 +10,11 @@ from asyncio.subprocess import DEVNULL
 from contextlib import AsyncExitStack, ExitStack, suppress
 
 from micmesh import vital
+from micmesh.children import child
 from micmesh.proxy.copier import messages
 from micmesh.proxy.copier.messages import BEAT_EVERY_S, Channel, Message, Open
 from micmesh.proxy.copier.transport import CopiedTransport
-from micmesh.proxy.programs import Watchdog, child
+from micmesh.proxy.programs import Watchdog
 from micmesh.web.access import Access
 from micmesh.web.connections import Connection
 
