@@ -15,7 +15,8 @@ Ending the pause at the floor of an order that the gateway had left out would no
 The rule's first form still lost sound, since a new gateway got the mute one request before the opening. Crossed orders now go in the same offer.
 
 Nodes still erased as soon as a gateway found the mute in the archive, while only the cut-off proxy had the opening. A gateway's own frames already waited until a proxy
-had told it all that it knew. Now the nodes' sound waits for that too.
+had told it all that it knew. Now the nodes' sound waits for that too. Meanwhile it is fetched, stored and withheld.
+The first form also waited if a proxy had spoken a moment earlier, so every new gateway fetched a missed mute's sound for a second.
 
 **What is left.** With two proxies, the one that is in reach may speak while only the other has the opening. Nobody can know of that order, whose answer was 503: it is the first of [the limits](../../docs/orders.md#limits).
 An opening is not seen as crossed if the gateway lacks the other order of its rank, and the ages put it first. No story has shown that, since a holder that has the mute has the earlier ranks too.

@@ -31,7 +31,7 @@ class Orders:
         self._recorder: Recorder | None = None
         self._noted: set[tuple[str, float]] = set()  # the frames since the last `note`
         self._version = -1
-        self._now_s = self._aged_at_s = -math.inf
+        self._now_s = self._aged_at_s = self._briefed_at_s = -math.inf
 
     @property
     def spans(self) -> list[Span]:
@@ -45,6 +45,7 @@ class Orders:
     def lead(self, term: int, in_step_with: int, now_s: float) -> None:
         """See `Clock` for `in_step_with`."""
         self.term, self._recorder, self._version = term, Recorder(self.ledger, term, in_step_with, SPOOL_S), -1
+        self._recorder.brief(self._briefed_at_s)
         self.follow(now_s)
 
     def follow(self, now_s: float) -> None:
@@ -71,9 +72,10 @@ class Orders:
             self.announcer.hear_the_proxy(telling.live * is_vouch, now_s)
             if is_vouch and self._recorder:
                 self._recorder.vouch(telling.live, min(telling.sent_at, now_s))
-            if self._recorder and telling.offer.is_whole and telling.offer.boot == self.announcer.boot:
-                self._recorder.brief(min(telling.sent_at, now_s))
+            if telling.offer.is_whole and telling.offer.boot == self.announcer.boot:
+                self._briefed_at_s = min(telling.sent_at, now_s)
         if self._recorder:
+            self._recorder.brief(self._briefed_at_s)
             self._recorder.hurry()  # ages may have risen, which is no change of the facts
         self.follow(now_s)
         return reply_to(telling.offer, self.ledger, self.announcer.boot)

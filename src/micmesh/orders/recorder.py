@@ -203,10 +203,11 @@ class Recorder:
         return min(max(cut, self._attended_until(listen, cut)), self._learnt_at[stop.id])
 
     def _was_missed(self, stop: Stop, listen: Listen) -> bool:
-        """It came late, and no other gateway has had the nodes erase for it."""
+        """It came late while no proxy was in touch, and no other gateway has had the nodes erase for it."""
         placements = self._ledger.meeting(listen.meeting).placements(listen)
         was_placed = any(it.stop < LAST and term_of_take(it.take) != self._term for it in placements)
-        return not was_placed and self._ceilings[stop.id] < self._learnt_at[stop.id] - SLIVER_S
+        known_until = max(self._ceilings[stop.id] + SLIVER_S, self._briefed_at + SHOWN_FOR_S)
+        return not was_placed and known_until < self._learnt_at[stop.id]
 
     def _is_a_pause(self, listen: Listen, later: Span) -> bool:
         """Whether the room was surely not to listen again any sooner. Nodes erase what they have of a pause."""
