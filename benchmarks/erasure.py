@@ -41,7 +41,7 @@ def words_in(samples: bytes) -> str:
 
 
 def phrases_of(frames: Sequence[Frame]) -> list[Caption]:
-    transcript = Transcript(None, 0, str, (phrases := list[Caption]()).append)
+    transcript = Transcript(None, (phrases := list[Caption]()).append)
     transcript._transcribe = lambda samples: words_in(samples.astype(np.float32).tobytes())
     for frame in frames:
         transcript.receive(frame)

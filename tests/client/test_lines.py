@@ -1,11 +1,13 @@
 """Drafts only grow, each line ends once, drafts stand when the final pass fails, and a line is named by its voice."""
 
+import threading
 from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
 import pytest
 
+from micmesh.client import transcript
 from micmesh.client.asr import Passes, load_recogniser
 from micmesh.client.asr.engine import NoAnswerError, Reading, evenly_timed, split_words
 from micmesh.client.captioner import Captioner
@@ -86,6 +88,24 @@ def test_drafts_stand_when_the_final_pass_does_not_answer():
 
     (line,) = final_lines(it for _, it in played(frames_of("1", counting(10)), Passes(reader("d"), fail)))
     assert numbers(line.text) == list(range(10))
+
+
+def test_a_transcript_hears_one_talkers_phrases_side_by_side_and_gives_all_of_them_in_order(monkeypatch):
+    later_was_heard, shown = threading.Event(), []
+
+    def read(request):
+        reading = reader("f")(request)
+        if reading.words[0].text != " f0":
+            later_was_heard.set()
+        assert later_was_heard.wait(60)
+        return reading
+
+    monkeypatch.setattr(transcript, "load_recogniser", lambda _: Passes(reader("d"), read))
+    written = transcript.Transcript(None, shown.append)
+    for frame in frames_of("1", counting(1000)):  # more than may wait before drafts stand
+        written.receive(frame)
+    written.close()
+    assert " ".join(it.text for it in shown).split() == [f"f{it}" for it in range(1000)]
 
 
 def test_a_meetings_language_and_spellings_reach_its_lines():

@@ -53,7 +53,7 @@ def test_an_export_has_an_outages_words_once_and_under_no_name(tmp_path: Path, m
     names, folder = {"1": "Bob", "2": "Ada", "3": "Cat"}, tmp_path / "export"
 
     async def written() -> list[Caption]:
-        reading = transcript.Transcript(None, STARTED_AT, str, (captions := list[Caption]()).append)
+        reading = transcript.Transcript(None, (captions := list[Caption]()).append)
         async for kept in saved():
             reading.receive(kept.frame)
         reading.close()
@@ -74,7 +74,7 @@ def test_a_transcript_gives_its_recogniser_no_empty_phrase_in_place_of_a_copy(mo
         return "words"
 
     monkeypatch.setattr(transcript, "load_recogniser", lambda _: transcribe)
-    written = transcript.Transcript(None, STARTED_AT, str)
+    written = transcript.Transcript(None)
     for frame in fetched_in_turn(*(gain * voice(14) for gain in (0.6, 1.0, 1.1))):
         written.receive(frame)
     written.close()
@@ -123,7 +123,7 @@ def test_words_from_before_a_second_person_joined_in_are_not_shown_again_with_th
         asyncio.run(caption(events(), transcribe, captions.append))
     else:
         monkeypatch.setattr(transcript, "load_recogniser", lambda _: transcribe)
-        written = transcript.Transcript(None, STARTED_AT, str, captions.append)
+        written = transcript.Transcript(None, captions.append)
         for frame in frames:
             written.receive(frame)
         written.close()

@@ -23,6 +23,7 @@ from micmesh.events import End, Event, Frame, SameTalker, Talkers
 from micmesh.stitching import Stitcher, published_id
 
 _UPDATE_S = 0.32
+_FOREIGN_UPDATE_S = 0.5  # Whisper drafts those, at three times the cost
 _LONGEST_WAIT_S = 8.0  # of a drafted phrase for the final pass
 _MOST_WAITING_S = 300.0  # of all finished phrases together, as after an outage
 
@@ -92,10 +93,31 @@ class Captioner:
         """No caption that is still to come starts before this, among the streams received so far."""
         return min([self._phraser.unfinished_from, *(it.spoken.start for it in self._finished)])
 
+    @property
+    def waiting(self) -> int:
+        """The finished phrases that have no final caption yet."""
+        return len(self._finished)
+
     def next_task(self, threads: int = 1) -> Task | None:
         """A finished phrase goes first, but a third of the threads are kept for drafts. Bring each task to `done`."""
         is_free = sum(it.is_finishing for it in self._finished) < max(1, threads * 2 // 3)
-        return (self._next_final() if is_free else None) or self._next_draft()
+        return (self.next_final() if is_free else None) or self._next_draft()
+
+    def next_final(self, *, is_returned_in_order: bool = False) -> Task | None:
+        """A stream's phrases go one at a time, unless the caller brings tasks to `done` in the order that it got them.
+
+        Anybody's phrases always do, since each may claim the next one's sound.
+        """
+        is_claiming, passed = any(it.is_finishing and not it.spoken.sure for it in self._finished), set[str]()
+        for line in self._finished:
+            if not line.is_finishing and line.stream not in passed and (line.spoken.sure or not is_claiming):
+                line.is_finishing = True
+                is_late = bool(line.draft.words) and self._newest_at - line.finished_at > _LONGEST_WAIT_S
+                is_swamped = sum(len(it.spoken.samples) for it in self._finished) > _MOST_WAITING_S * RATE_HZ
+                return self._task(line, is_draft=is_late or is_swamped)
+            if not (line.is_finishing and is_returned_in_order):
+                passed.add(line.stream)
+        return None
 
     def done(self, task: Task, heard: Heard) -> list[Caption | Renaming]:
         blank, line = task.blank, task.line
@@ -120,7 +142,7 @@ class Captioner:
 
     def finals(self, passes: Passes) -> Iterator[Caption | Renaming]:
         """Hears the finished phrases here and now, for a caller that needs no drafts."""
-        while task := self._next_final():
+        while task := self.next_final():
             yield from self.done(task, task.heard_by(passes))
 
     def _finish(self, stream: str, phrases: list[Spoken]) -> None:
@@ -141,20 +163,9 @@ class Captioner:
         line.spoken = spoken
         return line
 
-    def _next_final(self) -> Task | None:
-        """A stream's phrases go in order, and anybody's go one at a time, since each may claim the next one's sound."""
-        is_claiming, passed = any(it.is_finishing and not it.spoken.sure for it in self._finished), set[str]()
-        for line in self._finished:
-            if not line.is_finishing and line.stream not in passed and (line.spoken.sure or not is_claiming):
-                line.is_finishing = True
-                is_late = bool(line.draft.words) and self._newest_at - line.finished_at > _LONGEST_WAIT_S
-                is_swamped = sum(len(it.spoken.samples) for it in self._finished) > _MOST_WAITING_S * RATE_HZ
-                return self._task(line, is_draft=is_late or is_swamped)
-            passed.add(line.stream)
-        return None
-
     def _next_draft(self) -> Task | None:
-        spoken = self._phraser.grown(_UPDATE_S, lambda it: not (it in self._open and self._open[it].is_drafting))
+        update_s = _UPDATE_S if self._vocabulary().languages == ("en",) else _FOREIGN_UPDATE_S
+        spoken = self._phraser.grown(update_s, lambda it: not (it in self._open and self._open[it].is_drafting))
         if spoken is None:
             return None
         line = self._line_of(spoken)

@@ -12,7 +12,7 @@ import asyncio
 import os
 
 from micmesh.client.asr import load_recogniser
-from micmesh.commands.connecting import add_client_arguments
+from micmesh.commands.connecting import add_client_arguments, add_recogniser
 from micmesh.common import InputError, log_as_json
 from micmesh.proxy.captions.captioner import Worker
 
@@ -23,7 +23,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
     meaning = "the most that it captions at once (default here: %(default)s)"
     parser.add_argument("--rooms", type=int, default=max(int(cores / _CORES_A_ROOM), 1), metavar="N", help=meaning)
-    parser.add_argument("--recogniser", metavar="NAME", help="as for `micmesh captions`")
+    add_recogniser(parser)
     add_client_arguments(parser)
 
 

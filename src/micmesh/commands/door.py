@@ -23,7 +23,7 @@ from pathlib import Path
 import uvloop
 
 from micmesh.client.failover import parse_urls
-from micmesh.commands.connecting import access_from, add_server_arguments, archive_urls, require_strong
+from micmesh.commands.connecting import access_from, add_recogniser, add_server_arguments, archive_urls, require_strong
 from micmesh.commands.rooms_file import RoomsFile
 from micmesh.common import InputError, log_as_json
 from micmesh.proxy.server import Venue, serve_proxy
@@ -37,9 +37,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--rooms-file", type=Path, metavar="FILE", help=meaning)
     parser.add_argument("--state", type=Path, required=True, metavar="DIR", help="for the meetings and the access log")
     parser.add_argument("--archive", required=True, metavar="URL,...", help="its servers, nats:// or tls://HOST:PORT")
-    # Another recogniser may have fewer word errors; none was measured. It is off since only the small one is installed.
-    # Name one that suits the language or the machine better. No journal entry covers it; docs/client.md does.
-    parser.add_argument("--recogniser", metavar="MODULE:NAME", help="another recogniser; see docs/client.md")
+    add_recogniser(parser)
     add_server_arguments(parser)
     parser.add_argument("--attendee-port", type=int, metavar="N", help="for captions on phones (default: PORT + 10)")
     meaning = "every address at which browsers reach the venue's proxies, so that an open page can move on to another"

@@ -17,7 +17,7 @@ from micmesh.events import Frame
 class Transcription:
     def __init__(self, recogniser: str | None, vocabulary: Vocabulary) -> None:
         """Raises InputError if the recogniser cannot be had, so make it before the long work."""
-        self._transcript = Transcript(recogniser, 0, str, vocabulary=vocabulary)
+        self._transcript = Transcript(recogniser, vocabulary=vocabulary)
 
     def write(self, files: Sequence[Path], title: str, folder: Path, advance: Callable[[float], object]) -> None:
         """The files are in step, and the first is Talker 1's. `advance` gets each share of the work as it is done."""

@@ -22,7 +22,7 @@ class Request(NamedTuple):
     samples: Samples  # one phrase, at any level
     languages: tuple[str, ...] = ("en",)
     last_language: str = ""  # of this talker
-    is_draft: bool = False  # it needs no exact times, and no second try
+    is_draft: bool = False  # it needs no exact times
     prefix: tuple[int, ...] = ()  # tokens from this engine's earlier drafts of the phrase, to go on from
 
     @property

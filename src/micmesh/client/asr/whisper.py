@@ -5,7 +5,6 @@ but the decoder then sometimes repeats itself, so its reading is cut there. See 
 """
 
 import math
-import os
 from itertools import accumulate
 from pathlib import Path
 
@@ -19,12 +18,14 @@ from micmesh.client.asr.engine import Reading, Request, bare, before_a_loop, eve
 from micmesh.client.lines import Word
 from micmesh.common import RATE_HZ
 
+_THREADS = 8  # they share the weights, but each keeps up to 70 MB
 _SILENCE_S = 2.0
 _LONGEST_WINDOW_S = 30.0
 _STEPS_A_SECOND = 50  # of the encoder
 _MOST_TOKENS = 224  # that the decoder gives
-_MOST_TOKENS_A_SECOND = {"en": 7}
+_MOST_TOKENS_A_SECOND = {"en": 7} | dict.fromkeys(("de", "es", "fr", "it", "nl", "pt", "ru"), 10)  # ends a loop
 _MOST_FOREIGN_TOKENS_A_SECOND = 22  # some scripts take a token for each byte
+_OPENING_MARKS = " ¿¡«„("  # which a loop leaves behind when it is cut
 _LEAST_SCORE = -1.2  # the mean log chance of a reading's tokens
 _SAME_LANGUAGE_LOG_ODDS = 2.0  # that a talker goes on in their last language
 _TELLING_S = 3.0  # a shorter phrase says less about its language
@@ -34,9 +35,8 @@ class Whisper:
     def __init__(self, folder: Path) -> None:
         """`folder` is what `models.converted` gives."""
         self.folder = folder
-        at_once = min(os.cpu_count() or 1, 32)  # they share the weights
         self._model = ctranslate2.models.Whisper(
-            str(folder), compute_type="int8", intra_threads=1, inter_threads=at_once
+            str(folder), compute_type="int8", intra_threads=1, inter_threads=_THREADS
         )
         self._pieces = tokenizers.Tokenizer.from_buffer((folder / "tokenizer.json").read_bytes())
         self._log_mel = FeatureExtractor(self._model.n_mels)
@@ -47,7 +47,7 @@ class Whisper:
         encoded = self.encode(request)
         tokenizer = self._tokenizer(language := self.language_of(encoded, request))
         tokens = self._decode(encoded, tokenizer, request)
-        words = split_words(tokenizer.decode(tokens).replace("\ufffd", ""))
+        words = split_words(tokenizer.decode(tokens).replace("\ufffd", "").rstrip(_OPENING_MARKS))
         if request.is_draft:
             return Reading(evenly_timed(words, 0, request.seconds), language, tuple(tokens))
         return Reading(self.timed(encoded, words, language, request.seconds), language)

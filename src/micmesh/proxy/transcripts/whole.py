@@ -104,9 +104,7 @@ async def recognised(
     from micmesh.client.transcript import Transcript  # only this needs the extra `captions`
 
     run, lines, given_at_s = Run(read), list[Line](), time.monotonic()
-    transcript = Transcript(
-        recogniser, span.start, str, lambda it: lines.append(run.line_of(it)), vocabulary, run.is_read
-    )
+    transcript = Transcript(recogniser, lambda it: lines.append(run.line_of(it)), vocabulary, run.is_read)
     stitcher = Stitcher((await spans.talkers_of(store, room, span)).takeovers)
 
     def hear(stitched: list[Event]) -> None:
