@@ -30,7 +30,7 @@ from micmesh.lab.fuzz import stubs
 from micmesh.lab.scenario import Radio, Room, Scenario
 from micmesh.lab.simulator.room import VirtualRoom
 from micmesh.lab.simulator.world import STARTED_AT
-from micmesh.node import node
+from micmesh.node import roles
 from micmesh.node.head.assignment import assignment_of
 from micmesh.node.head.jitter_buffer import JitterBuffer
 from micmesh.node.sender import sketcher
@@ -269,7 +269,7 @@ def _stand_ins(stack: ExitStack, case: Case, true_s: Callable[[], float]) -> Non
     stack.enter_context(stubs.stubbed_sound([stubs.ScriptedTalker(-math.inf, math.inf, 1)] * case.streams, true_s))
     for owner, name, stand_in in (
         (stubs._ScriptedFinder, "_publish", _seat_talkers),
-        (node, "Head", partial(_Head, case)),
+        (roles, "Head", partial(_Head, case)),
         (sketcher, "sketch", lambda blocks: [bytes(_SKETCH_BYTES)] * len(blocks)),
         (codec, "encode", lambda block, step, target_bytes=_FINE_BYTES: _coded(target_bytes)),
         (codec, "has_pre_echo", lambda block, coded: False),

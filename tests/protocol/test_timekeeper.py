@@ -12,7 +12,7 @@ from micmesh.gateway.playout.stream import MOST_DRIFT
 from micmesh.lab.emulation.channel import Partition
 from micmesh.lab.scenario import Radio
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.protocol.timesync import timekeeper
+from micmesh.protocol.timesync import room_clock, timekeeper
 from micmesh.protocol.timesync.clock import CountClock
 from micmesh.protocol.timesync.follower import TOLERANCE_S, Follower
 from micmesh.protocol.timesync.kalman import MinDelayKalman
@@ -580,7 +580,10 @@ def test_a_stored_rate_of_another_crystal_is_given_up_before_it_does_harm() -> N
 
 def test_nodes_that_are_upgraded_one_by_one_do_not_keep_an_older_versions_young_time_base() -> None:
     """That began at a count of 1,000."""
-    with patch.multiple(timekeeper, _FIRST_COUNT_S=1000.0, _LEAST_COUNT_S=0.0, _CORRECTED_BY_S=1006.0):
+    with (
+        patch.multiple(timekeeper, FIRST_COUNT_S=1000.0, _LEAST_COUNT_S=0.0, _CORRECTED_BY_S=1006.0),
+        patch.multiple(room_clock, FIRST_COUNT_S=1000.0),
+    ):
         room = settled_room(seed=1)
     for station in [GATEWAY_ID, *NODES]:
         room.boot(station)

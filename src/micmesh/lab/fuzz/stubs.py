@@ -20,7 +20,7 @@ from micmesh.dsp.tracking.places import Place, TrackNews
 from micmesh.events import to_audio
 from micmesh.gateway import versions
 from micmesh.lab.emulation.clocks import Clock
-from micmesh.node import node
+from micmesh.node import roles
 from micmesh.node.coordinator import coordinator
 from micmesh.node.sender import capture_buffer, sketcher
 from micmesh.protocol.link import Heard, Link
@@ -243,7 +243,7 @@ def stubbed_sound(cast: Sequence[ScriptedTalker], true_s: Callable[[], float]) -
         patch.object(coordinator, "PlaceFinder", partial(_ScriptedFinder, cast, true_s, processor)),
         patch.object(capture_buffer, "passthrough_frame", framing.join_halves),
         patch.object(versions, "pcm_of", lru_cache(256)(_pcm_with_rumble)),
-        patch.object(node, "Head", _ScriptedHead),
+        patch.object(roles, "Head", _ScriptedHead),
         patch.object(sketcher, "sketch", lambda blocks: [b""] * len(blocks)),
     ):
         yield processor
