@@ -23,6 +23,7 @@ class Topic(IntEnum):
     ACKS = 8  # echoes from keepers, who need not hear each other's
     DENSE_TIME = 9  # the beacons that only a station unsure of its rate has a use for
     PATHS = 10  # the snapshots of talkers who are speaking, several times a second: only heads need them so often
+    ECHOES = 11  # for the time master, which need not wake for them
     RECORDS = 12  # replication that asks for no ack, and so need not wake the keepers
     CLEAR = 20  # the clear signal's frames, for the gateway alone
     CLEAR_WANTED = 21  # for heads

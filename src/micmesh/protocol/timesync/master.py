@@ -66,6 +66,7 @@ class TimeMaster:
         self._early_at_s: dict[int, float] = {}  # the same, for echoes that came before they were sent
         self.began_s = self._due_s = now_s
         self._topic = Topic.TIME  # of the next beacon
+        self._counts = _DENSE, _SPARSE  # of beacons in a slot: all, and those on the sparse topic
         self._delay_due_s = self._delay_held_at_s = now_s
         # Several may stand in for a dead master at once, and must not fill the channel before they hear each other.
         self._rivalled_until_s = now_s + (0.0 if claim.rate_std_ppb == 0 else 0.6)
@@ -73,6 +74,9 @@ class TimeMaster:
 
     def hurry(self, at_s: float) -> None:
         self._dense_until_s = max(self._dense_until_s, at_s + _DENSE_FOR_S)
+
+    def is_hurried(self, now_s: float) -> bool:
+        return now_s < self._dense_until_s
 
     def take(self, sender: int, echo: Echo, at_s: float, clock: CountClock) -> None:
         trip_s = clock.count_s(at_s) - echo.count_s
@@ -103,19 +107,24 @@ class TimeMaster:
         return early >= max(_FEWEST_EARLY, _EARLY_SHARE * echoed)
 
     def step(self, now_s: float, clock: CountClock, is_starved: bool = False) -> float:
-        if now_s < self._due_s:
-            return self._due_s
-        if hold_s := self.hold.at(now_s):
+        if self.hold.at(now_s):
             self.delay_s, self._poll = min(self.delay_s or math.inf, _HELD_DELAY_S), DriftPoll()
             self._trips.clear()
-        self.correction = correction = self.correction or self._poll.result(clock.count_s(now_s))
-        self._link.send_stamped(
-            self._topic, lambda at_s: self.claim.beacon(clock.count_s(at_s), self.delay_s, correction, hold_s), now_s
-        )
+        self.correction = self.correction or self._poll.result(clock.count_s(now_s))
         if now_s >= self._delay_due_s:
             self._delay_due_s = now_s + 2 * SLOT_S
             self._review_delay(now_s)
-        self._schedule(now_s, corrected_s(clock.count_s(now_s), correction) % SLOT_S, is_starved)
+        dense, sparse = _WHEN_STARVED if is_starved else (_DENSE, _SPARSE)
+        is_dense = self.hold.at(now_s) or (self.is_hurried(now_s) and not self._is_jammed)
+        self._counts = _RIVALLED if now_s < self._rivalled_until_s else dense if is_dense else sparse, sparse
+        return self.beat(now_s, clock)
+
+    def beat(self, now_s: float, clock: CountClock) -> float:
+        """Only sends a beacon if one is due, and returns when the next is."""
+        if now_s >= self._due_s:
+            told = self.delay_s, self.correction, self.hold.at(now_s)
+            self._link.send_stamped(self._topic, lambda at_s: self.claim.beacon(clock.count_s(at_s), *told), now_s)
+            self._schedule(now_s, corrected_s(clock.count_s(now_s), self.correction) % SLOT_S)
         return self._due_s
 
     @property
@@ -126,13 +135,11 @@ class TimeMaster:
         is_quick_radio = self.delay_s is not None and self.delay_s < FULL_QUEUE_S / 2
         return is_quick_radio and min(latest_s, default=0) > 2 * FULL_QUEUE_S
 
-    def _schedule(self, now_s: float, into_slot_s: float, is_starved: bool) -> None:
-        is_dense = now_s < self._dense_until_s and not self._is_jammed
-        dense, sparse = _WHEN_STARVED if is_starved else (_DENSE, _SPARSE)
-        count = _RIVALLED if now_s < self._rivalled_until_s else dense if is_dense else sparse
+    def _schedule(self, now_s: float, into_slot_s: float) -> None:
+        count, sparse = self._counts
         if self.hold.at(now_s) and count != _RIVALLED:  # some must leave just before a clump does, and some just after
-            self._due_s = now_s + self._dither.uniform(0, 2 * SLOT_S / dense)
-            self._topic = Topic.TIME if self._dither.random() < sparse / dense else Topic.DENSE_TIME
+            self._due_s = now_s + self._dither.uniform(0, 2 * SLOT_S / count)
+            self._topic = Topic.TIME if self._dither.random() < sparse / count else Topic.DENSE_TIME
             return
         gap_s = (SLOT_S - _QUIET_FROM_S) / count
         turn = max(0, math.floor((into_slot_s - _QUIET_FROM_S) / gap_s + 0.25) + 1)
