@@ -50,6 +50,7 @@ class Starvation:
         self.shortage = Shortage.NONE  # of most nodes, as the coordinator says
         self.slack_s = 0.0  # to be added to every wait for another station
         self.oversleeps = RecentWorst(rank=2)
+        self.put_off: list[tuple[float, float]] = []  # oversleeps for the next step: how long each was, and when
         self._told = _NO_WORD  # what the coordinator last said
         self._told_at_s = -math.inf
 
@@ -62,12 +63,20 @@ class Starvation:
         """This station itself."""
         return self.oversleeps.worst_s > LATE_S
 
+    @property
+    def usual_late_s(self) -> float:
+        """An oversleep that is no longer is no news, and may be `put_off`."""
+        return 2 * self.oversleeps.worst_s if self.is_late else LATE_S
+
     def hear(self, shortage: Shortage, slack_s: float, at_s: float) -> None:
         """Takes the coordinator's word."""
         self._told, self._told_at_s = (shortage, slack_s), at_s
         self._update(at_s)
 
     def step(self, now_s: float, inputs: Sequence[Input]) -> None:
+        for late_s, at_s in self.put_off:
+            self.oversleeps.note(late_s, at_s)
+        self.put_off.clear()
         for happened in inputs:
             if type(happened) is Overslept:
                 self.oversleeps.note(happened.late_s, now_s)
