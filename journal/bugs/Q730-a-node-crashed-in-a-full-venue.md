@@ -10,7 +10,7 @@ Found by: [the benchmark of 8d0780c9](../a-room-in-one-core.md), on a processor 
 If the gateway then asked for a reserved frame, the head looked up that guard and raised `KeyError`. A starved room does both at once: its head is late, and it sheds the other.
 
 It was found by reading. On virtual time, a late room that was made to shed a head every 2.6 s crashed so once in 90 s, and not with the fix.
-Without the logs, nothing proves that the venue's two crashes were this one. The processor was a wrong lead: 60 s of a starved room of 8d0780c9,
+Then one of three runs of the venue at cc0e9a8e crashed with this very traceback. The processor was a wrong lead: 60 s of a starved room of 8d0780c9,
 with the AVX2 kernels under the address and undefined-behaviour sanitizers, reported nothing. Nor did about 10 minutes of starved rooms that shed heads at their own pace.
 
 **Fix.** A reserved frame carries all that it is made from. A run also records and prints a crashed process's last lines, with a traceback even for a fault in native code.
