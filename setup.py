@@ -8,8 +8,9 @@ from setuptools import Extension, setup
 from setuptools.command.build_ext import build_ext
 
 FLAGS = ["-O3", "-fno-math-errno", "-fno-trapping-math", "-ffp-contract=fast", "-Wno-psabi"]
-# The decoder must give the same samples on every processor, so it may not fuse a product with a sum.
-OWN_FLAGS = {"micmesh.dsp.codec._codec": ["-ffp-contract=off"]}
+# The decoder must give the same samples on every processor, and a routine the same times as Python.
+# So neither may fuse a product with a sum.
+OWN_FLAGS = {f"micmesh.{it}": ["-ffp-contract=off"] for it in ("dsp.codec._codec", "node.sender._routine")}
 KERNEL_FLAGS = [*FLAGS, "-g1", "-fno-wrapv", "-fno-strict-aliasing", "-Wno-char-subscripts"]
 
 # A module of kernels is built once for each kind of processor, and micmesh.dsp.native chooses among them at run time.

@@ -4,8 +4,9 @@ import math
 import select
 from collections.abc import Callable, Iterable, Sequence
 
+from micmesh.devices._driver import follow
 from micmesh.devices.protocols import Devices
-from micmesh.protocol.station import Append, Effect, Input, Note, Overslept, Remove, Send, Station, Tune
+from micmesh.protocol.station import Append, Capture, Effect, Input, Note, Overslept, Remove, Send, Station, Tune
 
 LONGEST_SLEEP_S = 1.0
 _OVERSLEPT_S = 0.003
@@ -21,16 +22,24 @@ class Driver:
         self._devices = devices
         self.filenos = (devices.radio.fileno(), devices.disk.fileno())
         self._due_s = math.inf
+        self._unused: list[Capture] = []  # that a routine has declined
         self._patience_s = 0.0  # see `Tune`
         self._heard_at_s = self._patient_until_s = -math.inf
 
-    def run(self, goes_on: Callable[[], bool] = lambda: True) -> None:
+    def run(self, goes_on: Callable[[], bool] | None = None) -> None:
         """On a plain timer it leaves alone the devices that can have nothing for the station."""
-        is_quiet = False
-        while goes_on():
+        is_quiet, radio, microphone = False, self._devices.radio, self._devices.microphone
+        lend_routine = microphone and getattr(self._station, "lend_routine", None)
+        calls = self._devices.clock.now_s, microphone and microphone.read, radio.send, radio.rest, goes_on
+        wiring = *self.filenos, *calls, Send, Overslept, _OVERSLEPT_S, LONGEST_SLEEP_S
+        while goes_on is None or goes_on():
             rest_s = self.step(is_quiet)
-            # Not poll or epoll: they count in whole milliseconds.
-            is_quiet = rest_s > 0 and not select.select(self.filenos, (), (), rest_s)[0]
+            if lend_routine and self._due_s < self._patient_until_s and (routine := lend_routine(self._due_s)):
+                self._due_s, unused = follow(routine, wiring, self._due_s, self._patient_until_s)
+                self._unused, is_quiet = [it for it in unused if type(it) is Capture], False
+                routine.close()
+            else:  # not poll or epoll: they count in whole milliseconds
+                is_quiet = rest_s > 0 and not select.select(self.filenos, (), (), rest_s)[0]
 
     def step(self, is_quiet: bool = False) -> float:
         """Steps the station once, and returns for how many seconds it may then be left alone."""
@@ -45,6 +54,8 @@ class Driver:
                 self._heard_at_s = now_s
         if now_s > self._due_s + _OVERSLEPT_S:
             inputs.append(Overslept(now_s - self._due_s))
+        if self._unused:
+            inputs.append(self._unused.pop())
         needs_sound = inputs or not is_quiet or now_s >= getattr(station, "needs_sound_at_s", now_s)
         if needs_sound and devices.microphone and (capture := devices.microphone.read(now_s)) is not None:
             inputs.append(capture)

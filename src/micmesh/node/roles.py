@@ -77,6 +77,7 @@ class Roles:
         self.standing = self._time.standing
         self.standing.hardware = hardware
         self._worked_at_s = -math.inf
+        self._is_recording = False  # it has done so since the last news
         self._capture = CaptureBuffer(self._time)
         if not hardware.has_microphone:
             self._capture = NoMicrophone(self._time, self._listening_at_s)
@@ -118,6 +119,7 @@ class Roles:
         if not self._capture.goes_on_with(capture) and self._time.locked and self._time.generation == self._generation:
             self._capture.cut()
         self._capture.record(capture)
+        self._is_recording = True
 
     def _receive(self, heard: Heard) -> None:
         """Nearly all that a node hears is routine, and goes only to the roles that want it."""
@@ -163,7 +165,7 @@ class Roles:
         self._snapshots.receive(heard)
 
     def _take_news(self, heard: Heard) -> None:
-        message, self._review_by_s = heard.message, -math.inf
+        message, self._review_by_s, self._is_recording = heard.message, -math.inf, False
         for announcement in self._skimmer.catch_up(self._link) if self._skimmer.must_catch_up(message) else ():
             self._receive(announcement)
         match message:

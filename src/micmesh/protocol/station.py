@@ -3,6 +3,7 @@
 A station does no I/O. Its driver gives it the time and what happened since the last step, carries out the effects
 that come back, and steps it again at `wake_at_s`, or sooner if an urgent datagram arrives or a sync finishes.
 If it has a `needs_sound_at_s`, an earlier step with no other input need not be given the new sound.
+If it has a `lend_routine`, the driver may ask that for a `Routine` before it sleeps.
 Every time here is in seconds on the station's own clock.
 """
 
@@ -88,3 +89,15 @@ class Station(Protocol):
     wake_at_s: float
 
     def step(self, now_s: float, inputs: Sequence[Input]) -> list[Effect]: ...
+
+
+class Routine(Protocol):
+    """Takes a station's steps for as long as they bring no news. It must be closed before the station is used again."""
+
+    wake_at_s: float
+    needs_sound_at_s: float
+
+    def step(self, now_s: float, inputs: Sequence[Input]) -> list[Effect] | None:
+        """Its effects are all `Send`. None declines the step, and changes nothing."""
+
+    def close(self) -> None: ...

@@ -26,6 +26,7 @@ STEPS: list[float] = [2.0 ** (index / 4 - 24) for index in range(128)]
 LAYERED = len(STEPS)  # is added to the first byte of a block with two layers
 MOST_LAYERED_INDEX = 126  # a first byte of 255 marks a `framing.pair`
 MOST_BYTES_SAVED = BLOCK // 32  # by the next coarser step: a quarter of a bit on each coefficient
+LEAST_SMEARED_BYTES = MOST_PAIRED_BYTES - 2 * MOST_BYTES_SAVED
 
 _Key = TypeVar("_Key")
 
@@ -40,7 +41,7 @@ def encode(block: Samples, step: float, target_bytes: int = MAX_BYTES) -> bytes:
 
 def has_pre_echo(block: Samples, coded: bytes) -> bool:
     """Whether an onset's coding noise drowns the quiet half of the block, even at the largest size allowed."""
-    if len(coded) < MOST_PAIRED_BYTES - 2 * MOST_BYTES_SAVED:
+    if len(coded) < LEAST_SMEARED_BYTES:
         return False
     return step_of(coded) > 1.5 * COARSEST_STEP_PER_RMS * _codec.quieter_half_rms(
         np.ascontiguousarray(block, np.float32)

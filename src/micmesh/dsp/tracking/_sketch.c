@@ -54,7 +54,16 @@ static PyObject *sketch(PyObject *module, PyObject *array) {
     return fits ? PyBytes_FromStringAndSize((char *)out, sizeof out) : PyErr_Format(PyExc_ValueError, "not a block of float32");
 }
 
-static PyMethodDef methods[] = {{"sketch", sketch, METH_O, NULL}, {0}};
+static PyObject *sketch_each(PyObject *module, PyObject *blocks) {
+    PyObject *each = PySequence_List(blocks);
+    for (Py_ssize_t i = 0; each && i < PyList_GET_SIZE(each); i++) {
+        PyObject *made = sketch(module, PyList_GET_ITEM(each, i));
+        if (!made || PyList_SetItem(each, i, made)) Py_CLEAR(each);
+    }
+    return each;
+}
+
+static PyMethodDef methods[] = {{"sketch", sketch, METH_O, NULL}, {"sketch_each", sketch_each, METH_O, NULL}, {0}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_sketch", NULL, 0, methods};
 
 PyMODINIT_FUNC PyInit__sketch(void) {

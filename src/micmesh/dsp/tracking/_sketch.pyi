@@ -1,3 +1,6 @@
+from collections.abc import Iterable
+
 from micmesh.dsp.primitives.units import Samples
 
 def sketch(block: Samples) -> bytes: ...
+def sketch_each(blocks: Iterable[Samples]) -> list[bytes]: ...

@@ -8,6 +8,7 @@ from micmesh.lab.scenario import Room, Scenario, random_for
 from micmesh.protocol.station import Effect, Input, Station
 
 SLOWDOWN = 10
+_Step = Callable[[float, Sequence[Input]], list[Effect]]
 
 
 def slow_nodes(scenario: Scenario, room: Room) -> frozenset[int]:
@@ -26,13 +27,24 @@ class SlowStation:
         self._station = station
         self._sleep = sleep
         self._paid_until_s: float | None = None  # in CPU time
+        self._slowly = self._pay_for
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._station, name)
 
     def step(self, now_s: float, inputs: Sequence[Input]) -> list[Effect]:
+        return self._slowly(self._station.step, now_s, inputs)
+
+    def lend_routine(self, first_step_s: float) -> "SlowStation | None":
+        if not (routine := self.__getattr__("lend_routine")(first_step_s)):
+            return None
+        slow = SlowStation(routine)
+        slow._slowly = self._slowly
+        return slow
+
+    def _pay_for(self, step: _Step, now_s: float, inputs: Sequence[Input]) -> list[Effect]:
         began_s = self._paid_until_s or time.thread_time()
-        effects = self._station.step(now_s, inputs)
+        effects = step(now_s, inputs)
         self._sleep((SLOWDOWN - 1) * (time.thread_time() - began_s))
         self._paid_until_s = time.thread_time()
         return effects

@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from collections.abc import Sequence
 from typing import NamedTuple
 
 _SLEW_S = 0.5  # a correction runs out by itself, so that a station that is paused does not overshoot
@@ -23,6 +24,10 @@ class CountClock:
     def is_seasoned(self) -> bool:
         """It has been steered for so long that it no longer knows how it was set."""
         return len(self._knots) == _KNOTS
+
+    @property
+    def knots(self) -> Sequence[tuple[float, float, float]]:
+        return self._knots
 
     def count_s(self, local_s: float) -> float:
         for knot in self._knots if self._knots[-1].local_s <= local_s else ():

@@ -8,14 +8,14 @@ from random import Random
 from msgspec import Struct
 
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.protocol.link import Link
+from micmesh.protocol.link import Link, Sealing
 from micmesh.protocol.messages import Beacon, CoastingEcho, Echo, HeldBeacon, HeldEcho, RateCorrection, Topic
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.timesync.clock import CountClock
 from micmesh.protocol.timesync.hold import Hold
 from micmesh.protocol.timesync.rate_correction import DriftPoll, corrected_s
 
-_QUIET_FROM_S = 0.029  # signals fill the channel for the first part of each slot
+QUIET_FROM_S = 0.029  # signals fill the channel for the first part of each slot
 _DENSE, _SPARSE, _RIVALLED = 14, 4, 1  # beacons a slot
 _WHEN_STARVED = 2, 1  # dense and sparse. Opening beacons is a third of the work of most nodes
 _DENSE_FOR_S = 4.0
@@ -47,6 +47,16 @@ class Claim(Struct, frozen=True, order=True):
         delay_us = None if delay_s is None else round(delay_s * 1e6)
         fields = count_s, self.time_base, self.rate_std_ppb, delay_us, correction
         return HeldBeacon(*fields, round(1000 * hold_s)) if hold_s else Beacon(*fields)
+
+
+class BeaconTerms(Struct, frozen=True):
+    """On which a routine may beat."""
+
+    master: "TimeMaster"
+    sealing: Sealing
+    beacon: Beacon  # but for its count
+    count: int  # in a slot
+    sparse: int
 
 
 class TimeMaster:
@@ -111,13 +121,14 @@ class TimeMaster:
             self.delay_s, self._poll = min(self.delay_s or math.inf, _HELD_DELAY_S), DriftPoll()
             self._trips.clear()
         self.correction = self.correction or self._poll.result(clock.count_s(now_s))
-        if now_s >= self._delay_due_s:
-            self._delay_due_s = now_s + 2 * SLOT_S
-            self._review_delay(now_s)
         dense, sparse = _WHEN_STARVED if is_starved else (_DENSE, _SPARSE)
         is_dense = self.hold.at(now_s) or (self.is_hurried(now_s) and not self._is_jammed)
         self._counts = _RIVALLED if now_s < self._rivalled_until_s else dense if is_dense else sparse, sparse
-        return self.beat(now_s, clock)
+        self.beat(now_s, clock)
+        if now_s >= self._delay_due_s:
+            self._delay_due_s = now_s + 2 * SLOT_S
+            self._review_delay(now_s)
+        return self._due_s
 
     def beat(self, now_s: float, clock: CountClock) -> float:
         """Only sends a beacon if one is due, and returns when the next is."""
@@ -126,6 +137,10 @@ class TimeMaster:
             self._link.send_stamped(self._topic, lambda at_s: self.claim.beacon(clock.count_s(at_s), *told), now_s)
             self._schedule(now_s, corrected_s(clock.count_s(now_s), self.correction) % SLOT_S)
         return self._due_s
+
+    def terms(self) -> BeaconTerms:
+        beacon = self.claim.beacon(0, self.delay_s, self.correction)
+        return BeaconTerms(self, self._link.sealing(Topic.TIME), beacon, *self._counts)
 
     @property
     def _is_jammed(self) -> bool:
@@ -141,9 +156,9 @@ class TimeMaster:
             self._due_s = now_s + self._dither.uniform(0, 2 * SLOT_S / count)
             self._topic = Topic.TIME if self._dither.random() < sparse / count else Topic.DENSE_TIME
             return
-        gap_s = (SLOT_S - _QUIET_FROM_S) / count
-        turn = max(0, math.floor((into_slot_s - _QUIET_FROM_S) / gap_s + 0.25) + 1)
-        self._due_s = now_s + _QUIET_FROM_S + (turn * gap_s if turn < count else SLOT_S) - into_slot_s
+        gap_s = (SLOT_S - QUIET_FROM_S) / count
+        turn = max(0, math.floor((into_slot_s - QUIET_FROM_S) / gap_s + 0.25) + 1)
+        self._due_s = now_s + QUIET_FROM_S + (turn * gap_s if turn < count else SLOT_S) - into_slot_s
         self._topic = Topic.TIME if turn >= count or turn * sparse % count < sparse else Topic.DENSE_TIME
 
     def _review_delay(self, now_s: float) -> None:

@@ -1,5 +1,9 @@
 """Converts between a station's own clock and room time. `Timekeeper` sets and steers it."""
 
+from collections.abc import Sequence
+
+from msgspec import Struct
+
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.protocol.messages import RateCorrection
 from micmesh.protocol.timesync.clock import CountClock
@@ -7,6 +11,16 @@ from micmesh.protocol.timesync.rate_correction import corrected_s, uncorrected_s
 
 FIRST_COUNT_S = 3048.0
 NO_LINE = 0.0, 0.0, 0.0, 1.0
+
+
+class ClockTerms(Struct, frozen=True):
+    """What a routine needs to convert times, until the clock is next steered."""
+
+    line: tuple[float, float, float, float]
+    knots: Sequence[tuple[float, float, float]]
+    head_start_s: float
+    corrected_from_s: float = 0
+    ppm: float = 0
 
 
 class RoomClock:
@@ -47,6 +61,10 @@ class RoomClock:
         if (count_s := room_s - self._head_start_s) < FIRST_COUNT_S:
             return self.began_at_s + count_s - FIRST_COUNT_S
         return self._clock.local_s(uncorrected_s(count_s, self._correction))
+
+    def clock_terms(self) -> ClockTerms:
+        correction = (self._correction.from_s, self._correction.ppm) if self._correction else ()
+        return ClockTerms(self._line, self._clock.knots, self._head_start_s, *correction)
 
     def _draw_the_line(self, now_s: float) -> None:
         """Stations convert times at every step, nearly always in the straight stretch after the last steering."""

@@ -1,0 +1,13 @@
+from collections.abc import Sequence
+
+from micmesh.node.sender.routine import Terms
+from micmesh.protocol.station import Effect, Input
+
+def equip(tools: object, /) -> None: ...
+
+class NativeRoutine:
+    wake_at_s: float
+    needs_sound_at_s: float
+    def __init__(self, terms: Terms, /) -> None: ...
+    def step(self, now_s: float, inputs: Sequence[Input], /) -> list[Effect] | None: ...
+    def close(self) -> None: ...
