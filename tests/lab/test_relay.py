@@ -26,6 +26,7 @@ class Bench(RunTime):
     def __init__(self, folder: Path, is_native: bool) -> None:
         super().__init__(LabTime.create(folder / "time"), 0)
         self._true_s = 0.0
+        self.now_s = lambda: self._true_s
         self.contact = RelayContact(on_one_machine(Scenario(), None).room_address("aspen"), LOOPBACK, b"our run")
         radio = Radio(loss=0, jitter_ms=0)
         self._relay = (
@@ -36,9 +37,6 @@ class Bench(RunTime):
         self.listener.tune(Tune(frozenset({LAZY}), frozenset({URGENT})))
         self.listener.rest(OFFSET_S + 0.25)
         self.turn_at(0)
-
-    def now_s(self) -> float:
-        return self._true_s
 
     def turn_at(self, true_s: float) -> None:
         self._true_s = true_s

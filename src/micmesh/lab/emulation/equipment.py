@@ -21,7 +21,7 @@ from micmesh.protocol.station import Capture
 BOOT_S = 3.0  # stations boot this long before the room's sample 0 sounds
 CLOSING_S = 10.0  # after the last sample, a run waits this long at most for its streams to end and be saved
 STANDBY_SEAT = GATEWAY_ID + 1  # the lab's name for a second gateway; on the radio it too is `GATEWAY_ID`
-_SOUND_BUFFER = 2 * RATE_HZ
+SOUND_BUFFER = 2 * RATE_HZ
 
 
 @dataclass(frozen=True)
@@ -82,7 +82,7 @@ class SoundCard:
 
     def read(self, now_s: float) -> Capture | None:
         taken = math.floor(now_s * RATE_HZ) + 1
-        first = taken if self._next is None else max(self._next, taken - _SOUND_BUFFER)
+        first = taken if self._next is None else max(self._next, taken - SOUND_BUFFER)
         self._next = max(first, taken)
         first, stop = max(first, self._microphone.first_sample), min(taken, self._microphone.end_sample)
         return Capture(first, self._microphone.read(first, stop)) if first < stop else None

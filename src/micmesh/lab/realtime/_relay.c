@@ -5,7 +5,6 @@
 
 #include "_wire.h"
 
-#include <sys/uio.h>
 #include <time.h>
 
 enum { STATIONS = 2048, TOPICS = 65536, MOST_DATAGRAM_BYTES = 1400, HEADER_BYTES = 28, DELIVERY_HEAD_BYTES = 23 };
@@ -100,14 +99,6 @@ static Period *period_at(Air *air, double at_s) {
     return period;
 }
 
-static uint8_t *put_time(uint8_t *at, double value) {
-    uint64_t bits;
-    memcpy(&bits, &value, sizeof bits);
-    *at++ = 0xcb;
-    for (int shift = 56; shift >= 0; shift -= 8) *at++ = bits >> shift;
-    return at;
-}
-
 static bool deliver(Air *air, Listener *to, const Sent *sent, double arrives_s, bool is_urgent, double now_s) {
     uint8_t *at = extend(&to->outbox, DELIVERY_HEAD_BYTES + sent->size);
     if (!at) return false;
@@ -147,12 +138,10 @@ static bool transmit(Air *air, const Sent *sent, double now_s) {
     return true;
 }
 
-/* Like the air, the socket drops what it cannot carry. */
 static void forward(Air *air, Listener *listener) {
     struct sockaddr_in to = listener->bell;
     if (listener->urgent_due_s == INFINITY) to.sin_port = htons(listener->quiet_port);
-    size_t marked = PyBytes_GET_SIZE(air->mark);
-    size_t room = (ntohl(to.sin_addr.s_addr) >> 24 == 127 ? LOOPBACK_BYTES : ETHERNET_BYTES) - marked - 3;
+    size_t room = room_in_a_packet(air->mark, &to);
     for (uint8_t *at = listener->outbox.data, *end = at + listener->outbox.size; at < end;) {
         uint8_t *first = at;
         int count = 0;
@@ -161,10 +150,7 @@ static void forward(Air *air, Listener *listener) {
             if (count && at - first + size > room) break;
             at += size;
         }
-        uint8_t length[] = {0xdc, count >> 8, count};
-        struct iovec parts[] = {{PyBytes_AS_STRING(air->mark), marked}, {length, 3}, {first, at - first}};
-        struct msghdr packet = {.msg_name = &to, .msg_namelen = sizeof to, .msg_iov = parts, .msg_iovlen = 3};
-        sendmsg(air->socket, &packet, MSG_DONTWAIT);
+        send_packet(air->socket, air->mark, &to, count, first, at - first);
     }
     listener->outbox.size = 0;
     listener->first_arrives_s = listener->lazy_due_s = listener->urgent_due_s = INFINITY;

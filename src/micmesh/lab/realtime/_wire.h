@@ -1,4 +1,4 @@
-/* Reads the few forms of MessagePack that the packets of wire.py have. */
+/* Reads and writes the few forms of MessagePack that the packets of wire.py have. */
 
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -9,6 +9,7 @@
 #include <stdint.h>
 #include <string.h>
 #include <sys/socket.h>
+#include <sys/uio.h>
 
 enum { LOOPBACK_BYTES = 16000, ETHERNET_BYTES = 1472, MOST_MARK_BYTES = 32 };
 static const double WAKE_GRID_S = 0.001;
@@ -81,6 +82,26 @@ static inline bool next_packet(int socket, PyObject *mark, uint8_t *buffer, Read
             return true;
         }
     }
+}
+
+static inline uint8_t *put_time(uint8_t *at, double value) {
+    uint64_t bits;
+    memcpy(&bits, &value, sizeof bits);
+    *at++ = 0xcb;
+    for (int shift = 56; shift >= 0; shift -= 8) *at++ = bits >> shift;
+    return at;
+}
+
+static inline size_t room_in_a_packet(PyObject *mark, const struct sockaddr_in *to) {
+    return (ntohl(to->sin_addr.s_addr) >> 24 == 127 ? LOOPBACK_BYTES : ETHERNET_BYTES) - PyBytes_GET_SIZE(mark) - 3;
+}
+
+/* Like the air, the socket drops what it cannot carry. */
+static inline void send_packet(int socket, PyObject *mark, struct sockaddr_in *to, int count, uint8_t *items, size_t size) {
+    uint8_t length[] = {0xdc, count >> 8, count};
+    struct iovec parts[] = {{PyBytes_AS_STRING(mark), PyBytes_GET_SIZE(mark)}, {length, 3}, {items, size}};
+    struct msghdr packet = {.msg_name = to, .msg_namelen = sizeof *to, .msg_iov = parts, .msg_iovlen = 3};
+    sendmsg(socket, &packet, MSG_DONTWAIT);
 }
 
 static inline double on_wake_grid(double arrives_s) { return (floor(arrives_s / WAKE_GRID_S) + 1) * WAKE_GRID_S; }

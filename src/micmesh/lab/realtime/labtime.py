@@ -1,11 +1,10 @@
 """The lab's clock, which all processes of a run share, and the stations' own clocks that are made from it."""
 
-import math
 import mmap
 import time
 from pathlib import Path
 
-from micmesh.lab.emulation.equipment import ClockModel
+from micmesh.lab.realtime._devices import TrueClock
 
 _READINGS = 5
 
@@ -46,38 +45,7 @@ class RunTime:
     def __init__(self, lab: LabTime, started_at: float) -> None:
         self.lab = lab
         self.started_at = started_at
-        self._latest_s = -math.inf
+        self.now_s = TrueClock(time.monotonic, lab.offset_s, started_at).now_s
 
-    def now_s(self) -> float:
-        if (now_s := time.monotonic() + self.lab.offset_s[0] - self.started_at) > self._latest_s:
-            self._latest_s = now_s
-        return self._latest_s
-
-
-class Tangent:
-    """A piecewise linear copy of a clock model. It errs by nanoseconds over a second, and costs far less."""
-
-    def __init__(self, clock_model: ClockModel) -> None:
-        self._clock_model = clock_model
-        self._touch(0.0)
-
-    def local_s(self, true_s: float) -> float:
-        if not -1 < true_s - self._true_s < 1:
-            self._touch(true_s)
-        return self._local_s + self._rate * (true_s - self._true_s)
-
-    def true_s(self, local_s: float) -> float:
-        return self._true_s + (local_s - self._local_s) / self._rate
-
-    def _touch(self, true_s: float) -> None:
-        self._true_s, self._local_s = true_s, self._clock_model.local_s(true_s)
-        self._rate = self._clock_model.local_s(true_s + 1) - self._local_s
-
-
-class StationClock:
-    def __init__(self, run_time: RunTime, clock_model: ClockModel) -> None:
-        self._run_time = run_time
-        self._clock_model = clock_model
-
-    def now_s(self) -> float:
-        return self._clock_model.local_s(self._run_time.now_s())
+    def __reduce__(self) -> tuple[type["RunTime"], tuple[LabTime, float]]:
+        return RunTime, (self.lab, self.started_at)

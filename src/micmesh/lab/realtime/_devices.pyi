@@ -1,0 +1,29 @@
+from collections.abc import Callable
+
+from micmesh.common import Samples
+from micmesh.protocol.station import Capture
+
+class TrueClock:
+    """The host's clock plus a shared offset, less `started_at`. It never runs backwards."""
+
+    def __init__(self, monotonic: Callable[[], float], offset_s: memoryview[float], started_at: float, /) -> None: ...
+    def now_s(self) -> float: ...
+
+class Tangent:
+    """A piecewise linear copy of a clock model. It errs by nanoseconds over a second, and costs far less."""
+
+    def __init__(self, local_s: Callable[[float], float], /) -> None: ...
+    def local_s(self, true_s: float) -> float: ...
+    def true_s(self, local_s: float) -> float: ...
+
+class StationClock:
+    def __init__(self, true_s: Callable[[], float], local_s: Callable[[float], float], /) -> None: ...
+    def now_s(self) -> float: ...
+
+class PagedCard:
+    """The twin of `SoundCard`. It asks its `source` for so many samples `ahead`, and so seldom runs any Python."""
+
+    def __init__(
+        self, source: Callable[[int, int], Samples], first: int, end: int, ring: int, ahead: int, make: type[Capture], /
+    ) -> None: ...
+    def read(self, now_s: float) -> Capture | None: ...
