@@ -1,4 +1,4 @@
-"""A node that keeps no frames reads only one of the gateway's announcements a second, while they bring no news.
+"""A node that keeps no frames reads at most one of the gateway's announcements a second, while they bring no news.
 
 Checking a signature costs a spare node more than sketching a second of sound. So the others are set aside unchecked.
 They are opened after all if the gateway falls silent or a successor asks, so every node still knows the very last.
@@ -14,7 +14,6 @@ from micmesh.protocol.messages import Message, ReplicaSet, Takeover
 from micmesh.protocol.station import Arrival
 from micmesh.protocol.timing import REPLICA_SET_EVERY_S
 
-_READ_EVERY_S = 3.7 * REPLICA_SET_EVERY_S
 _SILENT_S = 1.8 * REPLICA_SET_EVERY_S  # a link refuses what is two seconds old
 _MOST_SET_ASIDE, _REMEMBERED = 8, 32
 
@@ -26,6 +25,7 @@ def _gist(it: ReplicaSet) -> tuple[object, ...]:
 class Skimmer:
     def __init__(self, me: int) -> None:
         self.may_skim = False
+        self.reads_one_in = 4
         self._me = me
         self._seen = deque[bytes](maxlen=_REMEMBERED)  # since the replay filter never sees those that are skipped
         self._last: ReplicaSet | None = None
@@ -41,7 +41,8 @@ class Skimmer:
         if arrival.datagram in self._seen:
             return True
         self._seen.append(arrival.datagram)
-        if not (self.may_skim and last and 0 < arrival.at_s - self._read_at_s < _READ_EVERY_S):
+        read_every_s = (self.reads_one_in - 0.3) * REPLICA_SET_EVERY_S
+        if not (self.may_skim and last and 0 < arrival.at_s - self._read_at_s < read_every_s):
             return False
         needs_more = not 0 < last.progress.needed_from_slot <= message.progress.needed_from_slot
         is_news = needs_more or _gist(message) != _gist(last) or self._me in last.keepers + last.former
