@@ -8,6 +8,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
+from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.gateway.playout.stream import MOST_DRIFT
 from micmesh.lab.emulation.channel import Partition
 from micmesh.lab.scenario import Radio
@@ -590,3 +591,13 @@ def test_nodes_that_are_upgraded_one_by_one_do_not_keep_an_older_versions_young_
         room.run_to(room.now_s + 5)
     room.run_to(room.now_s + 20)
     assert_agreed(room)
+
+
+def test_followers_that_have_learned_their_rates_ask_for_no_dense_beacons_though_few_come() -> None:
+    room = ClockRoom(seed=1)
+    room.run_to(20)
+    for life in room.lives.values():
+        life.keeper.is_starved = True
+    room.run_to(70)
+    (master,) = room.masters()
+    assert sum(sender == master and at_s > 40 for at_s, sender, _ in room.sent) < 1.25 * 30 / SLOT_S
