@@ -2,6 +2,7 @@
 
 import math
 import struct
+from random import Random
 from unittest.mock import Mock
 
 import msgspec
@@ -9,6 +10,7 @@ import pytest
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.gateway.logged_plans import LoggedPlans
+from micmesh.node.sender.plan_log import PlanLog
 from micmesh.node.sender.spool import AudioSpool
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import LogRequest, Progress, ReplicaSet
@@ -141,3 +143,25 @@ def test_a_spool_of_version_0_3_gives_its_sound_and_its_talkers():
     life, first = logs.lives[STREAM], FIRST - 1000
     assert (life.first_slot - first, life.stop_slot - first, life.is_begun) == (80, 300, False)
     assert logs.lives[8].is_begun and logs.nodes_at(STREAM, first + 150) == (3, 4)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_the_short_cut_for_a_plan_that_stays_logs_the_same(seed):
+    random, slot, plan = Random(seed), FIRST, None
+    quick, full = PlanLog(quick_segments := {}), PlanLog(full_segments := {})
+    full._prolong, quick._note_anew = lambda slot: False, Mock(wraps=quick._note_anew)
+    for epoch in range(2000):
+        slot += 60 if random.random() < 0.02 else random.choice([8, 16, 24])
+        if not plan or random.random() < 0.05:
+            groups = (Group(it, FIRST, tuple(random.sample(range(3), random.randrange(3))), HEAD) for it in (7, 8, 9))
+            plan = Plan(
+                epoch, slot + random.choice([-9, 3, 40]), 0, tuple(it for it in groups if random.random() < 0.8)
+            )
+        is_erased = random.random() < 0.01
+        for log in (quick, full):
+            log._unbegun_from_slot = slot - 50
+            log.note_plan(plan, slot)
+            if is_erased:
+                log.erase(slot - 20, slot + 5)
+        assert quick_segments == full_segments
+    assert quick._note_anew.call_count < 1500

@@ -27,6 +27,7 @@ from micmesh.protocol.messages import (
 )
 from micmesh.protocol.plan import GATEWAY_ID, Group, Plan
 from micmesh.protocol.security.anti_replay import ReplayFilter
+from micmesh.protocol.security.authentication import SIGNED
 from micmesh.protocol.security.keyring import Keyring
 from micmesh.protocol.station import MAX_DATAGRAM_BYTES, Arrival, Note, Send
 from tests.protocol.bare_link import keys_of
@@ -203,3 +204,21 @@ def test_the_short_cut_changes_nothing_that_is_heard(me: int) -> None:
             taken += bool(heard := open_routine(quick, arrival))
             assert (heard or quick.open_in_full(arrival)) == full.open_in_full(arrival)
     assert taken > 2000 and quick.twins.boots == full.twins.boots
+
+
+def test_nor_does_it_with_heartbeats_that_repeat_or_are_forged_with_a_copied_signature() -> None:
+    random, beats = Random(0), [Heartbeat(Plan(1, 5, 5, (Group(7, 5, (1, 4), 2),)), it) for it in (3, 4)]
+    coordinator, forger, quick, full = booted(5), booted(5), booted(2), booted(2)
+    datagrams, taken, stolen, forger._sent = [], 0, None, 1000
+    for turn in range(600):
+        for link in (coordinator, forger, quick, full)[: 2 if turn % 8 else 4]:
+            link.keep_time(TIME_BASE, 1000 + turn / 8)
+        datagrams.append(fresh := seal(coordinator, beats[turn // 50 % 2]))
+        if turn % 5 == 0:
+            stolen = coordinator._authenticator._signatures[5, Heartbeat][0]
+        forger._authenticator.prove = lambda *_, signature=stolen: (SIGNED, signature)
+        for datagram in random.sample([fresh, seal(forger, random.choice(beats)), random.choice(datagrams[-9:])], 3):
+            arrival = Arrival(datagram, turn / 8)
+            taken += bool(heard := open_routine(quick, arrival))
+            assert (heard or quick.open_in_full(arrival)) == full.open_in_full(arrival)
+    assert taken > 300 and quick.twins.boots == full.twins.boots

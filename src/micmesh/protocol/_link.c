@@ -7,12 +7,12 @@
 #include <stdint.h>
 
 enum { HEADER = 14, BOOT = 7, WHO = 2 + BOOT, DATE = 16, MAX_DATAGRAM = 1400, GATEWAY = 1023, SENDERS = 1024 };
-enum { UNDATED_DIGIT = 255, FRESH_TICKS = 16, MAC_BYTES = 4, MOST_MACS = 20, REPLAY_BLOCK = 2048 };
+enum { UNDATED_DIGIT = 255, FRESH_TICKS = 16, MAC_BYTES = 4, MOST_MACS = 20, SIGNED = 63, REPLAY_BLOCK = 2048 };
 enum { MAY_BE_UNDATED = 1, IS_ANONYMOUS = 2, IS_GATEWAYS = 4 }; /* in a link's `_routine` */
 
 #define NAMES(X) X(datagram) X(at_s) X(me) X(keys) X(public_keys) X(ciphers) X(decrypt) X(version) X(_tick) \
     X(_first_tick) X(_time_base) X(_routine) X(_decode) X(_heard) X(_authenticator) X(overheard) X(has_mac) \
-    X(_last_blocks) X(twins) X(boots)
+    X(_last_blocks) X(twins) X(boots) X(_vetted)
 #define FIELD(it) PyObject *it;
 static struct { NAMES(FIELD) } name;
 
@@ -50,6 +50,43 @@ static char *seen_byte(PyObject *filters, int which, PyObject *sender, const uin
     return PyByteArray_AS_STRING(bits) + count % REPLAY_BLOCK / 8;
 }
 
+/* `filter` is the index of its replay filter: its kind of proof, plus 3 if it has no date. */
+static PyObject *admit(Held *held, PyObject *link, PyObject *arrival, PyObject *message, const uint8_t *header, int filter) {
+    const int from = (header[0] << 8 | header[1]) % SENDERS, is_proven = filter % 3;
+    const uint32_t count = (uint32_t)header[WHO] << 24 | header[WHO + 1] << 16 | header[WHO + 2] << 8 | header[WHO + 3];
+    const uint8_t *boot = header + 2;
+    PyObject *sender = HOLD(PyLong_FromLong(from));
+    PyObject *at_s = GET(arrival, at_s), *type = GET(link, _heard), *twins = GET(link, twins);
+    PyObject *heard = HOLD(PyObject_CallFunctionObjArgs(type, sender, message, at_s, NULL));
+    PyObject *filters = GET(link, _last_blocks), *boots = item(GET(twins, boots), sender), *known = NULL, *span = NULL;
+    if (from != GATEWAY) {
+        Py_ssize_t first = 0;
+        if (!boots || !PyDict_Check(boots) || PyDict_GET_SIZE(boots) > 1) return NULL;
+        if (is_proven && !(PyDict_Next(boots, &first, &known, &span) && is_boot(known, boot))) return NULL;
+    }
+    char *seen = seen_byte(filters, filter, sender, boot, count);
+    if (!seen || *seen >> count % 8 & 1 || PyErr_Occurred() || (span && PyList_SetItem(span, 1, Py_NewRef(at_s)))) return NULL;
+    *seen |= 1 << count % 8;
+    return Py_NewRef(heard);
+}
+
+/* The link's `_vetted` heartbeat, if this is the same statement under the same signature. */
+static PyObject *repeated(Held *held, PyObject *link, PyObject *vetted, const uint8_t *date, PyObject *plain) {
+    PyObject *known = PyTuple_GET_ITEM(vetted, 0);
+    const uint8_t *its_date = (uint8_t *)PyBytes_AS_STRING(known) + WHO;
+    uint64_t tick = 0, period = 0;
+    for (int i = 8; i < DATE; i++) tick = tick << 8 | date[i], period = period << 8 | its_date[i];
+    const int is_same = PyBytes_GET_SIZE(known) == WHO + DATE + PyBytes_GET_SIZE(plain) && !memcmp(its_date, date, 8) &&
+                        period == tick / FRESH_TICKS && !memcmp(its_date + DATE, PyBytes_AS_STRING(plain), PyBytes_GET_SIZE(plain));
+    return is_same && number(PyTuple_GET_ITEM(vetted, 1)) == number(GET(link, _tick)) ? PyTuple_GET_ITEM(vetted, 2) : NULL;
+}
+
+static int is_from(PyObject *vetted, int from, const uint8_t *boot) {
+    PyObject *known = vetted && PyTuple_Check(vetted) && PyTuple_GET_SIZE(vetted) == 3 ? PyTuple_GET_ITEM(vetted, 0) : NULL;
+    const uint8_t *who = known && PyBytes_Check(known) && PyBytes_GET_SIZE(known) > WHO + DATE ? (uint8_t *)PyBytes_AS_STRING(known) : NULL;
+    return who && (who[0] << 8 | who[1]) == from && !memcmp(who + 2, boot, BOOT);
+}
+
 static PyObject *accept_routine(Held *held, PyObject *link, PyObject *arrival) {
     PyObject *datagram = GET(arrival, datagram);
     if (!datagram || !PyBytes_Check(datagram)) return NULL;
@@ -57,8 +94,8 @@ static PyObject *accept_routine(Held *held, PyObject *link, PyObject *arrival) {
     const Py_ssize_t size = PyBytes_GET_SIZE(datagram);
     if (size < HEADER || size > MAX_DATAGRAM) return NULL;
     const int macs = (header[0] << 8 | header[1]) / SENDERS, from = (header[0] << 8 | header[1]) % SENDERS;
-    const uint32_t count = (uint32_t)header[WHO] << 24 | header[WHO + 1] << 16 | header[WHO + 2] << 8 | header[WHO + 3];
-    if (macs > MOST_MACS || from == number(GET(link, me))) return NULL;
+    PyObject *vetted = macs == SIGNED ? GET(link, _vetted) : NULL;
+    if ((macs > MOST_MACS && !is_from(vetted, from, boot)) || from == number(GET(link, me))) return NULL;
 
     uint8_t covered[HEADER + DATE + MAX_DATAGRAM], *date = covered + HEADER - 1; /* by a MAC */
     const int date_size = write_date(held, link, header[HEADER - 1], date);
@@ -67,6 +104,10 @@ static PyObject *accept_routine(Held *held, PyObject *link, PyObject *arrival) {
     PyObject *sealed[] = {HOLD(PySequence_GetItem(ciphers, 0)), BYTES(header, HEADER), BYTES(header + HEADER, size - HEADER), BYTES(date, date_size)};
     PyObject *plain = HOLD(PyObject_VectorcallMethod(name.decrypt, sealed, 4, NULL));
     if (!plain || !PyBytes_Check(plain)) return NULL;
+    if (vetted) {
+        PyObject *beat = date_size ? repeated(held, link, vetted, date, plain) : NULL;
+        return beat ? admit(held, link, arrival, beat, header, 2) : NULL;
+    }
     const char *text = PyBytes_AS_STRING(plain);
     const Py_ssize_t body_size = PyBytes_GET_SIZE(plain) - macs * MAC_BYTES;
     if (body_size <= 0 || body_size > MAX_DATAGRAM) return NULL;
@@ -86,18 +127,7 @@ static PyObject *accept_routine(Held *held, PyObject *link, PyObject *arrival) {
         }
     }
 
-    PyObject *at_s = GET(arrival, at_s), *type = GET(link, _heard), *twins = GET(link, twins);
-    PyObject *heard = HOLD(PyObject_CallFunctionObjArgs(type, sender, message, at_s, NULL));
-    PyObject *filters = GET(link, _last_blocks), *boots = item(GET(twins, boots), sender), *known = NULL, *span = NULL;
-    if (from != GATEWAY) {
-        Py_ssize_t first = 0;
-        if (!boots || !PyDict_Check(boots) || PyDict_GET_SIZE(boots) > 1) return NULL;
-        if (is_proven && !(PyDict_Next(boots, &first, &known, &span) && is_boot(known, boot))) return NULL;
-    }
-    char *seen = seen_byte(filters, 2 * !date_size + is_proven, sender, boot, count);
-    if (!seen || *seen >> count % 8 & 1 || PyErr_Occurred() || (span && PyList_SetItem(span, 1, Py_NewRef(at_s)))) return NULL;
-    *seen |= 1 << count % 8;
-    return Py_NewRef(heard);
+    return admit(held, link, arrival, message, header, 3 * !date_size + is_proven);
 }
 
 static PyObject *open_routine(PyObject *module, PyObject *const *arguments, Py_ssize_t count) {

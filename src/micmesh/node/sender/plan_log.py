@@ -67,11 +67,28 @@ class PlanLog:
         self._open: dict[int, Stay] = {}  # by stream: its last stay, whole
         self._noticed: dict[int, int] = {}  # likewise: the slot in which the node first heard of it
         self._unbegun_from_slot = 0
+        self._settled: list[Stay] | None = None  # a segment's stays, if it ends with the open ones and those only grow
 
     def note_plan(self, plan: Plan, slot: int) -> None:
         """Its coordinator says in that slot that the plan is still its newest."""
         if not plan.is_dated or (plan is self._plan and 0 <= slot - self._noted_slot < _EVERY_SLOTS):
             return
+        if plan is not self._plan or not self._prolong(slot):
+            self._note_anew(plan, slot)
+
+    def _prolong(self, slot: int) -> bool:
+        """A short cut, which nearly every note can take."""
+        segment = self._segments.get(number := slot // SEGMENT_SLOTS)
+        is_soon = 0 < slot - self._noted_slot < _BETWEEN_PLANS_SLOTS and number == self._noted_slot // SEGMENT_SLOTS
+        if not (is_soon and self._open and segment and segment.stays is self._settled):
+            return False
+        first, self._noted_slot = len(segment.stays) - len(self._open), slot
+        segment.stays[first:] = [replace(it, stop_slot=slot + 1) for it in segment.stays[first:]]
+        self._open = {stream: replace(it, stop_slot=slot + 1) for stream, it in self._open.items()}
+        return True
+
+    def _note_anew(self, plan: Plan, slot: int) -> None:
+        is_unbroken = 0 < slot - self._noted_slot < _BETWEEN_PLANS_SLOTS
         # It logs only the time in which it followed the plan, which may be far older, or of another time base.
         from_slot = max(min(plan.from_slot, slot + NOTICE_SLOTS), slot - _BETWEEN_PLANS_SLOTS)
         from_slot = max(from_slot, min(self._noted_slot + 1, slot), self._first_slot)
@@ -88,6 +105,9 @@ class PlanLog:
             self._close(last, from_slot, stream in plan.ended)
         while len(self._segments) > _KEPT_SEGMENTS:
             del self._segments[min(self._segments)]
+        is_settled = plan is self._plan and all(it.is_begun and it.stop_slot == slot + 1 for it in self._open.values())
+        segment = self._segments.get(slot // SEGMENT_SLOTS)
+        self._settled = segment.stays if segment and is_settled and is_unbroken else None
         self._plan, self._noticed = plan, {it.stream: self._noticed[it.stream] for it in plan.published}
 
     def note_announcement(self, leader: ReplicaSet) -> None:
@@ -104,7 +124,7 @@ class PlanLog:
 
     def erase(self, first_slot: float, last_slot: float) -> None:
         """The spool erases those slots from the segments. No open stay may bring them back."""
-        last_slot = min(last_slot, self._noted_slot + _EVERY_SLOTS)
+        last_slot, self._settled = min(last_slot, self._noted_slot + _EVERY_SLOTS), None
         if first_slot <= last_slot:
             self._first_slot = max(self._first_slot, math.floor(max(last_slot, 0)) + 1)
             stays = [replace(it, stop_slot=max(it.stop_slot, self._first_slot + 1)) for it in self._open.values()]
