@@ -95,9 +95,10 @@ static PyObject *follow(PyObject *module, PyObject *arguments) {
         if (rest_s <= 0) due_s = INFINITY; /* it does not sleep, so it cannot oversleep */
         if (!sleeps_undisturbed(&by, rest_s) || !goes_on(&by)) break;
         now_s = real(PyObject_CallNoArgs(by.now_s));
-        if (!(now_s < patient_until_s && step(&by, routine, now_s, due_s, inputs))) break;
+        if (isnan(now_s) || !step(&by, routine, now_s, due_s, inputs)) break;
         const double wanted_s = fmin(real(PyObject_GetAttr(routine, name.wake_at_s)), now_s + by.longest_sleep_s);
         if (PyErr_Occurred() || (due_s = real(call(by.rest, PyFloat_FromDouble(wanted_s)))) != wanted_s) break;
+        if (now_s >= patient_until_s) break; /* the lazy datagrams are due, and its sound has not had to wait for them */
     }
     if (PyErr_Occurred()) return Py_DECREF(inputs), NULL;
     return Py_BuildValue("dN", due_s, inputs);
