@@ -116,7 +116,7 @@ static void send_signal(Routine *it, Whole slot, PyObject *block, double now_roo
         PyObject *coded = CALL(tools.encode, block, REAL(step), WHOLE(is_asked ? tools.fine_bytes : it->signals.target_bytes));
         const Py_ssize_t size = coded ? PyBytes_Size(coded) : 0;
         PyObject *used = is_asked && size > 0 ? HOLD(PySequence_GetItem(tools.steps, (uint8_t)*PyBytes_AS_STRING(coded))) : NULL;
-        PyObject *fine = TRUTH(used && PyFloat_AsDouble(used) <= tools.fine_slack * step);
+        PyObject *fine = TRUTH(used && PyFloat_AsDouble(used) <= tools.fine_slack * step && it->signals.is_steady);
         PyObject *smeared = !is_asked && size >= tools.smeared_bytes ? CALL(tools.has_pre_echo, block, coded) : Py_False;
         const double held_s = age_s - it->member.send_offset_s;
         const bool is_held = held_s > tools.punctual_s || slot == it->capture.overdue_slot || it->capture.delay_s;

@@ -31,7 +31,8 @@ enum { READS, CHANGES };
 #define SEALING(X, S) \
     X(S, Object, topic, READS) X(S, Object, header, READS) X(S, Object, who, READS) X(S, Object, date, READS) \
     X(S, Object, macs, READS) X(S, Object, encrypt, READS)
-#define SIGNALS(X, S) X(S, Real, oldest_s, READS) X(S, Whole, target_bytes, READS) X(S, Whole, may_be_fine, READS)
+#define SIGNALS(X, S) \
+    X(S, Real, oldest_s, READS) X(S, Whole, target_bytes, READS) X(S, Whole, may_be_fine, READS) X(S, Whole, is_steady, READS)
 #define SKETCHES(X, S) X(S, Object, report, READS) X(S, Object, sketch, READS) X(S, Whole, batches, READS)
 #define BEACONS(X, S) X(S, Object, beacon, READS) X(S, Whole, count, READS) X(S, Whole, sparse, READS)
 #define NODE(X, S) \
