@@ -272,6 +272,7 @@ def _stand_ins(stack: ExitStack, case: Case, true_s: Callable[[], float]) -> Non
         (roles, "Head", partial(_Head, case)),
         (sketcher, "sketch", lambda blocks: [bytes(_SKETCH_BYTES)] * len(blocks)),
         (codec, "encode", lambda block, step, target_bytes=_FINE_BYTES: _coded(target_bytes)),
+        (Link, "can_lend", False),  # a routine would use the real codec
         (codec, "has_pre_echo", lambda block, coded: False),
     ):
         stack.enter_context(patch.object(owner, name, stand_in))

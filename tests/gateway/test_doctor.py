@@ -78,9 +78,9 @@ def sent(monkeypatch: pytest.MonkeyPatch) -> list:
     messages, send, send_stamped = [], Link.send, Link.send_stamped
     monkeypatch.setattr(Link, "send", lambda link, topic, it: (messages.append(it), send(link, topic, it))[1])
 
-    def stamped(link, topic, compose, now_s):
+    def stamped(link, topic, compose, now_s, *listener):
         messages.append(compose(now_s))
-        send_stamped(link, topic, compose, now_s)
+        send_stamped(link, topic, compose, now_s, *listener)
 
     monkeypatch.setattr(Link, "send_stamped", stamped)
     return messages
