@@ -30,7 +30,7 @@ from micmesh.lab.fuzz import stubs
 from micmesh.lab.scenario import Radio, Room, Scenario
 from micmesh.lab.simulator.room import VirtualRoom
 from micmesh.lab.simulator.world import STARTED_AT
-from micmesh.node import roles
+from micmesh.node import node, roles
 from micmesh.node.head.assignment import assignment_of
 from micmesh.node.head.jitter_buffer import JitterBuffer
 from micmesh.node.sender import sketcher
