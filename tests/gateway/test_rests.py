@@ -3,8 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import Frame
+from micmesh.protocol.starvation import Starvation
 from tests.gateway.stories import delay_s, frames_of, trial
 
 LOST_EVERY_SLOTS = 20
@@ -30,3 +32,25 @@ def test_a_rest_outlasts_one_lost_frame_if_its_head_was_sure_of_it(
         own = [frame for frame in frames if frame.stream == stream][-LOST_EVERY_SLOTS - 5 : -5]
         assert sum(frame.degraded for frame in own) == degraded_in_a_row
         assert all(not frame.audio and delay_s(frame) < 0.25 for frame in own if not frame.degraded)
+
+
+def test_a_starved_head_that_has_missed_many_frames_mutes_none_until_it_has_kept_up_for_a_while(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    send = Link.send
+
+    def send_rests(link: Link, topic: int, message: object) -> None:
+        if not isinstance(message, Frame):
+            send(link, topic, message)
+        elif room.now > back_at:
+            send(link, topic, replace(message, nodes=(message.reference,), coded=b"", active_percent=0))
+
+    with StubbedRoom(talkers=1, loss=0) as room:
+        room.run(2)
+        back_at = room.now + 5
+        monkeypatch.setattr(Link, "send", send_rests)
+        monkeypatch.setattr(Starvation, "is_room_starved", True)
+        room.run(11)
+    assert {it.degraded for it, _ in room.frames if back_at < it.captured_at < back_at + 2} == {True}
+    assert {it.audio for it, _ in room.frames if it.captured_at > back_at + 4} == {b""}
+    assert all(delay_s(it) < 0.25 for it, _ in room.frames if it.captured_at > back_at)

@@ -93,7 +93,9 @@ def chores_rest_s(room_s: float, announces_in_s: float) -> float:
     return rest_s + SLOT_S * (announces_in_s > rest_s)
 
 
-def starved_rest_s(room_s: float, give_up_age_s: float, awaited_age_s: float) -> float:
+def starved_rest_s(
+    room_s: float, give_up_age_s: float = STARVED_FALLBACK_AGE_S, awaited_age_s: float = math.inf
+) -> float:
     """Until the next of four steps a slot. A step costs more than what it handles, and all streams keep one beat.
 
     A steady gateway gives the age of the oldest frame that it awaits, and skips the steps before that is due.
