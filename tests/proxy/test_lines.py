@@ -114,3 +114,8 @@ def test_the_words_times_are_stored_for_subtitles_until_the_words_are_corrected(
     assert script.lines == [line] and script_of(line.packed()).lines == [replace(line, words=())]
     script.add([Correction(line.id, "text", "two").packed(1, line.sources)])
     assert script.lines == [replace(line, text="two", words=())]
+
+
+@pytest.mark.parametrize("damage", [{"start": math.inf}, {"end": math.nan}, {"text": "a" * 99_999}, {"stream": 7}])
+def test_a_stored_text_that_no_recogniser_could_have_made_is_no_line(damage):
+    assert script_of(replace(heard(Run({}), "one", 0, 50), **damage).packed()).lines == []

@@ -11,6 +11,7 @@ from micmesh.archive.stores import Servers
 from micmesh.client import Client
 from micmesh.commands.cli import main
 from micmesh.common import InputError
+from micmesh.orders.spans import Moments
 from tests.proxy.talking_venue import SECRET, Screen, eventually, hall, servers
 
 __all__ = ["hall", "servers"]
@@ -116,6 +117,7 @@ def test_what_an_erasure_leaves_of_a_line_is_read_again_though_no_proxy_gave_the
             await hall.close(client)
             (line,) = await hall.transcript(client)
             archive = Servers(hall.servers.urls, hall.servers.token)
+            assert len(await archive.hours(hall.name, Moments([(0, 2.0**40)]))) <= 49
             await archive.delete(hall.name, line["start"] - 1, line["start"] + 1)
             await archive.sweep(hall.name)
             assert ("701", HEARD) not in hall.on_disk() and line["text"] == HEARD

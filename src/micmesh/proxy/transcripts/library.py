@@ -14,7 +14,7 @@ from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
 from micmesh.archive.texts import may_be_stored
 from micmesh.archive.tiers.texts import HOUR_S, Text
-from micmesh.common import InputError
+from micmesh.common import MALFORMED, InputError
 from micmesh.orders.facts import Release
 from micmesh.orders.spans import Moments
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
@@ -190,7 +190,7 @@ class Library:
 
         try:
             has_all = await self._reader.transcribe(meeting, owed.spans, it.script.read, take)
-        except InputError as error:
+        except (InputError, *MALFORMED) as error:
             it.problem = f"cannot make the transcript: {error}"
         else:
             it.completed_for, it.lacking_since_s = held, math.inf if has_all else time.monotonic()

@@ -23,6 +23,7 @@ from micmesh.orders.verdict import FRAME_S, Verdicts, every_stream_of
 Field: TypeAlias = Literal["text", "voice", "again"]  # the last has its sound read again, unless it is corrected
 Read: TypeAlias = Mapping[str, Sequence[Moment]]  # the places of the frames that are done, by stream or by `PLAN-*`
 
+_LONGEST_BYTES = 2**16
 _SHARED_S = 0.3  # two lines that have more of one talker's sound in common are two readings of it
 
 
@@ -69,15 +70,19 @@ class Correction(NamedTuple):
 
 def unpacked(text: Text, *, is_timed: bool = False) -> Line | Correction | None:
     """None if it is neither. A stolen gateway can write anything to its own room."""
+    if len(text.body) > _LONGEST_BYTES:
+        return None
     try:
         if "/" in text.key:
             return _decode_correction(text.body)
         fields = _decode_fields(text.body) | {"id": text.key, "sources": text.sources}
         if not is_timed:  # the words' times are most of the work, and only subtitles need them
             fields.pop("words", None)
-        return _decode_line(msgspec.msgpack.encode(fields))
+        line = _decode_line(msgspec.msgpack.encode(fields))
     except MALFORMED:
         return None
+    is_near = all(abs(it - text.sources[0].first) <= LONGEST_S for it in (line.start, line.end))
+    return line if is_near else None
 
 
 _decode_line, _decode_correction = msgspec.msgpack.Decoder(Line).decode, msgspec.msgpack.Decoder(Correction).decode

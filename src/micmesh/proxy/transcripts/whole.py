@@ -11,7 +11,7 @@ from micmesh.archive.segment import Label
 from micmesh.archive.spans import Missing, Span, Store
 from micmesh.archive.stores import Servers
 from micmesh.archive.summary import Extent
-from micmesh.archive.tiers.texts import LONGEST_S, hour_of
+from micmesh.archive.tiers.texts import LONGEST_S
 from micmesh.client.lines import Renaming, Vocabulary
 from micmesh.common import InputError
 from micmesh.events import Event, Frame
@@ -52,8 +52,7 @@ async def stored_script(
     """Of the texts that this reader may have, and that reach into that span. Raises InputError."""
     ledger, script, near = verdicts.ledger, Script(is_timed=is_timed), [(span.start - LONGEST_S, span.stop)]
     takes = verdicts.takes_of(ledger.meeting(meeting)) if meeting else map(verdicts.take, ledger.takes)
-    stored = [it for take in takes for it in take.extent & near]
-    for hour in sorted({hour for start, stop in stored for hour in range(hour_of(start), hour_of(stop) + 1)}):
+    for hour in await servers.hours(room, Moments(it for take in takes for it in take.extent & near)):
         texts = await servers.texts(room, hour)
         texts = [it for it in texts if any(a < span.stop and b + FRAME_S > span.start for _, a, b in it.sources)]
         script.add(it for it in texts if servers.sight == "all" or is_served(it, verdicts, time.time(), meeting))
