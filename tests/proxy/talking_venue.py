@@ -16,6 +16,7 @@ from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.tiers.opening import open_keys
 from micmesh.common import InputError
 from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.proxy.meetings import archive_reader
 from micmesh.proxy.transcripts.lines import Line, unpacked
 from tests.archive.memory_store import texts_in
 from tests.archive.servers import write_all
@@ -38,6 +39,9 @@ def servers(tmp_path_factory):
 @pytest.fixture
 def hall(servers, monkeypatch):
     monkeypatch.chdir(Path(__file__).parents[2])  # where a child process finds the recogniser
+    for name in ("server._RECOGNISER_NICENESS", "meetings.exporting._NICENESS"):  # or a busy machine starves them
+        monkeypatch.setattr(f"micmesh.proxy.{name}", 0)
+    monkeypatch.setitem(archive_reader._NICENESS, "transcript", 0)
     return Hall(servers)
 
 
@@ -87,8 +91,8 @@ class Hall:
         await self.wait(4)
 
     async def wait(self, slots):
-        until = self._slot + slots
-        await eventually(lambda: self._slot >= until)
+        until = max(self.room.now, time.time()) + slots * SLOT_S
+        await eventually(lambda: self.room.now >= until)
 
     async def close(self, client):
         await eventually(lambda: not self.room.requests)

@@ -4,6 +4,7 @@ import asyncio
 import os
 import signal
 import subprocess
+import sys
 import time
 from contextlib import ExitStack, contextmanager, suppress
 
@@ -15,13 +16,20 @@ from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.proxy.access import tokens
 from micmesh.proxy.captions.captioner import Worker
-from micmesh.proxy.programs import MICMESH
 from tests.gateway.scripted_room import live_room, venue
 from tests.ports import reserved_port
 from tests.proxy.recognisers import script_captions
 from tests.proxy.talking_venue import PHRASE_S, RECOGNISER, SECRET, Screen, eventually, hall, servers
 
 __all__ = ["hall", "servers"]
+
+# Its children have their parent's priority, or a busy machine would starve them.
+PROGRAM = """from micmesh.commands.cli import main
+from micmesh.proxy import server
+from micmesh.proxy.meetings import archive_reader
+server._RECOGNISER_NICENESS = archive_reader._NICENESS["transcript"] = 0
+raise SystemExit(main())"""
+MICMESH = [sys.executable, "-c", PROGRAM]
 
 
 @contextmanager
@@ -79,7 +87,7 @@ def test_no_line_is_lost_or_doubled_as_a_captioner_then_a_proxy_then_the_last_ca
             await eventually(hall.on_disk)  # though nobody reads
             async with vital.alongside(screen.follow()):
                 for name in ("a captioner", "the leading proxy", "the last captioner"):
-                    assert not any(map(recognisers, proxies.values()))
+                    await eventually(lambda: not any(map(recognisers, proxies.values())))
                     victim = proxies.pop(leader) if "proxy" in name else max(captioners, key=recognisers)
                     captioners[:] = [it for it in captioners if it is not victim]
                     strike(victim, blow)
@@ -87,7 +95,7 @@ def test_no_line_is_lost_or_doubled_as_a_captioner_then_a_proxy_then_the_last_ca
                     await eventually(lambda at=struck_at: screen.drafted_at > at + 0.5)
                     print(f"{name}: words came again after {time.time() - struck_at:.1f} s")
                     await eventually(lambda at=struck_at: screen.lines and screen.lines[-1][1] > at + 1)
-                assert recognisers(proxies[survivor]) == 1
+                await eventually(lambda: recognisers(proxies[survivor]) == 1)
                 shown = [(start, text) for _, start, text in screen.lines]
             hall.room.end("701")
             await hall.wait(8)

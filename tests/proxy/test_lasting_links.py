@@ -1,6 +1,8 @@
 """A room's own links, a guest's link to one meeting, and the settings that can be changed."""
 
 import asyncio
+import re
+import sys
 import time
 from io import BytesIO
 
@@ -167,6 +169,42 @@ def test_a_screen_and_an_overlay_follow_the_rooms_meetings_until_they_are_revoke
 
 
 @needs_chromium
+def test_a_revised_line_is_replaced_on_phones_and_screens_and_a_meeting_that_turns_private_leaves_them(
+    monkeypatch, tmp_path
+):
+    script = f"""import json, os, time
+now = time.time()
+line = dict(start=now, end=now + 1, stream="1", talker="1", final=True, id="a-1", sources=[["1", now, now]])
+print(json.dumps(line | dict(text="before")), flush=True)
+while not os.path.exists({str(tmp_path / "go")!r}):
+    time.sleep(0.1)
+print(json.dumps(line | dict(text="after", revision=1)), flush=True)
+time.sleep(600)"""
+    monkeypatch.setattr("micmesh.proxy.programs.MICMESH", [sys.executable, "-c", script])
+
+    async def story():
+        async with venue(live_room(), SECRET) as access, browser() as page:
+            tabs = {kind: await page.context.new_page() for kind in ("screen", "poster")}
+            for kind, tab in tabs.items():
+                links = (await Client(access.url, SECRET).request("PUT", "rooms", "aspen", "links", kind))["links"]
+                await tab.goto(links[kind]["url"])
+                await expect(tab.locator("main p")).to_have_text([re.compile(r"before$")])
+            (tmp_path / "go").touch()
+            for tab in tabs.values():
+                await expect(tab.locator("main p")).to_have_text([re.compile(r"after$")])
+            await page.goto(f"{access.url}/#token={SECRET}")
+            await page.click("[data-do=settings]")
+            await page.check(".question [name=isPrivate]")
+            await answer(page, "Save")
+            await look_at(page, "room")
+            for tab in tabs.values():
+                await expect(tab.locator("header")).to_contain_text("is private")
+            await expect(tabs["screen"].locator("main p")).to_have_count(0)
+
+    asyncio.run(story())
+
+
+@needs_chromium
 @pytest.mark.slow
 def test_staff_correct_retitle_find_and_share_a_meeting_and_the_guest_reads_it(hall):
     async def story():
@@ -196,6 +234,10 @@ def test_staff_correct_retitle_find_and_share_a_meeting_and_the_guest_reads_it(h
             await answer(page, "Save")
             await expect(page.locator("#name")).to_have_text(TITLE)
             assert (await owner.request("GET", *hall.meeting))["languages"] == ["en", "de"]
+            await page.click("[data-do=again]")
+            async with page.expect_response(lambda it: it.request.method == "POST") as again:
+                await answer(page, "Transcribe")
+            assert len((await (await again.value).json())["lines"]) == 1
             await page.click("[data-do=share]")
             await enter(page, ".question [name=who]", NAME)
             link = await page.input_value("#guests input")

@@ -33,7 +33,7 @@ _UNSPACED = re.compile("([\u0e00-\u109f\u1780-\u17ff\u3040-\u9fff\U00020000-\U00
 _HASH_BYTES = 4
 _MOST_TERMS = 64  # of a query
 _IN_A_TURN = 16  # meetings of a room
-_TURN_S, _REST_S, _AGAIN_S = 0.05, 0.5, 5.0
+_TURN_S, _REST_S, _AGAIN_S = 0.02, 0.5, 5.0
 
 _log = logging.getLogger(__name__)
 
@@ -71,7 +71,7 @@ class Index:
             except InputError as error:
                 _log.warning("the search of transcripts is behind", extra={"problem": str(error)})
                 await asyncio.sleep(_AGAIN_S)
-            await asyncio.sleep(_TURN_S if self._due else _REST_S)
+            await asyncio.sleep(_TURN_S if self._due or any(self._unchecked.values()) else _REST_S)
 
     async def having(self, terms: set[str], rooms: Sequence[str], before: float, most: int) -> list[tuple[str, str]]:
         """The rooms and ids of the latest meetings that may have all the terms. Raises InputError."""
@@ -86,14 +86,17 @@ class Index:
             unchecked.pop(id, None)
             unchecked[id] = None
         self._noticed_at[room.name] = room.ledger.version
-        for id in [*unchecked][-_IN_A_TURN:]:
-            if (meeting := room.view(id)) and meeting.state == "closed":
-                stamp = self._stamp(room, meeting)
-                held = await self._execute("SELECT stamp FROM meetings WHERE room = ? AND id = ?", room.name, id)
-                if held and held != [(stamp,)]:
-                    await self._execute("DELETE FROM meetings WHERE room = ? AND id = ?", room.name, id)
-                if stamp and held != [(stamp,)]:
-                    self._due[room.name, id] = None
+        if not (ids := [*unchecked][-_IN_A_TURN:]):
+            return
+        query = f"SELECT id, stamp FROM meetings WHERE room = ? AND id IN ({','.join('?' * len(ids))})"
+        closed = [it for it in map(room.view, ids) if it and it.state == "closed"]
+        held = dict(await self._execute(query, room.name, *ids)) if closed else {}
+        for id, stamp in [(it.id, self._stamp(room, room.fresh(it))) for it in closed]:
+            if held.get(id, stamp) != stamp:
+                await self._execute("DELETE FROM meetings WHERE room = ? AND id = ?", room.name, id)
+            if stamp and held.get(id) != stamp:
+                self._due[room.name, id] = None
+        for id in ids:
             del unchecked[id]
         await asyncio.sleep(_TURN_S * bool(unchecked))
 
