@@ -169,11 +169,11 @@ def test_a_room_that_was_told_to_have_two_heads_keeps_them() -> None:
     assert room.plan == before and len(before.pair) == 2
 
 
-@pytest.mark.parametrize("sign", ["nodes wake late", "a head is slow"])
+@pytest.mark.parametrize("sign", ["a busy machine", "a head is slow"])
 def test_a_room_with_little_time_to_spare_keeps_its_pair_through_a_later_lull(sign: str) -> None:
     room = Room("auto")
     for second in range(90):
-        room.staffing.late_share = 0.2 * (sign == "nodes wake late" and second < 20)
+        room.staffing.load = 0.5 * (sign == "a busy machine" and second < 20)
         if sign == "a head is slow" and second < 20:
             room.staffing.note(Heard(0, Overloaded(None), room.now_s))
         room.play(1)
@@ -183,7 +183,7 @@ def test_a_room_with_little_time_to_spare_keeps_its_pair_through_a_later_lull(si
 def test_a_machine_that_only_the_pair_leaves_calm_is_seldom_tried_again() -> None:
     room, tried_at_s = Room("auto"), []
     for _ in range(3000):
-        room.staffing.late_share = 0.0 if room.plan.pair else 0.5
+        room.staffing.load = 0.2 if room.plan.pair else 0.95
         room.play(1)
         tried_at_s += [] if room.plan.pair else [room.now_s]
     assert len(tried_at_s) == 2 and tried_at_s[1] > 600
@@ -192,17 +192,36 @@ def test_a_machine_that_only_the_pair_leaves_calm_is_seldom_tried_again() -> Non
 def test_a_new_coordinator_does_not_unsettle_an_old_rooms_pair() -> None:
     plan = replace(Room("2").plan, from_slot=10_000)
     choice = HeadChoice("auto", plan, 0)
-    choice.review(plan, is_strained=False, late_share=0, now_s=60)
+    choice.review(plan, is_strained=False, load=0, now_s=60)
     assert choice.is_paired
 
 
 def test_the_partner_goes_only_if_a_shortage_lasts_and_is_back_soon_after_it() -> None:
     room = Room("2")
-    room.staffing.shortage = Shortage.STARVED
-    room.play(8)
-    assert room.loads == [4, 4]
+    room.staffing.shortage, room.staffing.strain = Shortage.STARVED, 1.5
     room.play(4)
+    assert room.loads == [4, 4]
+    room.play(3)
     assert (room.loads, len(room.plan.filterers), len(room.plan.senders)) == ([8], 1, 24)
-    room.staffing.shortage = Shortage.NONE
+    room.staffing.shortage, room.staffing.strain = Shortage.NONE, 0
     room.play(18)
     assert room.loads == [4, 4]
+
+
+def test_late_spares_cost_no_head_while_the_machine_has_processors_left() -> None:
+    room = Room("auto")
+    room.staffing.shortage, room.staffing.strain, room.staffing.load = Shortage.STARVED, 0.4, 0.75
+    room.play(60)
+    assert room.loads == [4, 4] and len(room.plan.senders) == 24
+    room.staffing.load = 1.0
+    room.play(20)
+    assert room.staffing.limits == Limits(1, 8)
+
+
+def test_a_room_that_is_starved_before_anyone_speaks_begins_small_and_grows_into_the_machine() -> None:
+    room = Room("auto")
+    room.staffing.shortage, room.staffing.load = Shortage.STARVED, 0.7
+    room.staffing.update(Plan(1, 0, 0), room.now_s)
+    assert room.staffing.limits == Limits(1, 8)
+    room.play(18)
+    assert room.staffing.limits == Limits(2)

@@ -35,7 +35,7 @@ from micmesh.common import InputError, log_as_json
 from micmesh.devices.battery import battery_percent
 from micmesh.devices.disk import FolderDisk
 from micmesh.devices.driver import Driver
-from micmesh.devices.hardware import HardwareGauge
+from micmesh.devices.hardware import HardwareGauge, watch_the_load
 from micmesh.devices.keys import RosterFile, read_identity
 from micmesh.devices.multicast import LOBBY
 from micmesh.devices.protocols import Devices, Radio
@@ -106,6 +106,7 @@ def run(arguments: argparse.Namespace) -> int:
         with threadpool_limits(1):
             gauge = HardwareGauge(arguments.interface, not arguments.no_microphone)
             vital.start_thread("hardware", gauge.watch)
+            vital.start_thread("load", partial(watch_the_load, lambda: gauge.standing))
             while True:
                 if seat := enrolment.seat:
                     _serve(arguments, seat, enrolment, sound, disk, settings, gauge)

@@ -1,10 +1,12 @@
 """What a node finds out about its own machine: its speed, its link and its power. `protocol.fitness` ranks by them."""
 
 import logging
+import os
 import socket
 import time
 import zlib
 from collections import deque
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,6 +20,8 @@ from micmesh.protocol.fitness import Hardware, Standing
 from micmesh.protocol.messages.groups import MACHINES
 
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+_TIMES = Path("/proc/stat")
+_LOAD_EVERY_S = 1.5
 _REFERENCE_S = 0.00045  # for `_sample_of_work`, on one core of an AMD EPYC of the Zen 5 generation
 _TRIES = 5
 _READINGS, _READ_EVERY_S = 6, 10.0
@@ -51,6 +55,22 @@ def machine_number() -> int:
     with suppress(OSError):
         name = _BOOT_ID.read_text()
     return 1 + zlib.crc32(name.encode()) % MACHINES
+
+
+def watch_the_load(standing: Callable[[], Standing]) -> None:
+    """Keeps `machine_load` up to date, for the processors that this program may use. It never returns."""
+    at_s, idle_s = time.monotonic(), _idle_s()
+    while True:
+        time.sleep(_LOAD_EVERY_S)
+        (then_s, idle_then_s), (at_s, idle_s) = (at_s, idle_s), (time.monotonic(), _idle_s())
+        standing().machine_load = 1 - (idle_s - idle_then_s) / (at_s - then_s)
+
+
+def _idle_s() -> float:
+    """The mean of those processors, since the machine booted."""
+    names = {f"cpu{number}" for number in os.sched_getaffinity(0)}
+    rows = [row for row in map(str.split, _TIMES.read_text().splitlines()) if row and row[0] in names]
+    return sum(int(row[4]) + int(row[5]) for row in rows) / os.sysconf("SC_CLK_TCK") / len(names)
 
 
 class HardwareGauge:

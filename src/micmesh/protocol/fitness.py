@@ -83,6 +83,7 @@ class Standing:
 
     def __init__(self) -> None:
         self.hardware = Hardware()  # whoever watches the devices may replace it at any time
+        self.machine_load = 0.0  # likewise: the share of its processors' time that all programs have lately used
         self._best = 0  # until it hears, it supposes that better nodes are booting too
         self._outranked_since_s = math.inf
         self._proof_s = _LEAST_PROOF_S

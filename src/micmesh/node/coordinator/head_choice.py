@@ -19,13 +19,13 @@ _WARIER, _MOST_WARINESS = 4, 16
 
 class _Policy(NamedTuple):
     calm_s: float  # that it takes to leave the pair again
-    calm_share: float = 1.0  # of the nodes may be woken late meanwhile, by as little as a few milliseconds
-    crowded_share: float = 1.0  # with more than this it goes back to the pair, before any frame is late
+    calm_load: float = math.inf  # of the machine meanwhile: a head for each group can more than double it
+    crowded_load: float = math.inf  # with more than this it goes back to the pair, before any frame is late
     heeds_hardware: bool = False
 
 
 _POLICIES: dict[Heads, _Policy] = {
-    "auto": _Policy(600.0, 0.1, 0.35, True),
+    "auto": _Policy(600.0, 0.3, 0.9, True),
     "each": _Policy(90.0),
     "2": _Policy(math.inf),
 }
@@ -50,14 +50,14 @@ class HeadChoice:
             self.is_paired, self._is_settling = True, False
             self._retreats += 1
 
-    def review(self, plan: Plan, is_strained: bool, late_share: float, now_s: float) -> None:
-        """`late_share` of the nodes have lately been woken late."""
-        if late_share > self._policy.crowded_share or (self._policy.heeds_hardware and not self.are_nodes_alike):
+    def review(self, plan: Plan, is_strained: bool, load: float, now_s: float) -> None:
+        """`load` is that of the coordinator's machine, which the other nodes may share."""
+        if load > self._policy.crowded_load or (self._policy.heeds_hardware and not self.are_nodes_alike):
             self.retreat()
             is_strained = True
         if self._is_settling and not plan.filterers:  # a room that filters nothing shows nothing
             self._began_s = self._calm_since_s = now_s
-        elif is_strained or late_share > self._policy.calm_share or not self.is_paired:
+        elif is_strained or load > self._policy.calm_load or not self.is_paired:
             self._calm_since_s = now_s
         elif now_s > self._calm_since_s + self._needed_calm_s:
             self.is_paired = False

@@ -35,6 +35,7 @@ class Membership:
         self.ranking = Ranking()
         self.jammed = False
         self.slack_s = 0.0  # see `Starvation`
+        self.most_senders_slack_s = math.inf
 
     def note(self, heard: Heard) -> None:
         node, at_s = heard.sender, heard.at_s
@@ -65,9 +66,11 @@ class Membership:
         """A node whose last word was a signal is missed sooner. On a jammed channel, silence means less."""
         if (question := (now_s, self.slack_s, self.jammed)) not in self._alive:
             patience, nodes = 3 if self.jammed else 1, []
-            for heard_at_s, silence_s in (self._sent_at_s, _SENDER_SILENCE_S), (self._sketched_at_s, _SPARE_SILENCE_S):
-                since_s = now_s - self.slack_s - patience * silence_s
-                nodes += [node for node, at_s in heard_at_s.items() if at_s > since_s]
+            for heard_at_s, silence_s in (
+                (self._sent_at_s, patience * _SENDER_SILENCE_S + min(self.slack_s, self.most_senders_slack_s)),
+                (self._sketched_at_s, patience * _SPARE_SILENCE_S + self.slack_s),
+            ):
+                nodes += [node for node, at_s in heard_at_s.items() if at_s > now_s - silence_s]
             self._alive = {question: frozenset(nodes)}
         return self._alive[question]
 

@@ -1,6 +1,7 @@
 """How a coordinator judges its room's want of processor time, and paces its own tracker."""
 
 import math
+from collections.abc import Collection
 from statistics import median_low
 
 from micmesh.dsp.primitives.units import SLOT_S
@@ -11,6 +12,10 @@ from micmesh.protocol.send_schedule import BATCH_SLOTS, STARVED_BATCHES
 from micmesh.protocol.starvation import LATE_S, MOST_SLACK_S, RecentWorst, Starvation, slack_for
 
 _SEVERELY_LATE_S = 0.035  # no head could be on time
+_TOO_LATE_TO_SEND_S = 0.02
+_LATE_TO_SKETCH_S, _TOO_LATE_TO_SKETCH_S = 0.018, 0.045
+_SEVERELY_LATE_SPARES_S = 0.07  # keepers and requests for the past then wait too, and frames come late
+_SETTLED_S = 3.5  # a report tells of the last 3 s
 _SHORTEST_HOLD_S, _LONGEST_HOLD_S, _RELAPSE_S = 5.0, 40.0, 10.0
 _HARMLESS_REFRESH_S = 0.25  # no follower misses a heartbeat that is so late
 _SLACK_PER_REFRESH = 3
@@ -42,12 +47,14 @@ class Pace:
         """It goes on from what its predecessor said."""
         self.shortage, self.slack_s = starvation.shortage, starvation.slack_s
         self._own = starvation.oversleeps
-        self.late_share = 0.0  # of the nodes, which have lately been woken late at all
+        self.strain = 0.0  # from 1 on, signals or sketches are too late for all the room's economies
+        self.senders_slack_s = math.inf  # by their own lateness: every frame is degraded until a lone head is missed
         self.is_slow = False  # this node: its tracker would leave it no time for heartbeats
         self.hold_s = 0.0  # for which the access point holds multicast back
         self.rests_until_s = -math.inf  # the tracker
         self._starved = _Spell(self.shortage >= Shortage.STARVED, now_s)
         self._severe = _Spell(self.shortage >= Shortage.SEVERE, now_s)
+        self._sends_since_s: dict[int, float] = {}
         self._refreshes = RecentWorst()
         self.began_s: float | None = None  # the refresh of the last step
 
@@ -78,13 +85,23 @@ class Pace:
         if self.is_starved or self.is_slow:
             self.rests_until_s = now_s + min(took_s, _LONGEST_REST_S)
 
-    def review(self, members: Membership, now_s: float) -> None:
+    def review(self, members: Membership, now_s: float, senders: Collection[int] = ()) -> None:
         """Before each heartbeat. No other is sent during a refresh, so followers are told to wait that out."""
-        reports = [members.reports[node] for node in members.alive(now_s) & members.reports.keys()]
-        late_s = median_low([report.late_ms / 1000 for report in reports] or [self._own.worst_s])
-        self.late_share = sum(report.late_ms > 0 for report in reports) / max(len(reports), 1)
-        is_severe = self._severe.lasts(late_s > _SEVERELY_LATE_S, now_s)
-        self.shortage = Shortage(self._starved.lasts(late_s > LATE_S or is_severe, now_s) + is_severe)
+        lates_s = {it: members.reports[it].late_ms / 1000 for it in members.alive(now_s) & members.reports.keys()}
+        late_s = median_low([*lates_s.values()] or [self._own.worst_s])
+        # Senders may be given a processor first, but a new one still tells of its time as a spare.
+        self._sends_since_s = {node: self._sends_since_s.get(node, now_s) for node in senders}
+        settled = [node for node, since_s in self._sends_since_s.items() if now_s > since_s + _SETTLED_S]
+        senders_late_s = median_low([lates_s[node] for node in settled if node in lates_s] or [0.0])
+        senders_late_s = min(senders_late_s, late_s)
+        are_punctual = 2 * len(settled) > len(senders) and senders_late_s <= LATE_S
+        self.senders_slack_s = (
+            slack_for(senders_late_s) if are_punctual and self.is_starved and not self.hold_s else math.inf
+        )
+        self.strain = max(senders_late_s / _TOO_LATE_TO_SEND_S, late_s / _TOO_LATE_TO_SKETCH_S)
+        is_severe = self._severe.lasts(senders_late_s > _SEVERELY_LATE_S or late_s > _SEVERELY_LATE_SPARES_S, now_s)
+        is_starved = senders_late_s > LATE_S or late_s > _LATE_TO_SKETCH_S or is_severe
+        self.shortage = Shortage(self._starved.lasts(is_starved, now_s) + is_severe)
         self._refreshes.forget_old(now_s)
         overrun_s = max(self._refreshes.worst_s - _HARMLESS_REFRESH_S, 0.0)
         slack_s = max(slack_for(late_s), _SLACK_STEP_S) * self.is_starved + _SLACK_PER_REFRESH * overrun_s
