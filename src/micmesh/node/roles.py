@@ -45,7 +45,7 @@ from micmesh.protocol.messages import (
 )
 from micmesh.protocol.messages.checkup import Checkup, Probe, ProbeReply
 from micmesh.protocol.messages.groups import Shortage
-from micmesh.protocol.plan import GATEWAY_ID
+from micmesh.protocol.plan import GATEWAY_ID, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.security.disk_cipher import DiskCipher
 from micmesh.protocol.security.keyring import Keyring
@@ -99,6 +99,10 @@ class Roles:
         self._last_beat: Heartbeat | None = None
         self._review_by_s = self._keeper_due_s = self._answer_at_s = -math.inf  # a message can bring these forward
         self._reset_time_base()
+
+    @property
+    def plan(self) -> Plan | None:
+        return self._plans.newest
 
     def _reset_time_base(self) -> None:
         """Room time has stepped, so all state that is indexed by slot starts again."""

@@ -1,6 +1,6 @@
 """What the lab does for a node as its duties change, since all nodes share the processors. See journal/roles.md.
 
-A late relay, gateway, proxy or client costs a late frame, and a late head or sender a degraded one. A spare can wait.
+A late head or sender costs a degraded frame, while a spare can wait. Only a coordinator needs the machine's load.
 """
 
 import os
@@ -15,13 +15,7 @@ from micmesh.protocol.plan import Plan
 from micmesh.protocol.station import Note
 
 SPARE_NICENESS = 4
-_COORDINATOR_NICENESS, _SENDER_NICENESS, _DELIVERY_NICENESS = 0, -7, -11
-
-
-def go_first() -> None:
-    """For the programs that deliver frames, as far as this user may. In a venue they have processors of their own."""
-    with suppress(PermissionError):
-        os.nice(_DELIVERY_NICENESS)
+_COORDINATOR_NICENESS, _SENDER_NICENESS = 0, -7  # as far as this user may raise a priority
 
 
 class Duties:
