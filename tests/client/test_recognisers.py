@@ -75,7 +75,7 @@ def test_whisper_from_a_folder_or_the_hub_reads_and_times_real_speech(tmp_path, 
     heard = load_recogniser(str(published)).hear(Request(speech, ("de", "en", "ja")))
     assert "best of times" in text_of(heard) and heard.reading.language == "en"
     ends = [it.end for it in heard.reading.words]
-    assert ends == sorted(ends) and ends[1] > 2 and 5 < ends[-1] <= 7
+    assert ends == sorted(ends) and heard.reading.words[0].start > 2 and 5 < ends[-1] <= 7
 
     monkeypatch.setattr(models, "fetch", lambda _, folder: published.rename(folder))  # which works only once
     monkeypatch.setattr(built_in, "FINAL_MODEL", TINY)

@@ -28,6 +28,7 @@ _MOST_FOREIGN_TOKENS_A_SECOND = 22  # some scripts take a token for each byte
 _OPENING_MARKS = " ¿¡«„("  # which a loop leaves behind when it is cut
 _LEAST_SCORE = -1.2  # the mean log chance of a reading's tokens
 _SAME_LANGUAGE_LOG_ODDS = 2.0  # that a talker goes on in their last language
+_SLOWEST_LETTER_S = 0.12  # or else a word would take up the silence before it
 _TELLING_S = 3.0  # a shorter phrase says less about its language
 
 
@@ -92,7 +93,8 @@ class Whisper:
         times, timed = np.minimum(starts, seconds).tolist(), []
         for word, its, first in zip(words, tokens, firsts, strict=False):
             has_a_mark = len(its) > 1 and not word[-1].isalnum()  # which takes up the pause after the word
-            timed.append(Word(times[first], times[first + len(its) - has_a_mark], word))
+            end = times[first + len(its) - has_a_mark]
+            timed.append(Word(max(times[first], end - _SLOWEST_LETTER_S * (len(word) + 2)), end, word))
         return tuple(timed)
 
     def _tokenizer(self, language: str) -> Tokenizer:
