@@ -1,7 +1,6 @@
 """Every reader gives each moment of a talker once, however gateways came and went."""
 
 import asyncio
-import re
 from collections.abc import AsyncGenerator, AsyncIterator, Iterable
 from contextlib import aclosing
 from unittest.mock import AsyncMock, Mock
@@ -16,11 +15,13 @@ from micmesh.archive.summary import FRAME_S
 from micmesh.client import Client, transcript
 from micmesh.client.asr.passes import Heard
 from micmesh.client.captioner import Captioner
+from micmesh.client.lines import Vocabulary
 from micmesh.client.progress import Progress
 from micmesh.commands import listen
 from micmesh.common import InputError
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Talkers
 from micmesh.proxy.meetings import archive_reader
+from micmesh.proxy.transcripts.whole import recognised
 from tests.gateway.scripted_room import ScriptedRoom
 from tests.gateway.test_resuming import connected, live, no_waiting, of_kind, seqs
 from tests.speech import STARTED_AT, frames_of, voice
@@ -154,22 +155,23 @@ def test_captions_have_the_words_that_come_late_at_a_takeover_under_the_same_tal
     assert len(covered & {*range(20, 150)}) > 100 and captioner.talkers.of("7-b") == "7-a"
 
 
-def test_the_pages_transcript_has_a_takeovers_repeat_once(
-    monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
-) -> None:
+def test_the_pages_transcript_has_a_takeovers_repeat_once(monkeypatch: pytest.MonkeyPatch) -> None:
     noise = np.random.default_rng(0).normal(0, 0.01, 128 * 1024).astype(np.float32)
+    frames = frames_of("7-a", noise[: 63 * 1024]) + frames_of("7-b", noise[48 * 1024 :], STARTED_AT + 48 * FRAME_S)
+    span = Span(STARTED_AT, STARTED_AT + 10)
 
-    async def saved() -> AsyncIterator[Frame]:
-        for frame in frames_of("7-a", noise[: 63 * 1024]):
-            yield frame
-        for frame in frames_of("7-b", noise[48 * 1024 :], STARTED_AT + 48 * FRAME_S):
-            yield frame
+    async def kept(*_):
+        for frame in frames:
+            yield spans.Kept(frame, Mock())
 
+    async def texts():
+        found = recognised(Mock(), "aspen", span, [(span.start, span.stop)], {}, None, Vocabulary(), spans.Missing())
+        return [line.text async for lines in found for line in lines if line.text]
+
+    monkeypatch.setattr(spans, "kept_of", kept)
     monkeypatch.setattr(spans, "talkers_of", AsyncMock(return_value=Talkers([takeover("7-b", 48)])))
     monkeypatch.setattr(transcript, "load_recogniser", lambda _: lambda it: f"{len(it)}" * (len(it) > 0))
-    job = archive_reader._Job("transcript", [], None, "aspen", "m", Span(STARTED_AT, STARTED_AT + 10), ())
-    asyncio.run(archive_reader._transcribe(job, saved()))
-    assert 0 < sum(map(int, re.findall(r'"text":"(\d+)"', capsys.readouterr().out))) <= len(noise)
+    assert 0 < sum(map(int, asyncio.run(texts()))) <= len(noise)
 
 
 def test_a_clip_is_no_louder_where_a_takeover_repeats_it(capsysbinary: pytest.CaptureFixture[bytes]) -> None:
