@@ -115,7 +115,7 @@ def test_a_command_whose_extra_is_missing_names_it(
 
 
 def test_the_help_lists_twenty_commands_and_old_names_still_work(capsys: pytest.CaptureFixture[str]) -> None:
-    assert sum(map(len, COMMANDS.values())) <= 20 + len(["upgrade", "captioner"])
+    assert sum(map(len, COMMANDS.values())) <= 20 + len(["upgrade", "captioner", "doctor"])
     for words, shown in [([], "\nserve:\n  node "), (["day-report", "--help"], "usage: micmesh day report")]:
         with pytest.raises(SystemExit, match="0"):
             main(words)
