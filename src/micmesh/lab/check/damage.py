@@ -49,7 +49,7 @@ class Damage:
     def recorders(self, spans_s: Floats, until_s: Floats | float) -> Mask:
         """(node, span): which nodes did."""
         (starts_s, stops_s), held = spans_s.T, np.zeros((self._room.nodes, len(spans_s)), bool)
-        for node in range(self._room.nodes):
+        for node in range(self._room.nodes_without_microphone, self._room.nodes):
             holds = (starts_s >= 0) & (stops_s <= self._duration_s)
             for fault in (fault for fault in self.faults if fault.stops_process and node in fault.nodes):
                 forgets = fault.do == "kill" or fault.until_s == np.inf

@@ -39,7 +39,7 @@ class Span:
 class Damage:
     """Frames go by their digests."""
 
-    def __init__(self, world: World, archive: MemoryArchive, room: str, nodes: int) -> None:
+    def __init__(self, world: World, archive: MemoryArchive, room: str, microphones: range) -> None:
         self.gateway_faults: list[Span] = []
         self.unarchived: dict[str, Frame] = {}  # faults took these from every server that had them
         self._unarchived_s: dict[str, float] = {}
@@ -48,7 +48,7 @@ class Damage:
         self._world = world
         self._archive = archive
         self._room = room
-        self._nodes = nodes
+        self._microphones = microphones  # the nodes that have one
         self._synced_by = defaultdict[str, set[int]](set)
         self._held_by = defaultdict[int, set[str]](set)  # what each station has synced, and no fault has taken
         self._synced_s: dict[int, float] = {}
@@ -169,7 +169,7 @@ class Damage:
     def surely_recorded(self, true_s: float) -> bool:
         """Some honest node has been neither killed since a little before then, nor frozen at the time."""
         spoiled = {victim for it in self._world.faults.struck if _may_lack(it, true_s) for victim in it.victims}
-        return not (spoiled | self.liars).issuperset(range(self._nodes))
+        return not (spoiled | self.liars).issuperset(self._microphones)
 
     def could_be_fetched(self, true_s: float) -> bool:
         """Whether such a node still had that moment when the faults were over."""
@@ -183,7 +183,7 @@ class Damage:
 
     def struck_every_node_since(self, true_s: float) -> bool:
         faults = (it for it in self._world.faults.struck if (it.until_s or math.inf) > true_s)
-        return self.liars.union(*(it.victims for it in faults)).issuperset(range(self._nodes))
+        return self.liars.union(*(it.victims for it in faults)).issuperset(self._microphones)
 
     def kept_time_since(self, true_s: float) -> bool:
         return self._time_stepped_s < true_s

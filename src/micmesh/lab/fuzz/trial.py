@@ -62,7 +62,7 @@ class Trial:
         self._fast = {*range(room.nodes)} - slow_nodes(scenario, room)  # and not gone for good
         self.world = world = World(scenario, room, self._make_station, ZigzagMicrophone)
         self.archive = VirtualArchive(world, scenario)
-        self._damage = Damage(world, self.archive.memory, ROOM, schedule.nodes)
+        self._damage = Damage(world, self.archive.memory, ROOM, range(room.nodes_without_microphone, room.nodes))
         self.promises = Promises(self._damage)
         self._client = VirtualClient(self._hear, tells_the_standby)
         self._machines: dict[int, Gateways] = {}

@@ -144,6 +144,8 @@ class Head:
     def _shed(self, room_s: float) -> None:
         """Goes light if it is slow. Drops the slots that it is too late for, and all of them while it rests."""
         if self._due_s is not None and not self._rearranged:
+            if self._plans.starvation.is_room_starved:  # it may be woken first, and still share its processor
+                self.overload.overslept()
             self.overload.worked(room_s - self._began_s, room_s)
             self._jitter_buffer.worked(room_s - self._began_s)
         if self._light != self.overload.is_light(room_s):
