@@ -105,6 +105,11 @@ def test_a_named_folder_with_no_good_model_is_an_error(tmp_path, files):
         load_recogniser(str(tmp_path))
 
 
+def test_a_mistyped_folder_is_not_sought_on_the_hub():
+    with pytest.raises(InputError, match="neither a folder"):
+        load_recogniser("./no-such")
+
+
 def test_a_server_does_the_final_pass_and_no_drafts(service, monkeypatch):
     monkeypatch.setenv("MICMESH_RECOGNISER_KEY", "sesame\n")
     passes = load_recogniser(f"{service.url}/v1#large")

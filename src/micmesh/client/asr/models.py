@@ -7,6 +7,7 @@ import fcntl
 import hashlib
 import json
 import os
+import re
 import shutil
 import sys
 from pathlib import Path
@@ -33,6 +34,8 @@ def converted(name: str) -> Path:
     if is_local := source.is_dir():
         version = repr((source, (source / "model.safetensors").stat().st_mtime_ns))
         name = f"{source.name}-{hashlib.sha256(version.encode()).hexdigest()[:12]}"
+    elif not re.fullmatch(r"\w[\w.-]*/[\w.-]+", name):
+        raise FileNotFoundError("it is neither a folder nor a name on the hub, such as openai/whisper-small")
     if (folder := models_folder() / name.replace("/", "--")).is_dir():
         return folder
     folder.parent.mkdir(parents=True, exist_ok=True)
