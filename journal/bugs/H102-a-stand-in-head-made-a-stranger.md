@@ -12,10 +12,11 @@ Found by: tracing the room of twelve talkers in [breaking the fast room](../brea
 
 **Test.** `tests/node/test_voice_reporter.py`.
 
-**Cost.** A change of seats in those 1.5 s is found that much later. In that room, ghosts went from 2 to 0, degraded frames from 10.0% to 4.8%, and the gain from 7.9 to 8.6 dB.
+**Cost.** A change of seats in those 1.5 s is found that much later. In that room, ghosts went from 2 to 0, degraded frames from 10.0% to 4.8%, and the gain from 7.9 to 8.6 dB. Over eight seeds the gain rose by 0.3 ± 0.2 dB.
 
 **The rest of the 3 dB is within such a room's noise.** It has about 5 s of scored speech for each talker, so six frames of a bare microphone can cost a talker 10 dB.
-Over seven more seeds, before this fix, a head for each group was 0.3 ± 0.6 dB under b0bde145. Where it was measured, in four rooms, the filtered frames had the same mean SNR to 0.04 dB.
+Over seven more seeds, before this fix, a head for each group was 0.3 ± 0.6 dB under b0bde145, and two heads 0.1 ± 0.6. These faults stop both of two heads at once, so they had 9% of degraded frames, against 5%.
+Where it was measured, in four rooms, the filtered frames had the same mean SNR to 0.04 dB.
 
 **That room's misses have another cause, which remains.** Before the first fault, a track followed two neighbours who sit 0.9 m apart from the one to the other, so each stream had both. That is [A7](A7-the-1-db-promise-is-missed.md).
 It gave 37 of the 46 misses, and no fix was tried. The seven other rooms had 2 misses in all, against 6 at b0bde145.

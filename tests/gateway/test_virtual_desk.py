@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from micmesh import vital
 from micmesh.dsp import codec
+from micmesh.dsp.clear.loudspeaker_voice import LoudspeakerVoice
 from micmesh.dsp.codec.framing import frame_start_s, join_halves
 from micmesh.dsp.primitives.units import BLOCK
 from micmesh.dsp.tracking.snapshot import encode
@@ -137,6 +138,31 @@ def test_a_heads_clear_frame_that_comes_second_does_not_replace_the_workers() ->
     late = ClearFrame(PRESENTER, 59, bench.by_heads[PRESENTER, 59])
     bench.clear.receive(Heard(PRESENTER, late, frame_start_s(59) + 0.2))
     assert bench.stored[PRESENTER, 59].coded == ANSWERED
+
+
+def give(worker, slot, holders=(PRESENTER,), speaking=()):
+    blocks = hall()[0][:, slot % 218 :]
+    claims = [Claim(it, 100, coded(blocks[it, 0])) for it in holders]
+    answer = worker.answer(Job(slot, dict(enumerate(map(coded, blocks[:, 1]))), claims, True, speaking))
+    worker.learn()
+    return answer
+
+
+def test_nobody_gets_the_voice_while_the_microphone_may_be_changing_hands() -> None:
+    worker, both = Worker(), (PRESENTER, QUESTIONER)
+    assert [give(worker, slot) for slot in range(90)][-1].stream == PRESENTER
+    assert give(worker, 90, holders=(), speaking=(QUESTIONER,)).stream is None
+    assert [give(worker, slot, both, both) for slot in range(91, 100)][-1].stream is None
+    assert [give(worker, slot, (QUESTIONER,)) for slot in range(100, 115)][-1].stream == QUESTIONER
+
+
+def test_nodes_that_replace_others_are_soon_learned_however_long_the_past() -> None:
+    voice, presences = LoudspeakerVoice(NODES), []
+    for slot in range(5 * 220):
+        names = range(NODES) if slot < 4 * 220 else [0, 1, 2, 3, 14, 15, 16, 17]
+        presences.append(voice.push(dict(zip(names, hall()[0][:, slot % 220], strict=True))).presence)
+        voice.learn(is_amplified=True)
+    assert np.mean(presences[-50:]) > 0.75 * np.mean(presences[-270:-220])
 
 
 def test_no_sound_from_before_a_break_comes_out_after_it_and_bytes_that_are_no_sound_do_no_harm() -> None:

@@ -17,7 +17,7 @@ BINS = 288  # echoes are predicted up to 4.5 kHz
 _FIRST_BIN = 5
 _TAPS = 8
 _ROUND_SLOTS = 32  # in which every bin is fitted once
-_MEMORY_S = 120.0
+MEMORY_S = 120.0
 _LOADING, _YOUNG_LOADING = 1e-4, 0.3  # the second is for a channel that has as many frames as there are regressors
 
 
@@ -29,6 +29,7 @@ class LoudspeakerEchoes:
         self._filters = np.zeros((BINS, self._regressors, channels), np.complex64)
         self._sums = np.zeros((BINS, size, size), np.complex64)  # of the examples' outer products
         self._examples = np.zeros((BINS, FRAMES * _ROUND_SLOTS, size), np.complex64)  # of the last round, weighted
+        self._kept = np.ones(BINS)
         self._turn = 0
 
     def regressors(self) -> Spectra:
@@ -44,6 +45,10 @@ class LoudspeakerEchoes:
 
     def interrupt(self) -> None:
         self._past[:] = 0
+
+    def discount(self, share: float) -> None:
+        """What it has learned counts for that share from each bin's next fit on."""
+        self._kept *= share
 
     def forget(self, channel: int) -> None:
         its = slice(channel, None, self._channels)
@@ -61,7 +66,8 @@ class LoudspeakerEchoes:
 
     def _fit(self, index: int, loading: Floats) -> None:
         sums, count = self._sums[index].T, self._regressors  # only its upper triangle is kept
-        cherk(1, self._examples[index].T, 1 - _ROUND_SLOTS * SLOT_S / _MEMORY_S, sums, overwrite_c=True)
+        cherk(1, self._examples[index].T, self._kept[index], sums, overwrite_c=True)
+        self._kept[index] = 1 - _ROUND_SLOTS * SLOT_S / MEMORY_S
         square, diagonal = sums[:count, :count].copy(order="F"), sums.diagonal()[:count].real
         np.fill_diagonal(square, diagonal * (1 + loading) + 1e-6 * diagonal.mean() + 1e-20)
         _, solved, has_failed = cposv(square, sums[:count, count:], overwrite_a=True)

@@ -27,6 +27,7 @@ _SYNTHESIS /= np.tile((_WINDOW * _SYNTHESIS).reshape(FRAMES, _HOP).sum(axis=0), 
 _NEWER_SHARES = np.cumsum(_WINDOW[::-1] ** 2)[_HOP - 1 :: _HOP] / np.square(_WINDOW).sum()  # of each window
 _HIGH_PASS = np.clip(np.arange(_BINS, dtype=np.float32)[:, None] / 2 - 1.5, 0, 1)
 _GONE_SLOTS = 8  # a node that is unheard for so long gives its channel to any other
+_CARRIED_SLOTS = 100  # that the past counts for once a node is replaced. It would drown what the new one hears.
 _LEAST_HEARD = 0.6  # of the channels in use, or the slot teaches nothing
 _USUAL_SLOTS, _NOISE_FRAMES, _STEERING_S = 500, 4000, 60.0  # how long each is remembered
 _HEARD_SHARE, _FLOOR = 0.1, 0.03  # of a bin's expected power: the microphones' own, and the least
@@ -41,6 +42,8 @@ class Recovered(NamedTuple):
 class LoudspeakerVoice:
     def __init__(self, channels: int) -> None:
         self.amplified_slots = 0  # that it has learned from
+        self.steady_slots = 0  # that it has learned from since a node was last replaced
+        self._past_slots = 0.0  # that the sums count for
         self._echoes = LoudspeakerEchoes(channels)
         self._nodes: list[int | None] = [None] * channels
         self._blocks = np.zeros((channels, 2, BLOCK), np.float32)
@@ -82,6 +85,8 @@ class LoudspeakerVoice:
         """From the last slot. It is most of the work, and can wait until the frame is sent."""
         heard, voice, direct, regressors, presence = self._lesson
         self._learned_frames += FRAMES * (self._unheard_slots == 0)
+        self._past_slots += 1 - self._past_slots * SLOT_S / loudspeaker_echoes.MEMORY_S
+        self.steady_slots += 1
         powers, direct_power = np.stack([power(voice), power(heard).mean(axis=2)]), power(direct)
         if is_amplified:
             self.amplified_slots += 1
@@ -105,6 +110,10 @@ class LoudspeakerVoice:
             self._nodes[channel], self._learned_frames[channel], self._unheard_slots[channel] = node, 0, 0
             self._covariance[:, channel] = self._covariance[..., channel] = self._steering[:, channel] = 0
             self._echoes.forget(channel)
+            share, self.steady_slots = _CARRIED_SLOTS / max(self._past_slots, _CARRIED_SLOTS), 0
+            self._past_slots *= share
+            self._covariance *= share
+            self._echoes.discount(share)
         self._blocks[:, 0] = self._blocks[:, 1]
         for channel, seated in enumerate(self._nodes):
             self._blocks[channel, 1] = 0 if seated is None else blocks.get(seated, 0)

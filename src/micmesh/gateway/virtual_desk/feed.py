@@ -115,7 +115,8 @@ class VirtualDesk:
         holders = {it.stream for it in plan.groups if (its := self._hearings.get(it.track)) and its.has_microphone}
         frames = self._frames.pop(slot - 1, {}).values()
         claims = [Claim(it.stream, it.active_percent, it.coded) for it in frames if it.stream in holders]
-        return Job(slot, self._signals.pop(slot + 1, {}), claims, now_s < self._amplified_at_s + _AMPLIFIED_S)
+        speaking = tuple(it.stream for it in frames if it.active_percent >= 50)
+        return Job(slot, self._signals.pop(slot + 1, {}), claims, now_s < self._amplified_at_s + _AMPLIFIED_S, speaking)
 
     def _hear_the_tracker(self, told: TrackSnapshot, now_s: float) -> None:
         tracks = {group.track for group in self._plans.newest.groups} if self._plans.newest else set()

@@ -16,6 +16,7 @@ class Job(Struct, frozen=True, array_like=True):
     signals: dict[int, bytes]  # by node: the block of the slot after, which completes that frame
     claims: list[Claim]  # of the frame before, since the heads are still at work on this one
     is_amplified: bool  # the tracker has just heard the loudspeakers
+    speaking: tuple[int, ...] = ()  # the streams whose talkers likely spoke in the frame before, amplified or not
 
 
 class Answer(Struct, frozen=True, array_like=True):

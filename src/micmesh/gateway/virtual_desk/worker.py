@@ -12,11 +12,11 @@ from micmesh.gateway.virtual_desk.jobs import Answer, Claim, Job
 from micmesh.protocol.grouping import SENDERS
 
 _LEAST_LEARNED_SLOTS = 60  # of amplified speech
-_MATURE_SLOTS, _MATURE_STRIDE = 500, 3  # after so many it learns from one slot in so many, to save time
+_MATURE_SLOTS, _MATURE_STRIDE = 500, 3  # after so many with the same nodes, it learns from one slot in so many
 _SOUNDING = 0.03  # a presence
 _HANGOVER_SLOTS = 10
 _SCORE_KEPT, _LEAST_SCORE = 0.75, 0.003
-_INCUMBENCY = 1.5  # a factor of the present holder's score
+_RIVAL = 0.5  # of the best score
 _LEAST_SHARE = 0.1  # of the loudspeakers' sound. A talker who spoke in less has lost the microphone to somebody new.
 _ENERGY_KEPT = 0.99
 _FADE_IN = np.minimum(np.arange(BLOCK, dtype=np.float32) / 128, 1)
@@ -59,7 +59,7 @@ class Worker:
 
     def learn(self) -> None:
         job, learned_slots = self._job, self._voice.amplified_slots
-        is_due = learned_slots < _MATURE_SLOTS or job.slot % _MATURE_STRIDE == 0
+        is_due = min(learned_slots, self._voice.steady_slots) < _MATURE_SLOTS or job.slot % _MATURE_STRIDE == 0
         if is_due and self._recovered and self._recovered.is_whole and (job.is_amplified or learned_slots):
             with np.errstate(all="ignore"):
                 self._voice.learn(job.is_amplified)
@@ -81,10 +81,14 @@ class Worker:
             self._scores.pop(stream, None)
 
     def _choose(self, recovered: Recovered) -> int | None:
+        """Nobody, while the microphone may be changing hands: a head's frame is better than another's words."""
         self._quiet_slots = 0 if recovered.presence > _SOUNDING else self._quiet_slots + 1
         if not recovered.is_whole or self._voice.amplified_slots < _LEAST_LEARNED_SLOTS:
             return None
-        bids = {it: score * (_INCUMBENCY if it == self._holder else 1) for it, score in self._scores.items()}
-        least_score = max(_LEAST_SCORE, _LEAST_SHARE * self._most_score)
-        holder = max((it for it in bids if self._scores[it] > least_score), key=bids.__getitem__, default=None)
+        least_score = max(_LEAST_SCORE, _LEAST_SHARE * self._most_score, *(_RIVAL * it for it in self._scores.values()))
+        if len(rivals := [stream for stream, score in self._scores.items() if score > least_score]) != 1:
+            return None
+        (holder,), speaking = rivals, self._job.speaking
+        if speaking and holder not in speaking:
+            return None
         return holder if self._quiet_slots <= (_HANGOVER_SLOTS if holder == self._holder else 0) else None
