@@ -82,3 +82,50 @@ A steady gateway looks every few milliseconds, so a frame that came at 242 ms wa
 Ending it at 240 ms changed nothing, since the frame was then already on its way. After 165 ms of deafness, at ten different moments, the oldest frame left at 244 ms.
 
 Nodes read announcements later, which undid the lie in the tests of stolen witnesses. Those nodes now lie in every answer.
+
+## A second pass
+At cc0e9a8e the gateway still made 237,000 Python calls a second in `lively`. It stepped only about five times a slot, so the guess that wakes were the cost was wrong: most of its 600 are its disk's threads, and preemptions.
+
+Each row adds one change. The figures are of a stubbed room of 24 nodes and 8 talkers on virtual time, for 6 s, and count the calls of the gateway's core alone.
+
+| Change | Calls a second | Publications a second | Delay at 50 and 99%, ms | `saved` at 50 and 99%, s |
+|---|--:|--:|---|---|
+| Before | 155,000 | 32 | 145, 183 | 0.47, 0.67 |
+| A datagram goes through only the calls that its kind needs, and a keeper's report is read only for its news | 115,000 | 32 | the same | the same |
+| A frame is judged, hashed and looked for once | 98,000 | 32 | the same | the same |
+| A slot's frames are published together, and the chores are done in every second slot | 85,000 | 19 | 159, 184 | 0.47, 0.66 |
+| Frames that keepers have are stored at every second announcement | 88,000 | 20 | 159, 205 | 0.60, 0.87 |
+
+The 99% of so short a run is one slot. The last change, and three more, save outside the core. They were seen in profiles of real processes, and were not timed apart:
+
+| Change | Before | After |
+|---|--:|--:|
+| Storing less often: segments a second | 4 | 2 |
+| One write for a client's whole run: writes a second | 257 | about 20 |
+| Plain locks and descriptors for the disk, with fewer publications: cores of its threads | 0.027 | 0.012 |
+| A request to the archive needs one task less | no figure | |
+
+As real processes, `lively` now makes 127,000 calls a second, and **its gateway takes 0.146 of a core where it took 0.233**. That is one run each, on three cores of a busy machine, in which the unchanged relay took 0.038 and 0.037.
+The earlier run had shed a head and was being sampled, and the nodes changed between them too. **It is still over five times the floor, where three was the aim.** The door and the recorder hardly changed.
+
+A starved gateway now skips the steps in which no frame is due: 30 a second instead of 60. That saved nothing that could be measured, since the work only moves to the other steps.
+With three rooms of `venue-1800` on three cores it took 0.167 before, and 0.159 and 0.166 after, while a spare's unchanged work went from 4.4 thousandths to 5.4 and 5.8. Other processes preempt it 240 times a second.
+
+The profile is flat again: a fifth is opening and filing datagrams, a sixth each the chores and the archive's client, and a tenth each choosing, publishing and one client.
+
+| Not built | Why |
+|---|---|
+| Hearing only the references' signals | It would save about 6%. A fallback would have no second choice, and the virtual desk needs them all. |
+| Opening a signal only when it is needed | A datagram's kind is sealed, and liveness would rest on unproven senders. |
+| The journal's threads in C | They are 8% now, most of it the kernel's sync. |
+| Choosing, publishing and replicating in C | It is what three times the floor would take, and it would put decisions outside Python. |
+
+## Wrong answers under overload
+`venue-1800` broke the promises of order 1,380 times and that of 1 dB 860 times, and ran 16 s behind. Three of its rooms were run five times for 45 s, on two or three cores.
+
+| What | Found | Done |
+|---|---|---|
+| Misses of 1 dB | 1, 0 and 24 in the runs that filtered. The 24 lay in the 2 s after a head came back. Two streams had been bare microphones, and so carried a talker whom the starved tracker had yet to find. The head muted that talker between the fallbacks. | In a starved room, a stream whose head has missed a third of the last 3 s keeps its bare microphone where the head hears no speech. That buys the misses with degraded frames and leak. |
+| Order | No run showed it. Such a frame left its gateway on time, and waited in the proxy or the recorder. In the venue those needed 0.31 and 0.38 of a core, at the priority of one room's gateway. | The lab now puts them first, and they get a tenth as many writes. That this was the cause is a guess. |
+| Seconds behind | At 0.65 of a core a room, the first streams began after 12 s or more, and their past was then fetched. | Nothing in the gateway. |
+| `saved_never_said`, 1,254 times in one such run | Keepers went seconds without a sync. A keeper that is silent for 0.7 s may have been wiped, so its copies were made again, on others that were as late. The archive had every frame. | Nothing. The wait is bound by a keeper's quarantine. |

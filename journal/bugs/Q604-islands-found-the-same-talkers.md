@@ -11,4 +11,4 @@ When the jam ends the plans merge, and the duplicates last 3 to 5 s more. The ga
 
 **Why it stays.** The gateway cannot tell a duplicate from a talker whom only one island heard, and what is unknown is owed. A longer probation would only keep such a talker waiting longer.
 
-**Test.** That test requires that nothing is lost in any of its rooms, and that one of them repeats nothing. No seed fails for long, so there is no expected failure.
+**Test.** The expected failure is `tests/gateway/test_blind_rooms.py::test_speech_comes_only_once_if_every_node_reboots_in_a_jam`.

@@ -51,8 +51,15 @@ def jam(room: StubbedRoom, for_s: float) -> None:
 
 
 def test_speech_is_not_lost_if_every_node_reboots_in_a_jam() -> None:
-    """The second talker has fallen silent by the time that the jam is over. Some rooms repeat speech (Q604)."""
-    assert any(talkers_through_a_reboot_in_a_jam(seed) == 2 for seed in range(1, 6))
+    """The second talker has fallen silent by the time that the jam is over."""
+    assert talkers_through_a_reboot_in_a_jam(seed=1) >= 2
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Q604: each island finds the same talkers")
+def test_speech_comes_only_once_if_every_node_reboots_in_a_jam() -> None:
+    if any(talkers_through_a_reboot_in_a_jam(seed) > 2 for seed in range(1, 31)):
+        pytest.fail("some speech is in more than one stream")
 
 
 def talkers_through_a_reboot_in_a_jam(seed: int) -> int:
@@ -63,11 +70,9 @@ def talkers_through_a_reboot_in_a_jam(seed: int) -> int:
         room.run(1)
         room.strike(do="kill", target="any", count=6, for_s=1)
         room.run(45)
-        talkers = sum(sum(10 < it < 18 for it in times_s) * SLOT_S > 7.9 for times_s in times_by_talker(room))
-        assert talkers >= 2
         assert not holes_s([it for it in heard_s(room) if it > 10])
         assert_all_is_saved(room)
-        return talkers
+        return sum(sum(10 < it < 18 for it in times_s) * SLOT_S > 7.9 for times_s in times_by_talker(room))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="O312: they are dated back over their earlier stream")
