@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from operator import call
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 import soundfile
@@ -17,6 +18,7 @@ _CHUNK = 10 * RATE_HZ
 _SLIP = RATE_HZ // 50  # room time drifts against Unix time; a stream is put right at 20 ms, or 10 in a silence
 _BUFFERED_FRAMES = 128
 _THREADS = 4
+_Result = TypeVar("_Result")
 
 
 class Track:
@@ -84,10 +86,10 @@ class Track:
         self._unwritten.clear()
 
 
-def in_parallel(jobs: Iterable[Callable[[], object]]) -> None:
+def in_parallel(jobs: Iterable[Callable[[], _Result]]) -> list[_Result]:
     """Each job writes a file, and spends its time in libraries and on the disk."""
     with ThreadPoolExecutor(_THREADS) as pool:
-        list(pool.map(call, jobs))
+        return list(pool.map(call, jobs))
 
 
 def write_mix(tracks: Sequence[Track], length: int, path: Path, *, repeats: bool = False) -> None:

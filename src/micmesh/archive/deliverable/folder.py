@@ -1,6 +1,6 @@
 """Writes the client's folder of an export."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from datetime import datetime
 from functools import partial
 from pathlib import Path
@@ -28,15 +28,21 @@ def write_folder(
     folder.mkdir()
     mix, *stems = distinct([_MIX, *(file_name(name) for name, _ in people)])
     everyone = [track for _, tracks in people for track in tracks]
-    levelling = Levelling(upsampled(summed(everyone, length)), wanted.lufs)
-    levelled = levelling.applied(upsampled(summed(everyone, length)))
-    jobs = [partial(write_bwf, folder / f"{mix}.wav", levelled, start, one_line(wanted.title), levelling.lufs)]
+    jobs: list[Callable[[], float | None]] = [
+        partial(_write_mix, folder / f"{mix}.wav", everyone, length, start, wanted)
+    ]
     for stem, (name, tracks) in zip(stems, people, strict=True):
         about = one_line(f"{name}: {wanted.title}")
         jobs.append(partial(write_bwf, folder / f"{stem}.wav", upsampled(summed(tracks, length)), start, about))
-    in_parallel(jobs)
+    lufs, *_ = in_parallel(jobs)
     if utterances is not None:
         when = f"{start:%Y-%m-%d, %H:%M:%S} (UTC{start:%z}). Times count from then, as do the sound files."
         notes = [when, f"Speakers: {', '.join(name for name, _ in people)}.", *missing]
         write_texts(folder, wanted.title, notes, utterances)
+    return lufs
+
+
+def _write_mix(path: Path, tracks: Sequence[Track], length: int, start: datetime, wanted: Deliverable) -> float | None:
+    levelling = Levelling(upsampled(summed(tracks, length)), wanted.lufs)
+    write_bwf(path, levelling.applied(upsampled(summed(tracks, length))), start, one_line(wanted.title), levelling.lufs)
     return levelling.lufs

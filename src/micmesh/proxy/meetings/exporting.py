@@ -100,7 +100,10 @@ class Exporter:
         if not folder.exists():  # one that lacks saved sound is sent all the same, and says so
             why = complaint.decode(errors="replace").strip().rpartition("\n")[2].removeprefix("micmesh: ")
             raise RefusalError(409, f"cannot export {meeting.title!r}: {why or 'its process has hung or was killed'}")
-        return await asyncio.to_thread(_pack, folder)
+        try:
+            return await asyncio.to_thread(_pack, folder)
+        except OSError as error:
+            raise RefusalError(409, f"cannot export {meeting.title!r}: {error}") from None
 
 
 def _wishes(request: web.Request) -> list[str]:
