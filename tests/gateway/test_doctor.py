@@ -30,6 +30,7 @@ GOOD = {"unicast_up_to": 1, "driver_us": 100, "neighbour_mbps": 6, "wired_nodes"
 class Hall:
     def __init__(self, spoilers) -> None:
         speech = np.tile(voice(20), 4)
+        speech[np.arange(len(speech)) % 64_000 < 16_000] = 0  # a pause of one second in four
         self._sound = speech + np.random.default_rng(0).normal(0, speech.std() / 30, len(speech)).astype(np.float32)
         self._spoilers = spoilers
 
