@@ -148,6 +148,18 @@ paths:
     delete:
       summary: Take that mark back.
       responses: *fleet
+  /v1/rooms/{room}/checkup:
+    parameters: [*room]
+    post:
+      summary: Begin a check-up of the room, as `micmesh doctor` does. One that is under way goes on instead.
+      requestBody:
+        content: { application/json: { schema: { type: object, properties: { seconds: { type: number, minimum: 15, maximum: 90, default: 60 } } } } }
+      responses: &checkup
+        "200": { description: "Its `id`, and whether it is `complete`. If so, also its `findings` and `figures`." }
+        default: *refused
+    get:
+      summary: The latest check-up of the leading gateway, or 404.
+      responses: *checkup
   /v1/meetings:
     get:
       summary: Find meetings, newest first.
@@ -267,6 +279,8 @@ paths:
       summary: Each talker's audio, and a transcript.
       parameters:
         - { name: gate, in: query, description: "`off` gives the exact audio, not muted between turns.", schema: { enum: ["on", "off"] } }
+        - { name: loudness, in: query, description: "Of the mix, in LUFS.", schema: { type: number, minimum: -36, maximum: -14, default: -18 } }
+        - { name: files, in: query, description: "`streams` leaves out the client's folder.", schema: { enum: [all, streams] } }
       responses:
         "200": { description: "A ZIP file. If it lacks saved sound, it has a MISSING.txt.", content: { application/zip: {} } }
         default: *refused

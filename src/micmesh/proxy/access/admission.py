@@ -41,6 +41,7 @@ _RULES: dict[str, tuple[tuple[AnyRole, ...], str | None]] = {
     f"POST {_ROOM}/fleet": (("operate",), "approve nodes"),
     f"DELETE {_ROOM}/fleet/{{node}}": (("operate",), "move or revoke a node"),
     f"PUT {_ROOM}/fleet/{{node}}/off": (("operate",), "mark a node as off"),
+    f"POST {_ROOM}/checkup": (("operate",), "check the room"),
     f"GET {_ROOM}/mute": (("operate",), None),
     f"POST {_ROOM}/meetings": (("operate",), "open"),
     f"GET {_MEETING}": ((*_STAFF, "guest"), None),
