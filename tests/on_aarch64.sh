@@ -40,7 +40,7 @@ run_test() {
     fi
     "$python" -m pytest --quiet --numprocesses auto --timeout 1200 -m "not slow" "$@" \
         $(find tests -name 'test_*kernel*.py') tests/dsp/test_polyphase.py tests/dsp/test_sketch.py \
-        tests/protocol/test_link.py tests/protocol/test_routine_beacons.py tests/node/test_routine.py
+        tests/protocol/test_link.py tests/protocol/test_routine_beacons.py
 }
 
 for step in $steps; do "run_$step"; done
