@@ -51,6 +51,7 @@ class ClockRoom:
         self.lives: dict[int, Life] = {}
         self.disks = defaultdict[int, dict[str, bytes]](dict)
         self.sent: list[tuple[float, int, bytes]] = []  # when, by whom, what
+        self.steps_s: dict[int, float] = {}  # of slow stations, whose drivers stamp datagrams as they leave
         self._random = Random(seed)
         self._radio = radio or Radio()
         self._lateness_s = lateness_s
@@ -153,6 +154,10 @@ class ClockRoom:
                 self.disks[station][effect.file] = self.disks[station].get(effect.file, b"") + effect.data
             elif isinstance(effect, Remove):
                 del self.disks[station][effect.file]
+            elif isinstance(effect, Send) and station in self.steps_s:
+                leaves_s = self.now_s + self.steps_s[station]
+                send = Send(effect.topic, effect.restamp(life.local_s(leaves_s))) if effect.restamp else effect
+                self._at(leaves_s, partial(self._transmit, station, send))
             elif isinstance(effect, Send):
                 self._at(self.now_s + late_s, partial(self._transmit, station, effect))
         self._at(self.now_s + min(wake_at_s - local_s, 0.256) + 1e-5, partial(self._step, station, life))

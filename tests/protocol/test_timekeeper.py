@@ -601,3 +601,11 @@ def test_followers_that_have_learned_their_rates_ask_for_no_dense_beacons_though
     room.run_to(70)
     (master,) = room.masters()
     assert sum(sender == master and at_s > 40 for at_s, sender, _ in room.sent) < 1.25 * 30 / SLOT_S
+
+
+def test_a_node_whose_steps_are_slower_than_a_round_trip_finds_room_time() -> None:
+    room = settled_room(seed=1)
+    room.steps_s[3] = 0.01
+    room.boot(3)
+    room.run_to(room.now_s + 8)
+    assert room.lives[3].keeper.locked

@@ -52,6 +52,11 @@ class TimeBootstrap:
         elif (needy or self._must_verify) and now_s >= self._due_s:
             self._count += 1
             self._due_s = now_s + min(_ASK_EVERY_S * max(1, self._count / 8), 1) * self._random.uniform(0.8, 1.2)
-            self._asked.append((now_s, challenge := self._random.getrandbits(53)))
-            self._link.send(Topic.TIME, TimeRequest(challenge, self._standing.hardware.handicap))
+            self._asked.append((now_s, self._random.getrandbits(53)))
+            self._link.send_stamped(Topic.TIME, self._last_question, now_s)
         self._must_verify = False
+
+    def _last_question(self, leaves_at_s: float) -> TimeRequest:
+        """Its round trip counts from when it leaves. A slow node's step alone can be longer than a trip may be."""
+        self._asked[-1] = leaves_at_s, (challenge := self._asked[-1][1])
+        return TimeRequest(challenge, self._standing.hardware.handicap)
