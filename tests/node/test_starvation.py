@@ -137,6 +137,17 @@ def test_a_room_that_is_starved_again_whenever_it_stops_saving_work_tries_ever_l
     assert np.diff([0, *tries_s])[:5] == pytest.approx([5, 10, 20, 40, 40], abs=0.5)
 
 
+def test_late_spares_do_not_stop_punctual_senders_and_a_busy_machine_keeps_its_economies():
+    pace, members = Pace(Starvation(), 0), Membership(0)
+    for now_s in np.arange(0, 40, 0.25):
+        for node in range(9):
+            late_ms = 40 * (node > 2 and now_s < 10)
+            members.note(Heard(node, Sketches(0, (b"",), 0, 0, 0, late_ms=late_ms), now_s))
+        pace.must_economise = now_s < 30
+        pace.review(members, now_s, senders=range(3))
+        assert 30 <= now_s < 36 or pace.shortage.name == ("STARVED" if now_s < 30 else "NONE")
+
+
 @pytest.mark.parametrize("stride_slots", [4, 8, 12])
 def test_a_tracker_that_looks_less_often_names_a_talker_as_soon(stride_slots):
     talkers, first_slot = Talkers(count(100).__next__), 1000
