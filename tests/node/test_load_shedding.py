@@ -208,6 +208,13 @@ def test_the_partner_goes_only_if_a_shortage_lasts_and_is_back_soon_after_it() -
     assert room.loads == [4, 4]
 
 
+def test_programs_that_fill_the_machine_but_yield_it_cost_nothing() -> None:
+    room = Room("2")
+    room.staffing.shortage, room.staffing.load = Shortage.STARVED, 1.0
+    room.play(30)
+    assert room.staffing.limits == Limits(2)
+
+
 def test_late_spares_cost_no_head_while_the_machine_has_processors_left() -> None:
     room = Room("auto")
     room.staffing.shortage, room.staffing.strain, room.staffing.load = Shortage.STARVED, 0.4, 0.75
@@ -220,7 +227,7 @@ def test_late_spares_cost_no_head_while_the_machine_has_processors_left() -> Non
 
 def test_a_room_that_is_starved_before_anyone_speaks_begins_small_and_grows_into_the_machine() -> None:
     room = Room("auto")
-    room.staffing.shortage, room.staffing.load = Shortage.STARVED, 0.7
+    room.staffing.shortage, room.staffing.load = Shortage.STARVED, 0.65
     room.staffing.update(Plan(1, 0, 0), room.now_s)
     assert room.staffing.limits == Limits(1, 8)
     room.play(18)

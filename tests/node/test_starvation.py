@@ -141,7 +141,7 @@ def test_late_spares_do_not_stop_punctual_senders_and_a_busy_machine_keeps_its_e
     pace, members = Pace(Starvation(), 0), Membership(0)
     for now_s in np.arange(0, 40, 0.25):
         for node in range(9):
-            late_ms = 40 * (node > 2 and now_s < 10)
+            late_ms = 40 if node > 2 and now_s < 10 else 8
             members.note(Heard(node, Sketches(0, (b"",), 0, 0, 0, late_ms=late_ms), now_s))
         pace.must_economise = now_s < 30
         pace.review(members, now_s, senders=range(3))

@@ -12,7 +12,7 @@ from micmesh.protocol.send_schedule import BATCH_SLOTS, STARVED_BATCHES
 from micmesh.protocol.starvation import LATE_S, MOST_SLACK_S, RecentWorst, Starvation, slack_for
 
 _SEVERELY_LATE_S = 0.035  # no head could be on time
-_TOO_LATE_TO_SEND_S = 0.02
+_BARELY_LATE_S, _TOO_LATE_TO_SEND_S = 0.004, 0.02
 _LATE_TO_SKETCH_S, _TOO_LATE_TO_SKETCH_S = 0.018, 0.045
 _SEVERELY_LATE_SPARES_S = 0.07  # keepers and requests for the past then wait too, and frames come late
 _SETTLED_S = 3.5  # a report tells of the last 3 s
@@ -49,7 +49,7 @@ class Pace:
         self._own = starvation.oversleeps
         self.strain = 0.0  # from 1 on, signals or sketches are too late for all the room's economies
         self.senders_slack_s = math.inf  # by their own lateness: every frame is degraded until a lone head is missed
-        self.must_economise = False  # a shortage then does not end
+        self.must_economise = False  # a shortage then ends only once most nodes are quite on time
         self.is_slow = False  # this node: its tracker would leave it no time for heartbeats
         self.hold_s = 0.0  # for which the access point holds multicast back
         self.rests_until_s = -math.inf  # the tracker
@@ -102,7 +102,7 @@ class Pace:
         self.strain = max(senders_late_s / _TOO_LATE_TO_SEND_S, late_s / _TOO_LATE_TO_SKETCH_S)
         is_severe = self._severe.lasts(senders_late_s > _SEVERELY_LATE_S or late_s > _SEVERELY_LATE_SPARES_S, now_s)
         is_starved = senders_late_s > LATE_S or late_s > _LATE_TO_SKETCH_S or is_severe
-        is_starved |= self.is_starved and self.must_economise
+        is_starved |= self.is_starved and self.must_economise and late_s > _BARELY_LATE_S
         self.shortage = Shortage(self._starved.lasts(is_starved, now_s) + is_severe)
         self._refreshes.forget_old(now_s)
         overrun_s = max(self._refreshes.worst_s - _HARMLESS_REFRESH_S, 0.0)
