@@ -15,6 +15,7 @@ _SEVERELY_LATE_S = 0.035  # no head could be on time
 _BARELY_LATE_S, _TOO_LATE_TO_SEND_S = 0.004, 0.02
 _LATE_TO_SKETCH_S, _TOO_LATE_TO_SKETCH_S = 0.018, 0.045
 _SEVERELY_LATE_SPARES_S = 0.07  # keepers and requests for the past then wait too, and frames come late
+_SURGE_S = 6.0  # for which a boot, or the death of a head, shows in their reports
 _SETTLED_S = 3.5  # a report tells of the last 3 s
 _SHORTEST_HOLD_S, _LONGEST_HOLD_S, _RELAPSE_S = 5.0, 40.0, 10.0
 _HARMLESS_REFRESH_S = 0.25  # no follower misses a heartbeat that is so late
@@ -55,6 +56,7 @@ class Pace:
         self.rests_until_s = -math.inf  # the tracker
         self._starved = _Spell(self.shortage >= Shortage.STARVED, now_s)
         self._severe = _Spell(self.shortage >= Shortage.SEVERE, now_s)
+        self._spares_coped_at_s = now_s
         self._sends_since_s: dict[int, float] = {}
         self._refreshes = RecentWorst()
         self.began_s: float | None = None  # the refresh of the last step
@@ -100,7 +102,10 @@ class Pace:
             slack_for(senders_late_s) if are_punctual and self.is_starved and not self.hold_s else math.inf
         )
         self.strain = max(senders_late_s / _TOO_LATE_TO_SEND_S, late_s / _TOO_LATE_TO_SKETCH_S)
-        is_severe = self._severe.lasts(senders_late_s > _SEVERELY_LATE_S or late_s > _SEVERELY_LATE_SPARES_S, now_s)
+        if late_s <= _SEVERELY_LATE_SPARES_S:
+            self._spares_coped_at_s = now_s
+        are_spares_swamped = now_s > self._spares_coped_at_s + _SURGE_S
+        is_severe = self._severe.lasts(senders_late_s > _SEVERELY_LATE_S or are_spares_swamped, now_s)
         is_starved = senders_late_s > LATE_S or late_s > _LATE_TO_SKETCH_S or is_severe
         is_starved |= self.is_starved and self.must_economise and late_s > _BARELY_LATE_S
         self.shortage = Shortage(self._starved.lasts(is_starved, now_s) + is_severe)
