@@ -227,7 +227,7 @@ def test_late_spares_cost_no_head_while_the_machine_has_processors_left() -> Non
 
 def test_a_room_that_is_starved_before_anyone_speaks_begins_small_and_grows_into_the_machine() -> None:
     room = Room("auto")
-    room.staffing.shortage, room.staffing.load = Shortage.STARVED, 0.65
+    room.staffing.shortage, room.staffing.strain, room.staffing.load = Shortage.STARVED, 0.4, 0.65
     room.staffing.update(Plan(1, 0, 0), room.now_s)
     assert room.staffing.limits == Limits(1, 8)
     room.play(18)
