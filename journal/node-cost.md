@@ -1,4 +1,4 @@
-*Current. The aim of three times the floor was missed by every role.*
+*Its choices stand. [The native routine](native-routine.md) came after it, and has the current figures.*
 
 # What members, spares, keepers and the time master cost
 

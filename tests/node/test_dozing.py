@@ -7,16 +7,31 @@ import pytest
 
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.node.node import Node
+from micmesh.protocol.messages import Topic
+
+
+def calm_reviews(room):
+    """Each node's, fewest first, in the first 4 s without news. Loss can make the gateway send some."""
+    topics = []
+    room.world.before_effect.append(lambda _, effect: topics.append(getattr(effect, "topic", None)))
+    for _ in range(4):
+        topics.clear()
+        room.run(0.5)
+        with patch.object(Node, "_review", autospec=True, side_effect=Node._review) as review:
+            room.run(4)
+        if Topic.NEWS not in topics:
+            break
+    return sorted(Counter(call.args[0] for call in review.call_args_list).values())
 
 
 @pytest.mark.slow
-def test_a_large_room_whose_spares_sleep_for_a_second_replaces_its_coordinator_and_master_in_time():
+@pytest.mark.parametrize("have_clocks_learned", [False, True])
+def test_a_large_room_whose_nodes_sleep_for_long_replaces_its_coordinator_and_master_in_time(have_clocks_learned):
     with StubbedRoom(nodes=44, talkers=1) as room:
-        room.run(16)  # until the plan stops changing
-        with patch.object(Node, "_review", autospec=True, side_effect=Node._review) as review:
-            room.run(4)
-        reviews = sorted(Counter(call.args[0] for call in review.call_args_list).values())
-        assert reviews[0] >= 3 and reviews[8] <= 5 and reviews[33] <= 10
+        room.run(26 if have_clocks_learned else 11)
+        reviews = calm_reviews(room)
+        assert reviews[0] >= 3 - room.node(1)._time.has_learned and reviews[8] <= 5 and reviews[33] <= 10
+        assert reviews[20] <= 5 or not have_clocks_learned
         dead = {room.node(0)._plans.newest.coordinator, room.node(0)._time.master}
         living = [room.node(it) for it in range(44) if it not in dead]
         generations = [it._time.generation for it in living]

@@ -1,4 +1,4 @@
-"""The terms on which a calm node leaves its steps to native code, until there is news. See journal/node-cost.md.
+"""The terms on which a calm node leaves its steps to native code, until news comes. See journal/native-routine.md.
 
 Each role decides its own terms, or declines. The routine borrows the roles' counters, and gives them back as it closes.
 `Node.step` without a routine is its twin: a room sends the same bytes either way.
