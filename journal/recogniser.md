@@ -35,6 +35,9 @@ The encoder gets the phrase and 2 s of silence. Turbo then loops on many phrases
 
 Cutting at the first repeat would lose the rest of "thank you very much, thank you very much, and now". So a reading that ends by itself is cut only if nothing new follows.
 
+Word errors hid a fault: turbo wrote 41 of 90 longer English lines with no capitals or punctuation. Given "Yes, I see." as the text before, it did so in 2 of 88.
+Errors were 17.1% without that and 17.2% with it, in four keynotes and panels (930000, 930001, 930006 and 930020) with the readers of the reported figures.
+
 **Headroom.** The encoder needs 63 billion 8-bit operations for a second of window, and took 0.16 to 0.19 s: 350 billion a second, perhaps two fifths of the core's peak. Two thirds
 of the time was in oneDNN's products. Small's decoder took about 37 ms a token, to read 150 MB, far below the memory's speed. `CT2_USE_MKL=1` was eight times slower on this
 processor. `CT2_FORCE_CPU_ISA=AVX512` can touch only a fifth of the time, and was left alone.
@@ -77,6 +80,7 @@ The rule was chosen on these noises, and the net's last layer may have been fitt
 A line moves to a talker whose voiceprint is nearer than its own stream's by 0.2 in cosine, and over 0.5. The last 400 lines are judged again at each new one.
 In the seven rooms it moved one line of three words, rightly, and no room's errors changed. An earlier trial on six other rooms moved three lines of 235, and took
 a keynote from 29.6 to 15.2%. It stays for such rooms. Two people's voiceprints were as near as 0.53, so talkers are never joined.
+A line that has leaked into another stream moves too, and its talker then has those words twice.
 
 This is the client's one use of the nodes' code. The import linter allows just that line.
 

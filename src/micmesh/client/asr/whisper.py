@@ -26,6 +26,7 @@ _MOST_TOKENS = 224  # that the decoder gives
 _MOST_TOKENS_A_SECOND = {"en": 7} | dict.fromkeys(("de", "es", "fr", "it", "nl", "pt", "ru"), 10)  # ends a loop
 _MOST_FOREIGN_TOKENS_A_SECOND = 22  # some scripts take a token for each byte
 _OPENING_MARKS = " ¿¡«„("  # which a loop leaves behind when it is cut
+_EARLIER = " Yes, I see."  # with no text before it, it often writes English with no capitals or punctuation
 _LEAST_SCORE = -1.2  # the mean log chance of a reading's tokens
 _SAME_LANGUAGE_LOG_ODDS = 2.0  # that a talker goes on in their last language
 _SLOWEST_LETTER_S = 0.12  # or else a word would take up the silence before it
@@ -104,11 +105,12 @@ class Whisper:
         """The tokens before any loop."""
         pace = _MOST_TOKENS_A_SECOND.get(tokenizer.language_code, _MOST_FOREIGN_TOKENS_A_SECOND)
         most = min(_MOST_TOKENS, round(pace * (request.seconds + 1)))
+        earlier = [tokenizer.sot_prev, *tokenizer.encode(_EARLIER)] if tokenizer.language_code == "en" else []
         (result,) = self._model.generate(
             encoded,
-            [[*tokenizer.sot_sequence, tokenizer.no_timestamps, *request.prefix]],
+            [[*earlier, *tokenizer.sot_sequence, tokenizer.no_timestamps, *request.prefix]],
             beam_size=1,
-            max_length=2 * most,  # it gives half of that
+            max_length=most + max(most, len(earlier) + 4),  # it gives at most half, and counts the prompt
             return_scores=True,
             suppress_blank=not request.prefix,
         )
