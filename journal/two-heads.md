@@ -67,7 +67,7 @@ So the partner goes before any sender. A lone head's death makes every stream st
 Beginning with a head for each group overloads a shared machine before anything can be measured. So a room begins with the pair, and goes by how many nodes are woken over 3 ms late, which should show well before any frame is.
 **The thresholds are guesses.** They are tested on scripted rooms, and were not tuned on a loaded machine. On virtual time no node is late, so `auto` leaves the pair after 10 s: `lively` then gained 13.5 dB.
 As real processes on six cores of a busy machine, it kept one pair for the whole minute: 10.9 dB, none late, and 1.4 cores in all.
-`HeadChoice` decides how many heads there are, and `choose_pair` which nodes. Neither yet knows a node's speed, link or power.
+`HeadChoice` decides how many heads there are, and `choose_pair` which nodes. Both have since been changed: see [roles.md](roles.md).
 
 ## What failed
 

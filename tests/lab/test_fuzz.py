@@ -25,7 +25,7 @@ from micmesh.gateway.publisher import Publisher
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.gateway.terms import Names
 from micmesh.gateway.versions import Unsaved
-from micmesh.lab.fuzz import lasting, splits
+from micmesh.lab.fuzz import boards, lasting, splits
 from micmesh.lab.fuzz.promises import Promises
 from micmesh.lab.fuzz.schedule import Schedule, ScheduledFault, draw
 from micmesh.lab.fuzz.stubs import ScriptedTalker
@@ -118,6 +118,13 @@ def test_a_random_schedule_of_brief_faults_breaks_no_promise(seed: int) -> None:
     verdict = play(draw(seed))
     assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
     assert verdict.counts["frames"] > 30
+
+
+def test_a_schedule_on_slow_boards_breaks_no_promise_and_plays_the_same_way_twice() -> None:
+    seed = next(it for it in range(99) if boards.draw(it).slow_nodes)
+    verdict = play(boards.draw(seed))
+    assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
+    assert play(boards.draw(seed)) == verdict
 
 
 @pytest.mark.parametrize("seed", [2, 3, 2172, 2225, 2266, 2014, 312454, 220, 330907, 610136])
