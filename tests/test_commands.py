@@ -11,6 +11,7 @@ import soundfile
 
 from micmesh import __version__
 from micmesh.commands.cli import COMMANDS, RUNNABLE, main
+from micmesh.commands.demo import sized_for
 
 NODE = "node 1 --key room.key --disk disk --interface lo"
 GATEWAY = "gateway aspen --key room.key --interface lo --archive"
@@ -143,3 +144,7 @@ def test_a_key_is_random_and_private(desk: Path, tmp_path: Path) -> None:
     assert main(["key", str(tmp_path / "key")]) == 0
     assert (tmp_path / "key").read_text() != (desk / "room.key").read_text()
     assert (tmp_path / "key").stat().st_mode & 0o077 == 0
+
+
+def test_the_demos_archive_has_a_store_for_its_transcripts():
+    assert sized_for(4, 60).archive_hot_s > 60  # and no sound moves to it while the room is judged

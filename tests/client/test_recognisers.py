@@ -161,11 +161,13 @@ def test_only_speech_gets_past_the_voice_detector():
         ("in sao paulo in May", "in São Paulo in May"),
         ("an Okafor in the offer", "an Okafor in the offer"),
         ("Спасибо, Кузнецава!", "Спасибо, Кузнецова!"),
+        ("वे सात बजे सोते हैं", "वे सात बजे सोते हैं"),  # two words have the consonants of a listed name
+        ("मीनाक्षि।", "मीनाक्षी।"),
     ],
 )
 def test_near_misses_are_respelt_from_the_word_list(heard, written):
     common = {"ask", "please", "mic", "mesh", "will", "do", "in", "may", "an", "the", "offer"}.__contains__
-    listed = "Okafor", "micmesh", "Will", "São Paulo", "Кузнецова", " ", "?"
+    listed = "Okafor", "micmesh", "Will", "São Paulo", "Кузнецова", "सीता", "मीनाक्षी", " ", "?"
     assert "".join(it.text for it in respelt(evenly_timed(split_words(heard), 0, 1), listed, common)) == f" {written}"
 
 

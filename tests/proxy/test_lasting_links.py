@@ -77,7 +77,9 @@ def test_a_guest_may_read_their_own_meeting_and_nothing_else():
             other, own = ((*MEETINGS, it) for it in ids)
             link = await owner.request("POST", *own, "guests", body={"who": "Acme"})
             guest = Client(access.url, link["token"])
-            assert (await guest.request("GET", *own))["title"] == "Theirs"
+            await owner.request("PATCH", *own, body={"words": ["Another client"]})
+            shown = await guest.request("GET", *own)
+            assert shown["title"] == "Theirs" and "Another client" not in str(shown)
             refused = [("GET", *other), ("GET", *other, "transcript"), ("GET", *other, "export"), ("GET", "meetings")]
             refused += [("GET", *MEETINGS, "latest"), ("GET", "rooms"), ("GET", "transcripts"), ("GET", *own, "guests")]
             refused += [("DELETE", *own), ("PATCH", *own), ("PATCH", *own, "transcript", "1"), ("POST", *own, "guests")]

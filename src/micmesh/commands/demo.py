@@ -41,6 +41,7 @@ _ROOMS: dict[int, dict[str, object]] = {
     1: {"nodes": 10, "talkers": 2, "at_once": 1.5, "size_m": [7, 6, 3]},
 }
 _REAL = {"restless": 0.5, "mic_spread": 0.3, "clatter_per_min": 6, "mics_per_node": 2}  # two microphones: DANSE runs
+_HOT_S = 3600  # it gives the archive a store, without which no transcript is kept, corrected or searched
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -102,4 +103,4 @@ def _report(folder: Path) -> None:
 def sized_for(cores: int, seconds: float) -> Scenario:
     room = next(room for needed, room in _ROOMS.items() if cores >= needed) | _REAL
     fault = {"at_s": seconds / 2, "do": "kill", "target": "head", "for_s": 8}
-    return scenarios.parse({"duration_s": seconds, "room": [room], "fault": [fault]})
+    return scenarios.parse({"duration_s": seconds, "archive_hot_s": _HOT_S, "room": [room], "fault": [fault]})

@@ -21,6 +21,7 @@ ACTIONS = {
     "share": "make, list or revoke the read-only links to a meeting",
     "link": "print or revoke a room's lasting link for its screen, its overlay or its printed QR code",
 }
+_LACKING = "is damaged, on a silent server, or in a language for which the proxy has no model"
 _POLL_S = 1.0
 _SAVED_WITHIN_S = 15.0
 
@@ -95,7 +96,7 @@ async def _transcript(
     for line in it["details"]:
         print(line["id"], _said(meeting, line["speaker"], line["start"], line["text"]), sep="\t")
     if not it["whole"]:
-        why = "is damaged, or on a silent server" if it["lacking"] else "is yet to be spoken or saved"
+        why = _LACKING if it["lacking"] else "is yet to be spoken or saved"
         print(f"This is not all of it: some of the meeting's sound {why}.", file=sys.stderr)
     return bool(it["whole"])
 

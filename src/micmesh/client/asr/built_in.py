@@ -33,7 +33,7 @@ def built_in(name: str) -> Passes:
     english, is_server = Recogniser.for_captions(), name.startswith(("http://", "https://"))
     passes = partial(Passes, has_speech=_has_speech, voiceprint=_voiceprint)
     if name == "moonshine":
-        return passes(english.read, english.read, is_common=english.is_common)
+        return passes(english.read, english.read, is_common=english.is_common, is_multilingual=False)
     quick, notice = None, ""
     best = load_whisper(name) if name and not is_server else None  # what was asked for by name must be had
     try:
@@ -53,7 +53,8 @@ def built_in(name: str) -> Passes:
         return passes(
             draft, server.read, is_common=(quick or english).is_common, trouble=lambda: server.notice or notice
         )
-    return passes(draft, (best or english).read, is_common=(best or english).is_common, trouble=lambda: notice)
+    final, is_multilingual = best or english, best is not None and best.is_multilingual
+    return passes(draft, final.read, is_common=final.is_common, trouble=lambda: notice, is_multilingual=is_multilingual)
 
 
 def load_whisper(name: str) -> Whisper:

@@ -1,6 +1,7 @@
 """What every speech engine is asked and gives, and what they share."""
 
 import re
+import unicodedata
 from collections.abc import Callable, Hashable, Sequence
 from itertools import accumulate, pairwise, takewhile
 from operator import eq
@@ -56,8 +57,8 @@ def evenly_timed(words: Sequence[str], start: float, end: float) -> tuple[Word, 
 
 
 def bare(word: str) -> str:
-    """With no case, spaces or punctuation."""
-    return "".join(filter(str.isalnum, word.casefold()))
+    """With no case, spaces or punctuation. Marks stay, since many scripts write their vowels so."""
+    return "".join(it for it in word.casefold() if unicodedata.category(it)[0] in "LMN")
 
 
 def levelled(samples: Samples) -> Samples:

@@ -27,6 +27,7 @@ class Passes:
     is_common: Callable[[str], bool] = lambda _: True  # of a word in lower case
     voiceprint: Callable[[Samples], Floats | None] = lambda _: None
     trouble: Callable[[], str] = str
+    is_multilingual: bool = True  # of the final pass
 
     @classmethod
     def of(cls, recogniser: Self | Transcribe) -> Self:
@@ -44,6 +45,10 @@ class Passes:
     def notice(self) -> str:
         """What the staff should know, if captions are worse than they could be."""
         return self.trouble()
+
+    def knows(self, languages: tuple[str, ...]) -> bool:
+        """Any of them. Otherwise sound that gave no words has yet to be read."""
+        return self.is_multilingual or "en" in languages
 
     def hear(self, request: Request, listed: tuple[str, ...] = (), *, is_whole: bool = True) -> Heard:
         """A draft of a whole phrase is its last reading, as when the final pass is behind."""

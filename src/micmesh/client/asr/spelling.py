@@ -1,8 +1,9 @@
 """Respells near misses from a meeting's word list. As Whisper's prompt, the list made it invent the listed words."""
 
-import re
 from collections.abc import Callable, Sequence
 from difflib import SequenceMatcher, get_close_matches
+
+import regex
 
 from micmesh.client.asr.engine import bare
 from micmesh.client.lines import Word
@@ -33,6 +34,6 @@ def respelt(words: Sequence[Word], listed: Sequence[str], is_common: Callable[[s
         if taken.isdisjoint(span := range(first, stop)):
             taken.update(span)
             text = "".join(kept.pop(it).text for it in span)
-            before, after = re.split(r"\w(?:.*\w)?", text)
+            before, after = regex.split(r"\w(?:.*\w)?", text)  # unlike `re`, it takes marks for letters
             kept[first] = Word(words[first].start, words[stop - 1].end, before + entry.removesuffix(after) + after)
     return tuple(kept[it] for it in sorted(kept))

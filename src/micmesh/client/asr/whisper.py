@@ -40,6 +40,7 @@ class Whisper:
         self._model = ctranslate2.models.Whisper(
             str(folder), compute_type="int8", intra_threads=1, inter_threads=_THREADS
         )
+        self.is_multilingual: bool = self._model.is_multilingual
         self._pieces = tokenizers.Tokenizer.from_buffer((folder / "tokenizer.json").read_bytes())
         self._log_mel = FeatureExtractor(self._model.n_mels)
 

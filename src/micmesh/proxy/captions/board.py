@@ -63,7 +63,7 @@ class CaptionBoard:
         self._drafted_at: dict[str, int] = {}  # by stream, in ticks
         self._revised: list[tuple[Line, Line]] = []  # as each was sent, and as it is now
         self._recalled: list[Line] = []
-        self._corrected: set[str] = set()  # ids
+        self._corrected: dict[str, Line] = {}  # by id
         self._meeting_id: str | None = None
         self._redaction = Redaction(())
         self._redacted_for: object = None  # until the first tick
@@ -80,6 +80,10 @@ class CaptionBoard:
     def has_news(self) -> bool:
         return bool(self._finished or self._revised or (self._unsent and self._credit_bytes > 0))
 
+    @property
+    def oldest_at(self) -> float:
+        return min((it.start for it in self._lines), default=math.inf)
+
     def add(self, caption: Line) -> None:
         if caption.final:
             self._unsent.pop(caption.stream, None)
@@ -93,19 +97,22 @@ class CaptionBoard:
 
     def revise(self, line: Line, *, is_correction: bool = False) -> None:
         """Replaces the finished line that has its id. What staff have corrected stands against the recogniser."""
-        if line.id in self._corrected and not is_correction:
+        if line.id in self._corrected and (line == self._corrected[line.id] or not is_correction):
             return
-        self._corrected.update([line.id] * is_correction)
+        if is_correction:
+            self._corrected[line.id] = line
+        self._recalled = [line if it.id == line.id else it for it in self._recalled]
         self._finished = [line if it.id == line.id and it.text else it for it in self._finished]
         for place in [place for place, it in enumerate(self._lines) if it.id == line.id]:
+            if is_correction and _on_the_wire(line) != _on_the_wire(self._lines[place]):
+                self._edition = secrets.token_hex(8)  # or a phone that is away would keep the old words
             self._revised.append((self._lines[place], line))
             self._lines[place] = line
         self._on_news()
 
-    def recall(self, lines: Sequence[Line], corrected: set[str]) -> None:
+    def recall(self, lines: Sequence[Line]) -> None:
         """Takes stored lines. If it lacked any, readers get a snapshot."""
         self._recalled = [replace(it, words=()) for it in lines]
-        self._corrected |= corrected
 
     def snapshot(self) -> bytes:
         lines = [_on_the_wire(it) for it in islice(reversed(self._lines), _HISTORY_LINES) if it.text][::-1]
@@ -145,6 +152,7 @@ class CaptionBoard:
         message = self._header_changes(meeting, has_failed, is_confirmed)
         is_reset |= self._take_the_recalled([it for it in self._recalled if belongs(it)], finished)
         revised, self._revised = [it for it in self._revised if not self._redaction.hides(it[1])], []
+        is_reset |= any(new.text and not old.text for old, new in revised)  # readers have dropped that line
         revised += [(replace(it, voice=""), it) for it in finished if it.voice and it.text]
         if revised:
             message["revised"] = [[*map(_on_the_wire, it)] for it in revised]
@@ -183,7 +191,7 @@ class CaptionBoard:
         may_hide_older = unknown != self._redaction.spans_before(self._knows_from)
         is_same, self._meeting_id = self._meeting_id == (meeting and meeting.id), meeting.id if meeting else None
         if not (is_same or is_first):  # it has seen this meeting open
-            self._knows_from, self._corrected = -math.inf, set()
+            self._knows_from, self._corrected = -math.inf, {}
         count = len(self._lines) + len(self._drafts)
         self._lines = deque((it for it in self._lines if is_same and not self._redaction.hides(it)), _KEPT_LINES)
         self._drafts = {it.stream: it for it in self._drafts.values() if is_same and not self._redaction.hides(it)}

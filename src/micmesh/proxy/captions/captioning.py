@@ -112,8 +112,8 @@ class Captioning:
             await self._library.finish(live.meeting)
 
     def _correct(self, meeting: MeetingView, line: Line) -> None:
-        if (room := self.rooms.get(meeting.room)) and room.live and room.live.meeting.id == meeting.id:
-            room.live.correct(line)
+        if meeting.state != "closed" and (room := self.rooms.get(meeting.room)):
+            room.board.revise(line, is_correction=True)
 
     async def _tick(self, name: str, is_due: bool) -> Bulletin:
         room, meeting, attendees = self.rooms[name], self._meetings.current(name), self._attendees.readers.get(name, 0)

@@ -30,7 +30,8 @@ from micmesh.proxy.captions.marks import CaptionMarks
 from micmesh.proxy.captions.peers import Notice, Peers, Rank
 from micmesh.proxy.meetings.venue import Parts
 from micmesh.proxy.meetings.view import MeetingView
-from micmesh.proxy.transcripts.lines import Line, read_by
+from micmesh.proxy.transcripts.library import stamp_of
+from micmesh.proxy.transcripts.lines import Line, Script, read_by
 from micmesh.proxy.transcripts.whole import stored_script
 
 _BEAT_S = 0.5
@@ -97,10 +98,6 @@ class LiveCaptions:
                 elif time.monotonic() > self._failed_at_s + _FORGIVEN_AFTER_S:
                     self._failed_at_s = -math.inf
                 await asyncio.sleep(_POLL_S)
-
-    def correct(self, line: Line) -> None:
-        self._board.revise(line, is_correction=True)
-        self._send(corrected=[line])
 
     async def store(self) -> None:
         """A line waits until the archive has its sound, and is dropped if that is gone."""
@@ -198,8 +195,6 @@ class LiveCaptions:
         if notice.rank.leads and not self.leads:
             self.trouble = notice.trouble
         self._show(it for it in notice.lines if is_news or it.sources)
-        for line in notice.corrected * is_news:
-            self._board.revise(line, is_correction=True)
 
     async def _keep_beating(self) -> None:
         for beat in count():
@@ -215,17 +210,32 @@ class LiveCaptions:
                 stored_at_s = time.monotonic()
 
     async def _recall(self) -> None:
-        """Gives readers the lines from before this proxy joined in."""
-        room, meeting = self._room, self.meeting
+        """Gives readers the lines from before this proxy joined in, and then whatever is corrected at any proxy."""
+        stamp, script = await self._stored()
+        if script.heard:
+            self._means.marks.note(self._room.name, self.meeting.id, script.read)
+            self._board.recall(script.lines)
+            self._revisions = {id: it.revision for id, it in script.heard.items()} | self._revisions
         while True:
-            since = time.time() + (self._liaison.ahead_s or 0.0) - HOUR_S
+            for line in script.edited:
+                self._board.revise(line, is_correction=True)
+            while stamp == self._stamp:
+                await asyncio.sleep(_BEAT_S)
+            stamp, script = await self._stored()
+
+    @property
+    def _stamp(self) -> str:
+        return stamp_of(self._room, self._room.fresh(self.meeting))
+
+    async def _stored(self) -> tuple[str, Script]:
+        """The last hour, and as far back as readers have lines. It is current at the return, and has that stamp."""
+        room, archive = self._room, self._means.archive
+        while True:
+            since = min(time.time() + (self._liaison.ahead_s or 0.0) - HOUR_S, self._board.oldest_at)
             if self._liaison.has_read_the_archive:
                 with suppress(InputError):
-                    span = Span(since, math.inf)
-                    script = await stored_script(self._means.archive, room.name, span, room.verdicts, meeting.id)
-                    break
+                    stamp, span = self._stamp, Span(since, math.inf)
+                    script = await stored_script(archive, room.name, span, room.verdicts, self.meeting.id)
+                    if stamp == self._stamp:
+                        return stamp, script
             await asyncio.sleep(_STORE_EVERY_S)
-        if script.heard:
-            self._means.marks.note(room.name, meeting.id, script.read)
-            self._board.recall(script.lines, {it for it in script.heard if script.is_corrected(it)})
-            self._revisions = {id: it.revision for id, it in script.heard.items()} | self._revisions

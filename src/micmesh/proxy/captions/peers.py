@@ -29,7 +29,6 @@ class Notice(Struct, omit_defaults=True):
     rank: Rank
     trouble: str  # of its recogniser
     lines: list[Line] = []
-    corrected: list[Line] = []  # by staff
     read: Read | None = None  # for a newcomer, with the latest lines
 
 

@@ -99,7 +99,9 @@ async def caption_the_present(
         nonlocal told_at_s
         if time.monotonic() > told_at_s + _SILENCES_EVERY_S:
             told_at_s = time.monotonic()
-            show_all(run.silences(until))
+            silences = run.silences(until)
+            if Passes.of(recogniser).knows(vocabulary().languages):
+                show_all(silences)
 
     async with vital.alongside(keep_beating()):
         events = _until_a_break(sequel.events, _PAST_AWAITED_S) if sequel else _until_a_break(follow())

@@ -2,6 +2,7 @@
 
 import asyncio
 import textwrap
+import time
 from typing import Annotated
 
 from aiohttp import web
@@ -15,7 +16,7 @@ from micmesh.proxy.access.admission import ATTEMPT
 from micmesh.proxy.meetings.custodian import describe
 from micmesh.proxy.meetings.settings import Opening, Settings
 from micmesh.proxy.meetings.venue import Meetings
-from micmesh.proxy.meetings.view import REQUEST, TITLE, MeetingView
+from micmesh.proxy.meetings.view import PUBLIC_FROM, REQUEST, TITLE, MeetingView
 from micmesh.proxy.pages import link_and_qr, origin_of
 from micmesh.web.access import RefusalError
 from micmesh.web.idempotency import key_of, scoped
@@ -166,18 +167,25 @@ class MeetingApi:
         return json_response(self.describe(await self._apply(meeting)), 201)
 
     async def _get(self, request: web.Request) -> web.StreamResponse:
-        meeting = self.find(request, or_being_erased=True)
-        return json_response(self.describe(meeting) | {"erased": meeting.erased})
+        meeting, grant = self.find(request, or_being_erased=True), request[ATTEMPT].grant
+        shown = self.describe(meeting) | {"erased": meeting.erased}
+        if grant and grant.meeting:  # a guest: the list may name other clients, or a talker who has been erased
+            shown["words"] = []
+        return json_response(shown)
 
     async def _change(self, request: web.Request) -> web.StreamResponse:
         change, meeting = await read_json(request, Settings), await self.find_afresh(request)
-        (room, _, custodian), grant = self._meetings.of(meeting.room), request[ATTEMPT].grant
+        (room, liaison, custodian), grant = self._meetings.of(meeting.room), request[ATTEMPT].grant
         if not ((notes := change.as_notes()) or change.retention_days):
             raise RefusalError(400, "say what to change: the title, the retention, the languages, the words or private")
         if meeting.facts.is_deleted:
             raise RefusalError(409, "the meeting is deleted")
         if change.retention_days and meeting.state == "closed" and grant and "archive" not in grant.roles:
             raise RefusalError(403, "once a meeting has ended, its retention needs a token for archive")
+        if meeting.is_private and change.private is False and meeting.state != "closed":
+            if liaison.ahead_s is None:
+                raise RefusalError(503, f"nothing was done: the gateway of room {room.name!r} has yet to tell its time")
+            notes[PUBLIC_FROM] = str(time.time() + liaison.ahead_s)
         if REQUEST + (key := _key(request, change)) not in meeting.notes:
             if change.retention_days:
                 room.retain(meeting, change.retention_days)

@@ -16,6 +16,7 @@ from micmesh.proxy.meetings.exporting import Exporter
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import MeetingView
 from micmesh.proxy.meetings.watch import EditionWatch
+from micmesh.proxy.transcripts.library import Library
 from micmesh.web.access import RefusalError
 from micmesh.web.server import json_response
 
@@ -31,9 +32,11 @@ class ArchivistApi:
         admission: Admission,
         reader: ArchiveReader,
         exporter: Exporter,
+        library: Library,
     ) -> None:
         self._meetings = meetings
         self._exporter = exporter
+        self._library = library
         self._meeting_api = meeting_api
         self._admission = admission
         self._reader = reader
@@ -55,7 +58,10 @@ class ArchivistApi:
         meeting = await self._meeting_api.find_afresh(request)
         await self._meetings.of(meeting.room).liaison.await_saving(meeting)
         meeting = await self._meeting_api.settle_for_reading(meeting)
-        return await self._exporter.send(request, meeting, self._watch(request, meeting))
+        try:
+            return await self._exporter.send(request, meeting, self._watch(request, meeting))
+        finally:
+            self._library.note_a_change(meeting)  # it has stored whatever lines it had to make
 
     async def _audio(self, request: web.Request) -> web.StreamResponse:
         talker = talker_in(meeting := self._meeting_api.find(request), request)

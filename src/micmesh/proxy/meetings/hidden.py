@@ -8,7 +8,7 @@ from micmesh.orders.facts import Forget
 from micmesh.orders.verdict import Cover, Piece, Take, touched_by
 from micmesh.proxy.meetings.liaison import CUT_AFTER_S
 from micmesh.proxy.meetings.room import Room
-from micmesh.proxy.meetings.view import MeetingView
+from micmesh.proxy.meetings.view import PUBLIC_FROM, MeetingView
 
 
 class Hidden(NamedTuple):
@@ -30,6 +30,8 @@ def hidden_in(room: Room, meeting: MeetingView) -> list[Hidden]:
                 found.update(Hidden(plan_id_of(cover.only), *it) for it in spans)
     for forget in meeting.facts.all(Forget):
         found.update(Hidden(plan, 0.0, meeting.erased_until(forget)) for plan in forget.plans)
+    if public_from := meeting.notes.get(PUBLIC_FROM):  # the room's links share one feed with all other readers
+        found.add(Hidden(-1, 0.0, float(public_from)))
     return sorted(found)
 
 

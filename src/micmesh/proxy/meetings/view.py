@@ -21,6 +21,7 @@ DAY_S = 86_400
 TITLE, CODE, CHANNEL, SAVED, CONFIRMED, FIRST_USE = "title", "code", "channel/", "saved/", "confirmed/", "used/"
 REQUEST = "request/"  # and the key of one that has been carried out
 LANGUAGES, WORDS, PRIVATE = "languages", "words", "private"
+PUBLIC_FROM = "public"  # when it last stopped being private
 TEXT = "text/"  # and an id of a proxy that has added to the stored transcript
 LINK = "link/"  # and a guest's id or, in the room's own document, the kind of a link
 _UNTITLED = "A meeting whose title is lost"

@@ -28,7 +28,7 @@ from micmesh.web.access import RefusalError
 _COMPLETED = "transcribed/"  # and a label, as a note: every saved segment has once been held against the lines
 _KEPT_S = 900.0  # a transcript stays in memory for so long after it was last asked for
 _MOST_KEPT = 32
-_FRESH_S = 60.0  # an export adds lines, and tells nobody
+_FRESH_S = 60.0  # `micmesh archive export` adds lines, and tells nobody
 _TEND_EVERY_S = 0.2
 _SAVED_WITHIN_S = HOUR_S  # or else a transcript is completed only when it is asked for
 _CORES_A_JOB, _MOST_JOBS = 4, 4
@@ -44,7 +44,7 @@ class Transcript:
     asked_at_s: float = 0.0
     made: list[Text] = field(default_factory=list)  # by this proxy, so it has them whether or not they are stored
     is_growing: bool = False
-    completed_for: object = None  # what the archive had of its streams
+    completed_for: object = None  # what the archive had of its streams, and which lines were given up
     lacking_since_s: float = math.inf  # when it was completed, if the archive did not give all of the saved sound
     problem: str = ""
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -57,9 +57,10 @@ def stamp_of(room: Room, meeting: MeetingView) -> str:
 
 
 def _edition(room: Room, meeting: MeetingView) -> str:
-    """With its stops too, since one may be learnt of late."""
+    """With its stops too, since one may be learnt of late, and the retentions by which dates withhold it."""
     facts = room.ledger.meeting(meeting.id)
-    return f"{room.verdicts.edition(facts)} {len(facts.orders)} {len(facts.all(Release))}"
+    retentions_s = facts.retention_s, room.verdicts.retention_s
+    return f"{room.verdicts.edition(facts)} {len(facts.orders)} {len(facts.all(Release))} {retentions_s}"
 
 
 class Library:
@@ -111,7 +112,8 @@ class Library:
             raise InputError(problem)
         if time.monotonic() > it.lacking_since_s + _KEPT_S:  # a silent server may be back, or the sound be repaired
             it.completed_for, it.lacking_since_s = None, math.inf
-        if extents is not None and not it.is_growing and it.completed_for != (held := (meeting.is_saving, extents)):
+        held = meeting.is_saving, extents, it.script.given_up
+        if extents is not None and not it.is_growing and it.completed_for != held:
             owed = owed_in(span, extents, it.script.read, verdicts, meeting.id)
             if owed or _COMPLETED + meeting.label not in meeting.notes:
                 it.is_growing = True

@@ -5,6 +5,7 @@ sound that no served line names has yet to be read, whatever the reason: a capti
 or an erasure took a line that had other frames too.
 """
 
+import re
 from bisect import bisect_left, insort
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
@@ -14,7 +15,7 @@ from typing import Literal, NamedTuple, TypeAlias
 import msgspec
 
 from micmesh.archive.tiers.texts import LONGEST_S, Source, Text
-from micmesh.client.lines import Caption
+from micmesh.client.lines import Caption, Word
 from micmesh.common import MALFORMED
 from micmesh.events import plan_id_of
 from micmesh.orders.spans import Moment, Moments
@@ -24,6 +25,7 @@ Field: TypeAlias = Literal["text", "voice", "again"]  # the last has its sound r
 Read: TypeAlias = Mapping[str, Sequence[Moment]]  # the places of the frames that are done, by stream or by `PLAN-*`
 
 _LONGEST_BYTES = 2**16
+_EDGE_S = 0.25  # by which a line or a word may reach out of a span, and still be of it
 _SHARED_S = 0.3  # two lines that have more of one talker's sound in common are two readings of it
 
 
@@ -40,6 +42,19 @@ class Line(Caption):
 
     def packed(self) -> Text:
         return Text(self.id, self.revision, msgspec.msgpack.encode(replace(self, sources=())), self.sources)
+
+    def within(self, start: float, stop: float) -> "Line":
+        """With only the words of that span. Those of a corrected line have no times, and share out the line's."""
+        if start - _EDGE_S <= self.start and self.end <= stop + _EDGE_S:
+            return self
+        pace_s = (self.end - self.start) / max(len(self.text), 1)
+        words = self.words or [
+            Word(self.start + pace_s * it.start(), self.start + pace_s * it.end(), it[0])
+            for it in re.finditer(r" ?\S+", self.text)
+        ]
+        kept = tuple(it for it in words if start - _EDGE_S <= it.start < stop and start < it.end <= stop + _EDGE_S)
+        text = "".join(it.text for it in kept).strip()
+        return replace(self, start=max(self.start, start), end=min(self.end, stop), text=text, words=kept)
 
     def repeats(self, other: "Line") -> bool:
         """As when both sides of a split have captioned the room."""
@@ -160,9 +175,20 @@ class Script:
         return read_by(self._chosen())
 
     @property
+    def edited(self) -> list[Line]:
+        """As they stand now, those that staff have corrected, even if they have undone that."""
+        ids = (id for id, its in self._corrections.items() if its.keys() - {"again"})
+        return [self.corrected(id) for id in ids if id in self.heard]
+
+    @property
+    def given_up(self) -> set[str]:
+        """The ids of the lines whose sound is to be read again."""
+        return {id for id, its in self._corrections.items() if "again" in its and not self.is_corrected(id)}
+
+    @property
     def standing(self) -> list[Line]:
-        """As they were heard, but for those that are to be read again."""
-        given_up = {id for id, its in self._corrections.items() if "again" in its and not self.is_corrected(id)}
+        """The others, as they were heard."""
+        given_up = self.given_up
         return [it for it in self.heard.values() if it.id not in given_up]
 
     def _chosen(self) -> list[Line]:

@@ -28,22 +28,30 @@ _SUMMARISED_WITHIN_S = 60.0
 
 
 async def whole_transcript(
-    store: Store, room: str, span: Span, recogniser: str | None, vocabulary: Vocabulary, *, keeps: bool = False
+    store: Store,
+    room: str,
+    span: Span,
+    recogniser: str | None,
+    vocabulary: Vocabulary,
+    missing: Missing,
+    *,
+    keeps: bool = False,
 ) -> list[Line]:
     """Corrected, and in order. If it `keeps` its new lines, the span must cut no phrase. Raises InputError."""
-    script, owed = Script(), Moments([(span.start, span.stop)])
+    script, owed, own = Script(), Moments([(span.start, span.stop)]), Missing()
     if isinstance(store, Servers):
         script = await stored_script(
             store, room, span, verdicts := await store.orders(room), store.meeting, is_timed=True
         )
         owed = owed_in(span, await extents_of(store, room, span), script.read, verdicts, store.meeting)
-    async for lines in recognised(store, room, span, owed, script.read, recogniser, vocabulary, Missing()):
+    async for lines in recognised(store, room, span, owed, script.read, recogniser, vocabulary, own):
         script.add(texts := [it.packed() for it in lines])
         if keeps and isinstance(store, Servers):
             keeps = False
             with suppress(InputError):  # they are made again when they are next needed
                 keeps = await store.add_texts(room, texts)
-    return [it for it in script.lines if it.text]
+    missing.unread = own.unread  # the caller counts the gaps as it reads the sound
+    return [cut for it in script.lines if (cut := it.within(span.start, span.stop)).text]
 
 
 async def stored_script(
@@ -100,10 +108,14 @@ async def recognised(
     parts = Moments(((a - _AROUND_S, b + _AROUND_S) for a, b in owed), _JOINED_WITHIN_S) & [(span.start, span.stop)]
     if not parts:
         return
-    from micmesh.client.transcript import Transcript  # only this needs the extra `captions`
+    from micmesh.client.transcript import NoModelError, Transcript  # only this needs the extra `captions`
 
     run, lines, given_at_s = Run(read), list[Line](), time.monotonic()
-    transcript = Transcript(recogniser, lambda it: lines.append(run.line_of(it)), vocabulary, run.is_read)
+    try:
+        transcript = Transcript(recogniser, lambda it: lines.append(run.line_of(it)), vocabulary, run.is_read)
+    except NoModelError as error:
+        missing.unread = str(error)
+        return
     stitcher = Stitcher((await spans.talkers_of(store, room, span)).takeovers)
 
     def hear(stitched: list[Event]) -> None:

@@ -1,0 +1,208 @@
+"""Staff change their minds about a meeting or its transcript, and every reader follows."""
+
+import asyncio
+import json
+import re
+from io import BytesIO
+
+import aiohttp
+import pytest
+from playwright.async_api import expect
+from yarl import URL
+
+from micmesh import vital
+from micmesh.archive.spans import Missing, Span
+from micmesh.archive.stores import Servers
+from micmesh.client import Client
+from micmesh.client.lines import Vocabulary
+from micmesh.proxy.captions.board import CaptionBoard
+from micmesh.proxy.meetings.notes import Seals, key_from
+from micmesh.proxy.meetings.room import Room
+from micmesh.proxy.transcripts.lines import Line
+from micmesh.proxy.transcripts.whole import whole_transcript
+from tests.gateway.scripted_room import live_room, venue
+from tests.proxy.chromium import browser, needs_chromium
+from tests.proxy.talking_venue import RECOGNISER, SECRET, Screen, eventually, hall, servers
+from tests.proxy.test_transcripts import CORRECTED, HEARD, found
+
+__all__ = ["hall", "servers"]
+
+
+def texts_of(lines):
+    return [it["text"] for it in lines]
+
+
+async def first_message(screen):
+    """Of a link's feed, once that lets it in."""
+    async with aiohttp.ClientSession() as session:
+        try:
+            return await (await session.ws_connect(screen)).receive_json()
+        except aiohttp.WSServerHandshakeError:
+            return None
+
+
+def test_what_was_said_in_private_stays_off_the_rooms_links_once_the_meeting_is_public(hall):
+    async def story():
+        async with hall.running(), hall.proxy() as url:
+            await hall.open(client := Client(url, SECRET), private=True)
+            page = URL((await client.request("PUT", "rooms", hall.name, "links", "poster"))["links"]["poster"]["url"])
+            feed = page.with_path(f"/v1/rooms/{hall.name}/captions").with_query(page.fragment)
+            async with vital.alongside((staff := Screen(hall.name, url)).follow()):
+                await eventually(lambda: hall.room.monitor.clients)
+                await hall.say("701")
+                await eventually(lambda: staff.lines)
+                await client.request("PATCH", *hall.meeting, body={"private": False})
+                assert (await eventually(lambda: first_message(feed)))["lines"] == []
+                await hall.wait(16)
+                await hall.say("702")
+                await eventually(lambda: [it[0][:3] for it in staff.lines] == ["702"])
+
+    asyncio.run(story())
+
+
+def test_a_correction_at_a_proxy_with_no_readers_reaches_those_of_another_and_so_does_its_undoing(hall):
+    async def story():
+        async with hall.running(), hall.proxy() as staffs, hall.proxy() as readers:
+            await hall.open(Client(readers, SECRET))
+            client = Client(staffs, SECRET)
+
+            async def stored():
+                return (await client.request("GET", *hall.meeting, "transcript", details=""))["details"]
+
+            async with vital.alongside((screen := Screen(hall.name, readers)).follow()):
+                await eventually(lambda: hall.room.monitor.clients)
+                await hall.say("701")
+                shown = [*await eventually(lambda: screen.lines)]
+                path = *hall.meeting, "transcript", (await eventually(stored))[0]["id"]
+                await client.request("PATCH", *path, body={"text": ""})
+                await eventually(lambda: not any(it[2] for it in screen.lines))
+                await client.request("PATCH", *path, body={"text": None})
+                await eventually(lambda: screen.lines == shown)
+
+    asyncio.run(story())
+
+
+def test_a_phone_that_missed_a_correction_drops_its_lines_and_one_that_dropped_a_line_gets_it_back(tmp_path):
+    meeting, board = Room("aspen", tmp_path / "aspen", Seals(key_from(""))).open("Board", 1, 60), CaptionBoard()
+
+    def line(text):
+        return Line(meeting.opened_at + 1, meeting.opened_at + 2, "1", text, True, "1", id="a-1")
+
+    board.add(line("a slander"))
+    edition = json.loads(board.tick(meeting))["edition"]
+    board.revise(line(""), is_correction=True)
+    board.tick(meeting)
+    assert json.loads(board.snapshot())["edition"] != edition
+    board.revise(line("a slander"), is_correction=True)
+    assert [it[2] for it in json.loads(board.tick(meeting))["lines"]] == ["a slander"]
+
+
+@needs_chromium
+def test_a_phone_that_comes_back_has_a_line_once_though_its_talker_has_changed():
+    def feed(socket):
+        for lines in [["1", 5, "Hello"]], [["2", 5, "Hello"], ["2", 9, "Goodbye"]]:
+            socket.send(json.dumps({"reset": True, "edition": "a", "lines": lines}))
+
+    async def story():
+        async with venue(live_room(), SECRET) as access, browser() as page:
+            links = (await Client(access.url, SECRET).request("PUT", "rooms", "aspen", "links", "poster"))["links"]
+            await page.route_web_socket(re.compile("/captions"), feed)
+            await page.goto(links["poster"]["url"])
+            await expect(page.locator("#lines p")).to_have_text([re.compile("Hello$"), re.compile("Goodbye$")])
+
+    asyncio.run(story())
+
+
+def test_a_correction_that_is_undone_after_transcribing_again_leaves_a_line(hall):
+    async def story():
+        async with hall.running(), hall.proxy() as url:
+            await hall.open(client := Client(url, SECRET))
+            await hall.say("701")
+            await hall.close(client)
+            path = *hall.meeting, "transcript", (await hall.transcript(client))[0]["id"]
+            await client.request("PATCH", *path, body={"text": CORRECTED})
+            await client.request("POST", *hall.meeting, "transcript")
+            assert texts_of(await hall.transcript(client)) == [CORRECTED]
+            await client.request("PATCH", *path, body={"text": None})
+            assert texts_of(await hall.transcript(client)) == [HEARD]
+
+    asyncio.run(story())
+
+
+def test_the_transcript_of_a_span_has_no_words_from_outside_it(hall):
+    async def story():
+        async with hall.running(), hall.proxy() as url:
+            await hall.open(client := Client(url, SECRET))
+            await hall.say("701")
+            await hall.close(client)
+            (line,) = await hall.transcript(client)
+
+            async def words(start, stop):
+                archive, span = Servers(hall.servers.urls, hall.servers.token), Span(start, stop)
+                lines = await whole_transcript(archive, hall.name, span, RECOGNISER, Vocabulary(), Missing())
+                return " ".join(it.text for it in lines)
+
+            middle = (line["start"] + line["end"]) / 2
+            assert await words(line["start"] - 1, middle + 0.2) == "3 seconds"
+            await client.request(
+                "PATCH", *hall.meeting, "transcript", line["id"], body={"text": "a secret and no more"}
+            )
+            assert await words(middle + 0.1, line["end"] + 1) == "no more"
+            assert await words(line["start"] + 0.1, line["end"] - 0.1) == "a secret and no more"
+
+    asyncio.run(story())
+
+
+def test_a_language_that_has_no_model_is_not_taken_for_silence(hall):
+    async def story():
+        async with hall.running():
+            async with hall.proxy(recogniser="moonshine") as url:
+                await hall.open(client := Client(url, SECRET), languages=["de"])
+                await hall.say("701")
+                await hall.close(client)
+
+                async def finished():
+                    it = await client.request("GET", *hall.meeting, "transcript")
+                    return (it["whole"] or it["lacking"]) and it
+
+                assert not (await eventually(finished))["whole"]
+            async with hall.proxy() as url:
+                assert texts_of(await hall.transcript(Client(url, SECRET))) == [HEARD]
+
+    asyncio.run(story())
+
+
+def test_a_transcript_that_an_export_has_made_is_found_and_follows_the_rooms_retention_at_once(hall):
+    async def story():
+        async with hall.running(), hall.proxy() as url:
+            await hall.open(client := Client(url, SECRET))
+            await hall.say("701")
+            await hall.close(client)
+
+            async def is_exported_whole():
+                await client.download(file := BytesIO(), *hall.meeting, "export", files="streams")
+                return b"MISSING.txt" not in file.getvalue()
+
+            await eventually(is_exported_whole)
+            assert await eventually(lambda: found(client, "seconds")) == [HEARD]
+            await hall.transcript(client)
+            archive = Servers(hall.servers.urls, hall.servers.token)
+            await archive.retain(hall.name, 0.001)
+            assert (await client.request("GET", *hall.meeting, "transcript"))["lines"] == []
+
+    asyncio.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="U11: a correction goes with any of its line's sound")
+def test_a_line_that_staff_took_out_stays_out_when_some_of_its_sound_is_erased(hall):
+    async def story():
+        async with hall.running(), hall.proxy() as url:
+            await hall.open(client := Client(url, SECRET))
+            await hall.say("701")
+            await hall.close(client)
+            (line,) = await hall.transcript(client)
+            await client.request("PATCH", *hall.meeting, "transcript", line["id"], body={"text": ""})
+            await Servers(hall.servers.urls, hall.servers.token).delete(hall.name, line["start"] - 1, line["start"] + 1)
+            assert not any(texts_of(await hall.transcript(client)))
+
+    asyncio.run(story())
