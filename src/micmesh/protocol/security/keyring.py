@@ -31,6 +31,11 @@ class Keyring:
             self._unused.append((now_s, cipher))
         self._list(roster)
 
+    @property
+    def is_about_to_switch(self) -> bool:
+        """Or else it sends with the same key for `SWITCH_AFTER_S` at least."""
+        return bool(self._unused)
+
     def step(self, now_s: float) -> None:
         """It skips a key that is replaced before its time, if it can, since some members may never get that one."""
         if self._unused and now_s >= min(self._rekeyed_at_s, self._unused[0][0] + _PUT_OFF_S) + SWITCH_AFTER_S:
