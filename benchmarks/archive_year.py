@@ -21,7 +21,7 @@ import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, aclosing
+from contextlib import ExitStack, aclosing, suppress
 from datetime import date
 from multiprocessing import get_context
 from pathlib import Path
@@ -30,6 +30,7 @@ from urllib.request import ProxyHandler, build_opener
 from urllib.request import Request as HttpRequest
 
 import psutil
+from obstore.exceptions import BaseError
 
 from benchmarks.aged_venue import ROOMS, SECRET, Venue
 from micmesh.archive.exchange import Request
@@ -55,12 +56,14 @@ def memory_mb(pid: int) -> int:
 
 
 def upload(store: Path, weed: Seaweed) -> None:
-    def move(file: Path) -> None:
-        weed.bucket.put(str(file.relative_to(store)), file.read_bytes(), use_multipart=False)
-        file.unlink()
+    def move(file: Path) -> bool:
+        with suppress(BaseError):  # a new service refuses until it has made its volumes
+            weed.bucket.put(str(file.relative_to(store)), file.read_bytes(), use_multipart=False)
+            file.unlink()
+        return not file.exists()
 
     with ThreadPoolExecutor(8) as pool:
-        list(pool.map(move, list(store.glob("*/*/*"))))
+        assert all(pool.map(lambda it: eventually(lambda: move(it)), list(store.glob("*/*/*"))))
 
 
 class Bench:

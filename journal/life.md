@@ -9,6 +9,7 @@ cables are cut; the gateway is replaced; the power is off for up to a year. Ever
 python -m tests.life 0 1000            # about three seconds of one core each
 python -m tests.life 0 30 --real       # with NATS servers
 python -m tests.life 0 30 --redundant  # with two proxies, a standby and splits; about seven seconds each
+python -m tests.life 0 30 --episodes   # with faults that are drawn to meet the orders; about two seconds each
 python -m tests.life 0 30 --without "keepers erase"    # with one rule taken out
 python -m tests.life 17                # one story, step by step
 ```
@@ -192,3 +193,27 @@ Varying a seed's story by script found worse than the seed had. O348's seed lost
 O352's seed needed a person's verdict, and its script needs none.
 
 Drawn stories have noticed 13 of the 29 removed rules. `test_safeguards.py` was run again on 412fc17d, and a scripted story notices each of the 29. So none is needless. The rules of O348 and later are not among them, and have tests of their own.
+
+## Episodes
+
+A story draws its orders and its faults apart. Most rules matter only if a gateway misses two orders, somebody talks after each, and then something dies.
+`episodes.py` draws that shape: cut some cables, give one to three orders, perhaps crash, heal in any order, and then settle, close and delete. Its first form drew each
+order and cut by itself, and noticed 7 of the 16 remaining rules in 28 seeds. Drawing a run of orders, and for each cable the order before which it is cut, reached the rest.
+
+The oracle is unchanged. It accepts whatever a person could settle, and so cannot see six of the rules. Episodes add a check for each, where the faults so far allow it.
+
+| Seed, with `--episodes` | Fails without | By |
+|---|---|---|
+| 0, 1 and 2, in the first form | the archive's reader judges each frame; a gateway is told before a client is served; a stop destroys only until the next order | An added check, and the oracle |
+| 0, 1 (redundant), 4 and 20, in the first form | a missed stop is erased; a stop spares what a proxy showed as listening; a missed opening gets its sound; nodes hand their orders on | Added checks |
+| 200005, 200012 | an old folder switches no node on; dates withhold | Added checks |
+| 200013, 200016, 200017 | a deletion ends at the close; a search destroys only what came before its order; no date places an order | The oracle |
+| 200051, 200056 | a deletion withholds what it has not seen; only a proxy that has read the archive expires a meeting | The oracle |
+| 200063, 200090 | no date alone expires a room; a stop destroys only what a proxy has since spoken for | The oracle |
+
+So **a drawn story has noticed each of the 29**, and passed with the rule in place. The draw changed three times on the way, so most of these seeds now tell other stories.
+
+Of the first 480 episodes, three broke. Seed 200153 was [O360](bugs/O360-an-expiry-put-off-by-a-guess.md), and 200172 a flaw in an added check.
+In 300124 a meeting's opening was lost with a proxy's folder, and its sound expired with the meeting before. Then a later backup brought the opening back.
+The oracle had allowed the loss, and blamed it at the end. It is left as it is. In the first form, seed 28 showed the same limit from the other side:
+a blind opening that a restart forgets leaves its first sound with the meeting for which the room was still listening.

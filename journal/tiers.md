@@ -45,11 +45,24 @@ messages are purged. Erased bytes could linger, which `tests/archive/test_real_s
 
 A page of NATS is now read in one request by archivists, and a listing makes no task for each message. Neither gain was measured by itself.
 
+## Reading
+
+A lively room has 123 frames a second. For a second of it, inflating takes 0.45 ms, MessagePack 0.30, decoding 0.68 and the digests 0.44. So `verify` cannot pass 530 times real time. It ran at 106 from the store, and 79 from NATS.
+
+| Change, each on top of the last | Store | NATS |
+|---|--:|--:|
+| Fewer passes over a page, and no listing in NATS of a page that has moved (20 minutes) | 103 | 87 |
+| Rare collections, and uvloop | 135 | 95 |
+| Each segment is checked as it is unpacked, and an hour shares the start | 208 | 150 |
+
+These are single runs on a busy machine. The first was a wrong guess: the loops were slow because a page's 5 MB miss the cache, and not for their instructions.
+From NATS, `verify` also reads and lists all three copies, where a mover checks its own objects.
+
 ## What is left
 
-The sound no longer makes a start slow, but the orders do. With 1,101 meetings a new process needs 4 to 5 s for its first page, from either tier, against 0.24 s with 92.
-Thirty writers in one process needed 85 s after a kill, and as 30 processes on three cores 35 s, no more than with no kill at all. Each lists every document on each server, and
-fetches those that it lacks one at a time. A digest for each month of documents would make that level. Export and `verify` missed 200 times real time, equally in both tiers.
+A start is [still not level](cost-of-orders.md#a-year-of-meetings), because of the orders.
+
+Of 17 erasures of a minute, three wrote over 20 times its size: 69 and 75 MB while the movers were copying 2 GB to the store, and 502 MB once. That one was not traced, and four more of the same minute in other rooms wrote 8 to 28 MB.
 
 `python -m audit --moves --rooms 1 --seconds 720 --seed 460001` dealt 135 faults while sound moved, on cores so busy that the room was starved for 551 s. History had no gap, and
 no saved frame was lost. It broke `never_worse` 10 times and `resume_incomplete` 31 times: no client got `saved` for the last frames of five streams. That was not traced, and the
