@@ -26,6 +26,18 @@ AT_ONCE = "--hot-hours", 0.0003
 S3_SECRETS = {"AWS_ACCESS_KEY_ID": "only-for-tests", "AWS_SECRET_ACCESS_KEY": "only-for-tests-too"}
 
 
+def rereading(read):
+    """A mover may replace an object after it has been listed, and then the listing is made again."""
+
+    def reread(*arguments):
+        for _ in range(20):
+            with suppress(FileNotFoundError):
+                return read(*arguments)
+        return read(*arguments)
+
+    return reread
+
+
 class TieredServers(Servers):
     def __init__(self, folder, *options):
         super().__init__(folder)
@@ -63,6 +75,7 @@ class TieredServers(Servers):
         keys = open_keys(self.disk(0), self.token)
         return [it for path, data in objects.items() for it in unsealed(keys, path, data)]
 
+    @rereading
     def in_folders(self):
         paths = (path for index in range(3) for path in self.objects(index))
         return {"/".join(path.parts[-3:]): path.read_bytes() for path in paths}
@@ -147,6 +160,7 @@ class Seaweed:
         with suppress(obstore.exceptions.BaseError, OSError):
             return self.bucket.put("ready", bytes(10_000))  # which makes the bucket
 
+    @rereading
     def objects(self):
         paths = (it["path"] for it in self.bucket.list("fir").collect())
         return {path: bytes(self.bucket.get(path).bytes()) for path in paths}

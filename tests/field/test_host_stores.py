@@ -14,7 +14,7 @@ from micmesh.archive.tiers.opening import open_keys
 from micmesh.commands.cli import main
 from tests.archive.memory_store import unsealed
 from tests.archive.test_real_stores import seqs_in, span
-from tests.archive.tiered import eventually, record
+from tests.archive.tiered import eventually, record, rereading
 from tests.field import hosts
 from tests.field.test_guide import ADDRESSES, Machine
 
@@ -26,6 +26,7 @@ def test_moved_sound_follows_the_archive_to_three_machines_and_is_erased_there(t
     if reason := hosts.why_no_namespaces():
         pytest.skip(reason)
 
+    @rereading
     def in_the_store(folder):
         keys, objects = open_keys(folder, token), folder.glob("store/fir/*/[0-9]*")
         return seqs_in(one for it in objects for one in unsealed(keys, "/".join(it.parts[-3:]), it.read_bytes()))

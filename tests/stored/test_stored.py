@@ -131,9 +131,10 @@ class Inspection:
         self._hold_a_new_meeting()
         self._expect_equal("the roster", venue.roster(), self._manifest["roster"])
         self._expect_none("a revoked node is heard", {REVOKED} & {*venue.living_nodes()})
-        self._judge("the archive, at the end,", venue.archived(), self._kept)
+        stop = self._manifest["made_at"] + 60
+        self._judge("the archive, at the end,", venue.archived(stop=stop), self._kept)
         move_everything(venue)
-        self._judge("the store", venue.archived(), self._kept)
+        self._judge("the store", venue.archived(stop=stop), self._kept)
         return self._failures
 
     def _check_the_room_with_no_proxy(self):
@@ -231,7 +232,7 @@ class Inspection:
 
         until("a new meeting to be saved, under its true date", is_heard)
         venue.ask("POST", f"{MEETINGS}/{meeting['id']}/close")
-        self._expect_none("the muted room was saved", _within(venue.archived(), muted))
+        self._expect_none("the muted room was saved", _within(venue.archived(start=muted[0] - 1), muted))
 
     @property
     def _is_overdue(self):

@@ -17,6 +17,7 @@ import threading
 import time
 from collections import defaultdict
 from contextlib import ExitStack, suppress
+from datetime import UTC, datetime
 from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import ProxyHandler, Request, build_opener
@@ -176,11 +177,16 @@ class Venue(ExitStack):
     def living_nodes(self, room=ASPEN, **where):
         return sorted(it["name"] for it in self.ask("GET", f"rooms/{room}/fleet", **where)["members"] if it["alive"])
 
-    def archived(self, room=ASPEN, source=None):
-        """All that the archive's own token gets. An export checks each frame against its digest."""
+    def archived(self, room=ASPEN, source=None, **span):
+        """All that the archive's own token gets. An export checks each frame against its digest.
+
+        Its files run on through any silence. So once there is new sound, give a `start` or a `stop`, as a Unix time.
+        """
+        options = ["--ungated", "--streams-only"]
+        options += (f"--{end}={datetime.fromtimestamp(at, UTC).isoformat()}" for end, at in span.items())
         with tempfile.TemporaryDirectory() as scratch:
             out = Path(scratch, "all")
-            done = self.command("archive", "export", source or self.archive, room, "--ungated", "--out", out)
+            done = self.command("archive", "export", source or self.archive, room, *options, "--out", out)
             if not out.exists():
                 raise OSError(done.stderr)
             return facts_in(out)
