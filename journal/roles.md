@@ -30,7 +30,7 @@ The paired gain is +0.3 ± 0.2 dB, and every frame was saved. The aims were 3,80
 Seven frames missed the 1 dB promise on boards, and ten on fast nodes. **With no fast node, eight talkers got 55 and 58 streams**, as before: only heads make voiceprints.
 Slow nodes cost real time in both kinds of run. As real processes they now pay for their driver's work too.
 
-**The explorer** charges slow nodes a fixed time for each step and each refresh of the tracker, so that a seed still plays one way.
+**The explorer** charges slow nodes a fixed time for each step and each refresh of the tracker, so that a seed still plays one way. `explore --boards --seed 453000 --schedules 1000` broke no promise, at about f2ca8822.
 Two earlier failures changed the test and not the system. A room of five kept two microphones for three talkers, which is [O311](bugs/O311-more-talkers-than-nodes.md), so rooms now have five boards beside the wired nodes.
 And the checker took nodes with no microphone to have recorded a moment.
 
