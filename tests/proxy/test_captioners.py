@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack, contextmanager, suppress
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -16,6 +17,8 @@ from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.proxy.access import tokens
 from micmesh.proxy.captions.captioner import Worker
+from micmesh.proxy.captions.live import LiveCaptions
+from micmesh.proxy.captions.peers import Notice, Rank
 from tests.gateway.scripted_room import live_room, venue
 from tests.ports import reserved_port
 from tests.proxy.recognisers import script_captions
@@ -139,3 +142,18 @@ def test_a_captioner_brings_any_number_of_lines_until_its_token_is_revoked(monke
                     await asyncio.sleep(100)
 
     asyncio.run(story())
+
+
+def test_a_proxy_keeps_a_room_through_unanswered_requests_and_gives_it_up_when_it_stays_cut_off(monkeypatch):
+    monkeypatch.setattr("micmesh.proxy.captions.live.time", clock := Mock(monotonic=Mock(return_value=0)))
+    (parts := Mock()).room.seals.derived.return_value = bytes(32)
+    live = LiveCaptions(Mock(), parts, Mock(), Mock(), lambda: True)
+    live.leads = True
+
+    def leads(at_s, is_cut_off):
+        clock.monotonic.return_value, parts.liaison.is_cut_off = at_s, is_cut_off
+        live._peers.hear(Notice("another", at_s, "", Rank(True, True, False), ""), at_s)
+        return live._should_lead()
+
+    assert all(leads(at_s, at_s % 4 > 0) for at_s in range(60))
+    assert not leads(75, True)

@@ -40,6 +40,7 @@ _LISTENS_FIRST_S = 0.3  # for a proxy that leads already
 _RESTART_AFTER_S = 5.0  # a recogniser that keeps failing must not keep a core busy
 _HEALTHY_BEATS = 5  # after so many a recogniser has taken over from one that failed, even if nobody speaks
 _FORGIVEN_AFTER_S = 30.0  # a failure, at a proxy that another has relieved
+_CUT_OFF_AFTER_S = 10.0  # a busy gateway misses requests, and each change of leader loads a model anew
 _STORE_EVERY_S = 1.0
 _FOLLOWER_STORES_EVERY_S = 30.0  # in case the leader cannot
 _MOST_UNSTORED = 10_000  # any more are made again from the archive
@@ -76,6 +77,7 @@ class LiveCaptions:
         self._cipher = AESSIV(parts.room.seals.derived("captions", meeting.room))  # a gateway can use the bus too
         self.leads = False
         self._failed_at_s = -math.inf
+        self._reached_at_s = time.monotonic()  # the gateway
         self._beats = 0  # of the present recogniser
         self._revisions: dict[str, int] = {}  # of the final lines that it has had, by id
         self._latest: list[Line] = []
@@ -113,7 +115,10 @@ class LiveCaptions:
     @property
     def _rank(self) -> Rank:
         has_failed, captioner = self._failed_at_s > -math.inf, self._means.captioners.best_for(self.meeting.room)
-        return Rank(not (has_failed or self._liaison.is_cut_off), captioner is not None, self.leads, has_failed)
+        if not self._liaison.is_cut_off:
+            self._reached_at_s = time.monotonic()
+        is_cut_off = time.monotonic() > self._reached_at_s + _CUT_OFF_AFTER_S
+        return Rank(not (has_failed or is_cut_off), captioner is not None, self.leads, has_failed)
 
     def _should_lead(self) -> bool:
         rank = self._rank
