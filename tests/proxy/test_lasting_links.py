@@ -139,7 +139,8 @@ def test_a_screen_and_an_overlay_follow_the_rooms_meetings_until_they_are_revoke
                 await expect(address := page.locator(f"[data-kind={kind}] input")).to_be_visible()
                 tabs[kind] = await page.context.new_page()
                 await tabs[kind].set_viewport_size({"width": 1920, "height": 1080})
-                await tabs[kind].goto(await address.input_value())
+                await until_status(link := await address.input_value(), 101)  # the attendees' server learns it later
+                await tabs[kind].goto(link)
             await look_at(page, "links")
             await page.emulate_media(media="print")
             await expect(page.locator("#poster img")).to_be_visible()
@@ -189,6 +190,7 @@ time.sleep(600)"""
             tabs = {kind: await page.context.new_page() for kind in ("screen", "poster")}
             for kind, tab in tabs.items():
                 links = (await Client(access.url, SECRET).request("PUT", "rooms", "aspen", "links", kind))["links"]
+                await until_status(links[kind]["url"], 101)
                 await tab.goto(links[kind]["url"])
                 await expect(tab.locator("main p")).to_have_text([re.compile(r"before$")])
             (tmp_path / "go").touch()

@@ -10,7 +10,6 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from random import Random
-from unittest.mock import Mock
 
 import msgspec
 import numpy as np
@@ -153,7 +152,7 @@ def test_whatever_a_stolen_gateway_writes_to_its_archive_the_proxy_gets_only_a_r
 
     async def read(data: bytes, _: object) -> None:
         for kind in (Label, Filed):
-            nats_replica._from_header(Mock(headers={nats_replica._LABEL: base64.b64encode(data).decode()}), kind)
+            nats_replica._from_header(base64.b64encode(data).decode(), kind)
         Segment(segment.label, segment.body[:4] + zlib.compress(data)).contents()
 
     async def story() -> None:
