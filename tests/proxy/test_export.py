@@ -16,6 +16,7 @@ import aiohttp
 import msgspec
 import pytest
 
+from micmesh.archive.segment import PAGE_S
 from micmesh.archive.servers import ServerAddress, server_command
 from micmesh.archive.spans import Span, Verdict, verify
 from micmesh.archive.stores import Servers
@@ -109,9 +110,11 @@ class Interrupted(ScriptedRoom):
 
 
 @contextmanager
-def archived_meeting(folder: Path, change=lambda _: None, secret: str | None = None) -> Iterator[dict[str, Any]]:
+def archived_meeting(
+    folder: Path, change=lambda _: None, secret: str | None = None, *, at=None
+) -> Iterator[dict[str, Any]]:
     """Settings for a venue with the closed meeting b0a2d, in which Ada interrupts Bob, who comes back as talker 3."""
-    room, address = Interrupted(now=time.time() - 60), ServerAddress("127.0.0.1", free_access().port)
+    room, address = Interrupted(now=at or time.time() - 60), ServerAddress("127.0.0.1", free_access().port)
     talkers = {1: Talker(["701"], "Ada"), 2: Talker(["702"], "Bob"), 3: Talker(["703"])}
     board = Meeting("b0a2d", "aspen", "Board", room.now - 1, 30, talkers=talkers)
     room.begin("701")
@@ -156,7 +159,8 @@ def test_erasing_a_talker_takes_their_moments_from_every_stream_and_says_so_firs
     assert 28 <= gaps["702"][0] < 40 and 60 <= gaps["702"][1] < 72
 
 
-def test_erasing_a_talker_again_leaves_the_others_what_the_first_erasure_did(tmp_path: Path) -> None:
+@pytest.mark.parametrize("into_a_page_s", [0.4, 8])  # at first the meeting opens in the page before its sound
+def test_erasing_a_talker_again_leaves_the_others_what_the_first_erasure_did(tmp_path: Path, into_a_page_s) -> None:
     async def erase_again() -> Any:
         async with venue(ScriptedRoom(), None, **settings) as access:
             client, ada = Client(access.url), ("rooms", "aspen", "meetings", "b0a2d", "talkers", "1")
@@ -164,7 +168,7 @@ def test_erasing_a_talker_again_leaves_the_others_what_the_first_erasure_did(tmp
             await client.request("DELETE", *ada)
         return cost["others_s"], (await verify(Servers(settings["archive_urls"], None), "aspen", Span(0, 4e9))).gaps
 
-    with archived_meeting(tmp_path) as settings:
+    with archived_meeting(tmp_path, at=(time.time() - 60) // PAGE_S * PAGE_S + into_a_page_s) as settings:
         (_, before), (others_s, after) = (asyncio.run(erase_again()) for _ in range(2))
     lost = [sum(it.last + 1 - it.first for it in gaps if it.stream == "702") for gaps in (before, after)]
     assert others_s <= 0.2 and lost[1] - lost[0] <= 2  # the frames at the first order's own moment

@@ -144,10 +144,17 @@ async def _unsaved(room: Room, meeting: Meeting, forget: Forget, archive: Server
     found = Moments()
     for voice in (it for it in meeting.all(Voice) if plan_id_of(it.stream) in forget.plans):
         verdict = room.verdicts.of(voice.stream, voice.began_at)
-        if verdict and verdict.kind == "searched":
+        if verdict and verdict.kind == "searched" and not _was_erased_before(room, voice):
             heard = await archive.heard(room.name, voice.began_at, voice.began_at + _FIRST_S)
             found |= [(voice.began_at - BEFORE_S, LAST)] * (voice.stream not in heard)
     return found
+
+
+def _was_erased_before(room: Room, voice: Voice) -> bool:
+    """From its start, with its talker. An erasure names no place before the first page that the archive has."""
+    take, theirs = room.verdicts.take(take_of(voice.stream)), every_stream_of(plan_id_of(voice.stream))
+    start = max([voice.began_at, *(first + FRAME_S for first, _ in take.extent)])
+    return any(it.only == theirs and start in it.places for it in take.erased)
 
 
 async def _deleted_by_hand(room: Room, meeting: Meeting, forget: Forget, archive: Servers) -> Moments:
