@@ -38,7 +38,8 @@ Each column is one run. The models were already there, and `--seconds` kept the 
 | `meeting search` | Found nothing | 0.6 |
 | `meeting export` | 41.3 | 4.0 |
 
-Two cores are too few for the room and Whisper together, so four of 16 lines were left for the close. The demo has no secret, so it makes no guest's link.
+With no options and no reader, the demo took 87 s to its report, gained 9.8 dB, and kept all five promises.
+Two cores are too few for the room and Whisper together: four of 16 lines were left for the close. The demo has no secret, so it makes no guest's link.
 Its report knows nothing of a close: it counts the rest of the run as lost sound, and once took a frame that was erased for being after the close for a broken promise.
 
 ## What held
@@ -52,3 +53,12 @@ A room of six nodes ran as real processes for 68 s, with a store, Moonshine and 
 - After the meeting's deletion no store had a text, and the index had no row.
 - A revoked link was refused. So was a retention that had passed already.
 - A program written from the caption documents of 419c8d74 ran unchanged, and that version's `meeting export` worked against today's proxy.
+
+`separate --transcript` took 18 s for a recording of 14 s with Whisper, and 7 s with no models and the hub's client set offline. It then said that it used English only, as it did when `MICMESH_MODELS` named a file.
+A `--recogniser` folder that was absent or had no model was refused in 3 s.
+
+## Not tried
+
+`micmesh host`, a download from the hub, a recogniser's server, a store in S3, and a meeting of over two minutes. The loss of a proxy and an expiry were left to the existing tests.
+
+One oddity was not traced: deleting a closed meeting in the lab printed that its nodes may still be listening.

@@ -166,6 +166,8 @@ def test_a_language_that_has_no_model_is_not_taken_for_silence(hall):
                     return (it["whole"] or it["lacking"]) and it
 
                 assert not (await eventually(finished))["whole"]
+                await client.download(file := BytesIO(), *hall.meeting, "export", files="streams")
+                assert b"The transcript lacks words" in file.getvalue()
             async with hall.proxy() as url:
                 assert texts_of(await hall.transcript(Client(url, SECRET))) == [HEARD]
 
