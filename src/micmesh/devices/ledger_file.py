@@ -17,6 +17,7 @@ from micmesh.orders.ledger import Document, Ledger
 T = TypeVar("T")
 
 COUNT_EVERY_S = 20.0
+_WRITTEN_WITHIN_S = 120.0  # the holder before may still be syncing its last write to a busy disk
 _UPTIME = "SELECT coalesce(max(seconds), 0) FROM uptime"
 _SCHEMA = """
     PRAGMA secure_delete = ON;
@@ -76,7 +77,7 @@ class LedgerFile:
         return self._counted_at_s - self._started_at_s, [ledger.export(it) for it in ledger.changed if it in ids]
 
     def _load(self) -> float:
-        with closing(sqlite3.connect(self._path)) as database:
+        with closing(sqlite3.connect(self._path, _WRITTEN_WITHIN_S)) as database:
             database.executescript(_SCHEMA)
             uptime_s: float = database.execute(_UPTIME).fetchone()[0]
             for then_s, packed in database.execute("SELECT uptime_s, packed FROM documents ORDER BY uptime_s"):
