@@ -23,7 +23,7 @@ def venue(tmp_path):
 
 
 def upgrade(venue, state):
-    return venue.command("upgrade", "--state", state, "--archive", venue.archive).returncode
+    return venue.command("upgrade", "--state", state, "--archive", venue.archive)
 
 
 def room_of(venue):
@@ -40,13 +40,13 @@ def test_a_muted_room_stays_muted(venue, folder):
         stored = json.loads((file := state / "meetings" / f"{MEETINGS['open']['id']}.json").read_text("utf-8"))
         stored["listening"] |= {"stop": None, "revision": stored["listening"]["revision"] - 1}
         file.write_text(json.dumps(stored), "utf-8")
-    if upgrade(venue, state):
-        pytest.fail("the upgrade was refused")
+    done = upgrade(venue, state)
+    assert done.returncode == 0, done.stdout + done.stderr
     assert room_of(venue).ledger.live is None
 
 
 def test_a_first_run_with_the_wrong_folder_loses_no_title(venue):
     upgrade(venue, venue.folder)
-    if upgrade(venue, venue.folder / "proxy"):
-        pytest.fail("the upgrade was refused")
+    done = upgrade(venue, venue.folder / "proxy")
+    assert done.returncode == 0, done.stdout + done.stderr
     assert {it.title for it in room_of(venue)} >= {it["title"] for it in MEETINGS.values()}

@@ -14,6 +14,7 @@ from micmesh.common import MALFORMED
 
 T = TypeVar("T")
 
+SILENT = "the mover does not answer"
 _SLOW_S, _SHUNNED_S = 4.0, 20.0  # one that took so long to fail is not asked for so long
 
 
@@ -81,4 +82,4 @@ def _decoded(answer: bytes | None) -> Reply:
     try:
         return msgspec.msgpack.decode(answer or b"", type=Reply)
     except MALFORMED:
-        return Reply(problem="the mover does not answer")
+        return Reply(problem=SILENT)
