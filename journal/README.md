@@ -72,10 +72,14 @@ current, or names the page that replaced it.
 | [fused-filter.md](fused-filter.md) | The filter runs on native kernels, with covariances in 16 bits. |
 | [two-heads.md](two-heads.md) | Two nodes filter for the whole room, and cover for each other. |
 | [coordinator-cost.md](coordinator-cost.md) | The tracker's and identity's arithmetic is native. |
+| [roles.md](roles.md) | Roles follow each node's speed, link and power, and shedding follows the load. |
+| [native-routine.md](native-routine.md) | A calm node takes its steps in C, and wakes Python for news. |
 | [node-cost.md](node-cost.md) | A node steps only what is due, and opens routine datagrams natively. |
 | [gateway-cost.md](gateway-cost.md) | A steady gateway wakes seldom, and the lab's relay is in C. |
 | [copier.md](copier.md) | A child of the proxy copies live sound, and decides nothing. |
 | [separate-speed.md](separate-speed.md) | `separate` does less work, on several cores. |
+| [breaking-the-cheap-room.md](breaking-the-cheap-room.md) | An attempt to break the native routine, the roles and the gateway's slower beat. |
+| [doctor.md](doctor.md) | A room examines its own network, clocks and microphones. |
 | [breaking-the-fast-room.md](breaking-the-fast-room.md) | An attempt to break two heads, sleeping spares and the native code. |
 | [scale.md](scale.md) | 1,800 nodes on 16 machines: rooms share only the door and the archive, and what would break first at 300. |
 | [long-runs.md](long-runs.md) | Each station's own memory is counted on virtual time, and stayed flat for eight hours in a very small room. |
@@ -87,6 +91,11 @@ current, or names the page that replaced it.
 | [late-cards.md](late-cards.md) | Uneven sound was taken for a slipping clock and a congested radio. A fixed delay is found from the first seconds of sound, and still costs 2 dB. |
 | [sound-cards.md](sound-cards.md) | Cards are recorded at their own rate and known by their place, and one machine's room needs no network. |
 | [clocks.md](clocks.md) | The fixes to clocks and sound cards, checked again, and every breach in ten rooms of late cards. |
+| [virtual-desk.md](virtual-desk.md) | A virtual desk feed takes the loudspeakers' echo out of the clear signal. |
+| [recogniser.md](recogniser.md) | Moonshine writes the drafts, and Whisper the final text. |
+| [transcripts.md](transcripts.md) | Transcripts are stored beside the sound, and captioners run anywhere. |
+| [deliverable.md](deliverable.md) | An export has a folder that can go to a client. |
+| [breaking-the-transcripts.md](breaking-the-transcripts.md) | An attempt to make transcripts, links and exports lose or leak words. |
 | [gate.md](gate.md) | One gate mutes a resting stream for captions, outputs and exports, and adds no delay to the mix. |
 | [meetings.md](meetings.md) | The proxy owns the meetings, nodes listen under a lease, and a gateway's secrets open only its own room. |
 | [pages.md](pages.md) | No redraw takes a field that is being typed in, and a node can be marked as off. |
@@ -97,6 +106,7 @@ current, or names the page that replaced it.
 
 | File | What was decided |
 |---|---|
+| [wifi-model.md](wifi-model.md) | The model of Wi-Fi, for real processes too, and how far it agrees with ns-3. |
 | [lab.md](lab.md) | One model of the radio and of faults serves both virtual time and real processes. |
 | [rooms.md](rooms.md) | A room's absorption is found by measuring its RT60, and a talker's images are worked out when asked for. |
 | [moving-talkers.md](moving-talkers.md) | A swaying talker is twelve responses by direction, as hard to null as the exact room. |

@@ -20,10 +20,10 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 | [O350](O350-withheld-early-by-every-clock.md) | Sound that every clock dated too early is withheld before the room's retention is over |
 | [P61](P61-neighbours-behind-a-roving-microphone.md) | Neighbours who pass a roving microphone get each other's streams |
-| [Q409](Q409-sound-in-a-forgotten-bucket.md) | Sound can be left in a bucket that no erasure reaches |
 | [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
-| [Q710](Q710-slow-catching-up-after-a-restart.md) | A gateway that restarted while catching up was slow to finish |
-| [Q730](Q730-a-node-crashed-in-a-full-venue.md) | A node crashed in a venue of 1,020 |
+| [Q604](Q604-islands-found-the-same-talkers.md) | After every node reboots in a jam, some speech comes more than once |
+| [Q605](Q605-no-close-after-a-long-run-of-faults.md) | After a long run of faults, no client was told that the lab's room had closed |
+| [U11](U11-an-erasure-brings-back-a-line-that-was-taken-out.md) | An erasure brings back words that staff had taken out |
 
 ## Partly fixed: 45
 
@@ -83,10 +83,13 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [L11](L11-breaches-that-were-not-traced.md) | Breaches with no known cause |
 | [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
 
-## Fixed: 440
+## Fixed: 466
 
 | Id | What happened |
 |---|---|
+| [Q409](Q409-sound-in-a-forgotten-bucket.md) | Sound can be left in a bucket that no erasure reaches |
+| [Q710](Q710-slow-catching-up-after-a-restart.md) | A gateway that restarted while catching up was slow to finish |
+| [Q730](Q730-a-node-crashed-in-a-full-venue.md) | A node crashed in a venue of 1,020 |
 | [O340](O340-a-close-that-was-dated-ahead.md) | A meeting that one wrong clock closed was served past its retention |
 | [R201](R201-sealed-names-in-the-servers-files.md) | An erased name stays, sealed, in the archive servers' files |
 | [R92](R92-no-saved-for-frames-that-were-searched.md) | A client that resumes during an erasure's search misses some `saved` |
@@ -527,3 +530,26 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Q700](Q700-a-stream-began-before-the-survey-had-decided.md) | A stream began before the survey of sound cards had decided |
 | [Q720](Q720-a-feed-was-closed-under-a-ping.md) | A client lost the end of a feed when it answered a ping |
 | [R93](R93-a-takeover-in-a-page-that-was-never-stored.md) | A successor's frames were stored, and its takeover was not |
+| [H100](H100-a-questioner-took-the-presenters-track.md) | A questioner in the front row took the presenter's track, and had no stream |
+| [H101](H101-staggered-starts-spoiled-the-rehearsal.md) | Recordings that started at different times gained a decibel less in `separate` |
+| [H102](H102-a-stand-in-head-made-a-stranger.md) | A head that stood in made a stranger of its talker |
+| [O360](O360-an-expiry-put-off-by-a-guess.md) | A close that was only presumed put off a meeting's expiry |
+| [Q601](Q601-a-client-gave-up-on-saved.md) | A client gave up on the `saved` of frames that were rescued late |
+| [Q602](Q602-a-lost-first-frame-after-an-unmute.md) | After an unmute, a stream could begin with a `lost` frame |
+| [Q603](Q603-a-repeat-waited-behind-late-frames.md) | One lost datagram held a stream's `saved` back for a second |
+| [Q731](Q731-slow-nodes-never-found-room-time.md) | Slow nodes never found room time |
+| [U1](U1-a-private-stretch-on-the-poster.md) | What was said in private appeared on the room's links |
+| [U10](U10-a-guest-got-the-word-list.md) | A guest's link gave the meeting's word list |
+| [U12](U12-proxies-passed-a-room-back-and-forth.md) | Two proxies passed a room's captions back and forth |
+| [U13](U13-a-second-erasure-put-a-meeting-in-doubt.md) | A second erasure put the whole meeting in doubt |
+| [U2](U2-a-correction-missed-its-readers.md) | A correction did not reach an open meeting's readers |
+| [U3](U3-a-phone-kept-a-corrected-line.md) | A phone that came back kept a line that had been corrected |
+| [U4](U4-an-undone-correction-lost-its-line.md) | Undoing a correction lost its line |
+| [U5](U5-words-from-outside-an-exported-span.md) | The export of a span had words from outside it |
+| [U6](U6-a-language-with-no-model-was-stored-as-silence.md) | A language with no model was stored as silence |
+| [U7](U7-the-word-list-ignored-vowel-signs.md) | The word list replaced other words in scripts with vowel signs |
+| [U8](U8-the-demo-kept-no-transcript.md) | The demo kept no transcript |
+| [U9](U9-a-transcript-missed-an-export-and-a-retention.md) | The search missed a transcript that an export had made, and a kept one missed a new retention |
+| [V1](V1-a-routine-kept-the-old-room-key.md) | A routine kept the old room key |
+| [V2](V2-verify-judged-another-copy.md) | `verify` judged another copy than a reader gets |
+| [V3](V3-a-mute-waited-for-the-chores.md) | A mute waited for the gateway's chores |
