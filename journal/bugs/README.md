@@ -83,7 +83,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [L11](L11-breaches-that-were-not-traced.md) | Breaches with no known cause |
 | [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
 
-## Fixed: 466
+## Fixed: 468
 
 | Id | What happened |
 |---|---|
@@ -553,3 +553,5 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [V1](V1-a-routine-kept-the-old-room-key.md) | A routine kept the old room key |
 | [V2](V2-verify-judged-another-copy.md) | `verify` judged another copy than a reader gets |
 | [V3](V3-a-mute-waited-for-the-chores.md) | A mute waited for the gateway's chores |
+| [U14](U14-a-locked-file-was-called-unreadable.md) | A proxy did not start while its file was being written |
+| [U60](U60-an-upgrade-asked-a-mover-too-soon.md) | An upgrade asked a mover too soon |
