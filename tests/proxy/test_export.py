@@ -98,7 +98,8 @@ def test_a_meeting_is_exported_under_its_talkers_names_and_an_erased_one_is_gone
         assert before.testzip() is None and not any("Ada" in name for name in after.namelist())
         assert not any(b"Ada" in after.read(name) for name in after.namelist())
     assert not (tmp_path / "state/exports").exists()
-    assert (tmp_path / "state/access.jsonl").read_text().count('"did": "export", "status": 200') == 2
+    logged = (tmp_path / "state/access.jsonl").read_text()
+    assert (logged.count('"did": "export"'), logged.count('"did": "export", "status": 200')) == (3, 2)
 
 
 class Interrupted(ScriptedRoom):

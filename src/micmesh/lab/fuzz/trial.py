@@ -85,7 +85,7 @@ class Trial:
         with stubbed_sound(self._schedule.cast, lambda: world.now_s) as processor:
             world.cpu_s = processor.read_s
             self._wait("calm", math.inf, lambda: not self._waiting and world.now_s > self._calm_from_s)
-            promises.good_in_a_row, promises.has_a_fast_node = 0, bool(self._fast)
+            promises.good_in_a_row, promises.has_a_fast_node = 0, bool(self._fast) or not self._schedule.slow_nodes
             self._wait("recovery", RECOVERY_S, lambda: promises.good_in_a_row >= _RECOVERED_FRAMES)
             self._wait("calm", math.inf, lambda: world.now_s > self._archive_calm_from_s)
             self._wait_for_saving()
