@@ -470,4 +470,68 @@ Someone who wrote none of it read every change to an older test, judge, stub or 
 | R202's expected failure has a new name | As strict | Its sound and its assertion are the same. |
 | Imports, stand-ins and planted bugs that follow moved code; 16 workers in `make test` | As strict | No assertion changed. |
 
-Two later changes have had no second reader. `test_kernels.py` leaves the resampler's kernel, for which it has no arguments, to `test_polyphase.py`. The simulated USB hub's `version` is written once, since `micmesh host` could find it empty.
+## Roles, Wi-Fi, captions and the cheaper gateway
+
+Someone who wrote none of them read each changed test, checker, stub or import contract from cc0e9a8e to e31b1788, and the two earlier changes that were unread.
+The old forms were not run again. The restored ones pass, but have had no second reader themselves. Rates of failure are the authors' own.
+
+### Weaker, and still so
+
+| Change | What now passes |
+|---|---|
+| `test_echoing_room.py` no longer forbids a fourth stream in the whole mesh | A spare stream for up to 26 of the 40 s. That test would pass without the rule for sway. The old claim was false in 2 seeds of 8. The tracker alone must now have a median of exactly three tracks in 21 hearings, and "always three" is X5's strict expected failure. The file also passes with the AVX2 kernels. |
+| `test_blind_rooms.py` asks for at least two streams after a reboot in a jam, and not exactly two | Speech that comes twice. Two copies of one talker could also hide the loss of the other. The old form had begun to fail on its seed, and the system was not mended: it is Q604's strict expected failure, over 30 seeds. Nothing bounds how often it happens. |
+| `test_dozing.py` counts in a window without news, of four that it tries, and asks for two reviews where it asked for three | Needless news in three windows of four. The floor falls only once clocks have learned, as dozes are then longer by design. The ceilings and the deadlines for new leaders are the same, and a second case adds a ceiling. |
+| The help may list 23 commands, and not 21 | `captioner` and `doctor`. The limit was raised to fit them after it failed, and the test's name still says twenty. |
+| A dead recogniser's draft is tested on the board, and not through a proxy | A proxy that drops the draft when its recogniser dies. By design the draft now waits 50 s for a successor, and the board's test is exact about what follows. |
+| The attendees' page must say "Machine captions", and not "English" | A page that does not say that its captions are only in English, as they are without Whisper. |
+| The client may import the nodes' speaker net, from `client.asr.built_in` | Code that the checker shares with the nodes, in the two figures of captions. No breach and no other figure uses it. |
+| `caption_wer` takes the default recogniser's final pass, and names that were corrected later | It still has all the time that it needs, which matters far more with Whisper. So it can be better than live captions, and cannot be compared with older figures. [The manual](../docs/checking.md) gives the method. The day's ratio is over the same recogniser, which is fair. The recogniser of `wer` is the same. |
+
+### The lab's priorities help its figures
+
+| Niceness, as root | Before | Now |
+|---|--:|--:|
+| Proxy and recorder | -6 | -20 |
+| Gateway and relay | -6 | -11 |
+| Senders and heads | 4 | -7 |
+| Coordinator | 4 | 0 |
+| Spares | 4 | 4 |
+
+They change nothing on virtual time. On a full machine they decide who waits, so gain and the shares of late and degraded frames are partly the lab's work.
+In [one pair of runs](roles.md), the nodes' priorities alone took the gain from 1.7 to 4.3 dB. The lab also gives its nodes longer to start, which saves a room's first words on few cores.
+So a comparison with an earlier version on a full machine is not one of the product alone.
+
+Nodes with processors of their own would not wait for spares either. But those of `micmesh host` do, and so do those of a lab that is not run as root, which was not measured.
+The recorder is the client whose times are judged, so putting it first can also hide the late order that [a venue showed](gateway-cost.md). That was never reproduced.
+The manual named only the senders' priority. [It now gives them all](../docs/overload.md).
+
+### Weaker, and undone
+
+| Change | Now |
+|---|---|
+| `test_kernels.py` left the resampler to `test_polyphase.py`, which ran one variant and gave it no wrong arrays | Each variant is held to scipy and to the twin, and must refuse wrong arrays and a reading past the end. |
+| The explorer took degraded frames for a recovery if every fast node was gone for good, even in a schedule without slow nodes | Only a schedule with slow nodes has that excuse, and only `--boards` draws those. Frames must still be on time. |
+| The export's test counted only the logged exports that succeeded | It counts all three, and the two that succeeded. |
+| The node's new layer `roles` was optional in its contract | It is required. |
+| Two planted bugs no longer fitted the source, and a third was rewritten without being planted | All three were planted and caught. The others fit, and were not planted again. |
+
+### The rest
+
+| Change | Verdict | Why |
+|---|---|---|
+| `test_format_3.py` lets the last leader lead | **Narrower**, and justified | Its assertions are the same, but the gateway that was killed never leads. The test moves even the newest pages, which no server does. In one run with a server's own mover and the killed gateway leading, the assertions held, after a wait for the deleted meeting's 404. That mover left this small archive's only file in NATS. So no test has that gateway lead after sound has moved. |
+| The explorer and `check` do not take a node without a microphone to have recorded | As strict | Such a node has no sound to owe, and in a room with none the sets are the same. It was changed after seed 451207 failed, and the check was the thing at fault. |
+| The explorer's stubs take a scripted processor time, and wired nodes are never slow | Other coverage | No schedule has a slow node on a cable. |
+| `test_load_shedding.py` gives a load where it gave late wakes, and the partner goes after 5 s of strain | Other demands | They follow the new rule, and are as exact. Three new tests say when nothing may be shed. |
+| Q600's expected failure is scripted, and no longer seed 772014 | As strict | It asks for every digest, and a passing twin asks for the sound. |
+| A steady gateway does 25 to 44 chores in 50 slots, and not 50 to 74 | Other demands | The ceiling is lower. No frame may be late or degraded, and a new test bounds the wait for `saved`. |
+| The stuck disk's second wait runs in a thread | As strict | A wait would last an hour, and fails the test after a minute. |
+| The last exports of `test_stored.py` have a start or a stop | As strict | Every span that is judged lies within them. |
+| A proxy briefs the gateway in the test of an age that contradicts the floor | Justified | Nodes now erase a missed mute only after a proxy's word. The assertions are the same, and `life/test_found.py` tests that rule. |
+| A talker is erased again at two fixed places in a page | Stricter | One is the place at which the time of day had sometimes made it fail. |
+| The tests' listing of a store is made again if an object has gone | As strict | Only a missing file is retried, and the whole listing is read anew. |
+| The simulated hub's `version` is written once | As strict | Its text is the same, and sysfs never shows it empty. |
+| A gateway's children count towards its processor time; a gateway's own syncs are not logged | Stricter; as strict | Only a node's sync can justify a `saved`. |
+| The end of a recogniser's warning, Q409, a second seed of the keepers' outage, a lent processor, a crash's traceback and a refused upgrade | As strict, or stricter | They keep their assertions, or have more. |
+| Imports, signatures and stand-ins that follow moved code; the other layers; Moonshine as the tests' recogniser | As strict | What they assert is the same. So most tests of captions do not run the default recogniser. |
