@@ -427,3 +427,17 @@ def test_only_a_segment_that_is_plainly_its_talkers_waits_for_the_next_refresh(
     with patch.object(room.talkers, "answer") as answer:
         room.talkers.hear(1, segment)
     assert answer.call_count == answers
+
+
+@pytest.mark.parametrize(("own_s", "others_s", "waits"), [(6, 6, False), (1, 1, True), (48, 6, True)])
+def test_a_leavers_stream_ends_if_much_of_it_was_their_successors_voice(
+    room: Room, own_s: float, others_s: float, waits: bool
+) -> None:
+    room.talk({1: ANN}, own_s)
+    room.slot += 300
+    with patch.object(room.talkers, "thresholds", Thresholds(stranger=2)):  # as when the voice may also be Bob's
+        room.talk({1: CAT}, others_s)
+    assert room.streams == {1: FIRST, 2: SECOND}
+    room.talk({1: CAT}, pauses=False)
+    assert (room.streams, room.talkers.waiting) == ({1: THIRD, 2: SECOND}, {FIRST: 1} if waits else {})
+    assert not room.talkers.links

@@ -24,6 +24,7 @@ class Thresholds(NamedTuple):
     stranger_s: float = 0.3  # of their speech, at least
     other_voice: float = 3.0  # a segment begins a turn if it is another's by this log-likelihood ratio
     waiting_s: float = 300.0  # a talker who has no track keeps their stream for so long after their last words
+    mixed: float = 0.25  # unless it has carried `link_s` of other people, and this much for each second of them
     real: float = 0.1  # a stream that is less likely to be anybody's ends
     unheard_s: float = 3.0  # so does one whose voice no head has reported, after this long a silence
     double: float = 0.7  # one that is this likely to be the same person's as another gets no track
@@ -82,13 +83,17 @@ def seat_everyone(
 def _waiting(
     silent: Sequence[Talker], seated: Collection[Talker], beliefs: Beliefs, limits: Thresholds, slot: int
 ) -> list[Talker]:
-    """They may not have left: the tracker hears two who are close, or in line with most nodes, as one place."""
+    """They may not have left: the tracker hears two who are close, or in line with most nodes, as one place.
+
+    A stream with much of another voice may pass for that person's, and must not stay silent through their turns.
+    """
     waiting: list[Talker] = []
     for talker in silent:
         is_expected = SLOT_S * (slot - beliefs.spoke_slots[talker]) < limits.waiting_s
         may_be_linked = beliefs.carried_s[talker] >= limits.link_s  # or it would stay a likely double for good
         is_served = _is_among(talker, [*seated, *waiting], beliefs, limits.link if may_be_linked else limits.double)
-        if is_expected and beliefs.voiceprints[talker].seconds and not is_served:
+        is_mixed = beliefs.others_s[talker] >= max(limits.link_s, limits.mixed * beliefs.carried_s[talker])
+        if is_expected and beliefs.voiceprints[talker].seconds and not (is_served or is_mixed):
             waiting.append(talker)
     return waiting
 
