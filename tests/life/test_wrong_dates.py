@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from micmesh.terms import term_of
 from tests.life.disks import Key
 from tests.life.machines import DAY_S, EVERY, HOUR_S, YEAR_S
 from tests.life.proxy import LOST
@@ -253,3 +254,29 @@ async def test_a_deletion_spares_a_meeting_that_is_dated_in_the_time_that_the_cl
     await it.faults.heal_all()
     await it.cut_the_power(20, backup)
     assert await it.order("delete", first) == 200 and it.is_gone(own) and await it.is_served(other)
+
+
+@pytest.mark.parametrize("deleted", ["the first", "the next"])
+@scripted
+async def test_a_gateway_that_starts_with_an_earlier_date_does_not_reorder_two_meetings(
+    it: Script, deleted: str
+) -> None:
+    first, own = await it.open(), await it.say()
+    async with it.without(GATEWAYS, ARCHIVE):
+        await it.order("close")
+        following, said = await it.open(), await it.say()
+        await it.replace_the_gateway()
+    await it.wait(15)
+    assert await it.order("settle", first) == 200 and await it.is_served(said)
+    it.faults.misdate(EVERY, -DAY_S)
+    async with it.archive_away(), it.without(GATEWAYS):
+        await it.cut_the_power(wipes=True)
+    await it.faults.heal_all()
+    await it.wait(10)
+    assert it.venue.room.leaders[0].term < term_of(min(said)[0])
+    await it.order("close")
+    await it.wait(3)
+    await it.order("delete", first if deleted == "the first" else following)
+    await it.wait(5)
+    assert await it.is_withheld(said)
+    assert it.is_gone(own) if deleted == "the first" else it.is_whole(own)

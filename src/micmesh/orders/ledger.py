@@ -164,12 +164,18 @@ class Ledger:
         """A place that its term's clock has surely passed."""
         return clock.at + self.age_s(clock) * (1 - DRIFT)
 
-    def next_meetings(self, listen: Listen, term: int) -> Listen | None:
-        """Another meeting's first order to listen that outranks this one, unless it was obeyed before that term."""
+    def next_meetings(self, listen: Listen, term: int | None = None) -> Listen | None:
+        """Another meeting's first order to listen that outranks this one, unless it seems to have ended before `term`.
+
+        A term's number may come from a wrong date. So a floor outweighs it, and whoever destroys gives no term.
+        """
 
         def is_earlier(other: Listen) -> bool:
             placed = self.meeting(other.meeting).placements(other)
-            return any(it.stop < LAST and term_of_take(it.take) < term for it in placed)
+            if term is None or not any(it.stop < LAST and term_of_take(it.take) < term for it in placed):
+                return False
+            obeyed = (it for it in self.meeting(listen.meeting).placements(listen) if term_of_take(it.take) == term)
+            return not any(it.start < self.floor(other, term) for it in obeyed)
 
         ranked, own = self.ranked, self.meeting(listen.meeting).listens
         first = bisect_right(ranked, _rank(listen), key=_rank)

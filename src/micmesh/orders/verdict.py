@@ -107,7 +107,7 @@ class Piece:
     @cached_property
     def next_meeting_from(self) -> float:
         """As that, also where its gateway has placed its end, since that is only a ceiling."""
-        later = self._ledger.next_meetings(self.listen, self.term) if self.listen else None
+        later = self._ledger.next_meetings(self.listen) if self.listen else None
         return min(self._ledger.floor(later, self.term) if later else math.inf, self._crossed_from)
 
     @cached_property
