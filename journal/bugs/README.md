@@ -25,7 +25,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Q605](Q605-no-close-after-a-long-run-of-faults.md) | After a long run of faults, no client was told that the lab's room had closed |
 | [U11](U11-an-erasure-brings-back-a-line-that-was-taken-out.md) | An erasure brings back words that staff had taken out |
 
-## Partly fixed: 45
+## Partly fixed: 46
 
 | Id | What happened |
 |---|---|
@@ -74,6 +74,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Y10](Y10-erased-sound-was-fetched.md) | Sound that was erased while the gateway was away reached live clients |
 | [Y12](Y12-a-second-takeover-in-a-split.md) | A split made a second takeover while the archive was away |
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
+| [H103](H103-a-leavers-stream-waited-as-their-successors.md) | A leaver's stream took their successor's first turn, and then waited in silence |
 
 ## Closed, not reproduced: 3
 
@@ -83,7 +84,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [L11](L11-breaches-that-were-not-traced.md) | Breaches with no known cause |
 | [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
 
-## Fixed: 468
+## Fixed: 469
 
 | Id | What happened |
 |---|---|
@@ -555,3 +556,4 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [V3](V3-a-mute-waited-for-the-chores.md) | A mute waited for the gateway's chores |
 | [U14](U14-a-locked-file-was-called-unreadable.md) | A proxy did not start while its file was being written |
 | [U60](U60-an-upgrade-asked-a-mover-too-soon.md) | An upgrade asked a mover too soon |
+| [O361](O361-a-term-from-an-earlier-date.md) | A gateway that started with an earlier date let a deletion destroy the next meeting's sound |
