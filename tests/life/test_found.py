@@ -317,3 +317,26 @@ async def test_a_talkers_erasure_spares_what_they_said_in_the_next_meeting_thoug
     await it.order("settle", first)
     await it.operator.erase(it.operator.listed[first], "2")
     await it.wait(5)
+
+
+_FORGOTTEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="O362: a proxy reviews only its last 9 orders"
+)
+
+
+@pytest.mark.parametrize("more_mutes", [3, pytest.param(4, marks=_FORGOTTEN)])
+@scripted_with_two_proxies
+async def test_a_cut_off_proxys_first_mute_reaches_a_meeting_that_it_had_missed(it: Script, more_mutes: int) -> None:
+    stale = await it.open()
+    await it.wait(3)
+    async with it.without(GATEWAYS, ARCHIVE, of="proxy-2"):
+        await it.order("close")
+        await it.open()
+        await it.wait(3)
+        it.use(1)
+        await it.order("mute", stale)
+        said = await it.say()
+        for order in ["unmute", *["mute", "unmute"] * more_mutes]:
+            await it.order(order, stale)
+    await asyncio.sleep(15)
+    assert await it.is_withheld(said)
