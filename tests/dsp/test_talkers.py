@@ -441,3 +441,16 @@ def test_a_leavers_stream_ends_if_much_of_it_was_their_successors_voice(
     room.talk({1: CAT}, pauses=False)
     assert (room.streams, room.talkers.waiting) == ({1: THIRD, 2: SECOND}, {FIRST: 1} if waits else {})
     assert not room.talkers.links
+
+
+def test_recalling_a_talker_again_takes_no_seconds_from_their_voice():
+    room = Room()
+    voice = np.eye(DIMENSIONS)[ANN]
+    snapshots = [Snapshot(it, it, 0, Voiceprint.of(voice, seconds)) for it, seconds in ((901, 2), (903, 5), (904, 2))]
+    for snapshot in snapshots:
+        room.talkers.recall(snapshot)
+    room.talk({4: ANN}, 8)
+    room.talk({1: BOB}, 2)
+    room.talkers.recall(snapshots[0])
+    room.talk({1: BOB}, 2)
+    assert min(room.talkers.snapshot(it).voiceprint.seconds for it in room.talkers.known) >= 0
