@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the README's [known issues](../../README.md#known-issues), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 15
+## Open: 16
 
 | Id | What happened |
 |---|---|
@@ -24,6 +24,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Q604](Q604-islands-found-the-same-talkers.md) | After every node reboots in a jam, some speech comes more than once |
 | [Q605](Q605-no-close-after-a-long-run-of-faults.md) | After a long run of faults, no client was told that the lab's room had closed |
 | [U11](U11-an-erasure-brings-back-a-line-that-was-taken-out.md) | An erasure brings back words that staff had taken out |
+| [O362](O362-a-mute-that-later-orders-pushed-out.md) | A cut-off proxy's mute misses another meeting, if nine more orders follow it |
 
 ## Partly fixed: 46
 
