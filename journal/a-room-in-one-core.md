@@ -6,7 +6,34 @@
 A lively room took about five cores, and 1,020 nodes on 32 cores collapsed. The aim is a quarter of that. Each part has its own page, with its roofline and each change's gain:
 [the filter](fused-filter.md), [two heads](two-heads.md), [the coordinator](coordinator-cost.md), [the other nodes](node-cost.md), [the gateway and the relay](gateway-cost.md), [the proxy](copier.md) and [`separate`](separate-speed.md).
 
-## Old against new
+## The second step: a native routine, a slower beat and priorities
+This adds [the native routine](native-routine.md), [the gateway's slower beat](gateway-cost.md), bytes for AVX2, and [shedding by load](roles.md).
+The method is that of the first step, below, but `lively` lasted 60 s, `venue-1020` 120 s and `venue-1800` 90 s. The cores waited for their host for 72, 55 and 604 s in the new commit's rounds, and for 377, 0 and 0 s in the old one's.
+The lab ran as root, and now gives priority to senders, heads, the proxy and the recorder. So the venues' gains are not the product's alone: in one small pair of runs, priorities gave 2.6 dB.
+
+| | 419c8d74 | 993b1689 | Needed; aim |
+|---|---|---|---|
+| `lively`, two heads: cores | 6.08, 5.29, 5.02 | 1.30, 1.57, 1.62 (30%) | a third; a quarter |
+| `lively`, a head for each group: cores | the same runs | 2.55, 2.52, 2.75 (48%) | 55%; 40% |
+| `lively`: gain, dB | 9.4, 12.5, 11.9 | 13.1, 12.9, 12.9 with two; 11.7, 12.8, 13.1 with each | |
+| `venue-1020`: gain, dB | -17.9 (one run) | 10.5, 10.5, 8.5 | 9: **missed** in the third |
+| late | 99.6% | 0.13, 0.11, 0.499% | 0.5%; 0.1% |
+| delay at 99% | 115 s | 237, 236, 243 ms | 250; 220 ms |
+| misses of 1 dB | | 291, 35 and 22 of about 52,000 | a room's rate: **missed** in the first |
+| `venue-1800`: gain, dB | not run | 4.7, 5.6, 3.6 | 3; 9 |
+| late | | 2.5, 3.5, 7.7% | 3%: **missed** in two |
+| delay at 99% | | 0.3, 2.8, 7.0 s | |
+| misses of 1 dB | | 44, 229 and 130 of about 57,000 | |
+
+Every frame of the new commit was saved, and nothing crashed. The third `venue-1800` broke `order_emitted_at` 8 times. The 291 misses were not traced.
+
+| Cores of one room, in one run each | Heads | Members | Spares | Gateway | Coordinator | Keepers | The rest | All |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `lively`, two heads, from 15 s of the cheapest run | 0.47 | 0.15 | 0.10 | 0.11 | 0.11 | 0.09 | 0.09 | 1.10 |
+| `venue-1020`, third run | 0.34 | 0.18 | 0.18 | 0.17 | 0.15 | 0.12 | 0.12 | 1.26 |
+| `venue-1800`, second run | 0.23 | 0.10 | 0.17 | 0.13 | 0.10 | 0.10 | 0.08 | 0.90 |
+
+## The first step: old against new
 These are real processes on LibriSpeech, on a virtual machine of 32 AMD cores with no AVX-512, which ran nothing else. The commits took turns, three runs each.
 Its host was not quiet: in one round the cores waited for it for 7 to 314 s in all. `lively` lasted 45 s, `venue-1020` 100 s and `venue-1800` 85 s.
 
@@ -42,7 +69,7 @@ By `benchmarks/roles.py`, for one room, in one run each.
 | `venue-1800` | 0.14 | 0.08 | 0.24 | 0.19 | 0.09 | 0.10 | 0.10 | 0.93 |
 
 `venue-1020` uses only 24 of the 32 cores, and still sheds its second head, so it sheds too soon. In `venue-1800` the roles that filter nothing take 0.79 of a room's one core.
-A starved spare wakes 12 times a second, against 5 in a room alone, and why is not known. The native loop for members, spares and keepers was not built.
+A starved spare wakes 12 times a second, against 5 in a room alone, and why is not known. The native loop had not been built yet.
 
 ## What it cost in sound
 These are 40 rooms of a real day (seeds 920000 to 920039, LibriSpeech, no words) on virtual time, each played once. A change is the mean over paired rooms, with its standard error.
@@ -53,8 +80,8 @@ These are 40 rooms of a real day (seeds 920000 to 920039, LibriSpeech, no words)
 | 9f3ca145, a head for each group | 8.9 | -0.2 ± 0.3 | 226 of 137,388 | 6 | 1.0% | 135 |
 | 9f3ca145, two heads | 9.4 | -0.1 ± 0.3 | 254 of 136,146 | 13 | 1.8% | 89 |
 
-One keynote, 920025, accounts for the loss. With either design its worst talker gains -15 dB, where the worst had 6. That stays so without the fix of [P60](bugs/P60-a-talker-who-broke-in-was-muted.md), and it has not been traced.
-[One room of 12 talkers with dying heads](breaking-the-fast-room.md) also did worse.
+One keynote, 920025, accounts for the loss. With either design its worst talker gains -15 dB, where the worst had 6. That stays so without the fix of [P60](bugs/P60-a-talker-who-broke-in-was-muted.md). It was later traced and fixed as [H100](bugs/H100-a-questioner-took-the-presenters-track.md).
+[One room of 12 talkers with dying heads](breaking-the-fast-room.md) also did worse, which was [mostly noise](bugs/H102-a-stand-in-head-made-a-stranger.md).
 
-**One test passes by luck.** A change in the last bit of the lab's microphones gave `tests/audit/test_echoing_room.py` a fourth stream at once, with AVX-512 but not with AVX2. That is [X5](bugs/X5-too-many-streams-in-an-echoing-room.md).
-The microphones have their former rounding again, which mends nothing.
+**One test passed by luck.** A change in the last bit of the lab's microphones gave `tests/audit/test_echoing_room.py` a fourth stream at once, with AVX-512 but not with AVX2. That is [X5](bugs/X5-too-many-streams-in-an-echoing-room.md).
+The microphones have their former rounding again, which mends nothing. The test now judges many hearings, and is [weaker on the whole mesh](changed-checks.md).
