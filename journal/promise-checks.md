@@ -662,3 +662,7 @@ This was an earlier audit by the store's author, and no run of the check: `pytho
 **The first is not traced, and 930001 does not clear it.** By the times in their ids, all five streams began while the whole archive was away, from 15 to 156 s. So their `saved` had nine minutes in which to come, and starvation may not be the cause.
 No outage of the archive in 930001 is over 28 s. Two leads are [Q600](bugs/Q600-published-frames-never-get-their-saved.md), and the [store's limit](../docs/store.md#limits) on frames that were stored early. The same seed without `--moves` has not been run.
 A cause was found later: [Q601](bugs/Q601-a-client-gave-up-on-saved.md).
+
+## Seed 950001, at d0f3e5cf
+
+The seed was written down before the run.
