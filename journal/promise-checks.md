@@ -29,6 +29,7 @@ Each seed is written down beforehand and played once, and every run is on this p
 | b2e07e51 | [910001](#seed-910001-at-b2e07e51) | 10 | 18 | 38 | 84,731 | 1,653 were withheld, and so missing from the run's copy |
 | e52198d8 | [910002](#seed-910002-at-e52198d8) | 10 | 15 | 41 | 99,405 | 0 |
 | f3ed8c02 | [930001](#seed-930001-at-f3ed8c02) | 10 | 11 | 45 | 100,698 | 0 |
+| d0f3e5cf | [950001](#seed-950001-at-d0f3e5cf) | 10 | 12 | 44 | 111,057 | 0 |
 
 Ten rooms show less than 55 do. A promise that broke in one or two of the 55 could well hold in ten by chance.
 
@@ -665,4 +666,52 @@ A cause was found later: [Q601](bugs/Q601-a-client-gave-up-on-saved.md).
 
 ## Seed 950001, at d0f3e5cf
 
-The seed was written down before the run.
+It was run once, unchanged. **44 promises held and 12 were broken. None of 111,057 saved frames was lost or changed, and no process crashed.** There were 275 faults, 152 takeovers and 110,911 live frames. The large room had crashes.
+The run had 8 of a machine's 32 cores, and the load average was 36 to 71. A test suite shared them for the first minute, before any room played; samples every 10 s show no lasting use by others while rooms played.
+They were about 80% busy in the first two parts, and 23% in the large room. Two of the nine smaller rooms reported a lack of processor time. In the nine, 41% of frames were degraded. No head rested.
+
+Each of the 12 has been broken before. The causes are read from the records, and none was replayed.
+
+| Promise | Rooms | Count | Cause |
+|---|--:|---|---|
+| P62: an erased talker's sound leaves the archive | 1 of 2 | 336 frames were still there 105 s after a 503, when the sound ended. They were withheld. | As in 930001, and as documented: the search waited, at the last for a server that stayed dead. |
+| P50, P20: resuming misses nothing | 4 of 9 | In that room, three clients were closed with 1013 again and again, from 147 s on. In two rooms clients lacked the frames of P7's gaps. In two more, three clients without `epoch=` each missed a plan. | The same wait, and [C10](bugs/C10-a-plan-that-was-never-told.md) |
+| P7, P52: no gap, and a `gap` only in history | 2 of 10 | 380 `unsure` gaps, over all readers. They cost one steady client 998 frames that were fetched late, which the archive has. In the other room, 16 gaps were live. | The documents allow them while an erasure waits. |
+| P24: every live frame ends up in the archive | 3 of 10 | 25 frames, where 930001 had 1,119. Other streams have all their moments. | [X57](bugs/X57-live-frames-with-no-copy.md): no keeper had any, and each left at most 0.04 s before a kill of its gateway. P25 excuses all. |
+| P43, P20: a takeover keeps the talker | 1 of 10 | 1 successor | It is P13's second stream, below. Only fallbacks say whose it is. |
+| P40: a late frame is marked | 1 of 10 | 4 frames of one slot reached a client that had just resumed after 0.48 s | Akin to [X56](bugs/X56-a-frame-behind-a-burst-of-saved.md) |
+| P15: a talker's streams are linked | 2 of 9 | 4 talkers | Of [H2](bugs/H2-A12-a-link-was-never-told.md)'s kind; not traced |
+| P13: never 1 dB below the best microphone | 9 of 10 | 585 of 18,292 frames in the audits, where 930001 had 52. 503 are muted, and the worst is by 34.5 dB. The large room had 1 of 6,719, by 1.01 dB. | [A7](bugs/A7-the-1-db-promise-is-missed.md), with [X5](bugs/X5-too-many-streams-in-an-echoing-room.md) |
+| P12: a fallback is the best microphone | 5 of 9 | 9 of 443 seconds, the worst by 10.7 dB | Of [X4](bugs/X4-the-best-microphone-coordinates.md)'s kind; not traced singly |
+| P10: no frame is withheld | 10 of 10 | 9,847 frames in 336 spells, up to 74.7 s old. 239 had no fault. | [C7](bugs/C7-A6-frames-wait-for-the-lease.md); those with no fault were not traced |
+
+- **P50, the plans.** A new gateway's first plan reached live clients 1.3 and 3.7 s after its date in the archive, where `PlanPacer` presumes 0.1 s. A client whose last frame lay between the two was taken to have it.
+  So C10 needs no gateway to die with the plan untold. In the aimed rooms 44 of 176 plans took over 0.1 s. Clients with `epoch=` missed none there.
+- **P40.** The frames came behind 102 `saved` and 18 late frames, which is just too few for a ping. That whole burst arrived 0.29 s after the client had connected, while the steady client was served as usual. The records cannot tell whether the proxy or the client stalled.
+- **P13.** 245 are in a stream of aimed benches2 whose filtered speech is one talker's, and whose fallbacks are mostly another's; all are in that other's turns.
+  154 are in a talker's second stream in audit benches2, which had no filtered frame of clear speech after a takeover at 113 s. That talker got a new one only at 153 s. 87 are in extra streams of aimed horseshoe4. The other 99 were not traced.
+
+No label was wrong, no epoch fell, and no stretch of 2 s of speech that a living node had was missing. Mutes and tokens held, and no client was served erased sound.
+The large room broke only P10, with two frames, and P13. It gained 10.6 dB, 0.1% of its frames were late, and its worst second offered 3,847 kbps.
+
+- **Broken in 930001, and held here:** P28 and P44. **Held in 930001, and broken here:** P40, P43 and P52. Only 6 rooms were calm for long enough to judge P48.
+- No check counts these three. In audit horseshoe0, eight frames that the archive had reached keepers, and got their `saved`, only at the close, 130 s late; why was not traced.
+  That room's steady client got no frame for 29 s around an 8 s outage of the gateway, where the recorder waited 10 s; 890002 had the like.
+  And after reconnecting, clients got the `saved` of 177 frames for which they had had an `unsure` gap, since the door remembers gaps only within a connection.
+- **Not covered:** transcripts, captions, their links, Wi-Fi, slow boards, `doctor`, loudspeakers, the client's folder of an export, two proxies and the store. [audit/PROMISES.md](../audit/PROMISES.md#later-promises) says what checks most of those. The fixes of H103, O361, U14 and U60 came after this run.
+
+### The same aimed rooms at cc0e9a8e
+
+They were then played once at the earlier commit, to see whether P13's count and the slow plans were new. Neither is. That run was starved in all five rooms, and **a coordinator crashed in it**, by [H104](bugs/H104-a-talker-recalled-twice-crashed-the-coordinator.md), which d0f3e5cf has too.
+
+| Five aimed rooms | cc0e9a8e | d0f3e5cf |
+|---|--:|--:|
+| Misses of P13 | 319 | 350 |
+| Degraded frames | 42% | 41% |
+| Live frames that the archive lacks | 44 | 25 |
+| Plans that were told over 0.1 s after their date | 44 of 185 | 44 of 176 |
+| The slowest of those | 1.5 s | 6.9 s |
+| Clients that missed a plan | 0 | 3 |
+| Late frames with no mark | 0 | 4 |
+
+One pair of runs cannot say whether the last three rows differ by chance.
