@@ -217,3 +217,19 @@ Of the first 480 episodes, three broke. Seed 200153 was [O360](bugs/O360-an-expi
 In 300124 a meeting's opening was lost with a proxy's folder, and its sound expired with the meeting before. Then a later backup brought the opening back.
 The oracle had allowed the loss, and blamed it at the end. It is left as it is. In the first form, seed 28 showed the same limit from the other side:
 a blind opening that a restart forgets leaves its first sound with the meeting for which the room was still listening.
+
+## After O360
+
+On 30694540, 1,998 of 2,000 fresh stories had been played when this was written: seeds from 400000, and 30 with real servers from 420000.
+1,498 were episodes, and every third was redundant. They saved 526,591 frames. The oracle did not change. **Three broke, so the aim of none was missed.**
+
+| Seed | Breach | By |
+|---|---|---|
+| 400051, episodes | 20 saved frames were destroyed with no order. | [O361](bugs/O361-a-term-from-an-earlier-date.md), which is fixed |
+| 400473, episodes and redundant | 20 frames were kept after their expiry. | The documented limit of an order that no holder has |
+| 400680, redundant | 8 frames were kept and served after a mute. | [O362](bugs/O362-a-mute-that-later-orders-pushed-out.md), which is open |
+
+In 400473 a close was answered with 503, reached nobody, and was lost when the proxy's folder was put back. The meeting then closed as of the end of its hours, an hour later, and its retention ran from that.
+The oracle lets such a close lapse, but still counts the retention from it, unless it sees the meeting open again. It is left as it is. The story passes if another half hour goes by.
+
+The run was not repeated after O361's fix. With it, 400051 passes, and so do the 248 in-memory stories of `test_life.py`.
