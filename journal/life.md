@@ -220,8 +220,8 @@ a blind opening that a restart forgets leaves its first sound with the meeting f
 
 ## After O360
 
-On 30694540, 1,998 of 2,000 fresh stories had been played when this was written: seeds from 400000, and 30 with real servers from 420000.
-1,498 were episodes, and every third was redundant. They saved 526,591 frames. The oracle did not change. **Three broke, so the aim of none was missed.**
+On 30694540, 2,000 fresh stories were played: seeds from 400000, and 30 with real servers from 420000.
+1,499 were episodes, and every third was redundant. They saved 527,295 frames. The oracle did not change. **Three broke, so the aim of none was missed.**
 
 | Seed | Breach | By |
 |---|---|---|
