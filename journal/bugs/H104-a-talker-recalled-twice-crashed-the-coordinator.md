@@ -1,6 +1,6 @@
 # H104: A talker who was recalled twice crashed the coordinator
 
-State: open
+State: fixed
 
 Found by: [the aimed rooms of seed 950001, at cc0e9a8e](../promise-checks.md#the-same-aimed-rooms-at-cc0e9a8e).
 
@@ -15,21 +15,8 @@ OverflowError: Python integer -9 out of bounds for uint16
 
 **Cause.** A new coordinator recalls talkers from its own memory, and again from the gateway. One with no track still counts as new the second time, so `Talkers.recall` adds `snapshot.voiceprint - own` even if that is negative.
 `own` is the likeliest hypothesis's, which may have joined them with another person, but the difference is added in every hypothesis. In one that has not, their seconds fall below 0, and it may later become the likeliest.
-No other line subtracts voiceprints. With the `Room` of `tests/dsp/test_talkers.py`, this raises the same error at 098d0fb4:
+No other line subtracts voiceprints.
 
-```python
-room = Room()
-snapshots = [Snapshot(it, it, 0, Voiceprint.of(np.eye(DIMENSIONS)[ANN], s)) for it, s in ((901, 2), (903, 5), (904, 2))]
-for snapshot in snapshots:
-    room.talkers.recall(snapshot)
-room.talk({4: ANN}, 8)
-room.talk({1: BOB}, 2)
-room.talkers.recall(snapshots[0])
-room.talk({1: BOB}, 2)
-for talker in room.talkers.known:
-    room.talkers.snapshot(talker).encode()
-```
+**Fix.** A negative difference is not added. Random stories of this kind then crashed in none of 3,081, against 6 of 1,274.
 
-**Fix.** None yet. Adding the difference only if its seconds are positive was tried. Random stories of this kind then crashed in none of 3,081, against 6 of 1,274, and that file's quick tests passed.
-
-**Test.** None yet.
+**Test.** `tests/dsp/test_talkers.py::test_recalling_a_talker_again_takes_no_seconds_from_their_voice`.

@@ -85,7 +85,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [L11](L11-breaches-that-were-not-traced.md) | Breaches with no known cause |
 | [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
 
-## Fixed: 469
+## Fixed: 470
 
 | Id | What happened |
 |---|---|
@@ -558,3 +558,4 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [U14](U14-a-locked-file-was-called-unreadable.md) | A proxy did not start while its file was being written |
 | [U60](U60-an-upgrade-asked-a-mover-too-soon.md) | An upgrade asked a mover too soon |
 | [O361](O361-a-term-from-an-earlier-date.md) | A gateway that started with an earlier date let a deletion destroy the next meeting's sound |
+| [H104](H104-a-talker-recalled-twice-crashed-the-coordinator.md) | A talker who was recalled twice crashed the coordinator |
