@@ -33,6 +33,30 @@ Every frame of the new commit was saved, and nothing crashed. The third `venue-1
 | `venue-1020`, third run | 0.34 | 0.18 | 0.18 | 0.17 | 0.15 | 0.12 | 0.12 | 1.26 |
 | `venue-1800`, second run | 0.23 | 0.10 | 0.17 | 0.13 | 0.10 | 0.10 | 0.08 | 0.90 |
 
+### The venues again, at c8caeeb5
+This commit has the final rule for shedding, and some fixes. It took turns with a short `lively` of 419c8d74. There was no time for a third `venue-1800`.
+
+| Round | Waiting for the host, s | `venue-1020`: dB; late; ms at 99%; misses | `venue-1800`: the same |
+|---|--:|---|---|
+| 1 | 255 | 8.99; 0.45%; 240; 402 | 3.7; 7.7%; 7,541; 144 |
+| 2 | 533 | 6.1; 1.7%; 264; 12 | 1.8; 7.8%; 4,932; 992, and two rooms lacked talkers |
+| 3 | 13 | 10.2; 0.40%; 239; 14 | |
+
+Every frame was saved, and nothing crashed. Over both commits, `venue-1020` met its limits of gain and delay in the three rounds that waited under 75 s for the host, and missed them in the three that waited over 250 s.
+At a like wait this commit did worse than 993b1689, so the later shedding may have cost something. One room, meeting-2, had 352 of the 402 misses. That was not traced.
+
+### A fresh day
+These are the 49 rooms behind [the captions' figures](../docs/captions.md#figures), all from before the fix of H103. The mean gain was 8.7 dB, against 8.8 at 419c8d74.
+They missed 1 dB in 1,786 of 162,699 frames, against 2,121. So the 1 in 550 of the 40 rooms below was luck: the count is made by a few rooms, and not by the same ones.
+
+| Room | 940010 | 940030 | 940015 | 940012 | 940008 | 940043 | 940023 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Kind | keynote | keynote | keynote | board | workshop | workshop | workshop |
+| Misses at 419c8d74 | 968 | 541 | 0 | 399 | 2 | 1 | 1 |
+| Misses now | 0 | 642 | 473 | 8 | 177 | 162 | 71 |
+
+Only 940008 was traced ([H103](bugs/H103-a-leavers-stream-waited-as-their-successors.md)). In 940010, two fifths fewer frames were checked.
+
 ## The first step: old against new
 These are real processes on LibriSpeech, on a virtual machine of 32 AMD cores with no AVX-512, which ran nothing else. The commits took turns, three runs each.
 Its host was not quiet: in one round the cores waited for it for 7 to 314 s in all. `lively` lasted 45 s, `venue-1020` 100 s and `venue-1800` 85 s.
