@@ -227,7 +227,7 @@ On 30694540, 2,000 fresh stories were played: seeds from 400000, and 30 with rea
 |---|---|---|
 | 400051, episodes | 20 saved frames were destroyed with no order. | [O361](bugs/O361-a-term-from-an-earlier-date.md), which is fixed |
 | 400473, episodes and redundant | 20 frames were kept after their expiry. | The documented limit of an order that no holder has |
-| 400680, redundant | 8 frames were kept and served after a mute. | [O362](bugs/O362-a-mute-that-later-orders-pushed-out.md), which is open |
+| 400680, redundant | 8 frames were kept and served after a mute. | [O362](bugs/O362-a-mute-that-later-orders-pushed-out.md), since fixed |
 
 In 400473 a close was answered with 503, reached nobody, and was lost when the proxy's folder was put back. The meeting then closed as of the end of its hours, an hour later, and its retention ran from that.
 The oracle lets such a close lapse, but still counts the retention from it, unless it sees the meeting open again. It is left as it is. The story passes if another half hour goes by.

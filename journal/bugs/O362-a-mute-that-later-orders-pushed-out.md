@@ -1,6 +1,6 @@
 # O362: A cut-off proxy's mute misses another meeting, if nine more orders follow it
 
-State: open
+State: fixed
 
 Found by: [the seeded stories of whole meetings](../life.md), with `--redundant`
 
@@ -10,6 +10,7 @@ Eight frames of the new meeting, from within the mute, stayed served, with no do
 **Cause.** Only its giver carries an order over to a meeting that it had missed, and a giver remembers a person's last nine orders for that (`_WISHES` in `orders/giver.py`).
 So the new meeting was withheld only from the oldest of those.
 
-**Fix.** None yet. A giver should remember each order until it has been in step with a gateway since. A greater number would only move the limit. `micmesh archive delete` removes the span.
+**Fix.** A giver remembers all of a person's orders. Each order to listen that turns up is held against every one of them that missed it, however many orders or meetings have followed.
+A restart had the same limit: it now takes up every stop back to the spans that gateways have ended. Forgetting an order once any gateway has answered would not do, since in a split that may be the wrong gateway.
 
-**Test.** The expected failure is `tests/life/test_found.py::test_a_cut_off_proxys_first_mute_reaches_a_meeting_that_it_had_missed`.
+**Test.** `tests/life/test_found.py::test_a_cut_off_proxys_first_mute_reaches_a_meeting_that_it_had_missed`.

@@ -319,14 +319,14 @@ async def test_a_talkers_erasure_spares_what_they_said_in_the_next_meeting_thoug
     await it.wait(5)
 
 
-_FORGOTTEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="O362: a proxy reviews only its last 9 orders"
+@pytest.mark.parametrize(
+    ("more_mutes", "more_meetings", "restarts"),
+    [(3, 0, False), (4, 0, False), (12, 0, False), (0, 0, True), (12, 0, True), (0, 9, False), (12, 9, False)],
 )
-
-
-@pytest.mark.parametrize("more_mutes", [3, pytest.param(4, marks=_FORGOTTEN)])
 @scripted_with_two_proxies
-async def test_a_cut_off_proxys_first_mute_reaches_a_meeting_that_it_had_missed(it: Script, more_mutes: int) -> None:
+async def test_a_cut_off_proxys_first_mute_reaches_a_meeting_that_it_had_missed(
+    it: Script, more_mutes: int, more_meetings: int, restarts: bool
+) -> None:
     stale = await it.open()
     await it.wait(3)
     async with it.without(GATEWAYS, ARCHIVE, of="proxy-2"):
@@ -338,5 +338,12 @@ async def test_a_cut_off_proxys_first_mute_reaches_a_meeting_that_it_had_missed(
         said = await it.say()
         for order in ["unmute", *["mute", "unmute"] * more_mutes]:
             await it.order(order, stale)
+        if restarts:
+            await it.wait(2)
+            await it.restart()
+        it.use(0)
+        for _ in range(more_meetings):
+            await it.order("close")
+            await it.open()
     await asyncio.sleep(15)
     assert await it.is_withheld(said)

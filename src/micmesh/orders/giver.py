@@ -6,7 +6,7 @@ surely came before it. If anything else turns up, it switches nothing on, and th
 
 import math
 import secrets
-from collections import deque
+from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from heapq import nlargest
@@ -38,7 +38,7 @@ W = TypeVar("W", Listen, Stop)
 
 _WORTH_S = 0.02  # by which a floor must rise to be written again
 _IN_A_TURN = 32  # meetings
-_WISHES = 8
+_WISHES = 8  # the last, which are reviewed in every turn. Older ones are when something turns up that they missed.
 _CONTEST_S = 3.0
 _APART_S = 3600.0
 _REVIEWED = 4  # the last meetings, in which a person's order may have missed something
@@ -59,7 +59,9 @@ class Giver:
         self._unreconciled: set[str] = set()  # meetings
         self._given: dict[str, list[Order]] = {}  # by each document whose clocks may need their floors
         self._clocks: dict[str, Sequence[Clock]] = {}  # likewise: those on which it last placed them all
-        self._wishes = deque[Listen | Stop](maxlen=_WISHES + 1)  # a person's last orders
+        self._wishes = list[Listen | Stop]()  # all of a person's orders, oldest first
+        self._heard: list[Listen] = []  # of others' orders, those that it has learnt of lately
+        self._heard_at_version = ledger.version
         self._to_listen: Listen | None = None  # the very last, while it may have to be given again
         self._overruled: set[tuple[Listen | Stop, Listen]] = set()  # each wish, with what it has stopped
         self._contest = "", 0.0  # the id of the last order that was contested, and since when
@@ -105,13 +107,17 @@ class Giver:
 
     def recall(self) -> None:
         """After a restart: takes up a person's last stops, if no gateway had them. Call it before any exchange."""
-        for meeting in map(self._ledger.meeting, list(self._ledger.changed)[-4 * _WISHES :]):
-            self._wishes += () if meeting.listens else meeting.all(Stop)
-        for listen in self._ledger.ranked[-_WISHES:]:
-            meeting = self._ledger.meeting(listen.meeting)
+        ledger, stops, ended = self._ledger, list[Stop](), 0
+        for meeting in map(ledger.meeting, list(ledger.changed)[-4 * _WISHES :]):
+            stops += () if meeting.listens else meeting.all(Stop)
+        for listen in reversed(ledger.ranked):
+            meeting = ledger.meeting(listen.meeting)
             if all(it.stop == LAST for it in meeting.placements(listen)):
-                stops = dict.fromkeys([*meeting.enders(listen), *meeting.closes_of(listen)])
-                self._wishes += [it for it in stops if not (it.is_presumed or it.by_hours or it in self._wishes)]
+                its = *meeting.enders(listen), *meeting.closes_of(listen)
+                stops += (it for it in its if not (it.is_presumed or it.by_hours))
+            elif (ended := ended + 1) == _WISHES:
+                break
+        self._wishes += sorted(dict.fromkeys(stops), key=ledger.age_s, reverse=True)
 
     def has_given(self, order: Order) -> bool:
         return order.giver == self._name
@@ -146,8 +152,7 @@ class Giver:
     def reconcile(self, *, with_a_gateway: bool = True) -> None:
         """Call it when the ledger is in step with another holder's, which may have had orders that this one lacked."""
         ledger = self._ledger
-        for wish in self._wishes:
-            self._stop_the_others(wish)
+        self._review(with_a_gateway)
         if self._to_listen:
             self._insist_or_yield(self._to_listen)
         if not self._wait_out_a_contest():
@@ -192,12 +197,32 @@ class Giver:
             return is_own
         return ledger.has_passed(ledger.age_s(wish) * (1 + DRIFT), other)
 
-    def _stop_the_others(self, wish: Listen | Stop) -> None:
+    def _review(self, with_a_gateway: bool) -> None:
+        """Holds each order to listen that turns up against every wish that missed it, however many have followed.
+
+        The archive's count of an age may be behind, so that goes on at least until a gateway has given its own.
+        """
+        ledger, wishes = self._ledger, self._wishes
+        news = reversed(ledger.learnt_since(self._heard_at_version))
+        self._heard += (it for it in news if isinstance(it, Listen) and not self.has_given(it))
+        self._heard_at_version = ledger.version
+        missed = {place: list[str]() for place in range(len(wishes))[-_WISHES - 1 :]}  # meetings
+        for listen in self._heard:
+            for place in reversed(range(bisect_left(wishes, ledger.learnt[listen], key=ledger.learnt.__getitem__))):
+                if not self._overrules(wishes[place], listen):
+                    break
+                missed.setdefault(place, []).append(listen.meeting)
+        for place in sorted(missed):
+            self._stop_the_others(wishes[place], missed[place])
+        if with_a_gateway:
+            del self._heard[:-_WISHES]
+
+    def _stop_the_others(self, wish: Listen | Stop, turned_up: Iterable[str] = ()) -> None:
         """Each other meeting that may have been listening then is stopped, and withheld from the same moment."""
         ledger = self._ledger
         crossed = nlargest(_REVIEWED, ledger.crossed, key=ledger.learnt.__getitem__)  # their ranks tell nothing
         missed = [it.meeting for it in crossed if ledger.learnt[it] > ledger.learnt[wish]]
-        reviewed = dict.fromkeys([*self._last_meetings(), *missed])
+        reviewed = dict.fromkeys([*self._last_meetings(), *missed, *turned_up])
         for meeting in (ledger.meeting(it) for it in reviewed if it != wish.meeting):
             listen = next((it for it in reversed(meeting.listens) if self._overrules(wish, it)), None)
             if listen is None or (wish, listen) in self._overruled or self._had_ended(listen, wish):
