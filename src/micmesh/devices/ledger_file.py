@@ -27,11 +27,15 @@ _SCHEMA = """
 """
 
 
+class LockedError(InputError):
+    """Another process is writing the file."""
+
+
 class LedgerFile:
     """Each row has its document's ages as of an uptime, which is all the time that this file has seen pass."""
 
     def __init__(self, path: Path, ledger: Ledger) -> None:
-        """Merges what the file has. Raises InputError if it is damaged."""
+        """Merges what the file has. Raises InputError if it cannot be read."""
         self._path, self._ledger = path, ledger
         self.counts_every_s = COUNT_EVERY_S  # so much of each age is lost in a crash, unless another holder counts it
         self._writing = asyncio.Lock()
@@ -41,7 +45,7 @@ class LedgerFile:
             gc.disable()  # it would walk a year of facts again and again, and none is garbage
             uptime_s = self._load() if path.exists() else 0.0
         except (sqlite3.Error, *MALFORMED) as error:
-            raise InputError(f"cannot read {path} ({error}); remove it, and the other holders fill it again") from None
+            raise _refusal(path, error) from None
         finally:
             if is_collecting:
                 gc.enable()
@@ -101,6 +105,16 @@ class LedgerFile:
         except sqlite3.Error as error:
             raise OSError(f"{self._path}: {error}") from None
         self._written_s = uptime_s
+
+
+def _refusal(path: Path, error: Exception) -> InputError:
+    """The file may have orders that nobody else has. So only one that is surely damaged is given up."""
+    code, problem = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF, f"cannot read {path} ({error})"
+    if code in (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED):
+        return LockedError(f"{problem}; keep the file, stop the other program that is using it, and start again")
+    if code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR):
+        return InputError(f"{problem}; it is damaged, so move it away, and the other holders fill it again")
+    return InputError(f"{problem}; keep the file, and check its permissions, its folder's, and its disk")
 
 
 async def in_a_thread(work: Callable[[], T]) -> T:

@@ -15,7 +15,9 @@ T = TypeVar("T")
 def read_file(path: Path, kind: type[T]) -> T:
     try:
         return msgspec.json.decode(path.read_bytes(), type=kind)
-    except (OSError, *MALFORMED) as error:
+    except OSError as error:
+        raise InputError(f"cannot read {path} ({error})") from None
+    except MALFORMED as error:
         raise InputError(f"cannot read {path} ({error}); restore the file, or remove it") from None
 
 
