@@ -18,7 +18,7 @@ It read the code for orders of events that no test had, and played each against 
 | [U12](bugs/U12-proxies-passed-a-room-back-and-forth.md) | Outage | With a busy gateway, two proxies passed a room back and forth, and it had no captions. |
 | [U13](bugs/U13-a-second-erasure-put-a-meeting-in-doubt.md) | Wrong answer | A second erasure could put the whole meeting in doubt. |
 | [U14](bugs/U14-a-locked-file-was-called-unreadable.md) | Outage | A proxy did not start while its file of orders was locked. |
-| [U11](bugs/U11-an-erasure-brings-back-a-line-that-was-taken-out.md), open | Loss | An erasure brings back words that staff had taken out. |
+| [U11](bugs/U11-an-erasure-brings-back-a-line-that-was-taken-out.md) | Loss | An erasure brings back words that staff had taken out. |
 
 The rule that a line goes with its sound held. Most faults were in changes that touch no sound: privacy, a correction, its undoing.
 

@@ -12,4 +12,4 @@ Found by: [a trial of the transcripts](../breaking-the-transcripts.md).
 
 **Test.** `tests/proxy/test_second_thoughts.py::test_a_transcript_that_an_export_has_made_is_found_and_follows_the_rooms_retention_at_once`.
 
-**Cost.** A change of the room's retention has each proxy index that room anew. A line in memory that simply grows older than the room's retention is still served for up to a minute.
+**Cost.** A change of the room's retention has each proxy index that room anew. A line in memory that simply grows older than the room's retention was [O363](O363-a-line-in-memory-outlived-its-retention.md).

@@ -68,6 +68,16 @@ def test_staffs_talker_stands_against_a_later_renaming_by_the_voice_until_it_is_
         assert [it.speaker for it in script_of(*texts).lines] == [speaker]
 
 
+def test_a_lost_lines_marker_empties_what_is_read_again_from_its_frames_and_no_neighbour():
+    lost, run = heard(Run({}), "a slander", 20, 70), Run({})
+    others = heard(run, "before", 0, 20), heard(run, "slander", 50, 70), heard(run, "after", 70, 90)
+    texts = [it.packed() for it in (*others, replace(others[1], id="b-1", stream="8-1-a", text="another's"))]
+    for version, (value, left) in enumerate([("a remark", ""), (None, "slander")]):
+        texts.append(marker := Correction(lost.id, "text", value).marker(version, lost.sources))
+        assert {it.text for it in script_of(*texts).lines} == {"before", left, "another's", "after"}
+        assert b"remark" not in marker.body
+
+
 def test_a_line_is_served_exactly_when_all_its_frames_are_as_after_a_mute_that_the_gateway_missed(tmp_path):
     async def story():
         await venue.start_the_proxy()

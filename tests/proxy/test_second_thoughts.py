@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+import time
 from io import BytesIO
 
 import aiohttp
@@ -13,9 +14,12 @@ from yarl import URL
 from micmesh import vital
 from micmesh.archive.spans import Missing, Span
 from micmesh.archive.stores import Servers
+from micmesh.archive.tiers.texts import hour_of
 from micmesh.client import Client
 from micmesh.client.lines import Vocabulary
+from micmesh.orders.facts import ROOM, Clock, Retention
 from micmesh.proxy.captions.board import CaptionBoard
+from micmesh.proxy.meetings.hidden import hidden_in
 from micmesh.proxy.meetings.notes import Seals, key_from
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.transcripts.lines import Line
@@ -195,16 +199,55 @@ def test_a_transcript_that_an_export_has_made_is_found_and_follows_the_rooms_ret
     asyncio.run(story())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="U11: a correction goes with any of its line's sound")
-def test_a_line_that_staff_took_out_stays_out_when_some_of_its_sound_is_erased(hall):
+def test_a_line_in_a_proxys_memory_goes_as_soon_as_it_is_older_than_the_rooms_retention(hall, monkeypatch):
+    async def story():
+        async with hall.running(), hall.proxy() as url:
+            await hall.open(client := Client(url, SECRET))
+            await hall.say("701")
+            await hall.close(client)
+            await Servers(hall.servers.urls, hall.servers.token).retain(hall.name, 3600)
+            assert texts_of(await hall.transcript(client)) == texts_of(await hall.transcript(client)) == [HEARD]
+            monkeypatch.setattr(time, "time", lambda now=time.time: now() + 7200)
+            assert (await client.request("GET", *hall.meeting, "transcript"))["lines"] == []
+
+    asyncio.run(story())
+
+
+def test_an_open_meetings_captions_go_when_they_are_older_than_the_rooms_retention(tmp_path):
+    room, board = Room("aspen", tmp_path / "aspen", Seals(key_from(""))), CaptionBoard()
+    began_at = (meeting := room.open("Board", 1, None)).opened_at
+    room.ledger.add(Retention(ROOM, 1, 3600.0))
+    for text, at in ("early", began_at + 1), ("late", began_at + 600):
+        board.add(Line(at, at + 1, "1", text, True, "1", id=text))
+    for after_s, shown in (3000, ["early", "late"]), (3601.1, ["late"]):
+        room.ledger.add(Clock(meeting.id, 1, began_at + after_s, 0.0))
+        board.hidden = hidden_in(room, room.fresh(meeting))
+        board.tick(meeting)
+        assert [it[2] for it in json.loads(board.snapshot())["lines"]] == shown
+
+
+@pytest.mark.parametrize("text", ["", "a name was here"])
+def test_a_line_that_staff_took_out_stays_out_when_some_of_its_sound_is_erased(hall, text):
     async def story():
         async with hall.running(), hall.proxy() as url:
             await hall.open(client := Client(url, SECRET))
             await hall.say("701")
             await hall.close(client)
             (line,) = await hall.transcript(client)
-            await client.request("PATCH", *hall.meeting, "transcript", line["id"], body={"text": ""})
-            await Servers(hall.servers.urls, hall.servers.token).delete(hall.name, line["start"] - 1, line["start"] + 1)
-            assert not any(texts_of(await hall.transcript(client)))
+            await client.request("PATCH", *hall.meeting, "transcript", line["id"], body={"text": text, "talker": 0})
+            archive, span = Servers(hall.servers.urls, hall.servers.token), Span(line["start"] - 1, line["end"] + 1)
+            await archive.delete(hall.name, span.start, line["start"] + 1)
+            await archive.sweep(hall.name)
+            (rest,) = await hall.transcript(client)
+            assert (rest["text"], rest["speaker"]) == ("", None)
+            assert not await whole_transcript(archive, hall.name, span, RECOGNISER, Vocabulary(), Missing())
+            stored = await archive.texts(hall.name, hour := hour_of(line["start"]))
+            assert not any(b"a name" in it.body for it in stored)
+
+            await client.request("PATCH", *hall.meeting, "transcript", rest["id"], body={"text": None})
+            assert texts_of(await hall.transcript(client)) == [rest["heard"]]
+            await archive.delete(hall.name, span.start, span.stop)
+            await archive.sweep(hall.name)
+            assert not any(it.is_wordless for it in await archive.texts(hall.name, hour))
 
     asyncio.run(story())

@@ -297,6 +297,11 @@ class Verdicts:
         ]
         return Moments(expired) & asked | (span for it in covers if it.is_for(stream) for span in it.places & asked)
 
+    def served_until(self, meeting: Meeting, since: float) -> float:
+        """The last date that withholds nothing of that meeting from that place on."""
+        overdue = (piece.overdue_after for _, piece in self.pieces_of(meeting) if piece.span[1] > since)
+        return min([since + FRAME_S + self.retention_s, *overdue])
+
     def meeting_of(self, stream: str, captured_at: float) -> str:
         """Its id, or `ROOM` if the frame is of none that is known."""
         return self.take(take_of(stream)).piece_at(captured_at).meeting.id

@@ -21,7 +21,7 @@ from micmesh.archive.tiers.slots import Erasures, digest_of
 from micmesh.archive.tiers.store import Store, StoreError
 from micmesh.orders.facts import Seconds
 from micmesh.orders.spans import Moments
-from micmesh.orders.verdict import Verdicts
+from micmesh.orders.verdict import TOUCH_S, Verdicts
 
 HOUR_S = 3600
 LONGEST_S = 120.0  # from a text's first frame to its last
@@ -40,20 +40,24 @@ class Source(NamedTuple):
     last: Seconds
 
 
-class Text(Struct, frozen=True, array_like=True, order=True):
+class Text(Struct, frozen=True, array_like=True, order=True, omit_defaults=True):
     """Of two with one key, the greater stands."""
 
     key: str
     version: int
     body: bytes
     sources: Annotated[tuple[Source, ...], Meta(min_length=1)]
+    is_wordless: bool = False  # it tells nothing of what was said, and so stays while any of its frames does
 
     @property
     def hour(self) -> int:
         return hour_of(min(it.first for it in self.sources))
 
     def is_gone(self, by: Verdicts | Erasures) -> bool:
-        return any(by.gone(*it) for it in self.sources)
+        if not self.is_wordless:
+            return any(by.gone(*it) for it in self.sources)
+        left = (Moments([(it.first, it.last + TOUCH_S)]) - (span[:2] for span in by.gone(*it)) for it in self.sources)
+        return not any(left)
 
 
 class TextName(NamedTuple):

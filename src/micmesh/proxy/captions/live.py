@@ -217,6 +217,8 @@ class LiveCaptions:
     async def _recall(self) -> None:
         """Gives readers the lines from before this proxy joined in, and then whatever is corrected at any proxy."""
         stamp, script = await self._stored()
+        if marked := script.marked:  # or a recogniser would read what staff took out to the room
+            self._means.marks.note(self._room.name, self.meeting.id, marked)
         if script.heard:
             self._means.marks.note(self._room.name, self.meeting.id, script.read)
             self._board.recall(script.lines)

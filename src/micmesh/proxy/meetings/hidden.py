@@ -4,11 +4,13 @@ import math
 from typing import NamedTuple
 
 from micmesh.events import plan_id_of
-from micmesh.orders.facts import Forget
+from micmesh.orders.facts import Clock, Forget
 from micmesh.orders.verdict import Cover, Piece, Take, touched_by
 from micmesh.proxy.meetings.liaison import CUT_AFTER_S
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.view import PUBLIC_FROM, MeetingView
+
+_STEPS_A_RETENTION = 20
 
 
 class Hidden(NamedTuple):
@@ -32,7 +34,19 @@ def hidden_in(room: Room, meeting: MeetingView) -> list[Hidden]:
         found.update(Hidden(plan, 0.0, meeting.erased_until(forget)) for plan in forget.plans)
     if public_from := meeting.notes.get(PUBLIC_FROM):  # the room's links share one feed with all other readers
         found.add(Hidden(-1, 0.0, float(public_from)))
+    if (until := _outdated_until(room, meeting)) > meeting.opened_at:
+        found.add(Hidden(-1, 0.0, until))
     return sorted(found)
+
+
+def _outdated_until(room: Room, meeting: MeetingView) -> float:
+    """A meeting may outlast the room's retention. Lines then go early and in steps, since each resets every reader."""
+    retention_s, clocks = room.verdicts.retention_s, meeting.facts.all(Clock)
+    if math.isinf(retention_s) or not clocks:
+        return -math.inf
+    now = room.ledger.reached(max(clocks, key=lambda it: it.term))
+    step_s = max(retention_s / _STEPS_A_RETENTION, 1.0)
+    return math.ceil((now - retention_s) / step_s) * step_s
 
 
 def _counts(room: Room, take: Take, piece: Piece, cover: Cover, newest_term: int) -> bool:

@@ -94,7 +94,7 @@ class Library:
             it.asked_at_s = asked_at_s = time.monotonic()
             async with it.lock:
                 is_settled = it.meeting.state == "closed" and it.stamp == stamp_of(room, meeting) and not afresh
-                if it.read_at_s < asked_at_s - _FRESH_S * is_settled:
+                if it.read_at_s < asked_at_s - _FRESH_S * is_settled or self._has_aged(it):
                     began_at_s, stamp, span = time.monotonic(), stamp_of(room, meeting), Span(*meeting.span)
                     script = await stored_script(self._archive, room.name, span, room.verdicts, meeting.id)
                     script.add(text for text in it.made if is_served(text, room.verdicts, time.time()))
@@ -130,10 +130,9 @@ class Library:
         if (line := script.heard.get(id)) is None or not line.stream:
             raise RefusalError(404, f"the transcript has no line {id[:40]!r}; an erasure may have taken it")
         versions = (max(script.version_of(f"{id}/{it.field}") + 1, int(1000 * time.time())) for it in corrections)
-        texts = [
-            script.text_of(id),
-            *(it.packed(at, line.sources) for it, at in zip(corrections, versions, strict=True)),
-        ]
+        texts = [script.text_of(id)]
+        for correction, version in zip(corrections, versions, strict=True):
+            texts += correction.packed(version, line.sources), correction.marker(version, line.sources)
         if not may_be_stored(texts[0], room.verdicts):
             raise InputError("that line's sound is not in the archive")
         if not await self._archive.add_texts(meeting.room, texts):
@@ -204,6 +203,11 @@ class Library:
 
     def _is_current(self, it: Transcript) -> bool:
         return it.edition == _edition(self._room(it.meeting), it.meeting)
+
+    def _has_aged(self, it: Transcript) -> bool:
+        """Whether the date withholds any of its lines. That changes no fact, and so no edition."""
+        room = self._room(it.meeting)
+        return time.time() > room.verdicts.served_until(room.ledger.meeting(it.meeting.id), it.script.first_at)
 
     def _room(self, meeting: MeetingView) -> Room:
         return self._meetings.of(meeting.room).room

@@ -5,6 +5,7 @@ sound that no served line names has yet to be read, whatever the reason: a capti
 or an erasure took a line that had other frames too.
 """
 
+import math
 import re
 from bisect import bisect_left, insort
 from collections import defaultdict
@@ -58,15 +59,21 @@ class Line(Caption):
 
     def repeats(self, other: "Line") -> bool:
         """As when both sides of a split have captioned the room."""
-        if self.run == other.run or plan_id_of(self.stream) != plan_id_of(other.stream):
+        if not (shared_s := self.shared_s(other)):
             return False
-        shared = Moments(map(places_of, self.sources)) & map(places_of, other.sources)
         shorter_s = min(sum(it.last - it.first + FRAME_S for it in line.sources) for line in (self, other))
-        return sum(stop - start for start, stop in shared) > min(_SHARED_S, shorter_s / 2)
+        return shared_s > min(_SHARED_S, shorter_s / 2)
+
+    def shared_s(self, other: "Line") -> float:
+        """Of one talker's sound, with a line of another run."""
+        if self.run == other.run or plan_id_of(self.stream) != plan_id_of(other.stream):
+            return 0.0
+        shared = Moments(map(places_of, self.sources)) & map(places_of, other.sources)
+        return sum(stop - start for start, stop in shared)
 
 
 class Correction(NamedTuple):
-    """It has its line's sources, and so is gone with it."""
+    """It may repeat any of its line's words, so it has the line's sources, and is gone with it."""
 
     line: str  # the id
     field: Field
@@ -74,6 +81,11 @@ class Correction(NamedTuple):
 
     def packed(self, version: int, sources: tuple[Source, ...]) -> Text:
         return Text(f"{self.line}/{self.field}", version, msgspec.msgpack.encode(self), sources)
+
+    def marker(self, version: int, sources: tuple[Source, ...]) -> Text:
+        """What outlasts it, for any later reading of the same frames. That is emptied if staff changed the words."""
+        wordless = self._replace(value=self.value and "") if self.field == "text" else self
+        return Text(f"{self.line}/{self.field}/marker", version, msgspec.msgpack.encode(wordless), sources, True)
 
     def applied_to(self, line: Line) -> Line:
         if self.value is None:
@@ -88,7 +100,7 @@ def unpacked(text: Text, *, is_timed: bool = False) -> Line | Correction | None:
     if len(text.body) > _LONGEST_BYTES:
         return None
     try:
-        if "/" in text.key:
+        if "/" in text.key or text.is_wordless:
             return _decode_correction(text.body)
         fields = _decode_fields(text.body) | {"id": text.key, "sources": text.sources}
         if not is_timed:  # the words' times are most of the work, and only subtitles need them
@@ -124,6 +136,8 @@ def read_of(stream: str, read: Read) -> Moments:
 
 def is_served(text: Text, verdicts: Verdicts, date: float, meeting: str | None = None) -> bool:
     """If all of its sound is, and is that meeting's."""
+    if text.is_wordless:
+        return True
     is_its = meeting is None or all(verdicts.meeting_of(it[0], at) == meeting for it in text.sources for at in it[1:])
     return is_its and not any(verdicts.unserved(*it, date) for it in text.sources)
 
@@ -138,15 +152,21 @@ class Script:
         self.heard: dict[str, Line] = {}  # by id, as the recognisers gave them
         self._texts: dict[str, Text] = {}
         self._corrections = defaultdict[str, dict[Field, Correction]](dict)  # by line
+        self._markers: dict[str, Correction] = {}  # by their texts' keys
+        self._inheritance: dict[str, dict[Field, Correction]] | None = None
+        self.first_at = math.inf  # the place of its oldest line's first frame
 
     def add(self, texts: Iterable[Text]) -> None:
         for text in texts:
             if (text.key not in self._texts or text > self._texts[text.key]) and (
                 it := unpacked(text, is_timed=self._is_timed)
             ):
-                self._texts[text.key], self._choice = text, None
+                self._texts[text.key], self._choice, self._inheritance = text, None, None
                 if isinstance(it, Line):
                     self.heard[it.id] = it
+                    self.first_at = min(self.first_at, *(source.first for source in text.sources))
+                elif text.is_wordless:
+                    self._markers[text.key] = it
                 else:
                     self._corrections[it.line][it.field] = it
 
@@ -157,11 +177,11 @@ class Script:
         return self._texts[key].version if key in self._texts else 0
 
     def is_corrected(self, id: str) -> bool:
-        return any(it.value is not None for it in self._corrections.get(id, {}).values())
+        return _has_any(self._corrections_of(id))
 
     def corrected(self, id: str) -> Line:
         line = self.heard[id]
-        for correction in self._corrections.get(id, {}).values():
+        for correction in self._corrections_of(id).values():
             line = correction.applied_to(line)
         return line
 
@@ -175,10 +195,15 @@ class Script:
         return read_by(self._chosen())
 
     @property
+    def marked(self) -> Read:
+        """The frames of the lines that staff have corrected, even if an erasure has since taken the line."""
+        return read_by(self._outline(key) for key, it in self._markers.items() if it.value is not None)
+
+    @property
     def edited(self) -> list[Line]:
         """As they stand now, those that staff have corrected, even if they have undone that."""
         ids = (id for id, its in self._corrections.items() if its.keys() - {"again"})
-        return [self.corrected(id) for id in ids if id in self.heard]
+        return [self.corrected(id) for id in dict.fromkeys([*ids, *self._inherited()]) if id in self.heard]
 
     @property
     def given_up(self) -> set[str]:
@@ -191,20 +216,43 @@ class Script:
         given_up = self.given_up
         return [it for it in self.heard.values() if it.id not in given_up]
 
+    def _corrections_of(self, id: str) -> dict[Field, Correction]:
+        return self._inherited().get(id, {}) | self._corrections.get(id, {})
+
+    def _inherited(self) -> dict[str, dict[Field, Correction]]:
+        """By line, from the markers of lost lines with which it shares a frame."""
+        if self._inheritance is None:
+            self._inheritance = {}
+            lost = (key for key, it in self._markers.items() if it.line not in self.heard and it.value is not None)
+            for key in sorted(lost, key=lambda it: (self.version_of(it), it)):
+                outline, marker = self._outline(key), self._markers[key]
+                near = (it for it in self.heard.values() if abs(it.start - outline.start) < 2 * LONGEST_S)
+                for line in (it for it in near if it.stream and it.shared_s(outline) > FRAME_S / 2):
+                    self._inheritance.setdefault(line.id, {})[marker.field] = marker
+        return self._inheritance
+
+    def _outline(self, key: str) -> Line:
+        """What that marker tells of its line."""
+        stream, at, _ = (sources := self._texts[key].sources)[0]
+        return Line(at, at, stream, "", True, stream, id=self._markers[key].line, sources=sources)
+
     def _chosen(self) -> list[Line]:
         """Of two readings the earlier stands, unless staff have worked on the other. What only that one had is owed."""
         if self._choice is not None:
             return self._choice
         kept, silences = list[Line](), [it for it in self.standing if not it.stream]
         spoken = [it for it in self.standing if it.stream]
-        for line in sorted(spoken, key=lambda it: (not self.is_corrected(it.id), it.run, it.start)):
+        worked_on = {id for id, its in self._corrections.items() if _has_any(its)}
+        for line in sorted(spoken, key=lambda it: (it.id not in worked_on, it.run, it.start)):
             first, stop = (bisect_left(kept, at, key=_start) for at in (line.start - LONGEST_S, line.end))
-            if self.is_corrected(line.id) or not any(
-                it.end > line.start and it.repeats(line) for it in kept[first:stop]
-            ):
+            if line.id in worked_on or not any(it.end > line.start and it.repeats(line) for it in kept[first:stop]):
                 insort(kept, line, key=_start)
         self._choice = kept + silences
         return self._choice
+
+
+def _has_any(corrections: Mapping[Field, Correction]) -> bool:
+    return any(it.value is not None for it in corrections.values())
 
 
 def _start(line: Line) -> float:
