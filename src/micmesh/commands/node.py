@@ -33,6 +33,7 @@ from micmesh import __version__, vital
 from micmesh.commands import stations
 from micmesh.common import InputError, log_as_json
 from micmesh.devices.battery import battery_percent
+from micmesh.devices.bridged_sound import BridgedSound
 from micmesh.devices.disk import FolderDisk
 from micmesh.devices.driver import Driver
 from micmesh.devices.hardware import HardwareGauge, watch_the_load
@@ -75,14 +76,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     source = parser.add_mutually_exclusive_group()
     source.add_argument("--device", help="a sound card's place, number, or part of its name (default: the system's)")
     source.add_argument("--stdin", action="store_true", help="take the sound from standard input")
+    source.add_argument("--bridged", action="store_true", help="take a phone's sound from `micmesh host`'s bridge")
     source.add_argument("--no-microphone", action="store_true", help="only lend the room a processor and a disk")
 
 
 def run(arguments: argparse.Namespace) -> int:
     name, channels = _name(arguments.name), arguments.channels
-    settings = replace(
-        stations.settings_from(arguments), listens_from_boot=False, card_delay_ms=arguments.card_delay_ms
-    )
+    card_delay_ms = 0 if arguments.bridged else arguments.card_delay_ms
+    settings = replace(stations.settings_from(arguments), listens_from_boot=False, card_delay_ms=card_delay_ms)
     if not 0 <= (settings.card_delay_ms or 0) <= MOST_CARD_DELAY_MS:
         raise InputError(f"--card-delay-ms must be from 0 to {MOST_CARD_DELAY_MS}")
     trusted = stations.trusted_gateway(arguments)
@@ -95,7 +96,8 @@ def run(arguments: argparse.Namespace) -> int:
     _lock(arguments.disk)
     identify = _Identifier(arguments.identify).start
     enrolment = Enrolment(identity, name, __version__, roster_file.signed, SystemRandom(), identify, trusted)
-    if not arguments.stdin:
+    is_piped = arguments.stdin or arguments.bridged
+    if not is_piped:
         _silence_libraries()
     log_as_json(stations.log_level(arguments))
     stations.keep_wifi_awake(arguments)
@@ -115,12 +117,14 @@ def run(arguments: argparse.Namespace) -> int:
                 disk.finished()
     except SoundEndedError:
         _log.warning("the sound has ended")
-    return 0 if arguments.stdin else 1
+    return 0 if is_piped else 1
 
 
-def _open_sound(arguments: argparse.Namespace) -> LiveSound | NoSound:
+def _open_sound(arguments: argparse.Namespace) -> LiveSound | BridgedSound | NoSound:
     if arguments.no_microphone:
         return NoSound()
+    if arguments.bridged:
+        return BridgedSound(sys.stdin.fileno())
     source = pipe(sys.stdin.fileno()) if arguments.stdin else sound_card(arguments.device, arguments.channels)
     return LiveSound(source, arguments.channels)
 
@@ -129,7 +133,7 @@ def _serve(
     arguments: argparse.Namespace,
     seat: tuple[int, Keyring],
     enrolment: Enrolment,
-    sound: LiveSound | NoSound,
+    sound: LiveSound | BridgedSound | NoSound,
     disk: FolderDisk,
     settings: NodeSettings,
     gauge: HardwareGauge,

@@ -7,7 +7,8 @@ are compared with others that are at least a syllable away.
 import numpy as np
 
 from micmesh.dsp.primitives.units import Samples
-from micmesh.offline.recording import phases, stft
+from micmesh.dsp.sync.pairs import phases
+from micmesh.offline.recording import stft
 
 _WINDOW = 2048
 _BINS = np.arange(20, 384)  # 160 Hz to 3 kHz

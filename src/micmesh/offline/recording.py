@@ -72,7 +72,3 @@ def stft(sound: Samples, window: int) -> Spectra:
 @cache
 def _hann(window: int) -> Samples:
     return np.hanning(window).astype(np.float32)
-
-
-def phases(spectrum: Spectra) -> Spectra:
-    return spectrum * (1 / (np.abs(spectrum) + np.float32(1e-12)))

@@ -12,7 +12,8 @@ from scipy import fft
 from scipy.ndimage import uniform_filter1d
 
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples, Spectra
-from micmesh.offline.recording import Recording, phases, stft
+from micmesh.dsp.sync.pairs import phases
+from micmesh.offline.recording import Recording, stft
 from micmesh.offline.threads import for_each
 
 _BAND_HZ = 500, 3500

@@ -15,8 +15,8 @@ import numpy as np
 from scipy import fft, signal
 
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples
+from micmesh.dsp.sync.pairs import phases
 from micmesh.offline.coherence import coherence_score
-from micmesh.offline.recording import phases
 from micmesh.offline.takes import BANDS, HOP, Piece, Take
 from micmesh.offline.tape import padded
 

@@ -28,6 +28,7 @@ class Capture(Struct, frozen=True):
 
     first_sample: int
     samples: Samples
+    wait_s: float = 0.0  # a bridge hands each sample over that long after it was taken
 
 
 class Synced(Struct, frozen=True):

@@ -12,6 +12,7 @@ from micmesh.lab.check.run import Run
 from micmesh.lab.check.signals import SETTLE, Mask, Reader, in_band
 from micmesh.lab.scenario import Room
 from micmesh.lab.scene import Recording, Scene
+from micmesh.lab.scene.phones import Levelling, PhoneScene
 
 _UNKNOWN_DISTANCE_M = 20.0
 _LONGEST_READ = 30 * RATE_HZ
@@ -30,7 +31,8 @@ class Truth:
         if not folder.is_dir():
             raise InputError(f"the sound of room {room.name} is no longer at {folder}; run the scenario again")
         if room.recording is None:
-            self.scene = Scene.load(folder)
+            levellings = run.log("levelling.jsonl", Levelling, room.name)
+            self.scene = PhoneScene.of(folder, run.scenario.seed, levellings) if room.has_phones else Scene.load(folder)
             self.turns = [
                 np.array([(t.start, t.stop) for t in self.scene.turns if t.talker == talker], float).reshape(-1, 2)
                 for talker in range(room.talkers)

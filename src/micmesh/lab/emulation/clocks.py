@@ -43,3 +43,8 @@ class Clock:
         for speed, phase in self._sines:  # twice as fast as sum(), and every step of every node comes here
             total += math.sin(speed * true_s + phase) / speed
         return self._swing * total
+
+
+def clock_of(scenario: Scenario, room: Room, node: int, boot: int = 0) -> Clock:
+    """The nodes behind a bridge all have their host's."""
+    return Clock(scenario, room, "host") if room.has_phones else Clock(scenario, room, node, boot)

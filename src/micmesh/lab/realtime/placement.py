@@ -81,7 +81,7 @@ class Placement:
         return _FIRST_ROOM + self.room_ports + len(self.proxy_hosts) - len({*self.proxy_hosts})
 
     def nodes_on(self, machine: int, room: Room) -> list[int]:
-        hosts = self.hosts[room.name]
+        hosts = [self.home(room.name)] if room.has_phones else self.hosts[room.name]
         return [node for node in range(room.nodes) if hosts[node % len(hosts)] == machine]
 
     def share(self, rooms: Sequence[Room]) -> dict[str, object]:

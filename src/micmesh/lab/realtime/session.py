@@ -49,6 +49,7 @@ class Session:
     def boot(self) -> None:
         for room in self._rooms:
             room.tend_relay()
+            room.start_bridge()
             for station in room.roles:
                 room.start(station)
         placement = self._site.placement
@@ -72,7 +73,7 @@ class Session:
         return not self._recording_failed
 
     def close(self) -> None:
-        self._supervisor.dismiss("node", "gateway", "radio", "door", "recorder")
+        self._supervisor.dismiss("node", "gateway", "bridge", "radio", "door", "recorder")
         gather_logs(self._site.job.folder)
 
     async def _measure(self) -> None:

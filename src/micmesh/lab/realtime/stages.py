@@ -32,7 +32,7 @@ class ProcessStage(ABC):
         self.room = room.name if room else None
         self.roles = roles
         self.faults = ActiveFaults(
-            scenario.seed, self.room, room.nodes if room else ARCHIVE_SERVERS, scenario.radio, self
+            scenario.seed, self.room, room.nodes if room else ARCHIVE_SERVERS, scenario.radio_in(room), self
         )
         self._supervisor = supervisor
         self._disks = disks
@@ -92,9 +92,13 @@ class RoomStage(ProcessStage):
         relay = RelayContact((socket.gethostbyname(host), port), placement.here.listen_host, derived("mark")[:8])
         self._programs = RoomPrograms(site, room, derived("key"), relay)
         self._port = Port(relay, buffer_bytes=0)
-        self._conditions = Conditions(site.job.scenario.radio)
+        self._conditions = Conditions(site.job.scenario.radio_in(room))
         self._lives: Counter[int] = Counter()
         self._first_life = 1000 * max(0, int(site.time.now_s()))  # a machine that rejoins must not repeat a clock
+
+    def start_bridge(self) -> None:
+        if self._is_home and self._programs.room.has_phones:
+            self._supervisor.start(Role("bridge", self.room), lambda: self._programs.run_bridge)
 
     def tend_relay(self) -> None:
         """Called often, since a packet can be lost and a relay can crash."""

@@ -16,7 +16,7 @@ _LAST_LINES = 40
 
 
 class Role(NamedTuple):
-    kind: Literal["node", "gateway", "radio", "archive", "door", "recorder", "lab"]
+    kind: Literal["node", "gateway", "bridge", "radio", "archive", "door", "recorder", "lab"]
     room: str | None = None
     number: int | None = None
 

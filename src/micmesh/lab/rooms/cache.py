@@ -24,6 +24,7 @@ from micmesh.lab.scenario import Room
 from micmesh.lab.scene.scene import TRUTH_FILE
 
 _VERSION = 2  # raise this with any change that makes the same `RoomSpec` sound different
+_UNHEARD_KEYS = ("nodes_without_microphone", "devices")
 _DEFAULT_LIMIT_GB = 30.0
 _JUST_USED_S = 120  # a room that was asked for this recently may be about to be opened
 
@@ -47,7 +48,7 @@ def folders_for(specs: list[RoomSpec]) -> list[Path]:
         room = replace(room, responses=None, mic_responses=None)
         room = replace(room, capture_delay_ms=0.0, slow_nodes=0.0, standby_gateway=False)  # these make no sound
         voices = [fingerprint(reader) for reader in spec.readers + spec.crowd_readers]
-        keys = {key: value for key, value in msgspec.to_builtins(room).items() if key != "nodes_without_microphone"}
+        keys = {key: value for key, value in msgspec.to_builtins(room).items() if key not in _UNHEARD_KEYS}
         content = _VERSION, spec.seed, keys, spec.samples, voices, measured, spec.sounds.fingerprint()
         return cache_folder() / f"{spec.room.name}-{hashlib.sha256(msgspec.json.encode(content)).hexdigest()[:16]}"
 

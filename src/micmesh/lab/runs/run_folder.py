@@ -6,7 +6,7 @@ import os
 import shutil
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import chain
 from pathlib import Path
 from typing import Any
@@ -15,10 +15,10 @@ import msgspec
 from msgspec import Struct
 
 from micmesh.common import InputError
-from micmesh.lab.scenario import Scenario
+from micmesh.lab.scenario import Room, Scenario
 from micmesh.node.settings import NodeSettings
 
-_LOGS = ("events", "clear", "plans", "clocks", "syncs", "air", "notes", "offsets", "footprints")
+_LOGS = ("events", "clear", "plans", "clocks", "syncs", "air", "notes", "offsets", "footprints", "levelling")
 _UNGATHERED = "logs-by-process"
 _TREES = ("streams", "clear", "archive", "logs")
 
@@ -70,6 +70,10 @@ class Job:
     settings: NodeSettings
     folder: Path
     clear: bool = False  # a second client records the clear signal
+
+    def settings_in(self, room: Room) -> NodeSettings:
+        """A bridge leaves no late cards to survey."""
+        return replace(self.settings, card_delay_ms=0) if room.has_phones else self.settings
 
     def manifest(self, started_at: float, *, virtual: bool) -> Manifest:
         scenario = msgspec.json.decode(msgspec.json.encode(self.scenario))

@@ -65,6 +65,9 @@ static double local_s(const Routine *it, double room_s) {
     return NAN;
 }
 
+/* `CaptureBuffer.late_s`. */
+static double sound_late_s(const Routine *it) { return it->capture.delay_s + it->capture.wait_s; }
+
 static double sample_at(const Routine *it, Whole slot) { return (local_s(it, slot * SLOT_S) + it->capture.delay_s) * RATE_HZ; }
 
 /* `Link._seal`. */
@@ -119,7 +122,7 @@ static void send_signal(Routine *it, Whole slot, PyObject *block, double now_roo
         PyObject *fine = TRUTH(used && PyFloat_AsDouble(used) <= tools.fine_slack * step && it->signals.is_steady);
         PyObject *smeared = !is_asked && size >= tools.smeared_bytes ? CALL(tools.has_pre_echo, block, coded) : Py_False;
         const double held_s = age_s - it->member.send_offset_s;
-        const bool is_held = held_s > tools.punctual_s || slot == it->capture.overdue_slot || it->capture.delay_s;
+        const bool is_held = held_s > tools.punctual_s || slot == it->capture.overdue_slot || sound_late_s(it);
         const Whole held_ms = is_held ? fmin(fmax(nearbyint(1000 * held_s), 0), tools.most_held_ms) : 0;
         PyObject *signal = CALL_WITH(tools.Signal, name.of_signal, 2, WHOLE(slot), coded, fine, smeared, WHOLE(held_ms));
         PyObject *at_s = REAL(now_room_s), *sent = HOLD(PyTuple_Pack(2, signal, at_s));
@@ -176,10 +179,10 @@ static bool send_sketches(Routine *it, double now_room_s, PyObject *effects) {
 /* `CaptureBuffer.next_block_at_s`. */
 static double next_block_at_s(Routine *it, double now_s) {
     Capture *capture = &it->capture;
-    const Whole slot = room_s(it, now_s - capture->delay_s) / SLOT_S;
+    const Whole slot = room_s(it, now_s - sound_late_s(it)) / SLOT_S;
     const Whole awaited = slot - 2 <= capture->_next_slot && capture->_next_slot < slot ? capture->_next_slot : slot;
-    const double due_s = (sample_at(it, awaited + 1) + tools.reach + 2) / RATE_HZ;
-    const double turn_s = due_s + fmax(it->member.send_offset_s - capture->delay_s, 0);
+    const double due_s = (sample_at(it, awaited + 1) + tools.reach + 2) / RATE_HZ + capture->wait_s;
+    const double turn_s = due_s + fmax(it->member.send_offset_s - sound_late_s(it), 0);
     if (now_s >= due_s) capture->overdue_slot = awaited;
     return awaited == slot ? turn_s : fmax(turn_s, now_s + tools.retry_s);
 }
@@ -269,7 +272,7 @@ static PyObject *routine_step(Routine *it, PyObject *const *arguments, Py_ssize_
     const double now_s = PyFloat_AsDouble(arguments[0]);
     if (PyErr_Occurred()) return NULL;
     const bool is_in_time = it->is_open && it->terms.from_s <= now_s && now_s < it->terms.until_s;
-    if (!is_in_time || isnan(room_s(it, now_s - it->capture.delay_s)) || !take_inputs(it, arguments[0], arguments[1]))
+    if (!is_in_time || isnan(room_s(it, now_s - sound_late_s(it))) || !take_inputs(it, arguments[0], arguments[1]))
         return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
     Node *node = &it->node;
     PyObject *effects = PyList_New(0);

@@ -43,7 +43,7 @@ enum { READS, CHANGES };
 #define CAPTURE(X, S) \
     X(S, Whole, _uncut_from, CHANGES) X(S, Whole, _uncut_to, CHANGES) X(S, Whole, _next_slot, CHANGES) \
     X(S, Real, _whole_at, CHANGES) X(S, Real, delivered_until_s, CHANGES) X(S, Whole, overdue_slot, CHANGES) \
-    X(S, Real, delay_s, READS) X(S, Object, _uncut, READS)
+    X(S, Real, delay_s, READS) X(S, Real, wait_s, READS) X(S, Object, _uncut, READS)
 #define MEMBER(X, S) X(S, Whole, _slots_captured, CHANGES) X(S, Whole, _fine_slots, CHANGES) X(S, Real, send_offset_s, READS)
 #define FLOOR(X, S) X(S, Real, rms, CHANGES) X(S, Real, _most_rms, CHANGES) X(S, Real, _LEAST, READS) X(S, Real, _RISE, READS)
 #define SKETCHER(X, S) \

@@ -1,0 +1,94 @@
+"""The bridge's slow work, once a second: offsets, rates, slips and levels. It may run on a thread of its own."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from micmesh.bridge.levels import LevelFollower
+from micmesh.bridge.offsets import OffsetFinder
+from micmesh.bridge.rates import SEGMENT, RateFollower
+from micmesh.dsp.primitives.units import Floats, Samples
+from micmesh.dsp.sync.slips import SlipFinder, whitened
+
+_TAPER = np.hanning(SEGMENT).astype(np.float32) ** 0.25
+_FADE = np.hanning(129).astype(np.float32) / 64
+_GROSS = 320  # samples. A step upsets the filter and the tracker more than a smaller error of offset does.
+_PATIENCE = 4  # segments, after which devices that share no sound with the rest are dated by their arrivals
+
+
+@dataclass(frozen=True)
+class Heard:
+    """One device's segment, as it is dated so far."""
+
+    sound: Samples
+    shift: float  # see `RateFollower.push`
+    breaks: int  # it rises whenever the device's earlier sound may no longer fit its later
+    is_placed: bool
+    is_used: bool
+
+
+@dataclass
+class Findings:
+    heard: dict[int, Heard]
+    late: dict[int, float] = field(default_factory=dict)  # samples, by which devices are to be placed or moved
+    slipped: dict[int, int] = field(default_factory=dict)  # likewise
+    ppm: dict[int, float] = field(default_factory=dict)
+    gains_db: dict[int, Floats] = field(default_factory=dict)
+
+
+def _faded(sound: Samples) -> Samples:
+    """Two devices that are cut off at once would seem to have heard the same click."""
+    if not (missing := np.isnan(sound)).any():
+        return sound
+    return np.asarray(np.nan_to_num(sound) * (1 - 2 * np.convolve(missing, _FADE, "same")).clip(0) ** 2, np.float32)
+
+
+class Analyst:
+    def __init__(self) -> None:
+        self._offsets, self._rates = OffsetFinder(), RateFollower()
+        self._slips, self._levels = SlipFinder(), LevelFollower()
+        self._breaks: dict[int, int] = {}
+        self._waited = Counter[int]()  # segments that each device has been heard for since it broke
+
+    def analyse(self, number: int, heard: dict[int, Heard], present: set[int]) -> Findings:
+        self._note_changes(heard, present)
+        findings = Findings(heard)
+        sounds = {it: _faded(its.sound) for it, its in heard.items()}
+        if not (sounds := {it: sound for it, sound in sounds.items() if np.count_nonzero(sound) > SEGMENT / 8}):
+            return findings
+        self._waited.update(sounds.keys())
+        spectra = dict(zip(sounds, whitened(np.array([*sounds.values()]) * _TAPER), strict=True))
+        placed = {it for it in sounds if heard[it].is_placed}
+        self._offsets.push(spectra)
+        if pairs := self._offsets.pairs(sounds):
+            self._rates.push(number, sounds, {it: heard[it].shift for it in sounds}, pairs)
+            lags = self._slips.push({it: spectra[it] for it in placed}, pairs, number)
+            findings.slipped = {it: lag.late for it, lag in lags.items()}
+        findings.late = self._place(sounds.keys() - findings.slipped.keys(), placed)
+        for device, late in findings.late.items():
+            self._offsets.moved(device, late)
+        trusted = {it for it in sounds if heard[it].is_used} or sounds.keys()
+        self._levels.push({it: heard[it].sound for it in sounds}, trusted)
+        findings.ppm, findings.gains_db = dict(self._rates.ppm), dict(self._levels.gains_db)
+        return findings
+
+    def _note_changes(self, heard: dict[int, Heard], present: set[int]) -> None:
+        for gone in self._breaks.keys() - present:
+            del self._breaks[gone], self._waited[gone]
+            for estimator in self._offsets, self._rates, self._slips, self._levels:
+                estimator.forget(gone)
+        for device, its in heard.items():
+            if self._breaks.get(device) != its.breaks:
+                self._breaks[device], self._waited[device] = its.breaks, 0
+                self._offsets.start_again(device)
+                self._rates.start_again(device)
+
+    def _place(self, devices: set[int], placed: set[int]) -> dict[int, float]:
+        steps: dict[int, float] = {}
+        for group in self._offsets.groups(devices):
+            is_first, has_waited = not (placed or steps), min(self._waited[it] for it in group) >= _PATIENCE
+            if (settled := placed & group.keys()) or is_first + has_waited + (len(group) > 1) >= 2:
+                usual = float(np.median([group[it] for it in settled or group]))
+                steps |= {it: at - usual for it, at in group.items() if it not in placed or abs(at - usual) > _GROSS}
+        return steps

@@ -1,0 +1,146 @@
+"""The bridge: devices' numbered samples and their times of arrival go in, and sound for each one's node comes out.
+
+That sound is in step, levelled, and dated by the host's clock. No sound shows the delay that all devices share, so the
+promptest is taken to have none, as any node's sound card is. See journal/bridge.md.
+"""
+
+import math
+from collections.abc import Callable
+from functools import partial
+from itertools import count
+from typing import Literal
+
+from msgspec import Struct
+
+from micmesh.bridge.analysis import Analyst, Findings
+from micmesh.bridge.dated import Dated
+from micmesh.bridge.device import Device
+from micmesh.bridge.rates import SEGMENT
+from micmesh.common import InputError
+from micmesh.dsp.primitives.units import RATE_HZ, Samples
+
+RATES_HZ = (8000, 11025, 12000, 16000, 22050, 24000, 32000, 44100, 48000, 88200, 96000)
+MOST_DEVICES = 24
+MOST_WAIT_S = 0.092  # a head waits 96 ms for its signals
+
+_WAIT_MARGIN_S, _WAIT_FALL_S = 0.003, 0.002  # the wait rises at once, and falls by so much in a segment
+_TOO_LATE_S, _IN_TIME_S = MOST_WAIT_S + 0.02, MOST_WAIT_S + 0.01  # most blocks of a device at the limit are in time
+_SILENT_S = 1.5
+_SEGMENT_WAIT_S = 0.2
+_PPM_A_SECOND_LATE, _MOST_COMMON_PPM, _MOST_PPM_STEP = 30_000, 400, 3.0
+_MISDATED_S = 0.04
+_MOST_RESTARTS = 3
+
+_TOO_LATE = (
+    "Its sound comes too late to be used live. Disconnect any Bluetooth headset, close other apps, or move nearer to "
+    "the access point."
+)
+_MISNUMBERED = "Its sound does not come at the rate that it named, or its samples are wrongly numbered."
+_UNHEARD = "It has not yet heard the same sound as the other devices."
+
+
+class Status(Struct, frozen=True):
+    state: Literal["silent", "finding", "in_step", "left_out"]
+    reason: str = ""
+    late_ms: int | None = None  # after the promptest device's promptest packets
+
+
+class Bridge:
+    """Call it from one thread. Only the jobs that it hands out may run on another."""
+
+    def __init__(self) -> None:
+        self.wait_s = 0.0  # from a sound until the nodes have it
+        self._devices: dict[str, Device] = {}
+        self._numbers = count()
+        self._analyst = Analyst()
+        self._next_segment, self._has_job_out = 0, False
+        self._common_ppm = 0.0
+
+    def join(self, device: str, rate_hz: int, now_s: float, can_chirp: bool = False) -> None:
+        """A new numbering begins. If the device was here before, its rate and its levels are remembered."""
+        if rate_hz not in RATES_HZ:
+            raise InputError(f"{rate_hz} Hz is no common sampling rate; use 16000, 44100 or 48000")
+        if device in self._devices:
+            self._devices[device].start(rate_hz)
+        elif len(self._devices) < MOST_DEVICES:
+            self._devices[device] = Device(next(self._numbers), rate_hz)
+        else:
+            raise InputError(f"the room already has {MOST_DEVICES} devices, which is the most")
+
+    def leave(self, device: str) -> None:
+        self._devices.pop(device, None)
+
+    def hear(self, device: str, first: int, samples: Samples, now_s: float) -> list[Dated]:
+        """Takes a packet of up to a second, numbered at the device's rate. Returns sound for that device's node."""
+        if not (it := self._devices.get(device)):
+            return []
+        it.hear(first, samples, now_s)
+        return it.give(self.wait_s)
+
+    def status(self, device: str, now_s: float) -> Status:
+        if not (it := self._devices.get(device)) or now_s > it.heard_s + _SILENT_S:
+            return Status("silent")
+        if not it.is_placed:
+            return Status("left_out", _MISNUMBERED) if it.restarts >= _MOST_RESTARTS else Status("finding", _UNHEARD)
+        return Status("left_out" if it.objection else "in_step", it.objection, round(1000 * it.most_delay_s))
+
+    def levelling(self, device: str) -> Samples:
+        """The taps of the filter that a device's sound now goes through."""
+        return self._devices[device].taps
+
+    def take_chirps(self, now_s: float) -> list[str]:
+        return []
+
+    def take_job(self, now_s: float) -> Callable[[], Findings] | None:
+        """About once a second there is one. Its result must go to `finish`."""
+        number = math.floor((now_s - _SEGMENT_WAIT_S) * RATE_HZ / SEGMENT) - 1
+        if self._has_job_out or number < self._next_segment:
+            return None
+        self._next_segment = number + 1
+        if not (heard := {it.number: it.segment(number) for it in self._sounding(now_s)}):
+            return None
+        self._has_job_out = True
+        return partial(self._analyst.analyse, number, heard, {it.number for it in self._devices.values()})
+
+    def finish(self, findings: Findings, now_s: float) -> None:
+        self._has_job_out = False
+        sounding = self._sounding(now_s)
+        is_first = not any(it.is_placed for it in sounding)
+        for it in sounding:
+            it.judge_delays()
+            if it.number in findings.heard and findings.heard[it.number].breaks == it.breaks:
+                self._correct(it, findings)
+        if placed := [it for it in sounding if it.is_placed]:
+            self._keep_the_date(placed, is_first)
+            self._choose_the_wait(placed)
+        for it in sounding:
+            it.set_rate(findings.ppm.get(it.number, 0.0) + self._common_ppm)
+
+    def _sounding(self, now_s: float) -> list[Device]:
+        return [it for it in self._devices.values() if now_s <= it.heard_s + _SILENT_S and it.tape.end]
+
+    def _correct(self, it: Device, findings: Findings) -> None:
+        if it.number in findings.slipped:
+            it.mend(-findings.slipped[it.number])
+        if it.number in findings.late:
+            it.move(findings.late[it.number])
+            it.is_placed, it.restarts = True, 0
+        if it.number in findings.gains_db:
+            it.level(findings.gains_db[it.number])
+
+    def _keep_the_date(self, placed: list[Device], is_first: bool) -> None:
+        """Steers all rates alike, which is nothing to the filter, so that the promptest device stays on time."""
+        late_s = min(it.least_delay_s for it in placed)
+        if is_first or abs(late_s) > _MISDATED_S:
+            for it in self._devices.values():
+                it.move(-late_s * RATE_HZ)
+        else:
+            wanted_ppm = min(max(-_PPM_A_SECOND_LATE * late_s, -_MOST_COMMON_PPM), _MOST_COMMON_PPM)
+            self._common_ppm += min(max((wanted_ppm - self._common_ppm) / 4, -_MOST_PPM_STEP), _MOST_PPM_STEP)
+
+    def _choose_the_wait(self, placed: list[Device]) -> None:
+        for it in placed:
+            is_late = it.most_delay_s > (_IN_TIME_S if it.objection == _TOO_LATE else _TOO_LATE_S)
+            it.objection = _TOO_LATE if is_late else ""
+        needed_s = max((it.most_delay_s for it in placed if it.is_used), default=0.0) + _WAIT_MARGIN_S
+        self.wait_s = min(max(needed_s, self.wait_s - _WAIT_FALL_S), MOST_WAIT_S)

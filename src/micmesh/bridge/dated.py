@@ -1,0 +1,58 @@
+"""Sound on its way from the bridge to a device's node: its bytes, and the jitter buffer at the node's end."""
+
+import struct
+from collections import deque
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from micmesh.dsp.primitives.units import RATE_HZ, Samples
+
+_HEADER = struct.Struct("<qHf")  # the first sample's number, how many 32-bit floats follow, and the wait
+_MOST_SAMPLES = 1000  # a pipe takes up to 4096 bytes whole or not at all
+
+
+class Dated(Struct, frozen=True):
+    """Sample n sounded when the host's clock read n / RATE_HZ."""
+
+    first: int
+    samples: Samples
+    wait_s: float  # its node is to have each sample that long after it sounded
+
+
+def packed(dated: Dated) -> list[bytes]:
+    pieces = {at: dated.samples[at : at + _MOST_SAMPLES] for at in range(0, len(dated.samples), _MOST_SAMPLES)}
+    return [_HEADER.pack(dated.first + at, len(it), dated.wait_s) + it.tobytes() for at, it in pieces.items()]
+
+
+class Playout:
+    """Holds sound until the room's wait is over, so that all nodes send at a steady pace however their packets came."""
+
+    def __init__(self) -> None:
+        self._unread = bytearray()
+        self._held = deque[Dated]()
+
+    def feed(self, data: bytes) -> None:
+        self._unread += data
+        while len(self._unread) >= _HEADER.size:
+            first, count, wait_s = _HEADER.unpack_from(self._unread)
+            if len(self._unread) < (size := _HEADER.size + 4 * count):
+                return
+            self._held.append(Dated(first, np.frombuffer(self._unread[_HEADER.size : size], np.float32), wait_s))
+            del self._unread[:size]
+
+    def take(self, now_s: float) -> Dated | None:
+        """The oldest unbroken sound that is due."""
+        if not (held := self._held):
+            return None
+        first = stop = held[0].first
+        wait_s, pieces = held[-1].wait_s, []
+        due = int((now_s - wait_s) * RATE_HZ) + 1
+        while held and held[0].first == stop < due:
+            piece = held.popleft()
+            pieces.append(piece.samples[: due - stop])
+            if len(piece.samples) > due - stop:
+                held.appendleft(replace(piece, first=due, samples=piece.samples[due - stop :]))
+            stop += len(pieces[-1])
+        return Dated(first, np.concatenate(pieces), wait_s) if pieces else None

@@ -1,0 +1,48 @@
+"""The last seconds of one device's sound, at a nominal 16 kHz. What is missing is NaN, and so is all made from it."""
+
+import math
+
+import numpy as np
+
+from micmesh.dsp.primitives.resample import REACH, read_at
+from micmesh.dsp.primitives.units import RATE_HZ, Samples
+
+KEPT = 6 * RATE_HZ
+
+
+class Tape:
+    def __init__(self) -> None:
+        self.end = 0
+        self._sound, self._first = np.zeros(2 * KEPT, np.float32), 0
+
+    def append(self, samples: Samples) -> None:
+        """Up to `KEPT` at once."""
+        if (used := self.end - self._first) + len(samples) > len(self._sound):
+            self._sound[:KEPT], self._first, used = self._sound[used - KEPT : used], self.end - KEPT, KEPT
+        self._sound[used : used + len(samples)] = samples
+        self.end += len(samples)
+
+    def skip(self, count: int) -> None:
+        if count > KEPT:
+            self._first = self.end = self.end + count
+        else:
+            self.append(np.full(count, np.nan, np.float32))
+
+    def splice(self, at: int, missing: int) -> None:
+        """Moves all from `at` on later by so much. If that is negative, as much is cut out there."""
+        at = max(at, self._first, self.end - KEPT)
+        rest, self.end = self.between(min(at - min(missing, 0), self.end), self.end).copy(), at
+        self.skip(max(missing, 0))
+        self.append(rest)
+
+    def between(self, start: int, stop: int) -> Samples:
+        if self._first <= start and stop <= self.end:
+            return self._sound[start - self._first : stop - self._first]
+        sound = np.full(stop - start, np.nan, np.float32)
+        if (first := max(start, self._first)) < (last := min(stop, self.end)):
+            sound[first - start : last - start] = self.between(first, last)
+        return sound
+
+    def read(self, position: float, step: float, count: int) -> Samples:
+        start = math.floor(position) - REACH
+        return read_at(self.between(start, math.ceil(position + step * count) + REACH), position - start, step, count)

@@ -1,0 +1,1 @@
+"""Estimators that put devices in step from their sound. The bridge and `micmesh separate` share them."""
