@@ -21,7 +21,7 @@ _LIFE_S = 6
 _LAPSING_S = 2
 _REFUSED = (401, 403, 429)
 _ROLES = ("captions", "audio", "operate", "archive")
-# The table in docs/access.md. `M` is a meeting that does not exist, so that no request that is let in does harm.
+# The table in docs/reference/access.md. `M` is a meeting that does not exist, so no request that is let in does harm.
 _ALLOWED: dict[str, tuple[str, ...]] = {
     "WS R/captions": ("captions", "audio", "operate"),
     "GET R/status": ("audio", "operate", "archive"),

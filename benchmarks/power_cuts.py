@@ -1,8 +1,9 @@
 """After each declared cut of a machine's power: how soon frames were on time again, and how long `saved` took.
 
 Run power_cuts.toml on four machines, with `--rooms-on 0 --gateways-on 1,2 --archive-on 1,2,3` and `--disks` on storage
-that loses unsynced writes. Cut the power of machines 1 to 3 in turn, and let each rejoin (docs/machines.md). Declare
-the cuts to `micmesh merge`. `micmesh check` then judges the promises, and this gives the times:
+that loses unsynced writes. Cut the power of machines 1 to 3 in turn, and let each rejoin
+(docs/reference/lab-machines.md). Declare the cuts to `micmesh merge`. `micmesh check` then judges the promises,
+and this gives the times:
 
     python benchmarks/power_cuts.py RUN
 """

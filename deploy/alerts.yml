@@ -1,5 +1,5 @@
 # Prometheus alerting rules for the proxies' /metrics, scraped as in prometheus.yml.
-# docs/operating.md says what to do about each kind of alarm.
+# docs/manual/alarms.md says what to do about each kind of alarm.
 groups:
   - name: micmesh
     rules:

@@ -46,7 +46,7 @@ Every frame was saved, and nothing crashed. Over both commits, `venue-1020` met 
 At a like wait this commit did worse than 993b1689, so the later shedding may have cost something. One room, meeting-2, had 352 of the 402 misses. That was not traced.
 
 ### A fresh day
-These are the 49 rooms behind [the captions' figures](../docs/captions.md#figures), all from before the fix of H103. The mean gain was 8.7 dB, against 8.8 at 419c8d74.
+These are the 49 rooms behind [the captions' figures](../docs/figures.md), all from before the fix of H103. The mean gain was 8.7 dB, against 8.8 at 419c8d74.
 They missed 1 dB in 1,786 of 162,699 frames, against 2,121. So the 1 in 550 of the 40 rooms below was luck: the count is made by a few rooms, and not by the same ones.
 
 | Room | 940010 | 940030 | 940015 | 940012 | 940008 | 940043 | 940023 |

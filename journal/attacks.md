@@ -34,7 +34,7 @@ page, whole rooms in which people change seats, and the fixes of G3 to G5, G7, G
 - A real room of 0b20f5c lost its archive for 15 s, and then its power. This version read its folder, rescued all 15 s from its keepers with every digest right, and deleted that meeting and no other.
 - Of 900 mixtures of a restore, a wrong date at the proxy, orders with no gateway, a restart and an absent archive, none destroyed another meeting. Four showed M15.
 - In Chromium the page plays a line of each joined stream, and then erases them all or only withholds them, as the person answers.
-- The list in docs/archive.md has every call that makes a tombstone or removes a segment, now that it names the erasing that begins before a tombstone fits.
+- The list in docs/internals/archive.md has every call that makes a tombstone or removes a segment, now that it names the erasing that begins before a tombstone fits.
 - The first tests of B1 to B19 pass, 33 of 34 once a moved constant is renamed. The other limits a process that is no longer NATS. So did the six stories of deletion with real nodes.
 
 **A limit.** Servers on one machine keep the `max_age` that 0b20f5c gave them until a gateway of this version has run for 30 s. So the first start after an upgrade must have the right date.

@@ -15,7 +15,7 @@ tokens. It read the system's source only to trace a breach.
 | Promise | In those six runs |
 |---|---|
 | Never 1 dB worse | **Missed in 219 of 46,235 frames (0.5%)**, and in every run; 23 of 14,866 at 6abab0e. 111 were in one room with a walker, where talkers had two streams. The last audits of 0.2, in stiller rooms with shorter faults, had 0 to 3 a run. |
-| What a client got live is what is saved | **Broken in four runs.** In three, 301 frames were saved in another version or not at all, after the gateway lost its disk as two or more keepers lost theirs, which is [beyond the fault model](../docs/protocol-live.md#what-cannot-be-survived). In the fourth, **4,788 were still unsaved when the run ended**, though two nodes should have held nearly all (finding 21). None had been called `saved`. |
+| What a client got live is what is saved | **Broken in four runs.** In three, 301 frames were saved in another version or not at all, after the gateway lost its disk as two or more keepers lost theirs, which is [beyond the fault model](../docs/internals/live.md#what-cannot-be-survived). In the fourth, **4,788 were still unsaved when the run ended**, though two nodes should have held nearly all (finding 21). None had been called `saved`. |
 | `saved` means that two nodes have synced it | **Broken for one stream that had just been erased** (finding 22). |
 | A degraded frame is one microphone | **12 frames** matched theirs by 5.4 dB or more, but under the 10 that the audit asks for. |
 | A client gets all that it is owed | Apart from the above, **three clients** lacked notices: a fresh one some `saved`, and two readers of history some `groups`. |
@@ -90,7 +90,7 @@ in finding 22; one of its frames was called saved under another digest than was 
 | 9 | A whole export left out backfill from before the room's first saved frame. The archive had it. | 680052 | Fixed, ad41e45. |
 | 10 | A token heard up to a second from before its issue, and an archivist's could not hear one stream. | a trial of the visitor | Fixed, 5258cae. |
 | 11 | Frames that waited behind history came after 350 ms, unmarked. | 620052 | Fixed, 32eb560; in no run since. |
-| 12 | A client that resumed with `from` alone missed plans made while no stream was open. | 620053 | Fixed, ae10ce6, but for the case that api.md names. |
+| 12 | A client that resumed with `from` alone missed plans made while no stream was open. | 620053 | Fixed, ae10ce6, but for the case that docs/reference/live-api.md names. |
 | 13 | A replication datagram of a 24-node frame was too long to send. | 630052 | Fixed, ba28e8c. |
 | 14 | Degraded frames match their microphone by under 10 dB, mostly just after nodes reboot. | 620052 | **Open**, despite d82af61 and 5f40149. |
 | 15 | A talker with two streams, or with another's, misses 1 dB up to hundreds of times. Walks and restarts bring it on. | 620052 | **Open.** The worst room had 447 before the tracker's second version, and 111 after. |

@@ -4,7 +4,7 @@
 
 The gateway now publishes at once, each stream has one author, and the archive is a union of segments. The three checkers
 were brought up to the new promises from the requirements alone, before that code existed, by someone who wrote none of it.
-[docs/checking.md](../docs/checking.md#what-a-fault-excuses) has the rules, and [PROMISES.md](../audit/PROMISES.md) the list.
+[docs/reference/measures.md](../docs/reference/measures.md#what-a-fault-excuses) has the rules, and [PROMISES.md](../audit/PROMISES.md) the list.
 
 ## Seeds, written down before any was run
 
@@ -96,7 +96,7 @@ counts once for each reader that saw it. A trial on seed 800001 came first: its 
 | Frames that miss the 1 dB promise rose from 1.5% to 3.5%, and successors that carry another talker from 2 to 12. The seeds differ, and the cause was not traced. | all |
 | A resumed client lacks some `saved`, `groups`, `end` or `same_talker`. | all but 820006 |
 | A successor that only closes a stream has one `lost` frame, though nodes recorded that moment. | 820001, 820005, 820007 |
-| `labels_same_talker`: in the case that was traced, a stream has two plain links, after a mute and by voice. api.md no longer promises only one, so this check needs a decision. | 820005 to 820007 |
+| `labels_same_talker`: in the case that was traced, a stream has two plain links, after a mute and by voice. docs/reference/live-api.md no longer promises only one, so this check needs a decision. | 820005 to 820007 |
 | Not traced: a takeover with no fault, holes in the archive, a stream with no end, and a few live frames that the archive lacks. | 820001, 820002, 820008 |
 
 ## A third round of audits
@@ -229,24 +229,24 @@ These come from holding the requirements, the README and `docs/` against the cod
 
 | Promise | What the audit does | In these records |
 |---|---|---|
-| A takeover's `same_talker` comes before its first frame (api.md) | It asks only that it comes. | **Broken once**, in 830004, ring2: a resumed client got the successor's frames first, and the link 20 ms later. |
-| Within 30 s of the last fault, frames are on time and not degraded (protocol-saving.md) | One good frame of any stream will do. | **Three of 144 streams had none in the last 12 s.** In 830001, ring1, their one head rested from 12 s after the last fault ended until the end. |
+| A takeover's `same_talker` comes before its first frame (docs/reference/live-api.md) | It asks only that it comes. | **Broken once**, in 830004, ring2: a resumed client got the successor's frames first, and the link 20 ms later. |
+| Within 30 s of the last fault, frames are on time and not degraded (docs/internals/saving.md) | One good frame of any stream will do. | **Three of 144 streams had none in the last 12 s.** In 830001, ring1, their one head rested from 12 s after the last fault ended until the end. |
 | A `gap` is only in history (the interface) | It checks only the reason. | The steady client, which resumes after faults, got 49 in seven rooms. |
-| An erased talker is withheld from the order on (meetings.md) | It allows 5 s after gateway and archive are both up. | After the answers to 20 erasures, no sound came from the streams that were listed as theirs. |
-| A muted room is not heard | It counts from the confirmation, as meetings.md allows. | After 2 of the 14 mutes that were answered 503, clients heard under 1 s of later sound. After the 46 that were answered 200, none. |
+| An erased talker is withheld from the order on (docs/manual/meetings.md) | It allows 5 s after gateway and archive are both up. | After the answers to 20 erasures, no sound came from the streams that were listed as theirs. |
+| A muted room is not heard | It counts from the confirmation, as docs/manual/meetings.md allows. | After 2 of the 14 mutes that were answered 503, clients heard under 1 s of later sound. After the 46 that were answered 200, none. |
 | `on` names nodes; a node's epoch never falls while it runs; times and `active` are the same in every reading | Nothing. | No breach. |
 | Every frame has true labels and sound | Only the steady client's frames are held against the truth. | 127 archived frames were not among them. |
 
 | Not read either | Promised in |
 |---|---|
-| Across a *plain* link, the talker goes on, and a hole's sound is owed. The limits on gaps and repeats bind only takeovers, so a gateway that makes a plain link escapes them. | protocol-live.md |
-| A talker who came and went during an outage gets a stream. No check asks that any one talker has a stream at all. | protocol-live.md |
+| Across a *plain* link, the talker goes on, and a hole's sound is owed. The limits on gaps and repeats bind only takeovers, so a gateway that makes a plain link escapes them. | docs/internals/live.md |
+| A talker who came and went during an outage gets a stream. No check asks that any one talker has a stream at all. | docs/internals/live.md |
 | `borrowed` nodes are of other groups. | The interface |
-| A resuming client may leave out all but 32 finished streams. `Client.frames` joins takeovers with no gap or repeat. | api.md, client.md |
-| Closing or deleting a meeting, under faults; names return after a mute; voices are forgotten at the close; erased captions are withdrawn. | meetings.md |
-| Mutes and erasures hold when the machines' clocks disagree. An audit has one machine. | meetings.md |
-| Tokens hold *during* faults, and a revoked one ends within a second. Reads and refusals are logged. | access.md |
-| Status and alarms tell the truth during faults. | operating.md |
+| A resuming client may leave out all but 32 finished streams. `Client.frames` joins takeovers with no gap or repeat. | docs/reference/live-api.md, docs/reference/client.md |
+| Closing or deleting a meeting, under faults; names return after a mute; voices are forgotten at the close; erased captions are withdrawn. | docs/manual/meetings.md |
+| Mutes and erasures hold when the machines' clocks disagree. An audit has one machine. | docs/manual/meetings.md |
+| Tokens hold *during* faults, and a revoked one ends within a second. Reads and refusals are logged. | docs/reference/access.md |
+| Status and alarms tell the truth during faults. | docs/manual/alarms.md |
 
 ## Checks that were changed after they failed
 

@@ -63,7 +63,7 @@ frame emitted after 250 ms. Gain under these faults says little, since late fram
 | | What was found | State |
 |---|---|---|
 | A | A client that resumed with `from` alone saw `groups` go back an epoch. | Fixed, but for I. |
-| B | A frame announced just as its gateway is killed or paused arrives seconds late, not degraded. | **Narrowed**, 36b6f64, from 12 ms to a fraction of one, unless the machine dies too ([gateway-failover.md](replaced/gateway-failover.md)). In no run since. `docs/api.md` says what is left. |
+| B | A frame announced just as its gateway is killed or paused arrives seconds late, not degraded. | **Narrowed**, 36b6f64, from 12 ms to a fraction of one, unless the machine dies too ([gateway-failover.md](replaced/gateway-failover.md)). In no run since. `docs/reference/live-api.md` says what is left. |
 | C | A freshly restarted coordinator founded a second stream for every talker, and the old ones went mute. | Fixed, e1642ea. |
 | D | With nodes scattered at random, a talker got two streams and another none (503). A reference moved to a neighbour's loudest node (501, 502). | **Not shown to be fixed.** No audit has doubled a talker since. A venue's run at ae4dfb5 did, for a cause that 9c9bc09 mends. |
 | E | A plain frame has no margin, and filters ring where it is cut: at a change of reference, a mute, or a stream's ends. That was 32 of the second reviewer's 50 misses, the worst 15.1 dB. | Ends fixed, e58c6e2; mid-stream, c19b07f and de7f619. [seams.md](seams.md) says what can still slip through. |
@@ -87,7 +87,7 @@ was mended and the limit left alone. One stream that it called a ghost was a rea
 ## Could a client see two versions of a frame?
 
 The fourth reviewer read the slate, the taking back of frames at seams, resuming from memory, and the archive's adapter
-after a wiped log, and found no way within [the fault model](../docs/protocol-saving.md#the-fault-model).
+after a wiped log, and found no way within [the fault model](../docs/internals/saving.md#the-fault-model).
 The slate is written before each publication, is read only once its writer is dead, and covers no later term; and
 whatever a later gateway publishes, two keepers hold under that later term. A frame that is taken back
 has not been published, and its replacement has a higher ticket.

@@ -16,7 +16,7 @@ with another time was no better: its successors broke off at once, and an old to
 | **The room's first gateway sets the time. Successors and the proxy follow it** | Chosen. Room time carries it from one gateway to the next. |
 
 The price is that a wrong date lasts until the gateways are restarted between meetings, and a date in the future lasts longer. `clocks_disagree` says so.
-[docs/meetings.md](../docs/meetings.md#clocks) has the rules.
+[docs/internals/time.md](../docs/internals/time.md#the-calendar) has the rules.
 
 Audit 820009 was run again, once, with the machine's time stepped by +75 s, -150 s and +75 s while the faults struck. It had no breach
 of mute, erasure or saving. `tests/gateway/test_calendar.py` and `tests/proxy/test_meetings.py` skew and step each clock in turn.

@@ -27,7 +27,7 @@ These were weakened, and are restored:
 |---|---|---|
 | The explorer's client reads less often (ec3dfbd) | As strict | Getting less could hide a `gap`. In 20 schedules with a silent server, 55 of the readings that it now skips were made aside, and none had an event that it lacked. The last reading of the archive is unchanged. |
 | A successor's talker, and the exact client, in the audit (64bb93d) | Stricter; justified | Either reading of the talker now fails it. The client is still owed every `saved`. |
-| `test_staff_pages.py` signs out first | Justified | A link [takes no right](../docs/access.md) from a browser. The refusal is asserted, and no assertion went. |
+| `test_staff_pages.py` signs out first | Justified | A link [takes no right](../docs/reference/access.md) from a browser. The refusal is asserted, and no assertion went. |
 | The sabotages' likely seeds | As strict | The same 100 seeds in another order. |
 | The spline of `made_up.py` | As strict | On noise of unit power the two differ by 2e-8 at most. |
 | The fake archive of `test_meetings.py` | As strict | A proxy that never entombs is caught, and so is one that never sweeps. |
@@ -60,7 +60,7 @@ These were weakened since, and are restored:
 | Check | Verdict | Why |
 |---|---|---|
 | Erased first frames, in the audit | Justified | A stream's start is counted back by seq. An unheard frame is excused only within the bounds of an erasure. |
-| An erased talker's linked streams | Justified | [Meetings](../docs/meetings.md) erase a stream that is recognised later. |
+| An erased talker's linked streams | Justified | [Meetings](../docs/manual/meetings.md) erase a stream that is recognised later. |
 | The audit's clock and port | As strict | No limit moved. A stamp that followed a step of the host's clock would now fail. |
 | A second plain link; what a late client is owed from before it joined | Justified | Nothing promises either. A second takeover still fails, and every reader must get every link. |
 | The audit's exact client (825003); the lab's wait of up to 5 s for other clients | Justified | The client had claimed `saved` events that it lacked. The wait begins after the run's own recording has ended. |
@@ -108,7 +108,7 @@ The system passed each of these in its stricter form.
 | The audit's resumed client (f5d12b4) | Justified | It may lack only frames that the successor repeats. |
 | The audit's own-group check (619b094) | Justified | Published epochs are no longer the plans'. Where no `groups` was told, any plan then in force will do, which is less exact. |
 | The audit's erasure, otherwise | Justified | Erasure now means moments, and no longer later sound. It also looks for the talker in other streams. |
-| Waits for a `gap` in `test_resuming.py`: about 10 s became a minute | Justified | The [API](../docs/api.md) gives keepers that long. A new test shows that 10 s called frames damaged that were not. |
+| Waits for a `gap` in `test_resuming.py`: about 10 s became a minute | Justified | The [API](../docs/reference/live-api.md) gives keepers that long. A new test shows that 10 s called frames damaged that were not. |
 | The wait for a second plan: 8 slots became 40 (72675de) | Justified | The plan now waits up to 2 s with a handover, so that no epoch falls. It costs time only. |
 | The adversary's sabotage starts at seed 861 | As strict | That only shortens the search. |
 | `test_guard.py` | Restored, or justified | The test of a talker who may be elsewhere is as it was before 0935726. Blends are gone, and fades are tested in their place. Since 363e9c2 only faint ends fade, for the sake of promise 4, and both cases are tested. |
@@ -431,7 +431,7 @@ Someone who wrote none of it compared each older test and judge with its form at
 | A mute that comes after its own unmute hid nothing, and now could need a person | **Still weaker** | The test again demands that no person is needed. That speech is withheld for up to 5 s. |
 | What a gateway records after a stop that it never learns of is withheld, and no longer erased; a mute before a power cut of months is fetched and withheld | **Weaker, by design** | Only the gateway that made a take erases it for a stop. No reader gets that sound, and a person can erase it. |
 | O263's expected failure has a reader with a small buffer | Narrower, and justified | With the old reader 127 frames still came. What has reached a client's machine cannot be taken back. |
-| A gateway's false mute | **Dropped** | A stolen gateway can now erase its room's sound through a proxy too. [orders.md](../docs/orders.md#limits) says so. |
+| A gateway's false mute | **Dropped** | A stolen gateway can now erase its room's sound through a proxy too. [docs/internals/orders.md](../docs/internals/orders.md#limits) says so. |
 | A report of thousands of streams was taken in small parts; a retention left no segment; a proxy's work was level from its start | Slightly weaker | Now the work is linear and capped, one summary may stay, and the work is level after 140 s. |
 | Tests of the register, blind spans, overheard revisions, `deleted-until`, clocks that were set on, and NATS's `max_age` | Rightly gone | Their code is gone. Stories assert the outcomes, and 0.3 already took any `max_age` away. |
 | Tests of the pages, sound cards, folders and logged plans; expected failures of E1, G1, G11, L1, N62, N441, N501, O42, O72, O205, O207, O240, O281, O302 and O313 that pass, wholly or in part | As strict, or stricter | The guide's simulated cards no longer drift against each other. |
@@ -486,7 +486,7 @@ The old forms were not run again. The restored ones pass, but have had no second
 | A dead recogniser's draft is tested on the board, and not through a proxy | A proxy that drops the draft when its recogniser dies. By design the draft now waits 50 s for a successor, and the board's test is exact about what follows. |
 | The attendees' page must say "Machine captions", and not "English" | A page that does not say that its captions are only in English, as they are without Whisper. |
 | The client may import the nodes' speaker net, from `client.asr.built_in` | Code that the checker shares with the nodes, in the two figures of captions. No breach and no other figure uses it. |
-| `caption_wer` takes the default recogniser's final pass, and names that were corrected later | It still has all the time that it needs, which matters far more with Whisper. So it can be better than live captions, and cannot be compared with older figures. [The manual](../docs/checking.md) gives the method. The day's ratio is over the same recogniser, which is fair. The recogniser of `wer` is the same. |
+| `caption_wer` takes the default recogniser's final pass, and names that were corrected later | It still has all the time that it needs, which matters far more with Whisper. So it can be better than live captions, and cannot be compared with older figures. [The manual](../docs/reference/measures.md) gives the method. The day's ratio is over the same recogniser, which is fair. The recogniser of `wer` is the same. |
 
 ### The lab's priorities help its figures
 
@@ -504,7 +504,7 @@ So a comparison with an earlier version on a full machine is not one of the prod
 
 Nodes with processors of their own would not wait for spares either. But those of `micmesh host` do, and so do those of a lab that is not run as root, which was not measured.
 The recorder is the client whose times are judged, so putting it first can also hide the late order that [a venue showed](gateway-cost.md). That was never reproduced.
-The manual named only the senders' priority. [It now gives them all](../docs/overload.md).
+The manual named only the senders' priority. [It now gives them all](../docs/internals/overload.md).
 
 ### Weaker, and undone
 

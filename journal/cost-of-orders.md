@@ -29,7 +29,7 @@ Much of the rest of that doubling was the benchmark's own: its servers went thro
 
 ## A year of meetings
 
-Thirty rooms have 33,000 meetings a year. [store.md](../docs/store.md#figures) has the present figures. `py-spy` showed where the time went.
+Thirty rooms have 33,000 meetings a year. [docs/figures.md](../docs/figures.md) has the present figures. `py-spy` showed where the time went.
 
 | What grew | Cause | Change | Before | After |
 |---|---|---|--:|--:|

@@ -12,7 +12,7 @@ bandwidth, but on one shared channel every member must send to its head anyway, 
 
 ## The design
 A group is DANSE's node, and its members are the microphones. So `dsp/danse.py` serves as it does [within a node](danse.md), with longer taps, and
-the Wiener filter only gets other channels. [docs/filter.md](../docs/filter.md#danse-between-groups) has the steps.
+the Wiener filter only gets other channels. [docs/internals/filter.md](../docs/internals/filter.md#how-it-differs-from-danse) has the steps.
 
 - **The fused signal is a slowly changing linear filter's, not the head's output.** That output is a frame late, and no spatial covariance can model it.
 - **The reference fuses**, since each group has just one, and it already filters as head or standby head.

@@ -7,7 +7,7 @@ panels, clatter and loudspeakers, and one room's gain moves by 1 to 2 dB with an
 rooms said little about a venue, and could not judge a change.
 
 **The choice.** `micmesh day` runs 100 drawn rooms of five kinds on virtual time, and compares two days room by room
-([docs/checking.md](../docs/checking.md)).
+([docs/reference/measures.md](../docs/reference/measures.md)).
 
 **Seeds 900000 to 900999 are set aside** for reported figures. Seeds 900000 to 900099 were run for the tables below.
 Two of their rooms have since been opened. The release of 0.3 played 900100 to 900199 as a real day, and not yet as a tidy one. Develop on others; `--first-seed 1000` is the custom.

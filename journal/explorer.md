@@ -13,7 +13,7 @@ fault healed, the archive was a list that could not lag or rot, and nothing aske
   two hours for nodes or one server. A schedule averages about a minute, and costs about 7 CPU-seconds.
 - The archive on virtual time is the real quorum log and scrub, on three disks in memory. An exchange takes no time
   there, so races inside one are left to `tests/archive/test_quorum.py`.
-- Liveness has stated bounds ([docs/protocol-saving.md](../docs/protocol-saving.md#how-this-is-tested)).
+- Liveness has stated bounds ([docs/internals/saving.md](../docs/internals/saving.md#how-this-is-tested)).
 - The limits of the fault model are code (`fault_model.py`). About one fault in 16 would pass them, and becomes a short
   pause. **Nothing beyond them is explored**, so neither is what the system says there.
 

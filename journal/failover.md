@@ -2,7 +2,7 @@
 
 # When a head or the coordinator dies
 
-The protocol is in [docs/protocol-groups.md](../docs/protocol-groups.md). This is why it has that shape. The gateway's
+The protocol is in [docs/internals/groups.md](../docs/internals/groups.md). This is why it has that shape. The gateway's
 own failover is in [gateway-failover.md](replaced/gateway-failover.md).
 
 ## The coordinator: no vote

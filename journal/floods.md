@@ -52,7 +52,7 @@ A flood from the operator's own that never pauses still delays or blocks a mute 
 ## With a held line
 
 At dabeba7, with TLS, five nodes and spells of 8 s. Nodes, servers and floods shared three cores of a machine whose load was about 75. Each column is one run.
-Each cell has the frames' delay at the 99th percentile, one mute over [a line that was held](../docs/api.md#meetings), and the slowest of ten over new connections.
+Each cell has the frames' delay at the 99th percentile, one mute over [a line that was held](../docs/reference/http-api.md#meetings), and the slowest of ten over new connections.
 
 | Spell | From 200 addresses | From the operator's address |
 |---|---|---|

@@ -4,7 +4,7 @@
 
 The target was `micmesh host` at 877c6a4, on a loopback of its own, with five piped sound cards (`tests/field/piped_cards`)
 and two simulated talkers. Each attack was made once, with throwaway scripts, on a busy machine. `M` is a meeting's address,
-as in [api.md](../docs/api.md#meetings).
+as in [docs/reference/http-api.md](../docs/reference/http-api.md#meetings).
 
 ## Found and mended
 
@@ -59,7 +59,7 @@ Mended since, each with a test: a clip that waited its turn was sent after its t
 all of a room's outputs; a link with a lesser token replaced the owner's sign-in; and `micmesh host` sent the venue's secret to
 another user who had taken port 8700. Left open:
 
-- That user can still win a race for a port while a part of the host starts. docs/start.md says so.
+- That user can still win a race for a port while a part of the host starts. docs/manual/room.md says so.
 - An `Expect` header that is not UTF-8 gets a 500 from aiohttp, which is not logged.
 
 What held: 37 routes for four callers with few rights or none; 6,000 mangled requests on both ports, but for that 500; eight

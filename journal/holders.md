@@ -5,7 +5,7 @@
 **The problem.** Roving panels read -3 dB with 140% word errors, and a desk feed made them worse. With nodes at one end, a fifth of the talkers were never found.
 
 **The choice.** A resting stream weighs what would leak in before it opens (33508d8). A mouth is found over its whole turn, the overlap of
-paths is added to the association net's odds, and the desk goes round the filter (a0810fc). [docs/tracking.md](../docs/tracking.md#loudspeakers) has the steps.
+paths is added to the association net's odds, and the desk goes round the filter (a0810fc). [docs/internals/tracking.md](../docs/internals/tracking.md#loudspeakers) has the steps.
 
 *Replays* below are of one filter with the real tracker and identity, training readers and seeds 7700 to 7771. The rigs are in ff84b58; they need the identity of bab3f94.
 

@@ -16,7 +16,7 @@ seconds into another voiceprint, and forgot the alternative. The spoilt voicepri
 **The choice.** Two changes, each of which halves the misses.
 
 1. Nothing is settled. The coordinator keeps the 16 likeliest accounts of who spoke each turn, each with its own voiceprints and seating.
-   Their prior is fitted to recorded rooms. [docs/identity.md](../docs/identity.md) says how streams follow from them.
+   Their prior is fitted to recorded rooms. [docs/internals/identity.md](../docs/internals/identity.md) says how streams follow from them.
 2. Heads run CAM++ itself. The small net that was [distilled from it](replaced/voices.md), and its training, are gone.
 
 ## In replays

@@ -8,7 +8,7 @@ a double that lived on, or a talker in another's stream. A thirteenth person evi
 
 **The choice.** A track is a place and a talker is a person, and a plan's group names both. Heads embed the sound that they filter.
 One module on the coordinator turns place, voice and time into a chance for each talker at each track.
-[docs/identity.md](../docs/identity.md) says how. `Relabel`, the loans and the gateway's merger are gone. The voices were not left to the gateway,
+[docs/internals/identity.md](../docs/internals/identity.md) says how. `Relabel`, the loans and the gateway's merger are gone. The voices were not left to the gateway,
 because an unpublished candidate's sound is not on the air, and because a head has the estimate from before the guard.
 
 All figures are on virtual time, with silent rests. Rooms for tuning have readers of `voices/` whom the speaker net never met. To run faster,

@@ -38,7 +38,7 @@ real cause at once: the airtime had halved.
 the tracker looks at, a stream jumps when its reference changes, and frames are later than they say. The aim was 1 dB and no
 more ghosts. **It is missed.**
 
-**The choice** is a survey ([protocol-groups.md](../docs/protocol-groups.md#late-sound-cards)). The coordinator correlates three
+**The choice** is a survey ([docs/internals/time.md](../docs/internals/time.md#late-sound-cards)). The coordinator correlates three
 seconds of all pairs' sketches over ±112 ms, fits a delay to each node, and tells it once. The node then cuts its blocks that much later.
 
 `benchmarks/late_cards.py`, LibriSpeech, one run each. The mesh is that of f2d7a35, and the survey still had its first test for

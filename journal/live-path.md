@@ -7,7 +7,7 @@ Version 0.2 survived short, dense faults, and failed on long ones and on unlike 
 unrecorded moment stall a room for 125 s. A gateway could not start while the archive was stalled, and had no standby. An
 absence of over two minutes lost audio. Power cuts lost frames that clients had heard. Fallbacks were 2.4 dB under the best
 living microphone, and nodes that rebooted on a thin radio ended up 14 ms apart.
-[docs/protocol-live.md](../docs/protocol-live.md) describes the result; this page has the choices.
+[docs/internals/live.md](../docs/internals/live.md) describes the result; this page has the choices.
 
 ## Choices
 **`late` at the socket, and no watermark.** [gateway-failover.md](replaced/gateway-failover.md) shows that no successor can know

@@ -64,4 +64,4 @@ A room of the whole mesh varies by 1 to 2 dB from run to run, so none of these c
 ## What is left
 - A guard that is surer of clean frames. With the truth it would gain 3.6 dB, and break no promise.
 - A passthrough of another microphone, in the 6% of frames where one leads the reference by over 6 dB. With the truth that is worth 1.2 dB. The guard has
-  since learned to do this within the group ([docs/filter.md](../docs/filter.md)), and its price has changed. The guarded figures above are from before both.
+  since learned to do this within the group ([docs/internals/filter.md](../docs/internals/filter.md)), and its price has changed. The guarded figures above are from before both.

@@ -7,7 +7,7 @@
 
 **The choice.** The tracker makes one hearing of all that is amplified, and looks for the mouth where the same signal arrives
 *before* the loudspeakers'. The filter keeps one source for each holder, steered at that mouth. A mixing desk's node is its
-holder's best node. [docs/tracking.md](../docs/tracking.md#loudspeakers) has the steps.
+holder's best node. [docs/internals/tracking.md](../docs/internals/tracking.md#loudspeakers) has the steps.
 
 ## In the filter: a source of their own lost
 

@@ -11,8 +11,8 @@ stream is saved in order, a backlog held up every new frame: with two keepers de
 ## The choice
 A stream's id is made from its gateway's term. Nobody else can publish it, so copies of a frame can never disagree, and one
 copy from anywhere, at any time, is enough. A successor opens new streams and links them.
-[docs/protocol-live.md](../docs/protocol-live.md#takeover-gatewayfailover) and
-[docs/protocol-saving.md](../docs/protocol-saving.md) describe the result.
+[docs/internals/live.md](../docs/internals/live.md#takeover) and
+[docs/internals/saving.md](../docs/internals/saving.md) describe the result.
 
 That leaves one question: where does the successor begin, so that there is no gap and at most 1 s is repeated?
 

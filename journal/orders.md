@@ -3,7 +3,7 @@
 # Orders as facts
 
 It replaces the parts of [meetings.md](meetings.md) and [calendar.md](calendar.md) that name sound by its date.
-[docs/orders.md](../docs/orders.md) has the rules. The design that it replaces is in 419c8d74.
+[docs/internals/orders.md](../docs/internals/orders.md) has the rules. The design that it replaces is in 419c8d74.
 
 ## The problem
 

@@ -93,5 +93,5 @@ The 16-node room, 45 s, as a `recording`, scored against its scene on virtual ti
 
 The gain does not depend on the level. **The 1 dB promise does**: at a peak of 0.005 this room's noise is a third of a
 16-bit step, so the rounding of the frames themselves makes a plain microphone about 2 dB worse. Only wider frames would
-cure that. [operating.md](../docs/operating.md) gives the least level. Such frames now go out degraded
+cure that. [docs/manual/equipment.md](../docs/manual/equipment.md) gives the least level. Such frames now go out degraded
 ([seams.md](seams.md#rounding)).

@@ -14,7 +14,7 @@ a room, and below that the collapse fed itself. Four rooms on 6 cores show it, w
 The checker missed the worst of it, since a room that made no frame broke no promise. Promise 5 now fails such a room.
 
 ## What was built
-[docs/overload.md](../docs/overload.md) says how it works. Each row below adds to the one before. They are real processes
+[docs/internals/overload.md](../docs/internals/overload.md) says how it works. Each row below adds to the one before. They are real processes
 for 60 s on 6 cores of a shared AMD machine, with development voices and two kinds of kill, one run each. Runs of the
 same code differ by a factor of 2 in late frames, so only large steps mean anything. The parts of a row were not measured apart.
 

@@ -9,7 +9,7 @@ nor by which term's date it is asked ([O313](bugs/O313-a-gateway-that-is-back-lo
 
 ## The choice
 A node judges nothing. It logs every plan that it follows, in the segments of its spool, and a head adds a byte for each frame. The gateway asks for the logs, and one function says what is owed.
-[protocol-live.md](../docs/protocol-live.md#the-log-of-the-plans) has the rules. `UnattendedStreams`, `UnattendedMoves`, `Absence`, `Stays` and `Lifetime` are gone.
+[docs/internals/live.md](../docs/internals/live.md#the-log-of-the-plans) has the rules. `UnattendedStreams`, `UnattendedMoves`, `Absence`, `Stays` and `Lifetime` are gone.
 
 | Option | Verdict |
 |---|---|

@@ -565,7 +565,7 @@ Mutes and erasures held in the 2 rooms that had them, and tokens in 1. One erasu
 The large room broke only P10 and P13: it gained 3.1 dB, 8.7% of its frames were late, and its worst second offered 3,578 kbps.
 
 - **Broken in 890001, and held here:** P20, P43 and P48. Their causes are still open, and heads rested less, so that may be chance. **Held in 890001, and broken here:** P2.
-- No check counts this: around P2's breach, that client got nothing for 17 s, over two connections, while the lab's recorder got frames. It lacked plans, and [api.md](../docs/api.md) lets such a client wait for the archive. Why it waited so long was not traced.
+- No check counts this: around P2's breach, that client got nothing for 17 s, over two connections, while the lab's recorder got frames. It lacked plans, and [docs/reference/live-api.md](../docs/reference/live-api.md) lets such a client wait for the archive. Why it waited so long was not traced.
 - The fix of O301 and an amendment of O322 came after this run.
 
 ## Seed 910001, at b2e07e51
@@ -631,7 +631,7 @@ No breach is of a new kind. The causes are read from the records, and none was r
 |---|--:|---|---|
 | P24: every live frame ends up in the archive | 5 of 10 | 1,119 frames, where 910002 had 39. No stream has the moments of 1,024, which are about 16 s of one room. | Faults destroyed every copy of 1,087. The other 32 are of [X57](bugs/X57-live-frames-with-no-copy.md)'s kind. P25 excuses all. |
 | P62: an erased talker's sound leaves the archive | 1 of 2 | 626 frames were still there 86 s after a 503, when the run ended | As in 910002, and as documented: the search waited, at the last for a server that stayed dead. |
-| P50, P20: resuming misses nothing | 2 of 9 | In that room, three clients that asked for the past got no frame from the order on. In both, the steady client lacked the frames of P7's gaps. | The same wait. [meetings.md](../docs/meetings.md#erasing) says that such a client is closed with 1013. |
+| P50, P20: resuming misses nothing | 2 of 9 | In that room, three clients that asked for the past got no frame from the order on. In both, the steady client lacked the frames of P7's gaps. | The same wait. [docs/manual/meetings.md](../docs/manual/meetings.md#erasing) says that such a client is closed with 1013. |
 | P7, P44: no gap, also across a takeover | 2 of 10 | 27 `unsure` gaps, over all readers. Two left the steady client a hole of 0.32 s at a takeover. The archive has that sound. | As in 910002: the documents allow them while an erasure waits. |
 | P28: no `saved` is passed over | 1 of 10 | One frame, for three readers | Probably that room's one frame of P24 |
 | P15: a talker's streams are linked | 1 of 9 | 1 talker, after an unmute | Of [H2](bugs/H2-A12-a-link-was-never-told.md)'s kind; not traced |
@@ -661,7 +661,7 @@ This was an earlier audit by the store's author, and no run of the check: `pytho
 | `never_worse` | 10 | Nine are muted frames | The same kind, 52 times |
 
 **The first is not traced, and 930001 does not clear it.** By the times in their ids, all five streams began while the whole archive was away, from 15 to 156 s. So their `saved` had nine minutes in which to come, and starvation may not be the cause.
-No outage of the archive in 930001 is over 28 s. Two leads are [Q600](bugs/Q600-published-frames-never-get-their-saved.md), and the [store's limit](../docs/store.md#limits) on frames that were stored early. The same seed without `--moves` has not been run.
+No outage of the archive in 930001 is over 28 s. Two leads are [Q600](bugs/Q600-published-frames-never-get-their-saved.md), and the [store's limit](../docs/internals/archive.md#limits) on frames that were stored early. The same seed without `--moves` has not been run.
 A cause was found later: [Q601](bugs/Q601-a-client-gave-up-on-saved.md).
 
 ## Seed 950001, at d0f3e5cf

@@ -2,7 +2,7 @@
 
 # Several proxies
 
-[docs/proxies.md](../docs/proxies.md) has the rules and the figures.
+[docs/internals/proxies.md](../docs/internals/proxies.md) has the rules and the figures.
 
 ## The problem
 

@@ -4,7 +4,7 @@
 
 **The problem.** Version 0.2 gained 12 dB in our rooms and 4 dB in an ordinary meeting of another simulator, where heads
 turn and cups clink. Our rooms had still mouths, ideal microphones and no sound but voices and ventilation. A tracker
-or a filter can only learn what the lab shows it. So the lab needed every hazard in [docs/scenarios.md](../docs/scenarios.md),
+or a filter can only learn what the lab shows it. So the lab needed every hazard in [docs/reference/scenarios.md](../docs/reference/scenarios.md),
 each about as costly to 0.2 as it was there (within 3 dB), with old scenarios unchanged to the bit.
 
 ## What each hazard costs

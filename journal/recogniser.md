@@ -10,7 +10,7 @@ half the changes, and 1.6 cores a room.
 ## The rooms
 Seven rooms of a real day (seeds 930000 to 930005 and 930007; the reception cut to 60 s), before the loudspeakers' echo was taken out. Their ten readers are from
 LibriSpeech test-other. **The transcripts are model-labelled**, by large-v3-turbo on the dry files, which flatters that model. One run each, so a point is noise.
-CPU time is of an AMD EPYC with AVX-512 and VNNI, whose other cores were busy. docs/captions.md has the figures of fresh rooms, with other readers and true transcripts.
+CPU time is of an AMD EPYC with AVX-512 and VNNI, whose other cores were busy. docs/figures.md has the figures of fresh rooms, with other readers and true transcripts.
 
 ## The final pass
 | Word errors, % | keynote | panel | board | reception | keynote | board | mean | cores, mean |

@@ -4,7 +4,7 @@
 
 ## The problem
 Nothing chose roles by a node's speed or link. With every node ten times as slow, on Wi-Fi beside a busy network, no head ever kept up: all frames were degraded.
-One room of two also collapsed, with 91% late, 63% saved and 4,700 kbps. [docs/roles.md](../docs/roles.md) has the rules that replace this.
+One room of two also collapsed, with 91% late, 63% saved and 4,700 kbps. [docs/internals/groups.md](../docs/internals/groups.md#which-node-does-what) has the rules that replace this.
 
 ## The choices
 | Question | Chosen | Not chosen, and not built |

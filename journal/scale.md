@@ -3,7 +3,7 @@
 # The whole venue, on real machines
 
 8-core AMD EPYC virtual machines with 32 GB, an MTU of 1,500, real processes, LibriSpeech, and the scenarios' own faults.
-Each machine was started by the command in [docs/machines.md](../docs/machines.md). One carried the front door, the
+Each machine was started by the command in [docs/reference/lab-machines.md](../docs/reference/lab-machines.md). One carried the front door, the
 recorder and half of a split room, three an archive server each, and all but the first one to three rooms, dealt by cost.
 The machines differ in speed by about 1.5 times, and their network is tunnelled. Figures are of ae4dfb5 unless they name
 another commit; each scenario was run once there, and judged by `micmesh merge` and `micmesh check`.
@@ -49,7 +49,7 @@ checker adds up, and used 1.5 GB for each room.
 2. **A babble needs a machine to itself.** Beside a meeting on a slow machine, 75 to 80% busy, its heads began to rest:
    31% of its frames were degraded, and it gained 3.4 dB against 11.6 alone. That is the 1,800 row with 4% degraded. Dealing rooms
    in turn knows nothing of their cost, so the later runs name each room's machine with `--rooms-on`. Rooms are now
-   [dealt by cost](../docs/machines.md#what-goes-where), and the babbles averaged 0.5% degraded. The dealer's figures date from then: it
+   [dealt by cost](../docs/reference/lab-machines.md#what-goes-where), and the babbles averaged 0.5% degraded. The dealer's figures date from then: it
    expects 1.7, 2.4 and 3.6 cores of a meeting, a lively room and a babble, which now take 1.8, 2.2 and 2.8 to 3.1.
 3. **Delivery stalls.** There was none at ae4dfb5. Each count of `order_emitted_at` above is one stall of 0.3 to 1.3 s between a few gateways and the
    door: frames that were emitted on time, and so not degraded, came late. Pings ran beside two of these.
@@ -80,7 +80,7 @@ broken: 32 `never_worse` in 92,206, 2,547 `order_emitted_at` and one `saved_chan
 **The frame with two versions** was announced to the keepers, synced, taken back, and published
 as a degraded one just before the power went. The keepers had echoed that second version and not yet synced it, so
 the next gateway found the first, and saved it. A gateway and all its keepers failing together is outside
-[the fault model](../docs/protocol-saving.md#the-fault-model), as are the 14 unsaved frames, but a power cut does just that.
+[the fault model](../docs/internals/saving.md#the-fault-model), as are the 14 unsaved frames, but a power cut does just that.
 Publishing a frame that replaces another only once it is synced would close it, and make those frames later. That has not been built.
 New stream ids follow from the design too: what is known of the talkers lives only in the nodes' memory.
 

@@ -47,7 +47,7 @@ for that many files has not been measured.
   one talker makes thousands.
 - **A reader repairs before it passes a `saved` on.** The union includes writes that reached only one server.
 - **Saving asks nothing of a restarted server; only reading does.** A server is *sure* of a page or not
-  ([docs/archive.md](../docs/archive.md#how-it-is-kept)). That mark is a claim about one disk, and decides only whether
+  ([docs/internals/archive.md](../docs/internals/archive.md#how-it-is-kept)). That mark is a claim about one disk, and decides only whether
   to wait for a silent server. Where the log stopped saving until a stale majority's third server came back, this goes on.
 
 ## The attack

@@ -6,7 +6,7 @@
 Sixteen such halls were traced offline. Half of all misses of the 1 dB promise were in two of them, where walkers stopped within 0.8 m of each other and the tracker heard one place.
 In one, two people went through ten streams and five wrong links. Most other misses were a silent walker's first half second at a new place.
 
-**The choice.** A person keeps their stream while they have no track. [docs/identity.md](../docs/identity.md#two-people-at-one-place) says how.
+**The choice.** A person keeps their stream while they have no track. [docs/internals/identity.md](../docs/internals/identity.md#two-people-at-one-place) says how.
 
 ## Each change by itself
 

@@ -24,7 +24,7 @@ Old segments stay as they are, since their coded bytes are gone.
 Keepers do not hold it, so a rescued frame has none, and its own sound stands in. Heads make it only while a meeting is open or a client asks.
 
 ## Export and `verify`
-These are of the same segments, from memory, on one busy core. [The store's figures](../docs/store.md) include servers and the program's start.
+These are of the same segments, from memory, on one busy core. [The store's figures](../docs/internals/archive.md#the-store) include servers and the program's start.
 
 | Times real time | `verify` | Export |
 |---|--:|--:|

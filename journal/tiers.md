@@ -4,7 +4,7 @@
 
 Every server held every room in NATS. Scaled from half an hour of real segments, a year was 35 TB a server, and a killed server would read it for five hours
 before it started. Nodes keep 45 minutes, so one power cut would lose a morning. Deleting a minute wrote 1.8 GB on each server, since NATS writes
-a whole file of 8 MB for each message that it overwrites. [store.md](../docs/store.md) has the rules that were built, and the figures.
+a whole file of 8 MB for each message that it overwrites. [docs/internals/archive.md](../docs/internals/archive.md#the-store) has the rules that were built, and the figures.
 
 ## Who moves sound
 

@@ -7,7 +7,7 @@ and its rules described seated talkers with ideal microphones. In a real day's r
 loudspeakers, and covered under half of the speech in a room whose responses were measured.
 
 **The choice.** Detect first, with no opinion of who anyone is. Let one small net judge each detection, and another give
-the odds that two tracks are one talker's. Then decide as a textbook tracker does. [docs/tracking.md](../docs/tracking.md)
+the odds that two tracks are one talker's. Then decide as a textbook tracker does. [docs/internals/tracking.md](../docs/internals/tracking.md)
 has the steps. The deciding part (`tracker.py`, `track.py`) is 301 lines with 27 constants, and `pairs.py` adds 97 lines.
 
 ## The rig

@@ -6,7 +6,7 @@ In 0.2 a room had one key. Whoever took any node could run a gateway with it, fe
 speak under any name; one datagram with the highest epoch or term stopped the room for good. Disks were plain, so a node
 that was carried to another room copied its old room's speech into the new room's archive. And with no list of who
 should be there, a room with 6 of 16 nodes dead showed "all is well". One thing mends all four: each station has its own
-key, and the gateway signs a roster. [docs/security.md](../docs/security.md) says what a stolen node can still do.
+key, and the gateway signs a roster. [docs/internals/security.md](../docs/internals/security.md) says what a stolen node can still do.
 
 ## Proof of the sender
 

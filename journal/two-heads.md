@@ -6,7 +6,7 @@
 But in a prototype those lost 1.5 dB, and a death degraded half of the streams.
 
 **The choice.** A plan may name a pair. Both filter and guard every stream, and either may send any frame. A room begins so, and gives each group a head only if its nodes prove to have time to spare.
-[docs/protocol-groups.md](../docs/protocol-groups.md#two-heads-for-all-groups) has the rules.
+[docs/internals/groups.md](../docs/internals/groups.md#two-heads-for-all-groups) has the rules.
 
 Sound was measured on virtual time with LibriSpeech, in 60 s of each room (100 s of `crashes.toml`). A number is a seed of the real day, without its changes of seat.
 **Each cell is one run, and any change moves a room by 1 to 2 dB.** The rules were chosen on these rooms, by tracing what both heads and the gateway did about each frame that fell back.

@@ -4,7 +4,7 @@
 
 ## The problem
 A stream estimates a microphone, so in a hall it keeps the loudspeakers' echo. A head's [clear signal](clear.md) removes little of that, since it predicts from six inputs.
-But loudspeakers do not move, and the gateway hears every sender. So one large filter there can learn them, whoever holds the microphone. [docs/clear.md](../docs/clear.md#halls-with-loudspeakers) says how it works.
+But loudspeakers do not move, and the gateway hears every sender. So one large filter there can learn them, whoever holds the microphone. [docs/internals/clear.md](../docs/internals/clear.md#halls-with-loudspeakers) says how it works.
 
 ## What it gains
 Ten fresh rooms of a real day (seeds from 931000, LibriSpeech, two heads) ran on virtual time. Each was captioned twice: as recorded, and with the heads' clear frames put back. So the pairs are exact.

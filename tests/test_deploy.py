@@ -29,7 +29,7 @@ def test_promtool_accepts_the_rules_and_every_kind_of_alarm_fires_one(tmp_path: 
 
 
 def test_the_guide_explains_every_kind_of_alarm() -> None:
-    guide = (ROOT / "docs/operating.md").read_text()
+    guide = (ROOT / "docs/manual/alarms.md").read_text()
     assert [kind for kind in Alarm if f"`{kind}`" not in guide] == []
 
 
@@ -43,6 +43,6 @@ def test_a_unit_gives_only_options_that_its_command_has(unit: Path, capsys: pyte
 
 
 def test_the_openapi_description_has_every_route_that_has_a_rule_of_access() -> None:
-    paths = yaml.safe_load((ROOT / "docs/openapi.yaml").read_text())["paths"]
+    paths = yaml.safe_load((ROOT / "docs/reference/openapi.yaml").read_text())["paths"]
     described = {f"{method.upper()} {path}" for path, methods in paths.items() for method in methods}
     assert _RULES.keys() - described == set()

@@ -4,7 +4,7 @@ import math
 
 from audit.record import Json
 
-SAVED_S = 30  # protocol-saving.md
+SAVED_S = 30  # docs/internals/saving.md
 # The documents give no figure for these, so each errs in the system's favour.
 BOOT_S = 5  # until a restarted node must record
 FETCH_S = 10  # for which a node must live on, once a gateway can ask it

@@ -16,7 +16,7 @@ finish the old stream. `micmesh listen` has one output, so it waits, for a time 
 Frames that wait at the gateway are now checked for erasure again before they leave.
 A new gateway's backlog at first used up that wait in a moment, and had the stitcher end the late stream. Both now go by `emitted_at`.
 
-`Client.frames` also holds that one talker for up to 10 s, so that they keep their id, as [docs/client.md](../../docs/client.md) had promised.
+`Client.frames` also holds that one talker for up to 10 s, so that they keep their id, as [docs/reference/client.md](../../docs/reference/client.md) had promised.
 An `end` of the talker's last stream ends that wait. At first it did not after a second takeover, and up to 10 s were withheld until the room's next frame.
 
 **What is left.** After 10 s the id still changes, though no frame is dropped. No reader can do without some limit: one id in order needs the earlier frames first, and if the archive

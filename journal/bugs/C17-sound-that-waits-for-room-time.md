@@ -4,7 +4,7 @@ State: fixed
 
 Found by: the review of 0b20f5c, in its part on order, by reading. It had no id then.
 
-**How it showed.** [docs/protocol-live.md](../../docs/protocol-live.md#what-cannot-be-survived) listed it among what cannot be survived, with no reason why no system could.
+**How it showed.** [docs/internals/live.md](../../docs/internals/live.md#what-cannot-be-survived) listed it among what cannot be survived, with no reason why no system could.
 If only that node recorded a moment, the moment is `lost`, though a living node recorded it (P23, P41). It was shown on a node's buffer alone, and no whole room was played.
 
 **Cause.** No slot can name sound that has no room time. `CaptureBuffer` held 30 s of it in memory, and dropped what was older.

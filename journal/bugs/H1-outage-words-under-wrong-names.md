@@ -15,5 +15,5 @@ The same outage now has each sentence once, live and exported, and no name.
 
 **Test.** `tests/client/test_unjudged_sound.py`
 
-**Cost.** A line of captions may have one more item ([the API](../../docs/api.md#captions)). A phrase that straddles an outage loses its name. Phrases of anybody's are
+**Cost.** A line of captions may have one more item ([the API](../../docs/reference/live-api.md#captions)). A phrase that straddles an outage loses its name. Phrases of anybody's are
 recognised one at a time, and the captioner keeps up to 1,024 of their spectrograms.

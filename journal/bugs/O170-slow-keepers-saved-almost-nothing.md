@@ -13,7 +13,7 @@ Besides, a real disk synced its folder once for each new file, and the spool beg
 **Fix.** A keeper acknowledges every LSN that it has synced, in further `DurableAck`s if need be. The gateway remembers an LSN while its frame needs copies, up to 50,000.
 On virtual time, with syncs of 15 s, `saved` now stays two to five syncs behind. New files that are synced together share one sync of their folder.
 A real node still syncs its files one by one, and its spool's among them, so it is slower. In the first case the first `saved` came after 94 s, and the next batch after 229 s.
-That costs only time, as [the fault model](../../docs/protocol-saving.md#the-fault-model) allows.
+That costs only time, as [the fault model](../../docs/internals/saving.md#the-fault-model) allows.
 
 **Test.** `tests/gateway/test_slow_keepers.py`, and `tests/trust/test_slow_disks.py::test_new_files_that_wait_behind_a_slow_sync_share_one_sync_of_their_folder`
 

@@ -12,6 +12,6 @@ Found by: the test of absences and restarts, with seeds that it had not been giv
 Seed 107 showed a client that forgets streams at their `end` getting one again, whose last frame was of the same moment as the first that it lacked. That moment no longer counts.
 
 **Test.** `tests/gateway/test_saying_what_one_has.py::test_a_client_that_resumes_long_after_a_takeover_gets_the_saved_that_it_lacks_from_long_before_it_left`, and three more seeds of `test_nothing_is_missed_or_repeated_across_absences_and_restarts`.
-Of seeds 100 to 489, seven still give different talkers' links in another order, which is not promised. In three, a client that leaves a stream out at its `end`, against [the rule](../../docs/api.md#resuming), misses its last `saved`.
+Of seeds 100 to 489, seven still give different talkers' links in another order, which is not promised. In three, a client that leaves a stream out at its `end`, against [the rule](../../docs/reference/live-api.md#resuming), misses its last `saved`.
 
 **Cost.** None.

@@ -18,10 +18,10 @@ Nodes still erased as soon as a gateway found the mute in the archive, while onl
 had told it all that it knew. Now the nodes' sound waits for that too. Meanwhile it is fetched, stored and withheld.
 The first form also waited if a proxy had spoken a moment earlier, so every new gateway fetched a missed mute's sound for a second.
 
-**What is left.** With two proxies, the one that is in reach may speak while only the other has the opening. Nobody can know of that order, whose answer was 503: it is the first of [the limits](../../docs/orders.md#limits).
+**What is left.** With two proxies, the one that is in reach may speak while only the other has the opening. Nobody can know of that order, whose answer was 503: it is the first of [the limits](../../docs/internals/orders.md#limits).
 An opening is not seen as crossed if the gateway lacks the other order of its rank, and the ages put it first. No story has shown that, since a holder that has the mute has the earlier ranks too.
 
-**Cost.** In a room that has had a crossed order, more sound waits for a person. See [the limits](../../docs/orders.md#limits).
+**Cost.** In a room that has had a crossed order, more sound waits for a person. See [the limits](../../docs/internals/orders.md#limits).
 
 **Test.** `tests/life/test_found.py::test_a_missed_mute_takes_nothing_of_a_meeting_that_was_then_opened_blindly`, of which 9 cases in 12 fail without the fix,
 `tests/life/test_found.py::test_a_missed_mute_that_is_learnt_from_the_archive_erases_only_once_a_proxy_has_spoken` (2 in 6),

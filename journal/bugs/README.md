@@ -2,7 +2,7 @@
 
 One file for each bug that was known at 0b20f5c or has been found since: how it showed, its cause, its fix, its test and what the fix cost.
 A bug that was found twice has two ids. Letters A to L are of the review of 0b20f5c, and later letters came of mending those. N is for what testers found with real processes.
-What is open or partly fixed is in the README's [known issues](../../README.md#known-issues), worst first.
+What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
 ## Open: 16

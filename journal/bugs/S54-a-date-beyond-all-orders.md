@@ -10,7 +10,7 @@ and the room could no longer be opened.
 **Cause.** A room's time never goes back, and the proxy refused every report from beyond that date. It is [R12](R12-a-revision-that-could-not-be-outbid.md) with a date for a revision.
 
 **Fix.** The proxy believes no date beyond a bound, in the 23rd century, that grows faster than a clock. A gateway is set on by no date of the archive's beyond 2106.
-A thief can still leave its own room's clock years ahead, as a machine with a wrong date can. [meetings.md](../../docs/meetings.md#clocks) has what follows. Orders then still hold.
+A thief can still leave its own room's clock years ahead, as a machine with a wrong date can. [docs/internals/time.md](../../docs/internals/time.md#the-calendar) has what follows. Orders then still hold.
 
 **Test.** `tests/proxy/test_hostile_gateways.py::test_no_date_that_a_stolen_gateway_names_keeps_its_successor_from_being_muted`,
 `tests/gateway/test_calendar.py::test_no_tombstone_sets_a_gateways_clock_beyond_what_a_proxy_believes`.

@@ -5,7 +5,7 @@ State: partly fixed
 Found by: [an attack on the fixes](../attacks.md#resuming-stitching-and-exports) of resuming, stitching and exports.
 
 **How it showed.** The audit's `order_takeover` said "which went on" in 11 of 19 stubbed rooms with a split. In one, on real processes, a stream had 238 frames past
-its `from_seq`, and was then taken over a second time. [docs/api.md](../../docs/api.md#takeovers) had promised that history gains only a stream's last frames after a takeover.
+its `from_seq`, and was then taken over a second time. [docs/reference/live-api.md](../../docs/reference/live-api.md#takeovers) had promised that history gains only a stream's last frames after a takeover.
 
 **Cause.** A standby cannot tell a dead leader from one that it cannot hear, nor stop it. Both publish and save, and since I1's fix clients are sent both.
 In every split that we played the standby knew its doubt: its successor had no frames, and the talker went on under a plain link. So no takeover itself repeated over 1 s.

@@ -4,12 +4,12 @@ State: fixed
 
 Found by: [a trial of the product by its guides](../attacks.md#the-product-as-its-guides-tell), under faults.
 
-**How it showed.** [The guide](../../docs/meetings.md#in-doubt) says to hear a span before `settle --erase`, which takes the archive's own token.
+**How it showed.** [The guide](../../docs/manual/meetings.md#in-doubt) says to hear a span before `settle --erase`, which takes the archive's own token.
 `micmesh host` printed that token only with `--hosts`.
 
 **Cause.** Until doubts came, nothing on one machine needed `micmesh archive`.
 
-**Fix.** The host keeps the token in `archive.token`, which only its user can read, and [docs/start.md](../../docs/start.md#more-machines) has the commands.
+**Fix.** The host keeps the token in `archive.token`, which only its user can read, and [docs/manual/room.md](../../docs/manual/room.md#more-machines) has the commands.
 
 **Test.** `tests/field/test_guide.py::test_the_owner_of_one_machine_can_reach_its_archive` runs those commands.
 

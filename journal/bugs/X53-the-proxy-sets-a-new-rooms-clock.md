@@ -6,7 +6,7 @@ Found by: [the independent check of the promises](../promise-checks.md#the-new-s
 
 **How it showed.** With real processes, only the proxy's clock was wrong, by 40 s. Before the first meeting the gateway set its own clock on by 41.8 s, so every `captured_at` was that far out (P38).
 There was no `clocks_disagree`, since the two now agreed (P58). With a year it is the same, and a room's time never goes back.
-meetings.md says that the first gateway takes the time from its machine, and that no other machine's clock matters.
+[The rule](../../docs/internals/time.md#the-calendar) says that the first gateway takes the time from its machine, and that no other machine's clock matters.
 
 **Cause.** `Meetings.listening` dates the stop of a room that has had no meeting by the proxy's guess. `calendar.correction_s` then sets a gateway that is about to lead past that stop.
 

@@ -7,7 +7,7 @@ Found by: [the independent check of the promises](../promise-checks.md#the-new-s
 **How it showed.** With real processes, a whole venue restarted on two overloaded cores. Three of eight nodes exited with "the sound comes too fast or too slowly",
 though it was live and at 16 kHz (P21). In two other starts all eight did. They joined when they were started again.
 
-**Cause.** `LiveSound.settle` gave up if no two seconds agreed within the first nine. A node that has settled bears such doubt for a minute, as operating.md says.
+**Cause.** `LiveSound.settle` gave up if no two seconds agreed within the first nine. A node that has settled bears such doubt for a minute, as [the reference](../../docs/reference/options.md#a-nodes-sound) says.
 
 **Fix.** It waits for that minute, and begins the clock again after each unsteady second ([Z1](Z1-a-drop-while-a-node-starts.md)). The overloaded venue was not started again.
 

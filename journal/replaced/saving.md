@@ -4,7 +4,7 @@
 
 ## The problem
 A frame is saved once two nodes have synced it and the archive has it, within a second, for 125 frames a second, on a
-channel that is already two-thirds full and with nothing on the live path. `docs/protocol-saving.md` is the result;
+channel that is already two-thirds full and with nothing on the live path. `docs/internals/saving.md` is the result;
 `gateway-failover.md` is about the part that touches the live path.
 
 ## Four keepers, who overhear

@@ -1,4 +1,4 @@
-"""A refusal has one of the statuses that docs/api.md lists, also on the paths that no other test reaches."""
+"""A refusal has a status that docs/reference/http-api.md lists, also on the paths that no other test reaches."""
 
 import re
 from pathlib import Path

@@ -2,12 +2,12 @@
 
 import asyncio
 import json
-import re
 import shutil
 import sys
 from asyncio.subprocess import PIPE
 from collections.abc import AsyncGenerator
 from contextlib import nullcontext
+from itertools import count
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -24,15 +24,8 @@ from micmesh.lab.runs.recorder import record
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Heartbeat
 from micmesh.protocol.plan import Group, Plan
+from tests.documents import python_examples
 from tests.gateway.scripted_room import ScriptedRoom, tone, until_connected, venue
-
-ROOT = Path(__file__).parents[2]
-EXAMPLES = [
-    pytest.param(code, id=f"{name} {number}")
-    for name in ("README.md", "docs/api.md")
-    for number, code in enumerate(re.findall(r"```python\n(.*?)```", (ROOT / name).read_text(), re.DOTALL))
-    if "micmesh.separate" not in code  # tests/offline runs that one
-]
 
 
 def whole(stream: str, frames: int) -> bytes:
@@ -154,7 +147,7 @@ def test_listen_stops_and_says_so_if_the_last_sound_after_a_takeover_is_older_th
     assert len(heard) == 20
 
 
-@pytest.mark.parametrize("code", EXAMPLES)
+@pytest.mark.parametrize("code", python_examples("venue"), ids=count())
 def test_the_documents_examples_run(code: str) -> None:
     async def story() -> None:
         room = talking_room()

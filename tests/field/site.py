@@ -1,4 +1,4 @@
-"""A venue as docs/operating.md starts it: every part a process, on a machine of its own. `play` tells a story on it."""
+"""A venue as docs/manual/venue.md starts it: every part a process on its own machine. `play` tells a story on it."""
 
 import asyncio
 import json

@@ -1,4 +1,4 @@
-"""The keys of a real room: each sounds as docs/scenarios.md says, and the truth still explains the recording."""
+"""Each key of a real room sounds as docs/reference/scenarios.md says, and the truth still explains the recording."""
 
 import os
 from itertools import pairwise

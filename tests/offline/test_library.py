@@ -5,6 +5,7 @@ import re
 import subprocess
 import sys
 from functools import cache
+from itertools import count
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
@@ -24,6 +25,7 @@ from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene
 from micmesh.offline import pipeline, programme, separation
 from micmesh.offline.stages import Filter, Stages
+from tests.documents import python_examples
 
 NODES = range(4)
 NOISE = np.random.default_rng(0).normal(0, 0.01, (3, 2 * RATE_HZ))
@@ -54,9 +56,8 @@ def least_gain_db(voices: Samples, rate_hz: int) -> float:
     return min(gains_db)
 
 
-def test_the_readme_separates_a_file_with_only_a_plain_install(tmp_path: Path) -> None:
-    readme = (Path(__file__).parents[2] / "README.md").read_text()
-    (code,) = (it for it in re.findall(r"```python\n(.*?)```", readme, re.DOTALL) if "micmesh.separate" in it)
+@pytest.mark.parametrize("code", python_examples("recording"), ids=count())
+def test_the_readme_separates_a_file_with_only_a_plain_install(code: str, tmp_path: Path) -> None:
     wavfile.write(tmp_path / "meeting.wav", 44_100, to_pcm16(recorded(44_100).T))
     without_extras = f"import sys; sys.modules.update(dict.fromkeys({EXTRAS}))\n"
     subprocess.run([sys.executable, "-c", without_extras + code], cwd=tmp_path, check=True)
@@ -219,7 +220,7 @@ def test_bad_input_gets_a_clear_answer(microphones: Any, options: dict[str, Any]
 def test_noise_has_no_talkers_and_the_examples_run() -> None:
     assert micmesh.separate(NOISE, rate_hz=RATE_HZ).shape == (0, 2 * RATE_HZ)
     assert [tuple(doctest.testmod(module)) for module in (separation, pipeline)] == [(0, 1), (0, 2)]
-    guide = (Path(__file__).parents[2] / "docs/library.md").read_text()
+    guide = (Path(__file__).parents[2] / "docs/reference/library.md").read_text()
     (code,) = re.findall(r"```python\n(.*?)```", guide, re.DOTALL)
     exec(code, {})
 

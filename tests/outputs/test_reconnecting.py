@@ -1,4 +1,4 @@
-"""The command in docs/outputs.md keeps playing through a restart of the proxy."""
+"""The command in docs/manual/outputs.md keeps playing through a restart of the proxy."""
 
 import asyncio
 import re
@@ -22,7 +22,7 @@ _SECOND_BYTES = 4 * 48_000
 
 @pytest.mark.skipif(not shutil.which("ffmpeg"), reason="ffmpeg is not installed")
 def test_the_manuals_ffmpeg_command_outlasts_a_restart_of_the_proxy(tmp_path: Path) -> None:
-    manual = (Path(__file__).parents[2] / "docs/outputs.md").read_text().replace("\\\n", "")
+    manual = (Path(__file__).parents[2] / "docs/manual/outputs.md").read_text().replace("\\\n", "")
     options = shlex.split(re.findall(r"^ffmpeg (.*)-i ", manual, re.MULTILINE)[0])
 
     async def hear(sound: asyncio.StreamReader, seconds: int) -> None:

@@ -138,7 +138,7 @@ class Hall:
 
 
 class Screen:
-    """It follows a feed as docs/api.md says, and moves on to the next proxy when it loses one."""
+    """It follows a feed as docs/reference/live-api.md says, and moves on to the next proxy when it loses one."""
 
     def __init__(self, room, *urls, token=SECRET):
         self.lines, self.drafted_at = [], 0

@@ -1,7 +1,7 @@
 """Lends this machine's cores to a venue's captions, until Ctrl-C. Run one on each machine that has some to spare.
 
 The proxies give it rooms, and then caption every open meeting, whether or not anybody reads. If it dies, its rooms
-go on at another captioner, or at a proxy. It stores nothing. docs/transcripts.md is the guide.
+go on at another captioner, or at a proxy. It stores nothing. docs/manual/captions.md is the guide.
 
     export MICMESH_TOKEN=...     # from: micmesh token captioner '*' --who "caption machine 1"
     micmesh captioner --url https://oak.venue:8700,https://elm.venue:8700

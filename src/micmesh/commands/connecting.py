@@ -34,7 +34,7 @@ def add_ungated(parser: argparse.ArgumentParser) -> None:
 def add_recogniser(parser: argparse.ArgumentParser) -> None:
     # openai/whisper-small takes a third of the default's CPU, and moonshine a tenth. They are off since they make 1.3
     # and 1.9 times the errors. Name one on a machine that falls behind. See journal/recogniser.md.
-    meaning = "a Whisper model or its folder, a server's URL, moonshine, or MODULE:NAME; see docs/captions.md"
+    meaning = "a Whisper model or its folder, a server's URL, moonshine, or MODULE:NAME; see docs/reference/options.md"
     parser.add_argument("--recogniser", metavar="NAME", help=meaning)
 
 

@@ -2,7 +2,7 @@
 
 The nodes play the load of a lively meeting, unless one is going on. Have somebody walk round and talk meanwhile, for
 the sound check. No sound leaves a node and nothing is saved: each gives three levels for the whole minute, and in a
-muted room none. It exits with 1 if it finds a fault. docs/hardware.md has the limits.
+muted room none. It exits with 1 if it finds a fault. docs/reference/limits.md has the limits.
 
 examples:
   micmesh doctor

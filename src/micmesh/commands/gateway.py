@@ -3,7 +3,7 @@
 It keeps its key, the room's roster and a journal of the last seconds on disk, and makes them when it first starts.
 For failover, copy the key to a second machine and start both gateways with --standby. Without that, a second one takes
 over at once. A gateway that has been replaced exits, to be restarted. The archive's token goes in
-MICMESH_ARCHIVE_TOKEN, and the clients' in MICMESH_TOKEN. docs/operating.md is the guide.
+MICMESH_ARCHIVE_TOKEN, and the clients' in MICMESH_TOKEN. docs/manual/venue.md is the guide.
 
 example:
   micmesh gateway aspen --interface wlan0 --host 0.0.0.0 \\

@@ -1,6 +1,6 @@
 """Opens, mutes, closes, finds, exports and erases meetings. A room listens only during one.
 
-A TALKER is a number from `show`. docs/meetings.md is the guide.
+A TALKER is a number from `show`. docs/manual/meetings.md is the guide.
 
 examples:
   micmesh meeting open aspen --title "Board, January" --retain-days 30

@@ -1,7 +1,7 @@
 """Runs one microphone node, on a sound card or on live PCM (16 kHz, 16-bit little-endian) from standard input.
 
 A new node makes its own key, announces itself by UDP multicast, and waits to be approved into a room on the page.
-It drops all sound until a meeting is open, and exits when its sound ends. docs/operating.md is the guide.
+It drops all sound until a meeting is open, and exits when its sound ends. docs/manual/venue.md is the guide.
 
 examples:
   micmesh node --disk /var/lib/micmesh --interface wlan0

@@ -2,7 +2,7 @@
 
 A SOURCE is mix, talker-N, or channel-1 to channel-16; the default is the first eight channels. With -ungated after its
 name, it is not muted between turns. With -clear (mix-clear), it has no guard and no late echoes.
-The receiver opens the SDP file. This is not yet AES67, which needs PTP. docs/outputs.md is the guide.
+The receiver opens the SDP file. This is not yet AES67, which needs PTP. docs/manual/outputs.md is the guide.
 
 examples:
   micmesh rtp aspen --to 239.69.0.1:5004 --sdp aspen.sdp

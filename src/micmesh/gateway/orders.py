@@ -1,4 +1,4 @@
-"""Joins a gateway's ledger to its radio and its frames. docs/orders.md gives the rules."""
+"""Joins a gateway's ledger to its radio and its frames. docs/internals/orders.md gives the rules."""
 
 import math
 from collections.abc import Iterable

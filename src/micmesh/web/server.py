@@ -46,7 +46,7 @@ async def read_json(request: web.Request, kind: type[T]) -> T:
     try:
         return msgspec.json.decode(await request.read() or b"{}", type=kind)
     except MALFORMED as error:
-        raise RefusalError(400, f"the request's JSON is not as docs/api.md says: {error}") from None
+        raise RefusalError(400, f"the request's JSON is not as docs/reference/http-api.md says: {error}") from None
 
 
 def require_room(request: web.Request, room: str) -> None:
@@ -102,7 +102,7 @@ async def http_protocol(
             response = json_response({"error": str(refusal)}, refusal.status)
         except web.HTTPClientError as error:
             error.__traceback__ = None  # it is in a cycle with the request, and a flood's cycles stall the collector
-            response = json_response({"error": f"{error.reason}; docs/api.md lists what is served"}, error.status)
+            response = json_response({"error": f"{error.reason}; see docs/reference/http-api.md"}, error.status)
         except (ConnectionError, TimeoutError, UnicodeError, web.RequestPayloadError):
             response = json_response({"error": "the request is malformed or cut short"}, 400)
         except asyncio.CancelledError:

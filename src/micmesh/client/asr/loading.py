@@ -1,4 +1,4 @@
-"""Makes the recogniser that `--recogniser` names. docs/captions.md lists the names."""
+"""Makes the recogniser that `--recogniser` names. docs/reference/options.md lists the names."""
 
 import os
 import pkgutil
@@ -18,4 +18,4 @@ def load_recogniser(name: str | None = None) -> Passes:
     try:
         return Passes.of(pkgutil.resolve_name(name)().transcribe)
     except (ImportError, AttributeError, ValueError, TypeError) as error:
-        raise InputError(f"cannot load the recogniser {name!r} ({error}); docs/client.md says what it needs") from None
+        raise InputError(f"cannot load the recogniser {name!r} ({error}); see docs/reference/client.md") from None

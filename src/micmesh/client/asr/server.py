@@ -42,7 +42,7 @@ class Server:
             self._client = httpx.Client(base_url=url, headers=headers, timeout=_ANSWERS_WITHIN_S)
             self._text(Request(np.zeros(RATE_HZ, np.float32)), "en")
         except (httpx.InvalidURL, UnicodeError):
-            raise InputError("the recogniser's address or its key is malformed; see docs/captions.md") from None
+            raise InputError("the recogniser's address or key is malformed; see docs/reference/options.md") from None
         except NoAnswerError as error:
             if isinstance(why := error.__cause__, httpx.HTTPStatusError) and why.response.status_code in _REFUSALS:
                 advice = f"check its address, the model {self._model!r} and MICMESH_RECOGNISER_KEY"

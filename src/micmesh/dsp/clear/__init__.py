@@ -1,1 +1,1 @@
-"""The clear signal: the filter's estimate with no guard, less its late echoes. docs/clear.md says what it is for."""
+"""The clear signal: the filter's estimate with no guard, less its late echoes. See docs/internals/clear.md."""

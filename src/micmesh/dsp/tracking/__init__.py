@@ -1,1 +1,1 @@
-"""Finds and follows the talkers in a room's sketches, with no positions and no count given. See docs/tracking.md."""
+"""Finds and follows the talkers in a room's sketches, given no positions or count. See docs/internals/tracking.md."""

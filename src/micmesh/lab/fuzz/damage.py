@@ -1,6 +1,7 @@
 """What the faults destroyed, found by looking at each disk before and after. Nothing else excuses a missing frame.
 
-docs/checking.md states the rules. The explorer sees more than `micmesh check` can, so a gateway's disk counts too.
+docs/reference/measures.md states the rules. The explorer sees more than `micmesh check` can, so a gateway's
+disk counts too.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""Who asked for what, and with what result. docs/access.md has the format."""
+"""Who asked for what, and with what result. docs/reference/access.md has the format."""
 
 import asyncio
 import errno

@@ -1,4 +1,4 @@
-"""What a meeting's readers see, and the small messages that keep their pages up to date. docs/api.md has the format."""
+"""What a meeting's readers see, and the small messages that update their pages. See docs/reference/live-api.md."""
 
 import hashlib
 import math

@@ -1,4 +1,4 @@
-"""The endpoints that open, mute, find, erase and export meetings. docs/meetings.md describes them."""
+"""The endpoints that open, mute, find, erase and export meetings. docs/reference/http-api.md describes them."""
 
 import asyncio
 import textwrap

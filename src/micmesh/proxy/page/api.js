@@ -1,4 +1,4 @@
-// The proxy's API, as docs/api.md describes it.
+// The proxy's API, as docs/reference/http-api.md describes it.
 
 import { fetchFromAny } from "./failover.js";
 import { notify } from "./parts.js";

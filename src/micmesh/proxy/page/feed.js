@@ -1,4 +1,4 @@
-// A room's captions, kept up to date from the messages that docs/api.md describes.
+// A room's captions, kept up to date from the messages that docs/reference/live-api.md describes.
 
 // Why a reader gets no captions, if that is known.
 export function troubleOf(meeting) {

@@ -1,4 +1,4 @@
-"""The endpoints that read, correct and search transcripts. docs/api.md describes them."""
+"""The endpoints that read, correct and search transcripts. docs/reference/http-api.md describes them."""
 
 import math
 from collections.abc import Awaitable
