@@ -29,7 +29,9 @@ from urllib.error import HTTPError
 from urllib.request import ProxyHandler, build_opener
 from urllib.request import Request as HttpRequest
 
+import numpy as np
 import psutil
+from numpy.typing import NDArray
 from obstore.exceptions import BaseError
 
 from benchmarks.aged_venue import ROOMS, SECRET, Venue
@@ -129,16 +131,18 @@ class Bench:
         before = self._written_mb()
         status = self._ask("DELETE", path)
         assert eventually(lambda: self._ask("GET", path) == 404), status
-        return f"(a server wrote {self._written_mb() - before:.0f} MB)"
+        return f"(NATS and its mover wrote {self._written_mb() - before} MB)"
 
     def _erase_a_minute(self, start: float) -> str:
         before = self._written_mb()
         self._commands("delete", start, 60, [["--yes"]])
-        return f"(a server wrote {self._written_mb() - before:.0f} MB, for {self._venue.bytes_a_second * 60e-6:.1f})"
+        size_mb = self._venue.bytes_a_second * 60e-6
+        return f"(NATS and its mover wrote {self._written_mb() - before} MB, for {size_mb:.1f})"
 
-    def _written_mb(self) -> float:
+    def _written_mb(self) -> NDArray[np.int64]:
+        """By NATS, and by its mover. That may also be copying other sound to the store, at 20 MB/s."""
         mover = psutil.Process(self._servers.processes[0].pid)
-        return sum(it.io_counters().write_bytes for it in (mover, *mover.children())) / 1e6
+        return np.array([it.io_counters().write_bytes // 10**6 for it in (mover.children()[0], mover)])
 
     def _commands(self, action: str, start: float, seconds: int, options: list[list[str]]) -> str:
         words = [

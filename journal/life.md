@@ -233,3 +233,8 @@ In 400473 a close was answered with 503, reached nobody, and was lost when the p
 The oracle lets such a close lapse, but still counts the retention from it, unless it sees the meeting open again. It is left as it is. The story passes if another half hour goes by.
 
 The run was not repeated after O361's fix. With it, 400051 passes, and so do the 248 in-memory stories of `test_life.py`.
+
+## After O362
+
+The seeds were written here before any was played: 500000 to 501969 in memory, and 520000 to 520029 with real servers. A seed is redundant if 3 divides it,
+and an episode unless 4 divides `seed // 4`. That is the last run's mix.

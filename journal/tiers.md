@@ -62,7 +62,18 @@ From NATS, `verify` also reads and lists all three copies, where a mover checks 
 
 A start is [still not level](cost-of-orders.md#a-year-of-meetings), because of the orders.
 
-Of 17 erasures of a minute, three wrote over 20 times its size: 69 and 75 MB while the movers were copying 2 GB to the store, and 502 MB once. That one was not traced, and four more of the same minute in other rooms wrote 8 to 28 MB.
+Of 17 erasures of a minute, three wrote over 20 times its size: 69 and 75 MB while the movers were copying 2 GB to the store, and 502 MB once. Two causes of such figures were then reproduced, with an hour in each NATS.
+
+| MB that one server wrote to erase a minute | NATS | Its mover | NATS, since the fix |
+|---|--:|--:|--:|
+| Undisturbed | 12, 17 | 0 | 12, 17 |
+| While other sound was being copied to the store, for 6.4 s | 17 | 133 | |
+| The mover was paused for 9 s | 1,241 | 0 | 7 |
+| NATS was paused for 3 s, in the middle | 1,246 | 0 | 10, 18 |
+
+The second row is a flaw of the measure, which counted all that a server wrote meanwhile. The benchmark now gives the two apart. The last two were the archive's: after one request that the mover
+missed, the sweeper overwrote each message itself, at 8 MB each. A mover now waits out a stall of NATS, and the sweeper asks it three times. One that is silent for over 15 s still costs that much,
+since erased sound must leave the files. The run of 502 MB left no record that tells which cause it had. Its servers had just started on crowded cores, which favours both.
 
 `python -m audit --moves --rooms 1 --seconds 720 --seed 460001` dealt 135 faults while sound moved, on cores so busy that the room was starved for 551 s. History had no gap, and
 no saved frame was lost. It broke `never_worse` 10 times and `resume_incomplete` 31 times: no client got `saved` for the last frames of five streams. That was not traced, and the

@@ -4,12 +4,14 @@ import asyncio
 import shutil
 import time
 from contextlib import aclosing
+from unittest.mock import patch
 
 import psutil
 import pytest
 
 from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.nats_replica import NatsReplica
 from micmesh.archive.spans import stamp
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.archive.tiers.requests import Status
@@ -77,6 +79,26 @@ def test_what_is_erased_before_it_moves_leaves_the_files_of_nats(tmp_path):
         assert seqs_read(servers) == left
         some = {it: segments[it] for it in [*range(0, 800, 7), 229, 230, 499, 500, 794]}
         assert traces(servers, some) == some.keys() & left
+
+
+@pytest.mark.slow
+def test_an_erasure_waits_for_a_mover_that_misses_a_request(tmp_path, monkeypatch):
+    async def ask_mover(replica, request, ask=NatsReplica.ask_mover):
+        if not (b"Sweep" in request and replica.name == servers.urls[0] and unpaused):
+            return await ask(replica, request)
+        (mover := unpaused.pop()).suspend()
+        try:
+            return await ask(replica, request)
+        finally:
+            mover.resume()
+
+    with TieredServers(tmp_path) as servers:
+        segments, unpaused = record(servers.urls, seconds=400), [psutil.Process(servers.processes[0].pid)]
+        monkeypatch.setattr(NatsReplica, "ask_mover", ask_mover)
+        with patch.object(NatsReplica, "remove", autospec=True, side_effect=NatsReplica.remove) as overwrite:
+            assert archive_command("delete", servers, *span(100, 160), "--yes") == 0
+        assert not (overwrite.called or unpaused)
+        assert traces(servers, {it: segments[it] for it in (99, 100, 159, 160)}) == {99, 160}
 
 
 @pytest.mark.slow

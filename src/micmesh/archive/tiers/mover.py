@@ -39,6 +39,7 @@ from micmesh.common import MALFORMED
 
 T = TypeVar("T")
 
+NATS_IS_SILENT = "NATS does not answer its mover"
 _FILES_A_STEP = 8
 _MOST_ADDED_BYTES = 256 << 20
 _TRIES_AT_THE_STATE = 3  # which a gateway changes too
@@ -376,7 +377,7 @@ async def _if_intact(segment: Segment) -> Segment | None:
 
 def _sure(answer: T | None) -> T:
     if answer is None:
-        raise StoreError("NATS does not answer its mover")
+        raise StoreError(NATS_IS_SILENT)
     return answer
 
 

@@ -2,6 +2,7 @@
 
 import math
 import uuid
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import Protocol, TypeVar
 
@@ -9,13 +10,14 @@ import msgspec
 
 from micmesh.archive.replica import Handle, Replica
 from micmesh.archive.segment import Label
-from micmesh.archive.tiers.requests import Bodies, Labels, Reply, Request, Status
+from micmesh.archive.tiers.requests import Bodies, Labels, Reply, Request, Status, Sweep
 from micmesh.common import MALFORMED
 
 T = TypeVar("T")
 
 SILENT = "the mover does not answer"
 _SLOW_S, _SHUNNED_S = 4.0, 20.0  # one that took so long to fail is not asked for so long
+_SILENCES_A_SWEEP = 3  # the sweeper then overwrites each message itself, which writes some 70 times as much
 
 
 class Gather(Protocol):
@@ -47,10 +49,14 @@ class Movers:
         began_s, packed = self._steady_s(), msgspec.msgpack.encode((uuid.uuid4().hex, request))
         busy = [it for it in servers if began_s >= self._shunned_until_s.get(it, -math.inf)]
         self._read_ahead = self._read_ahead if isinstance(request, Labels | Bodies) else {}
+        silences = Counter[int]()
         while busy:
             answers = await self._gather({it: self._replicas[it].ask_mover(packed) for it in busy}, len(busy))
             for server, answer in answers.items():
+                silences[server] += answer is None
                 if (reply := _decoded(answer)).is_busy:
+                    continue
+                if answer is None and isinstance(request, Sweep) and silences[server] < _SILENCES_A_SWEEP:
                     continue
                 busy.remove(server)
                 self.problems.pop(server, None)

@@ -19,10 +19,10 @@ from nats.aio.msg import Msg
 
 from micmesh import vital
 from micmesh.archive.nats_replica import NatsReplica, escaped, rooms_of
-from micmesh.archive.tiers.mover import File, Mover
+from micmesh.archive.tiers.mover import NATS_IS_SILENT, File, Mover
 from micmesh.archive.tiers.nats_files import NatsFiles
 from micmesh.archive.tiers.objects import Keys
-from micmesh.archive.tiers.requests import READS, Reply, Request
+from micmesh.archive.tiers.requests import READS, Reply, Request, Sweep
 from micmesh.archive.tiers.room_store import RoomStore
 from micmesh.archive.tiers.store import Store, StoreError
 from micmesh.common import MALFORMED
@@ -34,6 +34,7 @@ _TENDS_A_CHECK = 10
 _DIAL_EVERY_S = 0.25
 _REPLY_WITHIN_S = 0.05  # or it says that it is busy, so no client waits for a slow store unless it wants to
 _REPLY_KEPT_S = 30.0
+_STALL_S = 15.0  # of NATS, which a sweep waits out: without its mover, an erasure writes far more
 _ROOMS_AT_ONCE = 2
 _MOST_JOBS = 64  # of a room, so that its gateway cannot take the other rooms' memory
 
@@ -153,6 +154,10 @@ class _Room:
     async def _work(self, id: str, request: Request) -> Reply:
         async with asyncio.Lock() if isinstance(request, READS) else self._lock:
             reply = await self._guarded(self._mover.answer(request))
+            give_up_at_s = time.monotonic() + _STALL_S * isinstance(request, Sweep)
+            while reply.problem == NATS_IS_SILENT and time.monotonic() < give_up_at_s:
+                await asyncio.sleep(_DIAL_EVERY_S)
+                reply = await self._guarded(self._mover.answer(request))
         asyncio.get_running_loop().call_later(_REPLY_KEPT_S, self._jobs.pop, id, None)
         return reply
 
