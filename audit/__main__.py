@@ -25,7 +25,7 @@ def main() -> int:
     options = _parse_arguments()
     out: Path = (options.out or Path(f"runs/audit-{options.seed}")).resolve()
     rooms = [draw_room(options.seed, index) for index in range(len(aimed.PATTERNS) if options.aimed else options.rooms)]
-    is_small = options.aimed or options.moves
+    is_small = options.aimed or options.moves or options.boards
     rooms = [replace(room, nodes=aimed.NODES, talkers=aimed.TALKERS) if is_small else room for room in rooms]
     names = [room.name for room in rooms]
     print(f"Seed {options.seed}, in {out}", *rooms, sep="\n", flush=True)
@@ -37,6 +37,9 @@ def main() -> int:
             tables = [_room_table(room, standby, out) for room, standby in zip(rooms, standbys, strict=True)]
             settings: Table = {"seed": options.seed, "duration_s": options.seconds}
             settings |= {"archive_hot_s": 2} if options.moves else {}
+            if options.boards:
+                settings |= {"radio.wifi.wired_nodes": 3}
+                tables = [table | {"slow_nodes": 1} for table in tables]
             write_scenario(out / "scenario.toml", settings, tables, [] if options.calm else faults)
         if not (out / "run").exists():
             if options.virtual:
@@ -65,6 +68,9 @@ def _parse_arguments() -> argparse.Namespace:
     # It lets the faults strike while sound moves to the store. It is off since a room's last five minutes never move.
     # Turn it on, with --seconds 720 or more, after a change to the archive. See journal/tiers.md.
     parser.add_argument("--moves", action="store_true", help="small rooms, whose sound leaves NATS as soon as it may")
+    # It gives the roles to wired nodes, and lets the faults take them away. It is off since the plain channel is the
+    # brief's. Turn it on after a change to roles or to the use of the air. See journal/promise-checks.md.
+    parser.add_argument("--boards", action="store_true", help="three wired nodes, and nine slow ones on Wi-Fi")
     # It tells what is broken with no fault at all, which is no gain that was measured. It is off since the audit is of
     # faults. Turn it on to see whether a breach needs one. No journal entry covers it.
     parser.add_argument("--calm", action="store_true", help="no faults")

@@ -715,3 +715,16 @@ They were then played once at the earlier commit, to see whether P13's count and
 | Late frames with no mark | 0 | 4 |
 
 One pair of runs cannot say whether the last three rows differ by chance.
+
+## The checks of 0.4
+
+Each seed was written here before its run.
+
+| Seed | What is played |
+|---|---|
+| 960001 | `python -m audit --boards --heads 2 --rooms 2` |
+| 960002 | `python -m audit --moves --heads each --rooms 1 --seconds 720` |
+| 960011 to 960019, in turn, as time allows | A venue with two proxies, captioners and a store, and later phones |
+| 960101 | The whole check, unchanged, after the last change of behaviour |
+| 960102 | Then `python -m audit --boards --heads 2 --rooms 2` |
+| 960103, 960104 | And the venue, with nodes and with phones |
