@@ -8,7 +8,7 @@ from scipy import fft
 
 from micmesh.dsp.primitives.units import Floats, Samples
 
-TAPS = 192
+TAPS = 97
 _WINDOW = 512
 _HANN = np.hanning(_WINDOW).astype(np.float32)
 _EDGES = np.array([3, 6, 10, 16, 28, 48, 80, 136, 224])  # of the bands, in bins: 100 Hz to 7 kHz
@@ -24,12 +24,13 @@ def _band_levels_db(sound: Samples) -> Floats:
 
 
 def taps_for(gains_db: Floats) -> Samples:
-    """A filter of minimum phase, which adds no delay, by folding the cepstrum."""
-    size = 4 * _WINDOW
-    bins = np.arange(size // 2 + 1).clip(1) * _WINDOW / size
-    cepstrum = fft.irfft(np.interp(np.log(bins), np.log(_EDGES[1:] * _EDGES[:-1]) / 2, gains_db) * (np.log(10) / 20))
-    cepstrum[1 : size // 2] *= 2
-    return np.asarray(fft.irfft(np.exp(fft.rfft(cepstrum[: size // 2 + 1], size)))[:TAPS], np.float32)
+    """Of linear phase, so that devices stay in step in every band. It delays them all by 3 ms."""
+    bins = np.arange(_WINDOW // 2 + 1)
+    gains = 10 ** (np.interp(np.log(bins.clip(1)), np.log(_EDGES[1:] * _EDGES[:-1]) / 2, gains_db) / 20)
+    cosines = np.cos(np.outer(bins, np.arange(TAPS // 2 + 1)) * (2 * np.pi / _WINDOW))
+    weights = 1 / np.sqrt(bins.clip(_EDGES[1]))  # least squares, of the relative error in each octave alike
+    half = np.linalg.lstsq(cosines * (weights / gains)[:, None], weights, rcond=None)[0]
+    return np.concatenate([half[:0:-1] / 2, half[:1], half[1:] / 2], dtype=np.float32)
 
 
 class LevelFollower:

@@ -21,7 +21,10 @@ _HALF_TAPS = 128
 
 
 class Levelling(msgspec.Struct):
-    """A line of levelling.jsonl: the filter that a node's sound goes through, from a sample of the true clock on."""
+    """A line of levelling.jsonl: the filter that a node's sound goes through, from a sample of the true clock on.
+
+    It counts as of zero phase, so that its delay is charged to the bridge.
+    """
 
     room: str
     node: int
@@ -59,7 +62,7 @@ class PhoneScene(Scene):
     def _filtered(self, read: Callable[[int, int], Samples], node: int, start: int, stop: int) -> Samples:
         filters, out = self._filters[node], np.zeros(stop - start, np.float32)
         extra = len(filters[0][1]) - 1
-        plain = read(start + _HALF_TAPS - extra, stop + _HALF_TAPS).ravel()
+        plain = read(start - extra // 2, stop + extra // 2).ravel()
         if not (len(out) and plain.any()):
             return out
         first, last = (max(bisect_right(filters, at, key=lambda it: it[0]), 1) for at in (start, stop - 1))
