@@ -21,12 +21,11 @@ from micmesh.dsp.primitives.units import RATE_HZ, Samples
 
 RATES_HZ = (8000, 11025, 12000, 16000, 22050, 24000, 32000, 44100, 48000, 88200, 96000)
 MOST_DEVICES = 24
-MOST_WAIT_S = 0.092  # a head waits 96 ms for its signals
+MOST_WAIT_S = 0.09  # a head waits 96 ms for its signals
 
 _WAIT_MARGIN_S, _WAIT_FALL_S = 0.003, 0.002  # the wait rises at once, and falls by so much in a segment
 _TOO_LATE_S, _IN_TIME_S = MOST_WAIT_S + 0.02, MOST_WAIT_S + 0.01  # most blocks of a device at the limit are in time
 _SILENT_S = 1.5
-_X = 0.0
 _SEGMENT_WAIT_S = 0.2
 _PPM_A_SECOND_LATE, _MOST_COMMON_PPM, _MOST_PPM_STEP = 30_000, 400, 3.0
 _MISDATED_S = 0.04
@@ -131,7 +130,7 @@ class Bridge:
 
     def _keep_the_date(self, placed: list[Device], is_first: bool) -> None:
         """Steers all rates alike, which is nothing to the filter, so that the promptest device stays on time."""
-        late_s = min(it.least_delay_s for it in placed) + _X
+        late_s = min(it.least_delay_s for it in placed)
         if is_first or abs(late_s) > _MISDATED_S:
             for it in self._devices.values():
                 it.move(-late_s * RATE_HZ)

@@ -5,9 +5,11 @@ from collections.abc import Sequence
 
 from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.protocol.room_wait import RoomWait
 from micmesh.protocol.timing import CLIENT_S, EARLIEST_FALLBACK_AGE_S, FALLBACK_AGE_S, LATEST_FRAME_AGE_S, RTT_S
 
 _MOST_OVERSLEEP_S, _MOST_DELIVERY_S, _MEMORY_S = 0.014, 0.018, 4.0
+_MOST_UNSEEN_S = 0.024
 STARVED_FALLBACK_AGE_S = 0.224
 # Just after the references' signals make a fallback, and twice for the heads' frames. A fourth step gives those up.
 _STARVED_AGES_S = (0.176, 0.192, 0.21)
@@ -31,7 +33,8 @@ class FadingWorst:
 class Punctuality:
     """A fallback is chosen sooner by as much as the gateway is woken late, and as frames take to reach a client."""
 
-    def __init__(self) -> None:
+    def __init__(self, room: RoomWait | None = None) -> None:
+        self._room = room or RoomWait()
         self._oversleeps = FadingWorst(_MOST_OVERSLEEP_S)
         self._deliveries: dict[object, FadingWorst] = {}  # by client
         self._delivery_s = 0.0
@@ -44,14 +47,20 @@ class Punctuality:
     def margin_s(self) -> float:
         return self.oversleep_s + self._delivery_s
 
+    @property
+    def unseen_s(self) -> float:
+        """By which frames may be older than their dates. No bridge can see the delay that all its devices share."""
+        return min(self._room.wait_s / 2, _MOST_UNSEEN_S)
+
     def give_up_age_s(self, latest_s: float = FALLBACK_AGE_S) -> float:
         """When a wait must end if a fallback is at hand."""
+        latest_s = min(latest_s, FALLBACK_AGE_S - self.unseen_s)
         return min(latest_s, max(FALLBACK_AGE_S - self.margin_s, EARLIEST_FALLBACK_AGE_S))
 
     @property
     def last_resort_age_s(self) -> float:
         """Likewise if there is only silence or a far microphone, which a mere risk of oversleeping is not worth."""
-        return FALLBACK_AGE_S - self._delivery_s
+        return FALLBACK_AGE_S - max(self._delivery_s, self.unseen_s)
 
     def note(self, due_s: float, now_s: float) -> None:
         self._oversleeps.note(now_s - due_s if math.isfinite(due_s) else 0.0, now_s)

@@ -8,6 +8,7 @@ from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.track import REFRESH_SLOTS, WINDOW_SLOTS
 from micmesh.node.coordinator.membership import Membership
 from micmesh.protocol.messages.groups import Shortage
+from micmesh.protocol.room_wait import RoomWait
 from micmesh.protocol.send_schedule import BATCH_SLOTS, STARVED_BATCHES
 from micmesh.protocol.starvation import LATE_S, MOST_SLACK_S, RecentWorst, Starvation, slack_for
 
@@ -53,6 +54,7 @@ class Pace:
         self.must_economise = False  # a shortage then ends only once most nodes are quite on time
         self.is_slow = False  # this node: its tracker would leave it no time for heartbeats
         self.hold_s = 0.0  # for which the access point holds multicast back
+        self.room = RoomWait()
         self.rests_until_s = -math.inf  # the tracker
         self._starved = _Spell(self.shortage >= Shortage.STARVED, now_s)
         self._severe = _Spell(self.shortage >= Shortage.SEVERE, now_s)
@@ -69,7 +71,7 @@ class Pace:
     def lag_slots(self) -> int:
         """After which a slot's sketches have come."""
         batched_slots = BATCH_SLOTS * STARVED_BATCHES + 1 if self.is_starved else BATCH_SLOTS
-        return batched_slots + math.ceil(self.hold_s / SLOT_S)
+        return batched_slots + math.ceil(self.hold_s / SLOT_S) + round(self.room.wait_s / SLOT_S)
 
     def stride_slots(self, has_candidates: bool) -> int:
         """A starved or slow tracker's windows do not overlap, unless somebody is waiting for a stream."""

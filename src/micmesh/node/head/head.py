@@ -189,7 +189,8 @@ class Head:
         vital = {*(group.reference for group in self._assignment.emits), *self._speaking}
         look_at_s = self._jitter_buffer.wait(slot, nodes, vital, room_s, self._speaking)
         if self._plan and (partner := self._plan.partner_of(self._link.me)) is not None and slot > self._handed_slot:
-            if look_at_s is not None and room_s < (hand_over_at_s := (slot + 1) * SLOT_S + HAND_OVER_S):
+            hand_over_at_s = (slot + 1) * SLOT_S + HAND_OVER_S + self._jitter_buffer.room_wait_s
+            if look_at_s is not None and room_s < hand_over_at_s:
                 look_at_s = min(look_at_s, hand_over_at_s + 1e-4)
             else:
                 self._hand_over(partner, slot, nodes)

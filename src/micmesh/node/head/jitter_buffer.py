@@ -23,6 +23,7 @@ from micmesh.protocol.messages import (
     signal_topic,
 )
 from micmesh.protocol.retransmit import ChannelSensor, NackScheduler
+from micmesh.protocol.room_wait import RoomWait
 from micmesh.protocol.timing import FILTER_S, HEAD_BUDGET_S, HEAD_DUE_S
 
 # The references and the head's own group, and one more for each stream that it stands in for.
@@ -48,6 +49,7 @@ class ArrivalEstimator:
     def __init__(self) -> None:
         self.turns_s: Mapping[int, float] = {}  # of the nodes that are listened to
         self.usual_s: dict[int, float] = {}  # of those that have been heard
+        self.room = RoomWait()
         self.spread_s = 0.002
         self.queued_s = 0.0  # how much later than usual the last signal was
 
@@ -55,7 +57,7 @@ class ArrivalEstimator:
     def transit_s(self) -> float:
         """One hop over an empty channel."""
         first = min(self.usual_s, key=self.usual_s.__getitem__)
-        return max(self.usual_s[first] - self.turns_s[first], _LEAST_S)
+        return max(self.usual_s[first] - max(self.turns_s[first], self.room.wait_s), _LEAST_S)
 
     @property
     def round_trip_s(self) -> float:
@@ -107,6 +109,10 @@ class JitterBuffer:
     def meets_a_queue(self) -> bool:
         return self._arrivals.queued_s > _QUEUE_S
 
+    @property
+    def room_wait_s(self) -> float:
+        return self._arrivals.room.wait_s
+
     def tune(self, turns_s: Mapping[int, float]) -> None:
         """Listens to these nodes, each with its turn."""
         self._arrivals.expect(turns_s)
@@ -129,6 +135,7 @@ class JitterBuffer:
             if not signal.repeated:
                 self._has_lost |= signal.slot - self._first_sent.get(node, signal.slot) == 2
                 self._first_sent[node] = signal.slot
+                self._arrivals.room.note(signal.held_ms, room_s)
                 self._arrivals.note(node, room_s - (signal.slot + 1) * SLOT_S)
 
     def wait(

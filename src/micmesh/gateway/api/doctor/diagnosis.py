@@ -171,7 +171,8 @@ def _cards(nodes: Sequence[NodeFigures]) -> Iterator[Finding]:
     slipping = [it for it, percent in metered if percent < _LEAST_RECORDED_PERCENT or (it.gaps or 0) > _MOST_GAPS]
     remedy = "Record from the card directly, with no pipe or USB hub between, and stop other programs."
     yield from _about("card_slips", slipping, "The sound card of {} drops samples.", remedy)
-    late = [it for it in nodes if (it.card_delay_ms or 0) > _MOST_CARD_DELAY_MS]
+    least_ms = min((it.card_delay_ms or 0 for it in nodes if it.answers), default=0)
+    late = [it for it in nodes if (it.card_delay_ms or 0) > least_ms + _MOST_CARD_DELAY_MS]
     found = f"The sound card of {{}} is over {_MOST_CARD_DELAY_MS} ms later than the others."
     yield from _about("card_delay", late, found, "Turn off their noise suppression, or use the same cards everywhere.")
 
