@@ -53,6 +53,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--method", default=results.MESH, metavar="NAME,...", help=f"of {', '.join(_METHODS)}; or all (default: mesh)")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="give every room this key of a scenario")
     add("--share", default="0/1", metavar="K/N", help="only the Kth of N equal shares of the rooms, from 0")
+    # It lets a room's misses be traced without playing it again. It is off since a run takes up to 1 GB. Turn it on for
+    # a few rooms that went wrong. See journal/day.md.
     add("--keep", action="store_true", help="keep each room's run, with its report, in DIR/runs (up to 1 GB each)")
     # It saves a second day the rendering, 62 CPU-seconds for a real room. It is off since a room takes 0.3 to 1 GB.
     # Turn it on to play the same rooms again. See journal/real-rooms.md.

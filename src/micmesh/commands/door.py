@@ -40,6 +40,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_recogniser(parser)
     add_server_arguments(parser)
     parser.add_argument("--attendee-port", type=int, metavar="N", help="for captions on phones (default: PORT + 10)")
+    # With it, pages go on within 3 s if a proxy hangs. It is off since only the operator knows the addresses. Give it
+    # to each proxy of a venue that has several. See journal/proxies.md.
     meaning = "every address at which browsers reach the venue's proxies, so that an open page can move on to another"
     parser.add_argument("--proxies", metavar="URL,...", help=meaning)
 

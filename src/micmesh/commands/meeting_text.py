@@ -49,6 +49,8 @@ def _add_settings(parser: argparse.ArgumentParser, *, are_needed: bool) -> None:
     add("--title", required=are_needed)
     add("--retain-days", type=float, required=are_needed, metavar="N", help="from its close until it is erased")
     add("--languages", metavar="CODE,...", help="that may be spoken (at first: en)")
+    # Of 36 listed words, 18 were right with the list and 13 without, and one was false. It is off since only the staff
+    # know the names. Give it for a meeting with unusual ones. See journal/recogniser.md.
     add(
         "--words", type=Path, metavar="FILE", help="names and terms for the recogniser, in UTF-8, with one on each line"
     )

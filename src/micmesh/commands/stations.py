@@ -21,6 +21,8 @@ def add_radio_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("--interface", metavar="NAME", help="of the room's network (default: the one with the default route)")
     add("--radio-port", type=int, default=DEFAULT_PORT, metavar="N", help="UDP, the same for all (%(default)s)")
+    # It shows how a clock strays, which is no gain that can be measured. It is off since it adds a line a second. Turn
+    # it on to trace a node that keeps losing room time. No journal entry covers it.
     add("--verbose", action="store_true", help="also log room time, every second")
 
 
@@ -41,6 +43,9 @@ def room_name(arguments: argparse.Namespace) -> str:
 
 
 def add_heads_argument(parser: argparse.ArgumentParser) -> None:
+    # `each` degraded 1.7% of frames on Wi-Fi, where `2` degraded 4.6%, and `2` takes about half the CPU. Neither is the
+    # default, since a room can measure what it affords. Give `each` on a lossy network with cores to spare, and `2`
+    # where other work needs them. See journal/two-heads.md.
     meaning = "a head for each group, or 2 that filter for all; auto has 2 unless the nodes have time to spare (auto)"
     parser.add_argument("--heads", choices=get_args(Heads), default="auto", help=meaning)
 
