@@ -13,10 +13,12 @@ import pytest
 from yarl import URL
 
 from micmesh.client import Client
+from micmesh.client.lines import ENGLISH_ONLY
 from micmesh.orders.facts import Erase
 from micmesh.orders.takes import UNLABELLED
 from micmesh.proxy import programs
 from micmesh.proxy.captions.board import TICK_S, CaptionBoard
+from micmesh.proxy.captions.jobs import TROUBLE
 from micmesh.proxy.meetings.hidden import Hidden, hidden_in
 from tests.gateway.scripted_room import ScriptedRoom, until_connected, venue
 from tests.gateway.test_live_api import UPGRADE
@@ -308,7 +310,7 @@ def test_the_page_on_a_phone(monkeypatch: pytest.MonkeyPatch) -> None:
             await page.goto(invitation["site"])
             await enter(page, "input", "0")
             await until(page, "document.querySelector('#state').textContent.includes('No open meeting')")
-            assert await accessibility_faults(page) == {} and "Machine captions" in (await texts(page, "#about"))[0]
+            assert await accessibility_faults(page) == {} and "English" in (await texts(page, "#about"))[0]
             await shoot(page, "code")
             await page.keyboard.press("Backspace")
             await enter(page, "input", invitation["code"].lower().replace("-", " "))
@@ -370,3 +372,37 @@ def test_the_draft_of_a_recogniser_that_died_stands_until_the_next_replaces_it_b
     for _ in range(round(60 / TICK_S)):
         reader.apply(board.tick(meeting) or "{}")
     assert (reader.lines, reader.drafts) == (["I do not agree", "I do not"], {})
+
+
+def test_the_draft_of_a_recogniser_that_died_is_finished_as_it_stands_if_no_other_comes(monkeypatch) -> None:
+    script_captions(monkeypatch, [("1", "I do not", False)])
+    monkeypatch.setattr(programs, "MICMESH", [*programs.MICMESH[:2], programs.MICMESH[2].replace("600", "0")])
+    monkeypatch.setattr("micmesh.proxy.captions.live._RESTART_AFTER_S", 600)
+    monkeypatch.setattr("micmesh.proxy.captions.board._DRAFT_TICKS", 30)
+
+    async def story() -> None:
+        async with venue(ScriptedRoom()) as access, aiohttp.ClientSession(access.url) as session:
+            feed, reader = await session.ws_connect("/v1/rooms/aspen/captions"), Reader()
+            while not reader.lines:
+                reader.apply(await feed.receive_str())
+            assert (reader.lines, reader.drafts) == (["I do not"], {})
+
+    asyncio.run(asyncio.wait_for(story(), 60))
+
+
+@needs_chromium
+@pytest.mark.parametrize(("trouble", "named"), [("", "English and German"), (ENGLISH_ONLY, "English")])
+def test_the_page_names_those_of_the_meetings_languages_that_are_captioned(trouble, named, monkeypatch) -> None:
+    script_captions(monkeypatch, [("1", "good morning", True)])
+    script = f"print('{TROUBLE.decode()} {trouble}')\n{programs.MICMESH[2]}"
+    monkeypatch.setattr(programs, "MICMESH", [*programs.MICMESH[:2], script])
+
+    async def story() -> None:
+        async with venue(ScriptedRoom(now=time.time()), "sesame") as access, browser() as page:
+            owner = Client(access.url, "sesame")
+            await owner.request("PATCH", *CURRENT, body={"languages": ["en", "de"]})
+            await page.goto((await owner.request("GET", *CURRENT, "invitation"))["url"])
+            await until(page, "document.querySelector('#lines')?.textContent.includes('good morning')")
+            assert f"Machine captions, for {named} only." in (await texts(page, "#about"))[0]
+
+    asyncio.run(story())

@@ -11,6 +11,7 @@ _CODES = """
     si sk sl sn so sq sr su sv sw ta te tg th tk tl tr tt uk ur uz vi yi yo zh
 """
 LANGUAGES = frozenset(_CODES.split())  # those that every multilingual Whisper knows, nearly all by ISO 639-1
+ENGLISH_ONLY = "captions are in English only"  # in a recogniser's notice, this also reaches attendees' pages
 MOST_LISTED_WORDS = 500
 LONGEST_LISTED_WORD = 60  # characters
 

@@ -14,6 +14,7 @@ from micmesh.client.asr.moonshine import Recogniser
 from micmesh.client.asr.passes import Passes
 from micmesh.client.asr.server import Server
 from micmesh.client.asr.whisper import Whisper
+from micmesh.client.lines import ENGLISH_ONLY
 from micmesh.common import RATE_HZ, Floats, InputError, Samples
 from micmesh.dsp.speaker.embedding import trained_net
 
@@ -41,8 +42,8 @@ def built_in(name: str) -> Passes:
         quick = load_whisper(DRAFT_MODEL)
     except InputError as error:
         if (quick := best) is None:
-            what = "drafts" if is_server else "captions"
-            notice = f"Whisper is missing, so {what} are in English only, with more errors. Run `micmesh models`."
+            what = "drafts are in English only" if is_server else ENGLISH_ONLY
+            notice = f"Whisper is missing, so {what}, with more errors. Run `micmesh models`."
             print(f"{notice} ({error})", file=sys.stderr)
 
     def draft(request: Request) -> Reading:

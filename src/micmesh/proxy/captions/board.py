@@ -127,6 +127,7 @@ class CaptionBoard:
         is_confirmed: bool = True,
         *,
         is_early: bool = False,
+        languages: tuple[str, ...] = ("en",),
     ) -> bytes | None:
         """The next message for every reader, if anything has changed. `is_confirmed`: the room is as ordered.
 
@@ -149,7 +150,7 @@ class CaptionBoard:
             replace(it, text="") if self._redaction.hides(it) else it for it in finished
         ]  # which ends its draft
         self._unsent = {it.stream: it for it in self._unsent.values() if belongs(it) and not self._redaction.hides(it)}
-        message = self._header_changes(meeting, has_failed, is_confirmed)
+        message = self._header_changes(meeting, has_failed, is_confirmed, languages)
         is_reset |= self._take_the_recalled([it for it in self._recalled if belongs(it)], finished)
         revised, self._revised = [it for it in self._revised if not self._redaction.hides(it[1])], []
         is_reset |= any(new.text and not old.text for old, new in revised)  # readers have dropped that line
@@ -197,11 +198,15 @@ class CaptionBoard:
         self._drafts = {it.stream: it for it in self._drafts.values() if is_same and not self._redaction.hides(it)}
         return not is_same or may_hide_older or len(self._lines) + len(self._drafts) < count
 
-    def _header_changes(self, meeting: MeetingView | None, has_failed: bool, is_confirmed: bool) -> dict[str, Any]:
+    def _header_changes(
+        self, meeting: MeetingView | None, has_failed: bool, is_confirmed: bool, languages: tuple[str, ...]
+    ) -> dict[str, Any]:
         before, names = self._header, meeting.names if meeting else {}
         about = meeting and {"title": meeting.title, "state": meeting.state, "recogniser_failed": has_failed}
         if about and not is_confirmed:
             about["confirmed"] = False
+        if about and languages != ("en",):
+            about["languages"] = languages
         self._header = {"meeting": about, "names": names}
         changes: dict[str, Any] = {}
         if self._header["meeting"] != before["meeting"]:

@@ -8,6 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 
 from micmesh import vital
+from micmesh.client.lines import ENGLISH_ONLY
 from micmesh.proxy.access.log import AccessLog
 from micmesh.proxy.captions.attendee_process import AttendeeProcess
 from micmesh.proxy.captions.attendees import Bulletin
@@ -125,7 +126,9 @@ class Captioning:
         room.board.hidden = hidden_in(orders, meeting) if meeting else ()
         room.board.is_unsure = not liaison.has_read_the_archive
         is_confirmed = meeting is None or liaison.is_in_effect(meeting)
-        change = room.board.tick(meeting, room.has_failed, is_confirmed, is_early=not is_due)
+        is_english_only = room.live and ENGLISH_ONLY in room.live.trouble
+        languages = meeting.vocabulary.languages if meeting and not is_english_only else ("en",)
+        change = room.board.tick(meeting, room.has_failed, is_confirmed, is_early=not is_due, languages=languages)
         if change or time.monotonic() - room.sent_at_s >= _HEARTBEAT_S:
             change, room.sent_at_s = change or b"{}", time.monotonic()
         snapshot = room.board.snapshot()

@@ -13,7 +13,7 @@ import msgspec
 from micmesh import vital
 from micmesh.client.asr import Passes, Transcribe, load_recogniser
 from micmesh.client.captions import caption
-from micmesh.client.lines import Vocabulary
+from micmesh.client.lines import ENGLISH_ONLY, Vocabulary
 from micmesh.client.live import UnreachableError
 from micmesh.events import Event, Frame
 from micmesh.proxy.captions.jobs import JOB, TROUBLE, Job
@@ -55,7 +55,9 @@ def work(follow: Callable[..., AsyncIterator[Event]], name: str | None, threads:
         print(msgspec.json.encode(line).decode(), flush=True)
 
     def beat() -> None:
-        print(TROUBLE.decode(), *passes.notice.split(), end="\n\n", flush=True)
+        knows_all = all(passes.knows((it,)) for it in job.vocabulary.languages)
+        notice = passes.notice or ("" if knows_all else ENGLISH_ONLY)
+        print(TROUBLE.decode(), *notice.split(), end="\n\n", flush=True)
 
     vital.start_thread("loading", keep_saying_so)
     passes = load_recogniser(name)
