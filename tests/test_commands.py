@@ -2,6 +2,7 @@
 
 import shlex
 import sys
+from itertools import chain
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
@@ -115,8 +116,9 @@ def test_a_command_whose_extra_is_missing_names_it(
     assert capsys.readouterr().err == "micmesh: `door` needs the module uvloop; run `pip install 'micmesh[gateway]'`\n"
 
 
-def test_the_help_lists_twenty_commands_and_old_names_still_work(capsys: pytest.CaptureFixture[str]) -> None:
-    assert sum(map(len, COMMANDS.values())) <= 20 + len(["upgrade", "captioner", "doctor"])
+def test_the_help_lists_eight_commands_a_heading_and_old_names_still_work(capsys: pytest.CaptureFixture[str]) -> None:
+    assert len({*chain(*COMMANDS.values())} - {"upgrade", "captioner", "doctor"}) <= 20
+    assert len(COMMANDS) == 3 and max(map(len, COMMANDS.values())) <= 8
     for words, shown in [([], "\nserve:\n  node "), (["day-report", "--help"], "usage: micmesh day report")]:
         with pytest.raises(SystemExit, match="0"):
             main(words)

@@ -1,6 +1,7 @@
 """The figures of made-up runs come out as they were made."""
 
 import dataclasses
+import sys
 from copy import deepcopy
 from functools import cache
 from pathlib import Path
@@ -352,3 +353,16 @@ def test_a_clear_frame_is_late_by_its_own_receipt_and_so_is_one_that_never_came(
     report = check_run(tmp_path, html=False)
     assert report["late_share"] == 0
     assert (report["clear_late_share"], report["clear_stand_in_share"]) == pytest.approx((0.2, 0.3), abs=0.02)
+
+
+def test_a_run_is_judged_without_running_any_code_of_the_nodes_or_of_captions(tmp_path: Path) -> None:
+    """The checker imports the codec with the archive's reader, and the speaker net with the captions."""
+    run, modules = MadeUpRun(room(), cleaned(0) + cleaned(1)).write(tmp_path), set()
+    report = check_run(run)
+    sys.setprofile(lambda frame, *_: modules.add(frame.f_globals.get("__name__", "")))
+    try:
+        check_run(run)
+    finally:
+        sys.setprofile(None)
+    assert not report["broken"] and "micmesh.archive.copy" in modules
+    assert not [it for it in modules if it.startswith(("micmesh.dsp", "micmesh.client", "micmesh.archive.segment"))]

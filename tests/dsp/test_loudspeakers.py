@@ -13,9 +13,11 @@ from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.highpass import highpass_middle
 from micmesh.dsp.primitives.units import BLOCK
 from micmesh.dsp.tracking.precursor import EVEN_SUPPORT, MouthSearch, Precursor
+from micmesh.dsp.tracking.residual import Residual
 from micmesh.dsp.tracking.residual_reference import leads_of
 from micmesh.dsp.tracking.sketch import BINS
 from micmesh.dsp.tracking.tdoa import TdoaVector, aligned, overlap, steering
+from tests.dsp.test_sketch import NOISE, far_above_the_noise, sketched
 
 NODES, DESK, HOLDER = 20, 7, 1
 LOUDSPEAKERS = TdoaVector(np.zeros(NODES, np.float32), np.ones(NODES, np.float32))
@@ -27,27 +29,43 @@ def mouth_by(nodes: slice, strength: float) -> TdoaVector:
     return TdoaVector(np.arange(NODES, dtype=np.float32) * 7 % 40 - 300, strengths)
 
 
-def search_for(mouths: list[TdoaVector]) -> list[Precursor]:
+def in_numpy(noise, mouth, beam):
+    return leads_of(noise + mouth, beam, LOUDSPEAKERS)
+
+
+def as_nodes_do(noise, mouth, beam):
+    """From sketches. Their two bits a bin keep sqrt(2) / pi of a faint sound, which is made up for."""
+    heard = np.ascontiguousarray((noise + mouth * np.pi / np.sqrt(2)).transpose(1, 2, 0), np.complex64)
+    sketches = sketched(*[NOISE] * NODES)._replace(phases=np.packbits(np.signbit(heard.view(np.float32)), axis=2))
+    return Residual(far_above_the_noise(sketches)).leads(beam.copy(), LOUDSPEAKERS, is_weighted=False)
+
+
+BOTH_WAYS = pytest.mark.parametrize("leads", [in_numpy, as_nodes_do])
+
+
+def search_for(mouths: list[TdoaVector], leads) -> list[Precursor]:
     """One window for each of the mouths."""
     random, search, found = np.random.default_rng(0), MouthSearch(), []
     for mouth in mouths:
         phasors = np.exp(2j * np.pi * random.random((BINS, 8, NODES + 1))).astype(np.complex64)
         beam = phasors[..., -1]
-        heard = phasors[..., :-1] + beam[..., None] * (steering(mouth.delays) * mouth.strengths)[:, None]
-        found.append(search.find(leads_of(heard, beam, LOUDSPEAKERS), []))
+        heard = beam[..., None] * (steering(mouth.delays) * mouth.strengths)[:, None]
+        found.append(search.find(leads(phasors[..., :-1], heard, beam), []))
     return found
 
 
-def test_a_mouth_that_one_window_does_not_show_is_found_in_several() -> None:
+@BOTH_WAYS
+def test_a_mouth_that_one_window_does_not_show_is_found_in_several(leads) -> None:
     faint = mouth_by(slice(0, 5), 0.06)
-    found = search_for([faint] * 8)
+    found = search_for([faint] * 8, leads)
     assert found[0].support < EVEN_SUPPORT < found[-1].support
     assert overlap(found[-1].paths, faint, sway=2) > 0.6
 
 
-def test_a_loud_mouth_that_falls_silent_does_not_hide_the_next_holders() -> None:
+@BOTH_WAYS
+def test_a_loud_mouth_that_falls_silent_does_not_hide_the_next_holders(leads) -> None:
     loud, faint = mouth_by(slice(10, 15), 0.3), mouth_by(slice(0, 5), 0.06)
-    found = search_for([loud] * 8 + [faint] * 8)
+    found = search_for([loud] * 8 + [faint] * 8, leads)
     assert found[8].support < EVEN_SUPPORT
     assert overlap(found[-1].paths, faint, sway=2) > 0.6
 

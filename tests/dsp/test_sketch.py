@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Floats
-from micmesh.dsp.tracking.residual_reference import pair_peaks
+from micmesh.dsp.tracking import residual, residual_reference
+from micmesh.dsp.tracking.levels import LevelHistory
 from micmesh.dsp.tracking.sketch import SKETCH_BYTES, Sketched, sketch, unpack
 
 NOISE = np.random.default_rng(0).standard_normal(9 * BLOCK) / 50
@@ -34,7 +35,14 @@ def test_the_pitch_of_a_buzz_is_kept(pitch_hz: int) -> None:
     assert np.allclose(sketched(buzz).pitches_hz, pitch_hz, rtol=0.03)
 
 
-def test_two_nodes_that_hear_one_sound_cohere_at_its_delay_and_a_stranger_does_not() -> None:
-    heights, lags = pair_peaks(sketched(NOISE[30:], NOISE, NOISE[::-1], -NOISE).phasors)
+def far_above_the_noise(sketches):
+    window = LevelHistory().window(sketches, 8)
+    return window._replace(floors_db=window.floors_db - 100)
+
+
+@pytest.mark.usefixtures("each_variant")
+@pytest.mark.parametrize("code", [residual, residual_reference], ids=["native", "numpy"])
+def test_two_nodes_that_hear_one_sound_cohere_at_its_delay_and_a_stranger_does_not(code) -> None:
+    heights, lags = code.Residual(far_above_the_noise(sketched(NOISE[30:], NOISE, NOISE[::-1], -NOISE))).pair_peaks()
     assert lags[1, 0] == -lags[0, 1] == lags[3, 0] == 30
     assert heights[0, 1] == -heights[0, 3] > 15 > 4.5 > abs(heights[0, 2])

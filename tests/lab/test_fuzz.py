@@ -25,7 +25,7 @@ from micmesh.gateway.publisher import Publisher
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.gateway.terms import Names
 from micmesh.gateway.versions import Unsaved
-from micmesh.lab.fuzz import boards, lasting, splits
+from micmesh.lab.fuzz import boards, lasting, settling, splits
 from micmesh.lab.fuzz.promises import Promises
 from micmesh.lab.fuzz.schedule import Schedule, ScheduledFault, draw
 from micmesh.lab.fuzz.stubs import ScriptedTalker
@@ -228,13 +228,14 @@ def test_the_explorer_asks_for_the_sound_of_frames_that_faults_destroyed(is_fetc
             played.strike(Fault(do="kill", target=node, for_s=1, disk="empty"))
 
     played.world.at(3, wipe_the_keepers)
-    with patch.object(OwedSound, "refetch", OwedSound.refetch if is_fetched_again else _nothing):
+    with (
+        patch.object(OwedSound, "refetch", OwedSound.refetch if is_fetched_again else _nothing),
+        patch.object(settling, "_LEAST_SPEECH_S", 1.0),  # the hole is about as long as the least that it reports
+    ):
         verdict = played.run()
     assert verdict.counts["unsaved_live_frames"] > 20
     breaches = {line.partition(":")[0] for line in verdict.broken}
-    if not is_fetched_again:
-        breaches.discard("speech_missing")  # the same hole, which is about as long as the least that this reports
-    assert breaches == (set() if is_fetched_again else {"saved_moment_missing", "order_gap"})
+    assert breaches == (set() if is_fetched_again else {"saved_moment_missing", "order_gap", "speech_missing"})
 
 
 @pytest.mark.parametrize("seed", [731004, 731015, 731022, 731041, 731047, 731091, 741048])

@@ -10,18 +10,18 @@ from micmesh.node.node import Node
 from micmesh.protocol.messages import Topic
 
 
-def calm_reviews(room):
+def calm_reviews(room, windows=4):
     """Each node's, fewest first, in the first 4 s without news. Loss can make the gateway send some."""
     topics = []
     room.world.before_effect.append(lambda _, effect: topics.append(getattr(effect, "topic", None)))
-    for _ in range(4):
+    for _ in range(windows):
         topics.clear()
         room.run(0.5)
         with patch.object(Node, "_review", autospec=True, side_effect=Node._review) as review:
             room.run(4)
         if Topic.NEWS not in topics:
-            break
-    return sorted(Counter(call.args[0] for call in review.call_args_list).values())
+            return sorted(Counter(call.args[0] for call in review.call_args_list).values())
+    raise AssertionError("every window had news")
 
 
 @pytest.mark.slow
@@ -43,3 +43,12 @@ def test_a_large_room_whose_nodes_sleep_for_long_replaces_its_coordinator_and_ma
         room.run(3)
         (master,) = {it._time.master for it in living}
         assert master not in dead and generations == [it._time.generation for it in living]
+
+
+@pytest.mark.slow
+def test_a_calm_room_that_loses_no_datagram_has_no_news_and_dozes_in_every_window():
+    with StubbedRoom(nodes=44, talkers=1, loss=0) as room:
+        room.run(16)  # until the plan stops changing
+        for _ in range(4):
+            reviews = calm_reviews(room, windows=1)
+            assert reviews[0] >= 3 - room.node(1)._time.has_learned and reviews[8] <= 5 and reviews[33] <= 10

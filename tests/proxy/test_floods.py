@@ -23,6 +23,7 @@ from unittest.mock import Mock
 from urllib.parse import quote
 
 import aiohttp
+import psutil
 import pytest
 import uvloop
 
@@ -289,6 +290,50 @@ def test_a_mute_over_a_line_that_is_held_waits_for_no_greeting_from_its_own_addr
     greeting, trusting = tls_greeting(), ssl.create_default_context(cafile=(pem := self_signed(tmp_path / "venue.pem")))
     assert asyncio.run(asyncio.wait_for(story(), 90)) < 200, "greetings that were answered first"
     assert '"who": "Ada", "did": "mute", "status": 200' in (tmp_path / "access.jsonl").read_text()
+
+
+@pytest.mark.parametrize(("addresses", "is_known"), [(1, True), (200, True), (200, False)])
+def test_the_copiers_own_process_greets_an_operator_before_most_of_a_volley_and_passes_on_a_mute(
+    addresses: int, is_known: bool, tmp_path: Path
+) -> None:
+    """It is stopped while the volley is sent. epoll lists sockets in the order in which they were answered."""
+
+    async def story() -> int:
+        room, inner, outer = ScriptedRoom(), free_access(SECRET), replace(free_access(SECRET), tls_cert=pem)
+        async with (
+            room.serving(inner),
+            proxy({"aspen": inner.url}, outer),
+            aiohttp.ClientSession(outer.url) as session,
+            session.ws_connect(f"/v1/rooms/aspen/mute?token={token('operate')}", ssl=trusting) as line,
+        ):
+            (copier,) = (it for it in psutil.process_iter(["cmdline"]) if str(pem) in (it.info["cmdline"] or ()))
+            connect = partial(socket.create_connection, (outer.host, outer.port), 60)
+            sources = [f"127.0.1.{1 + number % addresses}" for number in range(400)]
+            sources.insert(place := 200 if is_known else 400, outer.host if is_known else "127.0.2.1")
+            with ExitStack() as held, selectors.EpollSelector() as answers:
+                callers = [held.enter_context(connect((source, 0))) for source in sources]
+                for caller in callers:
+                    answers.register(caller, selectors.EVENT_READ)
+                while {it.getsockname() for it in callers} - {it.raddr for it in copier.net_connections()}:
+                    await asyncio.sleep(0.1)
+                copier.suspend()
+                try:
+                    for caller in (*callers[:place], *callers[place + 1 :], callers[place]):
+                        caller.sendall(greeting)
+                    await line.send_str("mute")
+                finally:
+                    copier.resume()
+                while not (answer := await line.receive_json()):
+                    pass
+                assert answer == {"confirmed": True}
+                while callers[place] not in (answered := [key.fileobj for key, _ in answers.select(0)]):
+                    await asyncio.sleep(0.01)
+                assert callers[place].recv(1) == greeting[:1], "a handshake, and not a refusal"
+                return answered.index(callers[place])
+
+    file_limit()
+    greeting, trusting = tls_greeting(), ssl.create_default_context(cafile=(pem := self_signed(tmp_path / "venue.pem")))
+    assert asyncio.run(asyncio.wait_for(story(), 90)) < 200, "greetings that were answered first"
 
 
 def test_pings_do_not_keep_a_line_open_once_its_token_is_revoked() -> None:
