@@ -1,13 +1,11 @@
 """The last stream of each talker, to which their next one is linked unless a meeting has ended between them."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
-from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import plan_id_of
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.playout.stream import StreamPlayout
-from micmesh.protocol.messages import FrameRecord
 
 _FRESH_S = 1.0
 _LAST_REMEMBERED = 256
@@ -23,7 +21,6 @@ class PastTalkers:
         self.of_the_last_meeting: set[int] = set()
         self._context = context
         self._playouts = playouts
-        self._fetched: dict[tuple[str, int], tuple[float, float]] = {}  # by stream and node, in Unix time
         self._opened_at = -math.inf  # the latest meeting, as it last knew
         context.listening.meeting_ended.append(self._forget_talkers)
         context.listening.revised.append(self._forget_earlier_talkers)
@@ -39,22 +36,6 @@ class PastTalkers:
     def note_saved(self, stream: str, until: float) -> None:
         """A predecessor ended that stream at a mute. Its talker's next is linked to it, and does not repeat it."""
         self.saved_until[plan_id_of(stream)] = max((until, stream), self.saved_until.get(plan_id_of(stream), (0, "")))
-
-    def note_frame(self, record: FrameRecord) -> None:
-        """Remembers each stream's last unbroken run of one node's bare signal."""
-        if record.degraded and record.nodes and record.coded:
-            key, at = (record.stream, record.reference), record.captured_at
-            start, stop = self._fetched.pop(key, (at, at))
-            self._fetched[key] = start if at < stop + SLOT_S / 2 else at, at + SLOT_S
-            if len(self._fetched) > _LAST_REMEMBERED:
-                del self._fetched[next(iter(self._fetched))]
-
-    def carried_until(self, plan_ids: Iterable[int], nodes: Sequence[int], since: float) -> float:
-        """How far those talkers' streams have carried those nodes' bare signals, from about that time on."""
-        runs = (run for (it, node), run in self._fetched.items() if node in nodes and plan_id_of(it) in plan_ids)
-        for start, stop in sorted(runs):
-            since = max(since, stop) if start < since + _FRESH_S else since
-        return since
 
     def forget_talker(self, stream: str) -> None:
         """That stream is of an earlier meeting, so none is linked to it."""
