@@ -2,12 +2,13 @@
 
 import asyncio
 import math
+from contextlib import aclosing
 from random import Random
 
 import numpy as np
 import pytest
 import uvloop
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from micmesh.client import Client
 from micmesh.common import InputError
@@ -15,6 +16,7 @@ from micmesh.dsp import codec
 from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.events import Clear, Frame, Saved, from_message, to_message
+from micmesh.gateway.api.clear import clear_runs
 from micmesh.gateway.clear import ClearFrames
 from micmesh.gateway.repair_budget import RepairBudget
 from micmesh.protocol.link import Heard
@@ -117,3 +119,28 @@ def test_a_client_of_the_clear_signal_gets_every_frame_and_no_saved_and_is_forgo
         assert not any(type(event) in (Frame, Saved) for event in got)
 
     uvloop.run(story())
+
+
+@pytest.mark.parametrize("in_one_run", [True, False])
+@pytest.mark.parametrize(("behind_age_s", "waits"), [(0.23, False), (0.1, True), (3, True)])
+def test_a_frame_waits_for_its_clear_version_unless_that_makes_one_behind_it_late(in_one_run, behind_age_s, waits):
+    bench, first = watched(), published(0, 50)
+    now = first.captured_at + 0.1
+    behind = replace(published(1, 50, audio=b"", active=0), captured_at=now - behind_age_s)
+
+    async def runs():
+        for run in [[first, behind]] if in_one_run else [[first], [behind]]:
+            yield run
+        await asyncio.Future()
+
+    async def story():
+        asyncio.get_running_loop().time = lambda: 0.0
+        async with aclosing(clear_runs(runs(), bench.clear, lambda: now)) as served:
+            taking = asyncio.ensure_future(anext(served))
+            for _ in range(20):
+                await asyncio.sleep(0)
+            assert taking.done() != waits
+            bench.clear.receive(Heard(0, ClearFrame(0, 50, CODED), now))
+            return [*await taking, *await anext(served)]
+
+    assert [(it.stream, it.stand_in) for it in asyncio.run(story())] == [("0", not waits), ("1", True)]
