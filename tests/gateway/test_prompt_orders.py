@@ -37,3 +37,15 @@ def test_a_stop_is_sent_to_the_nodes_though_no_time_passes(order):
             room.run(0.01)
         heard = asyncio.run(give(room, staff, idle))
     assert any(it and isinstance(it.message, Listening) and it.message.state.stop is not None for it in heard)
+
+
+def test_on_virtual_time_a_mute_reaches_the_nodes_before_the_next_chores_too():
+    with StubbedRoom(talkers=0, loss=0) as room:
+        staff = listening_from_boot(room)
+        room.run(5)
+        while room.gateway.wake_at_s < room.now + 0.05:
+            assert room.world.now_s < 20
+            room.run(0.01)
+        staff.mute()
+        room.run(0.03)
+        assert all(room.node(it)._gate.listens_since_s is None for it in range(6))
