@@ -19,6 +19,9 @@ from micmesh.devices.network import is_all_here, is_wifi, routed_interface
 from micmesh.protocol.fitness import Hardware, Standing
 from micmesh.protocol.messages.groups import MACHINES
 
+# For nodes that share a machine with their gateway: a late head costs a degraded frame, but a late gateway a late one.
+NODE_NICENESS = 4
+
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _TIMES = Path("/proc/stat")
 _LOAD_EVERY_S = 1.5
