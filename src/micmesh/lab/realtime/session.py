@@ -82,7 +82,7 @@ class Session:
         from_s = self._site.time.now_s()
         self._supervisor.start_metering()
         await self.injector.sleep_until(self._duration_s / 2)
-        await asyncio.to_thread(self._supervisor.sample_memory)
+        await asyncio.to_thread(self._supervisor.sample_the_largest_nodes)
         await self.injector.sleep_until(self._duration_s)
         seconds, cpu_s = self._site.time.now_s() - from_s, self._supervisor.cpu_s()
         await asyncio.to_thread(self._supervisor.sample_memory)

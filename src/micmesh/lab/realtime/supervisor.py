@@ -84,8 +84,16 @@ class Supervisor:
         )
 
     def sample_memory(self) -> None:
-        """Slow with many processes, and safe to call from another thread."""
-        for role, pid in (self._pids | self._overseers).items():
+        """Safe to call from another thread. The kernel walks every page, which starves rooms that are sounding."""
+        self._sample(self._pids | self._overseers)
+
+    def sample_the_largest_nodes(self) -> None:
+        """Likewise, but only one of each room, by the resident size that the kernel keeps count of."""
+        nodes = sorted(self._pids.copy().items(), key=lambda it: _resident_pages(it[1]))
+        self._sample(dict({role.room: (role, pid) for role, pid in nodes if role.kind == "node"}.values()))
+
+    def _sample(self, pids: dict[Role, int]) -> None:
+        for role, pid in pids.items():
             with suppress(psutil.Error):
                 memories = (it.memory_full_info() for it in _processes(role, pid))
                 self._pss_mb[role] = max(self._pss_mb[role], sum(getattr(it, "pss", it.rss) for it in memories) / 1e6)
@@ -109,6 +117,12 @@ class Supervisor:
             for role, seconds in cpu_s.items()
             if role.kind != "recorder"
         ]
+
+
+def _resident_pages(pid: int) -> int:
+    with suppress(OSError):
+        return int(Path(f"/proc/{pid}/statm").read_text().split()[1])
+    return 0
 
 
 def _processes(role: Role, pid: int) -> list[psutil.Process]:
