@@ -10,12 +10,25 @@ When the run ended, 1,705 live frames were not in the archive, and 33,851 had ha
 **Cause.** Lateness made more work, and the lab's processes waited for each other's writes to shared logs. [overload.md](../overload.md) traces both.
 The wrong marks, where later runs had them, were on frames that left their gateway in time and then took 110 to 240 ms to reach the client, several streams at once. A gateway sets `late` as it writes, and cannot know of a stall after that.
 
-**Fix.** A starved room waits longer and does less. In the lab each process has its own logs, and gateways, proxy and client get a processor first where the user may ask for that. A run waits no longer at its end.
+**Fix.** A starved room waits longer and does less. In the lab each process has its own logs, and nodes give way to gateways, proxy and client. A run waits no longer at its end.
 Three runs on 32 cores then saved every frame, with 4 to 7% late and no wrong mark.
 
-**Open:** [cheaper rooms](../a-room-in-one-core.md) have since brought `venue-1020` to 7 to 9 dB, with every talker found. `venue-1800` saves every frame, but gains -4 dB with 27% late.
-A proxy or client that stalls for over 100 ms can still get an unmarked frame.
+**No `saved` from late keepers.** A keeper that was silent for 0.7 s might have been wiped, so its copies were made again, on others that were as late.
+The gateway now tells a reboot by the keeper's datagrams, and so can give a late one the room's slack of up to 4 s.
+These are rooms of ten nodes on virtual time, three seeds a row, in which each node waits so long on average whenever it is due:
 
-**Test.** `tests/node/test_starvation.py` and `tests/lab/test_starved_runs.py`. What is open has none, since it takes over a thousand processes. `micmesh run scenarios/venue-1020.toml` and `micmesh check` show it.
+| Wait, s | Keepers given up: before, after | Frames with no `saved`, of 1,212 | The worst room's `saved` at 99%, s |
+|--:|---|---|---|
+| 0.25 | 21, 3 | 0, 0 | 2.9, 2.0 |
+| 0.5 | 111, 10 | 0, 0 | 4.8, 9.4 |
+| 1 | 203, 61 | 80, 0 | 14.9, 18.5 |
+
+So the copying has mostly gone, but `saved` is no sooner: both keepers must still have reported in the last 0.25 s.
+
+**Open:** a proxy or client that stalls for over 100 ms can still get a frame that is late and unmarked. One of five runs of `venue-1800` had eight. Nothing is lost, and a client can compare `captured_at` with its own clock.
+The last fix that was tried asked the kernel for short time slices for the relay, gateway, proxy and client, which needs no root. Three rooms on three cores then delivered within 40, 24 and 89 ms at 99%, against 29 and 20 without. It was not kept.
+Marking frames in the Python client was not tried: the recorder would then pass the check whatever happened. [a-room-in-one-core.md](../a-room-in-one-core.md) has the venues' figures.
+
+**Test.** `tests/node/test_starvation.py`, `tests/gateway/test_late_keepers.py` and `tests/lab/test_starved_runs.py`. What is open has none: no run of three starved rooms has shown it.
 
 **Cost.** A starved room finds talkers later, and replaces a dead coordinator up to 6 s later. Three messages have new fields.

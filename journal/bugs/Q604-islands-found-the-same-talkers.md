@@ -11,4 +11,11 @@ When the jam ends the plans merge, and the duplicates last 3 to 5 s more. The ga
 
 **Why it stays.** The gateway cannot tell a duplicate from a talker whom only one island heard, and what is unknown is owed. A longer probation would only keep such a talker waiting longer.
 
+**A second trace** found a simpler cause in all three rooms of 23 seeds that repeated speech. The orphan that the gateway still had, and the same talker found anew, were each owed the jam, and the plans linked the two.
+That is [O312](O312-a-talker-found-again-after-a-jam.md), where trusting the link lost speech when the link was wrong.
+
+**The last fix that was tried** cannot lose any: a past is not fetched again if a linked stream already has it from one of the talker's two best nodes. It mended one of the three rooms, and left no hole in any.
+In the second, both streams began to fetch at the same moment. In the third, the orphan's past came from far nodes, so the repeat was the better sound.
+That did not pay for noting every fetched frame. The commit "Skip a past that a linked stream has from a near node" has it, and the next reverts it.
+
 **Test.** The expected failure is `tests/gateway/test_blind_rooms.py::test_speech_comes_only_once_if_every_node_reboots_in_a_jam`.

@@ -9,6 +9,6 @@ Found by: [timing mutes in a room of real processes](../breaking-the-cheap-room.
 **Cause.** An order comes over HTTP, between two steps, and did not step the gateway. So it left with the next whole step, and a steady gateway now takes one only every second slot.
 
 **Fix.** The gateway's process takes a whole step as soon as the order for the nodes changes. The same eight mutes then took 17 to 47 ms, with a mean of 31.
-The simulator's gateway still waits for its chores, so a mute there may take up to two slots longer.
+The simulator's gateway now does the same.
 
-**Test.** `tests/gateway/test_prompt_orders.py::test_a_stop_is_sent_to_the_nodes_though_no_time_passes`.
+**Test.** `tests/gateway/test_prompt_orders.py::test_a_stop_is_sent_to_the_nodes_though_no_time_passes`, and the test after it.
