@@ -127,6 +127,11 @@ async def visit(micmesh: str, run: Path, port: int, room: str, after_s: float, f
     try:
         await asyncio.sleep(3)
         async with aiohttp.ClientSession(f"http://127.0.0.1:{port}") as session:
+            while proxy.returncode is None:  # on a busy machine it takes longer to start
+                with suppress(aiohttp.ClientError):
+                    async with session.get("/ping"):
+                        break
+                await asyncio.sleep(0.2)
             lines = await Visitor(micmesh, session, room, environment).try_everything()
     finally:
         proxy.kill()

@@ -1,0 +1,1 @@
+"""A venue with two proxies, captioners and stores, which is put together from the public commands."""
