@@ -9,11 +9,13 @@ It uses only the public interfaces and the lab's renderer, so that it can time a
 
 import argparse
 import os
+import resource
 import shutil
 import subprocess
 import sys
 import tempfile
 import time
+from multiprocessing import get_context
 from pathlib import Path
 
 import numpy as np
@@ -41,26 +43,30 @@ def room(arguments: argparse.Namespace) -> list[Samples]:
     return sounds
 
 
-def recorded(sounds: list[Samples], minutes: float, arguments: argparse.Namespace) -> list[Samples]:
-    random, recordings = np.random.default_rng(arguments.seed), []
-    for sound in sounds:
-        start_s, ppm = random.uniform((0, -100), (2, 100)) * (arguments.apart and bool(recordings))
+def record(sounds: list[Samples], minutes: float, arguments: argparse.Namespace, folder: Path) -> None:
+    random = np.random.default_rng(arguments.seed)
+    for number, sound in enumerate(sounds):
+        start_s, ppm = random.uniform((0, -100), (2, 100)) * (arguments.apart and number > 0)
         long = np.resize(sound, round(60 * minutes * RATE_HZ))[round(start_s * RATE_HZ) :]
         long += 0.01 * sound.std() * random.standard_normal(len(long), np.float32)
-        recordings.append(soxr.resample(long, RATE_HZ, arguments.rate_hz * (1 + ppm / 1e6)))
-    return recordings
+        long = soxr.resample(long, RATE_HZ, arguments.rate_hz * (1 + ppm / 1e6))
+        soundfile.write(folder / f"{number:03}.wav", 0.9 * long / np.abs(long).max(), arguments.rate_hz)
 
 
-def timed(recordings: list[Samples], arguments: argparse.Namespace, folder: Path) -> str:
-    for number, sound in enumerate(recordings if arguments.files else ()):
-        soundfile.write(folder / f"{number}.wav", 0.9 * sound / np.abs(sound).max(), arguments.rate_hz)
+def timed(folder: Path, by_command: bool) -> str:
+    """In a fresh process. The call's memory includes the recordings that it is given."""
+    files = sorted(folder.glob("*.wav"))
+    recordings = [] if by_command else [soundfile.read(it, dtype="float32")[0] for it in files]
     began_s, began_cpu_s = time.perf_counter(), sum(os.times()[:4])
-    if arguments.files:
+    if by_command:
         subprocess.run([Path(sys.executable).with_name("micmesh"), "separate", folder], check=True, capture_output=True)
         talkers = len([*folder.glob("talkers/talker-*.wav")])
+        peak_kib = resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss
     else:
-        talkers = len(micmesh.separate(recordings, rate_hz=arguments.rate_hz))
-    return f"{time.perf_counter() - began_s:.2f} s, {sum(os.times()[:4]) - began_cpu_s:.2f} of CPU; {talkers} talkers"
+        talkers = len(micmesh.separate(recordings, rate_hz=soundfile.info(files[0]).samplerate))
+        peak_kib = int(Path("/proc/self/status").read_text().partition("VmHWM:")[2].split()[0])
+    took_s, cpu_s = time.perf_counter() - began_s, sum(os.times()[:4]) - began_cpu_s
+    return f"{took_s:.2f} s, {cpu_s:.2f} of CPU, {peak_kib * 1024e-6:.0f} MB at the peak; {talkers} talkers"
 
 
 def main() -> None:
@@ -75,8 +81,9 @@ def main() -> None:
     arguments = parser.parse_args()
     sounds = room(arguments)
     for minutes in arguments.minutes:
-        with tempfile.TemporaryDirectory() as folder:
-            result = timed(recorded(sounds, minutes, arguments), arguments, Path(folder))
+        with tempfile.TemporaryDirectory() as folder, get_context("spawn").Pool(1) as process:
+            record(sounds, minutes, arguments, Path(folder))
+            result = process.apply(timed, (Path(folder), arguments.files))
         print(f"{minutes:g} min of {arguments.microphones} microphones and 3 talkers: {result}", flush=True)
 
 
