@@ -9,6 +9,7 @@ from micmesh.bridge.levels import LevelFollower
 from micmesh.bridge.offsets import OffsetFinder
 from micmesh.bridge.rates import SEGMENT, RateFollower
 from micmesh.dsp.primitives.units import Floats, Samples
+from micmesh.dsp.sync.pairs import Pair
 from micmesh.dsp.sync.slips import SlipFinder, whitened
 
 _TAPER = np.hanning(SEGMENT).astype(np.float32) ** 0.25
@@ -31,6 +32,7 @@ class Heard:
 @dataclass
 class Findings:
     heard: dict[int, Heard]
+    pairs: list[Pair] = field(default_factory=list)  # of neighbours
     late: dict[int, float] = field(default_factory=dict)  # samples, by which devices are to be placed or moved
     slipped: dict[int, int] = field(default_factory=dict)  # likewise
     ppm: dict[int, float] = field(default_factory=dict)
@@ -64,6 +66,7 @@ class Analyst:
         if pairs := self._offsets.pairs(sounds):
             self._rates.push(number, sounds, {it: heard[it].shift for it in sounds}, pairs)
             lags = self._slips.push({it: spectra[it] for it in placed}, pairs, number)
+            findings.pairs = pairs
             findings.slipped = {it: lag.late for it, lag in lags.items()}
         findings.late = self._place(sounds.keys() - findings.slipped.keys(), placed)
         for device, late in findings.late.items():

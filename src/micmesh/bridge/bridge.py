@@ -7,7 +7,7 @@ promptest is taken to have none, as any node's sound card is. See journal/bridge
 import math
 from collections.abc import Callable
 from functools import partial
-from itertools import count
+from itertools import chain, count
 from typing import Literal
 
 from msgspec import Struct
@@ -15,7 +15,9 @@ from msgspec import Struct
 from micmesh.bridge.analysis import Analyst, Findings
 from micmesh.bridge.dated import Dated
 from micmesh.bridge.device import Device
+from micmesh.bridge.paths import LESSON, Paths
 from micmesh.bridge.rates import SEGMENT
+from micmesh.bridge.watch import SlipWatch
 from micmesh.common import InputError
 from micmesh.dsp.primitives.units import RATE_HZ, Samples
 
@@ -51,6 +53,9 @@ class Bridge:
     def __init__(self) -> None:
         self.wait_s = 0.0  # from a sound until the nodes have it
         self._devices: dict[str, Device] = {}
+        self._by_number: dict[int, Device] = {}
+        self._watches: dict[Device, SlipWatch] = {}
+        self._paths, self._next_lesson = Paths(), 0
         self._numbers = count()
         self._analyst = Analyst()
         self._next_segment, self._has_job_out = 0, False
@@ -63,18 +68,26 @@ class Bridge:
         if device in self._devices:
             self._devices[device].start(rate_hz)
         elif len(self._devices) < MOST_DEVICES:
-            self._devices[device] = Device(next(self._numbers), rate_hz)
+            it = self._devices[device] = Device(next(self._numbers), rate_hz)
+            self._by_number[it.number], self._watches[it] = it, SlipWatch(it)
         else:
             raise InputError(f"the room already has {MOST_DEVICES} devices, which is the most")
 
     def leave(self, device: str) -> None:
-        self._devices.pop(device, None)
+        if it := self._devices.pop(device, None):
+            del self._by_number[it.number], self._watches[it]
+            self._paths.forget(it.number)
 
     def hear(self, device: str, first: int, samples: Samples, now_s: float) -> list[Dated]:
         """Takes a packet of up to a second, numbered at the device's rate. Returns sound for that device's node."""
         if not (it := self._devices.get(device)):
             return []
+        end = it.tape.end
         it.hear(first, samples, now_s)
+        if it.tape.end == end or not it.is_placed:
+            return []
+        self._watches[it].look(self._paths, self._by_number, now_s)
+        self._learn_the_paths(now_s)
         return it.give(self.wait_s)
 
     def status(self, device: str, now_s: float) -> Status:
@@ -82,7 +95,7 @@ class Bridge:
             return Status("silent")
         if not it.is_placed:
             return Status("left_out", _MISNUMBERED) if it.restarts >= _MOST_RESTARTS else Status("finding", _UNHEARD)
-        return Status("left_out" if it.objection else "in_step", it.objection, round(1000 * it.most_delay_s))
+        return Status("left_out" if it.objection else "in_step", it.objection, round(1000 * it.delays.usual.most_s))
 
     def levelling(self, device: str) -> Samples:
         """The taps of the filter that a device's sound now goes through."""
@@ -107,30 +120,43 @@ class Bridge:
         sounding = self._sounding(now_s)
         is_first = not any(it.is_placed for it in sounding)
         for it in sounding:
-            it.judge_delays()
+            it.delays.judge()
             if it.number in findings.heard and findings.heard[it.number].breaks == it.breaks:
-                self._correct(it, findings)
+                self._correct(it, findings, now_s)
         if placed := [it for it in sounding if it.is_placed]:
             self._keep_the_date(placed, is_first)
             self._choose_the_wait(placed)
+            sure = {it.number for it in placed} - findings.slipped.keys()
+            self._paths.choose([pair for pair in findings.pairs if {*pair} <= sure])
         for it in sounding:
             it.set_rate(findings.ppm.get(it.number, 0.0) + self._common_ppm)
+
+    def _learn_the_paths(self, now_s: float) -> None:
+        if (lesson := math.floor((now_s - self.wait_s) * RATE_HZ / LESSON) - 1) >= self._next_lesson:
+            self._next_lesson = lesson + 1
+            self._paths.learn({it.number: it.sound(lesson * LESSON, LESSON) for it in self._sounding(now_s) if it.is_sure})
 
     def _sounding(self, now_s: float) -> list[Device]:
         return [it for it in self._devices.values() if now_s <= it.heard_s + _SILENT_S and it.tape.end]
 
-    def _correct(self, it: Device, findings: Findings) -> None:
+    def _correct(self, it: Device, findings: Findings, now_s: float) -> None:
         if it.number in findings.slipped:
+            self._watches[it].clear()
+            self._paths.forget(it.number)
             it.mend(-findings.slipped[it.number])
         if it.number in findings.late:
             it.move(findings.late[it.number])
+            if it.given_until and not it.is_placed:
+                self._watches[it].expect_a_return(now_s)
+            else:
+                self._watches[it].clear()
             it.is_placed, it.restarts = True, 0
         if it.number in findings.gains_db:
             it.level(findings.gains_db[it.number])
 
     def _keep_the_date(self, placed: list[Device], is_first: bool) -> None:
         """Steers all rates alike, which is nothing to the filter, so that the promptest device stays on time."""
-        late_s = min(it.least_delay_s for it in placed)
+        late_s = min(it.delays.usual.least_s for it in placed)
         if is_first or abs(late_s) > _MISDATED_S:
             for it in self._devices.values():
                 it.move(-late_s * RATE_HZ)
@@ -140,7 +166,7 @@ class Bridge:
 
     def _choose_the_wait(self, placed: list[Device]) -> None:
         for it in placed:
-            is_late = it.most_delay_s > (_IN_TIME_S if it.objection == _TOO_LATE else _TOO_LATE_S)
+            is_late = it.delays.usual.most_s > (_IN_TIME_S if it.objection == _TOO_LATE else _TOO_LATE_S)
             it.objection = _TOO_LATE if is_late else ""
-        needed_s = max((it.most_delay_s for it in placed if it.is_used), default=0.0) + _WAIT_MARGIN_S
+        needed_s = max((it.delays.usual.most_s for it in placed if it.is_used), default=0.0) + _WAIT_MARGIN_S
         self.wait_s = min(max(needed_s, self.wait_s - _WAIT_FALL_S), MOST_WAIT_S)

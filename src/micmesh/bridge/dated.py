@@ -14,7 +14,7 @@ _MOST_SAMPLES = 1000  # a pipe takes up to 4096 bytes whole or not at all
 
 
 class Dated(Struct, frozen=True):
-    """Sample n sounded when the host's clock read n / RATE_HZ."""
+    """Sample n sounded when the host's clock read n / RATE_HZ. With no samples, it recalls all from `first` on."""
 
     first: int
     samples: Samples
@@ -22,7 +22,7 @@ class Dated(Struct, frozen=True):
 
 
 def packed(dated: Dated) -> list[bytes]:
-    pieces = {at: dated.samples[at : at + _MOST_SAMPLES] for at in range(0, len(dated.samples), _MOST_SAMPLES)}
+    pieces = {at: dated.samples[at : at + _MOST_SAMPLES] for at in range(0, len(dated.samples) or 1, _MOST_SAMPLES)}
     return [_HEADER.pack(dated.first + at, len(it), dated.wait_s) + it.tobytes() for at, it in pieces.items()]
 
 
@@ -32,6 +32,7 @@ class Playout:
     def __init__(self) -> None:
         self._unread = bytearray()
         self._held = deque[Dated]()
+        self._taken_until = 0
 
     def feed(self, data: bytes) -> None:
         self._unread += data
@@ -39,8 +40,17 @@ class Playout:
             first, count, wait_s = _HEADER.unpack_from(self._unread)
             if len(self._unread) < (size := _HEADER.size + 4 * count):
                 return
-            self._held.append(Dated(first, np.frombuffer(self._unread[_HEADER.size : size], np.float32), wait_s))
+            samples, taken = np.frombuffer(self._unread[_HEADER.size : size], np.float32), self._taken_until - first
             del self._unread[:size]
+            self._recall(first)
+            if count > (taken := max(taken, 0)):
+                self._held.append(Dated(first + taken, samples[taken:], wait_s))
+
+    def _recall(self, first: int) -> None:
+        while self._held and self._held[-1].first >= first:
+            self._held.pop()
+        if self._held and len((last := self._held[-1]).samples) > first - last.first:
+            self._held[-1] = replace(last, samples=last.samples[: first - last.first])
 
     def take(self, now_s: float) -> Dated | None:
         """The oldest unbroken sound that is due."""
@@ -54,5 +64,5 @@ class Playout:
             pieces.append(piece.samples[: due - stop])
             if len(piece.samples) > due - stop:
                 held.appendleft(replace(piece, first=due, samples=piece.samples[due - stop :]))
-            stop += len(pieces[-1])
+            self._taken_until = stop = stop + len(pieces[-1])
         return Dated(first, np.concatenate(pieces), wait_s) if pieces else None

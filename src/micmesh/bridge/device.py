@@ -4,13 +4,12 @@ A *date* is a time on the host's clock, in samples. A *position* is a place on t
 """
 
 import math
-from collections import deque
-from statistics import median_low
 
 import numpy as np
 
 from micmesh.bridge.analysis import Heard
 from micmesh.bridge.dated import Dated
+from micmesh.bridge.delays import Delay, Delays
 from micmesh.bridge.intake import Intake
 from micmesh.bridge.levels import BANDS, TAPS, taps_for
 from micmesh.bridge.rates import SEGMENT
@@ -18,9 +17,8 @@ from micmesh.bridge.tape import KEPT
 from micmesh.dsp.primitives.resample import REACH
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples
 
-_JUDGED_SEGMENTS = 5
-_BEHIND_S, _BEHIND_FOR_S = 0.15, 1.5  # sound that stays so much later than usual has not been counted rightly
-_EARLY_S = 0.1  # nor has sound that is so much earlier
+_EARLY_S = 0.1
+_USUAL_SLIP, _SLIP_SLACK = 80, 2  # most are whole buffers of 5 ms
 _GAIN_SLACK_DB, _GAIN_STEP_DB = 0.5, 0.25  # the filter has to follow each change, so they are rare and small
 
 
@@ -44,14 +42,20 @@ class Device:
         self.breaks += 1
         self.is_placed = False
         self._date = self._position = 0.0  # of one sample
-        self._delays_s: list[tuple[float, float]] = []  # of the last and the first sample of this segment's packets
-        self._past_delays_s = deque[tuple[float, float]](maxlen=_JUDGED_SEGMENTS)  # the least, and nearly the most
-        self.least_delay_s = self.most_delay_s = 0.0  # the medians of those
-        self._behind_since_s = math.inf
+        self.delays = Delays()
+        self.doubted: range | None = None  # positions at which it may have slipped
 
     @property
     def is_used(self) -> bool:
         return self.is_placed and not self.objection
+
+    @property
+    def is_sure(self) -> bool:
+        return self.is_placed and not self.doubted and not self.delays.is_behind
+
+    @property
+    def heard_until(self) -> int:
+        return math.floor(self.date(self.tape.end - REACH - 1))
 
     def position(self, date: float) -> float:
         return self._position + (date - self._date) * self.step
@@ -67,42 +71,34 @@ class Device:
                 self._date, self._position = now_s * RATE_HZ, self.tape.end
             self._note_arrival(start, now_s)
         self.heard_s = now_s
-        if self._intake.is_astray or now_s > self._behind_since_s + _BEHIND_FOR_S:
+        if self._intake.is_astray or self.delays.stays_behind:
             self.restarts += 1
             self.start(self._intake.rate_hz)
 
     def _note_arrival(self, start: int, now_s: float) -> None:
-        delay_s = now_s - self.date(self.tape.end) / RATE_HZ
-        self._delays_s.append((delay_s, now_s - self.date(start - REACH) / RATE_HZ))
-        if delay_s < self.least_delay_s - _EARLY_S and not self.is_placed:  # its first packet had been held up
-            self.move(-delay_s * RATE_HZ)
+        if not self.is_placed and self.date(self.tape.end) > (now_s + _EARLY_S) * RATE_HZ:  # earlier ones were held up
+            self._date, self._position, self.delays = now_s * RATE_HZ, self.tape.end, Delays()
             self.breaks += 1
-            self._past_delays_s.clear()
-            self.least_delay_s = 0.0
-        if delay_s < self.least_delay_s + _BEHIND_S:
-            self._behind_since_s = math.inf
-        elif self._behind_since_s == math.inf or now_s > self.heard_s + _BEHIND_FOR_S:
-            self._behind_since_s = now_s
-
-    def judge_delays(self) -> None:
-        """Once a segment. A stall is not the device's usual delay, and nor is a wrong count."""
-        if self._delays_s and self._behind_since_s == math.inf:
-            of_last, of_first = zip(*self._delays_s, strict=True)
-            self._past_delays_s.append((min(of_last), sorted(of_first)[int(0.98 * len(of_first))]))
-            self.least_delay_s, self.most_delay_s = map(median_low, zip(*self._past_delays_s, strict=True))
-        self._delays_s = []
+        self.delays.note(Delay(*(now_s - self.date(it) / RATE_HZ for it in (self.tape.end, start - REACH))), now_s)
 
     def move(self, earlier: float) -> None:
         """Dates its sound so many samples earlier."""
-        self._date, by_s = self._date - earlier, earlier / RATE_HZ
-        self._delays_s = [(least + by_s, most + by_s) for least, most in self._delays_s]
-        self._past_delays_s = deque(((a + by_s, b + by_s) for a, b in self._past_delays_s), _JUDGED_SEGMENTS)
-        self.least_delay_s, self.most_delay_s = self.least_delay_s + by_s, self.most_delay_s + by_s
+        self._date -= earlier
+        self.delays.add(earlier / RATE_HZ)
+
+    def doubt(self, since: int) -> None:
+        """From that position on. What its node has not yet taken of that is recalled."""
+        self.doubted = range(since, self.tape.end)
+        self.given_until = min(self.given_until, math.floor(self.date(since)))
 
     def mend(self, missing: int) -> None:
-        """For a slip that happened some time ago."""
-        self.tape.splice(self.tape.end + min(missing, 0), missing)
-        self.breaks += 1
+        """After a slip. The sound that it lies in is given up, so that no frame is made across it."""
+        if abs(missing - (whole := _USUAL_SLIP * round(missing / _USUAL_SLIP))) <= _SLIP_SLACK:
+            missing = whole
+        self.breaks += missing != whole or not self.doubted
+        if not self.doubted:
+            self.delays.start_again()
+        self.tape.splice(self.doubted or range(self.tape.end - 1, self.tape.end), missing)
 
     def set_rate(self, ppm: float) -> None:
         date = self.date(self.tape.end)
@@ -128,14 +124,16 @@ class Device:
 
     def give(self, wait_s: float) -> list[Dated]:
         """What is new for its node. Sound that is in doubt waits, and is given late if it proves right."""
-        if not self.is_used or self._behind_since_s < math.inf:
+        if self.doubted:
+            return [Dated(self.given_until, np.zeros(0, np.float32), wait_s)]
+        if not self.is_used or self.delays.is_behind:
             return []
         first = max(self.given_until, math.ceil(self.date(max(self.tape.end - KEPT, 0))))
-        if (stop := math.floor(self.date(self.tape.end - REACH - 1))) <= first:
+        if (stop := self.heard_until) <= first:
             return []
         self.given_until = stop
         sound = np.convolve(self.sound(first - TAPS + 1, stop - first + TAPS - 1), self.taps, "valid").clip(-1, 1)
         if not (missing := np.isnan(sound)).any():
             return [Dated(first, sound, wait_s)]
         runs = np.flatnonzero(np.diff(missing, prepend=True, append=True)).reshape(-1, 2).tolist()
-        return [Dated(first + start, sound[start:stop], wait_s) for start, stop in runs]
+        return [Dated(first + start, sound[start:stop], wait_s) for start, stop in [(0, 0), *runs]]

@@ -28,11 +28,13 @@ class Tape:
         else:
             self.append(np.full(count, np.nan, np.float32))
 
-    def splice(self, at: int, missing: int) -> None:
-        """Moves all from `at` on later by so much. If that is negative, as much is cut out there."""
-        at = max(at, self._first, self.end - KEPT)
-        rest, self.end = self.between(min(at - min(missing, 0), self.end), self.end).copy(), at
-        self.skip(max(missing, 0))
+    def splice(self, erased: range, missing: int) -> None:
+        """Erases a span, and moves all that follows it later by so much, which may be negative."""
+        rest = self.between(max(erased.stop, self.end - KEPT), self.end).copy()
+        resumes = self.end + missing - len(rest)
+        self.end = min(erased.start, resumes)
+        self._first = min(self._first, self.end)
+        self.skip(resumes - self.end)
         self.append(rest)
 
     def between(self, start: int, stop: int) -> Samples:
