@@ -7,7 +7,7 @@ promptest is taken to have none, as any node's sound card is. See journal/bridge
 import math
 from collections.abc import Callable
 from functools import partial
-from itertools import chain, count
+from itertools import count
 from typing import Literal
 
 from msgspec import Struct
@@ -120,7 +120,8 @@ class Bridge:
         sounding = self._sounding(now_s)
         is_first = not any(it.is_placed for it in sounding)
         for it in sounding:
-            it.delays.judge()
+            if not it.doubted:
+                it.delays.judge()
             if it.number in findings.heard and findings.heard[it.number].breaks == it.breaks:
                 self._correct(it, findings, now_s)
         if placed := [it for it in sounding if it.is_placed]:
@@ -134,14 +135,16 @@ class Bridge:
     def _learn_the_paths(self, now_s: float) -> None:
         if (lesson := math.floor((now_s - self.wait_s) * RATE_HZ / LESSON) - 1) >= self._next_lesson:
             self._next_lesson = lesson + 1
-            self._paths.learn({it.number: it.sound(lesson * LESSON, LESSON) for it in self._sounding(now_s) if it.is_sure})
+            self._paths.learn(
+                {it.number: it.sound(lesson * LESSON, LESSON) for it in self._sounding(now_s) if it.is_sure}
+            )
 
     def _sounding(self, now_s: float) -> list[Device]:
         return [it for it in self._devices.values() if now_s <= it.heard_s + _SILENT_S and it.tape.end]
 
     def _correct(self, it: Device, findings: Findings, now_s: float) -> None:
         if it.number in findings.slipped:
-            self._watches[it].clear()
+            self._watches[it].start_again()
             self._paths.forget(it.number)
             it.mend(-findings.slipped[it.number])
         if it.number in findings.late:
@@ -149,7 +152,7 @@ class Bridge:
             if it.given_until and not it.is_placed:
                 self._watches[it].expect_a_return(now_s)
             else:
-                self._watches[it].clear()
+                self._watches[it].start_again()
             it.is_placed, it.restarts = True, 0
         if it.number in findings.gains_db:
             it.level(findings.gains_db[it.number])

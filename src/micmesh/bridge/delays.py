@@ -5,6 +5,16 @@ from collections import deque
 from statistics import median_low
 from typing import NamedTuple
 
+import numpy as np
+
+from micmesh.dsp.primitives.units import RATE_HZ, Floats
+
+_A_MS = RATE_HZ // 1000
+_SHIFTS_MS = np.arange(-50, 150)
+SHIFTS = np.arange(len(_SHIFTS_MS) * _A_MS) + _SHIFTS_MS[0] * _A_MS - _A_MS // 2  # samples that may be missing
+_EDGES_MS = np.arange(-4, 152)  # of a histogram of delays, counted from the least
+_STRAY_CHANCE, _EARLY_CHANCE, _MOST_LIKELIHOOD = 1e-4, 1e-10, 1e3  # the first two are of each bin
+_KEPT_PACKETS = 500
 _JUDGED_SEGMENTS = 5
 _NEARLY_ALL = 0.98
 _BEHIND_S, _BEHIND_FOR_S = 0.15, 1.5
@@ -23,6 +33,8 @@ class Delays:
         self.latest = self.usual = Delay(0.0, 0.0)  # of the last packet; and of the promptest and nearly the latest
         self._packets: list[Delay] = []
         self._segments = deque[Delay](maxlen=_JUDGED_SEGMENTS)
+        self._recent_s = deque[float](maxlen=_KEPT_PACKETS)
+        self._chances = np.ones(len(_EDGES_MS) - 1)
         self._behind_since_s, self._noted_s = math.inf, -math.inf
 
     @property
@@ -48,12 +60,26 @@ class Delays:
             of_last, of_first = zip(*self._packets, strict=True)
             self._segments.append(Delay(min(of_last), sorted(of_first)[int(_NEARLY_ALL * len(of_first))]))
             self.usual, self._packets = Delay(*map(median_low, zip(*self._segments, strict=True))), []
+            self._recent_s += of_last
+            counts = np.histogram(1000 * (np.array(self._recent_s) - self.usual.least_s), _EDGES_MS)[0]
+            self._chances = np.convolve(counts / len(self._recent_s), [0.25, 0.5, 0.25], "same")
+            self._chances += np.where(_EDGES_MS[:-1] >= -2, _STRAY_CHANCE, _EARLY_CHANCE)
+
+    def likelihoods(self) -> Floats:
+        """For each of `SHIFTS`: how much likelier it would make the latest packet's delay."""
+        at = math.floor(1000 * (self.latest.least_s - self.usual.least_s)) - _EDGES_MS[0]
+        ratios = self._chances.take(at - _SHIFTS_MS, mode="clip") / self._chances.take(at, mode="clip")
+        return np.asarray(np.minimum(ratios, _MOST_LIKELIHOOD).repeat(_A_MS))
+
+    def drop_the_unjudged(self) -> None:
+        self._packets = []
 
     def start_again(self) -> None:
-        self._packets = []
         self._segments.clear()
+        self._recent_s.clear()
 
     def add(self, by_s: float) -> None:
         self._packets = [it.plus(by_s) for it in self._packets]
         self._segments = deque((it.plus(by_s) for it in self._segments), _JUDGED_SEGMENTS)
+        self._recent_s = deque((it + by_s for it in self._recent_s), _KEPT_PACKETS)
         self.usual = self.usual.plus(by_s)

@@ -18,7 +18,7 @@ from micmesh.dsp.primitives.resample import REACH
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples
 
 _EARLY_S = 0.1
-_USUAL_SLIP, _SLIP_SLACK = 80, 2  # most are whole buffers of 5 ms
+_USUAL_BUFFER = 160  # a slip of any other size may be a fraction of a sample out
 _GAIN_SLACK_DB, _GAIN_STEP_DB = 0.5, 0.25  # the filter has to follow each change, so they are rare and small
 
 
@@ -93,9 +93,8 @@ class Device:
 
     def mend(self, missing: int) -> None:
         """After a slip. The sound that it lies in is given up, so that no frame is made across it."""
-        if abs(missing - (whole := _USUAL_SLIP * round(missing / _USUAL_SLIP))) <= _SLIP_SLACK:
-            missing = whole
-        self.breaks += missing != whole or not self.doubted
+        self.breaks += bool(missing % _USUAL_BUFFER) or not self.doubted
+        self.delays.drop_the_unjudged()
         if not self.doubted:
             self.delays.start_again()
         self.tape.splice(self.doubted or range(self.tape.end - 1, self.tape.end), missing)

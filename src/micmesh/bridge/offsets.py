@@ -1,5 +1,6 @@
 """Finds how late each device is against the others, from the delays at which pairs have heard the same sound."""
 
+import math
 from collections import deque
 from collections.abc import Collection, Mapping
 from itertools import combinations
@@ -17,6 +18,7 @@ _STRIDE = 2 * SEGMENT // _POINTS  # samples
 _REACH = 1800  # points either way: 450 ms
 _NEAR = 600
 _CLEAR = 25  # times the mean power near the peak; chance gives about 9
+_TRAVEL = 50  # samples, for each factor of e in the power of its peaks
 _KEPT_DELAYS = 40
 _LONGEST_PATH = 640  # samples, or 14 m
 _OUTLIER = 80  # samples
@@ -29,13 +31,19 @@ class OffsetFinder:
         self._likeness: dict[Pair, float] = {}
 
     def push(self, spectra: Mapping[int, Spectra]) -> None:
+        """A device that agrees less with the rest is further from the talker, so that much of its delay is travel."""
+        delays, further = {}, dict.fromkeys(spectra, 0.0)
         for a, b in combinations(sorted(spectra), 2):
             paths = fft.ifft(spectra[b] * spectra[a].conj(), _POINTS)
             power = np.abs(np.concatenate([paths[-_REACH:], paths[:_REACH]])) ** 2
-            best = int(power.argmax())
-            if power[best] > _CLEAR * power[max(best - _NEAR, 0) : best + _NEAR].mean():
-                self._likeness[a, b] = self._likeness.get((a, b), 0) * (1 - 1 / _KEPT_DELAYS) + float(power[best])
-                self._delays.setdefault((a, b), deque(maxlen=_KEPT_DELAYS)).append(_STRIDE * (best - _REACH))
+            height = float(power[best := int(power.argmax())])
+            for device in a, b:
+                further[device] -= _TRAVEL * math.log(height + 1e-9) / max(len(spectra) - 2, 2)
+            if height > _CLEAR * power[max(best - _NEAR, 0) : best + _NEAR].mean():
+                self._likeness[a, b] = self._likeness.get((a, b), 0) * (1 - 1 / _KEPT_DELAYS) + height
+                delays[a, b] = _STRIDE * (best - _REACH)
+        for (a, b), delay in delays.items():
+            self._delays.setdefault((a, b), deque(maxlen=_KEPT_DELAYS)).append(delay - further[b] + further[a])
 
     def pairs(self, devices: Collection[int]) -> list[Pair]:
         """Those that hear most alike, which are the ones worth following."""

@@ -70,7 +70,11 @@ class PhoneRoom:
         """The `next` packet, when the host's clock reads `now_s`."""
         self.next, node = next(self._packets, None), packet.node
         given = self.bridge.hear(str(node), packet.first, packet.samples, now_s)
-        if given and len(given[-1].samples) and (taps := self.bridge.levelling(str(node))) is not self._logged.get(node):
+        if (
+            given
+            and len(given[-1].samples)
+            and (taps := self.bridge.levelling(str(node))) is not self._logged.get(node)
+        ):
             self._logged[node] = taps
             count = given[-1].first + len(given[-1].samples) - given[0].first + len(taps) // 2
             self._log(Levelling(self._room, node, round(packet.sounded_s * RATE_HZ) - count, taps.tolist()))
