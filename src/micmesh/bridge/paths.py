@@ -52,7 +52,7 @@ class Paths:
     def learn(self, sounds: Mapping[int, Samples]) -> None:
         """From devices that are in step."""
         if sounds := {it: sound * _HANN for it, sound in sounds.items() if not np.isnan(sound).any()}:
-            spectra = dict(zip(sounds, phases(fft.rfft([*sounds.values()])[:, _BINS]), strict=True))
+            spectra = dict(zip(sounds, _whitened([*sounds.values()]), strict=True))
             for (a, b), cross in self._crosses.items():
                 if a in spectra and b in spectra:
                     cross *= _KEPT_SHARES
