@@ -53,6 +53,7 @@ paths:
                   rooms: { type: array, items: { $ref: "#/components/schemas/Status" } }
                   meetings: { type: object, additionalProperties: { $ref: "#/components/schemas/Meeting" } }
                   lab: { type: boolean }
+                  bridged: { type: array, items: { type: string }, description: The rooms that take phones. }
         default: *refused
   /v1/rooms/{room}/status:
     parameters:
@@ -148,6 +149,50 @@ paths:
     delete:
       summary: Take that mark back.
       responses: *fleet
+  /v1/rooms/{room}/devices:
+    parameters: [*room]
+    get:
+      summary: The room's phones and other thin microphones, and the link by which phones join. 404 if it takes none.
+      responses: &devices
+        "200":
+          description: The devices.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  link: { type: object, properties: { url: { type: string }, qr: { type: string, description: An image's data URI. } } }
+                  most: { type: integer, description: How many can have a node at once. }
+                  devices:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        id: { type: string }
+                        name: { type: string }
+                        kind: { enum: [phone, added, card] }
+                        node: { type: [string, "null"] }
+                        state: { enum: [away, refused, starting, ready, silent, finding, in_step, left_out] }
+                        reason: { type: string }
+                        late_ms: { type: [integer, "null"] }
+        default: *refused
+    post:
+      summary: Add a device that has no browser.
+      requestBody:
+        content: { application/json: { schema: { type: object, required: [name], properties: { name: { type: string, maxLength: 60 } } } } }
+      responses:
+        "201": { description: "The device, with its `token`, which is shown only now." }
+        default: *refused
+  /v1/rooms/{room}/devices/link:
+    parameters: [*room]
+    post:
+      summary: Change the link. Phones that have joined stay.
+      responses: *devices
+  /v1/rooms/{room}/devices/{device}:
+    parameters: [*room, { name: device, in: path, required: true, description: Its id., schema: { type: string } }]
+    delete:
+      summary: Remove a device. If it is a phone, the link changes too.
+      responses: *devices
   /v1/rooms/{room}/checkup:
     parameters: [*room]
     post:

@@ -5,9 +5,12 @@ import contextlib
 import os
 from asyncio.subprocess import DEVNULL, PIPE, Process
 from collections.abc import AsyncIterator, Mapping, Sequence
-from typing import Any
+from pathlib import Path
+from typing import Any, BinaryIO
 
 from micmesh.orphans import PARENT_PID
+
+_MOST_LOG_BYTES = 2**24
 
 
 @contextlib.asynccontextmanager
@@ -27,3 +30,11 @@ async def child(
         with contextlib.suppress(ProcessLookupError):
             process.kill()
         await process.wait()
+
+
+def open_log(log: Path) -> BinaryIO:
+    """A child runs without its log rather than not at all."""
+    with contextlib.suppress(OSError):
+        log.parent.mkdir(exist_ok=True)
+        return log.open("wb") if log.exists() and log.stat().st_size > _MOST_LOG_BYTES else log.open("ab")
+    return Path(os.devnull).open("wb")

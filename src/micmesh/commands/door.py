@@ -37,6 +37,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--rooms-file", type=Path, metavar="FILE", help=meaning)
     parser.add_argument("--state", type=Path, required=True, metavar="DIR", help="for the meetings and the access log")
     parser.add_argument("--archive", required=True, metavar="URL,...", help="its servers, nats:// or tls://HOST:PORT")
+    parser.add_argument("--bridge", action="append", metavar="ROOM=URL", help="its phones' bridge, as `host` runs it")
     add_recogniser(parser)
     add_server_arguments(parser)
     parser.add_argument("--attendee-port", type=int, metavar="N", help="for captions on phones (default: PORT + 10)")
@@ -58,6 +59,7 @@ def run(arguments: argparse.Namespace) -> int:
     access, port = access_from(arguments), arguments.attendee_port
     port, origins = access.port + 10 if port is None else port, _origins(arguments)
     venue = Venue(gateways, arguments.state, archive, token, arguments.recogniser, port, origins=origins)
+    venue = replace(venue, bridges=_gateways(arguments.bridge or ()))
     if file:
         venue = replace(venue, next_gateways=partial(_next_gateways, file))
     log_as_json()

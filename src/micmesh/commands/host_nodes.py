@@ -5,7 +5,7 @@ import socket
 import sys
 import time
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 import msgspec
@@ -14,6 +14,7 @@ from micmesh import vital
 from micmesh.children import child
 from micmesh.client import Client
 from micmesh.commands.host_parts import RETRY_S, Parts, Work, say
+from micmesh.commands.host_phones import DEVICE_PORT, Phones
 from micmesh.common import InputError
 from micmesh.devices import cards
 from micmesh.devices.card_numbers import CardNumbers
@@ -37,11 +38,12 @@ class Nodes:
         gateway: str | None,
         owner: Callable[[], Client] | None,
         room: str,
+        phones: Phones | None = None,
     ) -> None:
         """`gateway` is the fingerprint that new ones trust. With an `owner`, they are approved at once."""
         self._parts, self._disk, self._room = parts, disk, room
         self._options = [*options, *(["--trust", gateway] if gateway else [])]
-        self._gateway, self._owner = gateway, owner
+        self._gateway, self._owner, self._phones = gateway, owner, phones
         self._machine = socket.gethostname().partition(".")[0][:30]
         self._numbers = CardNumbers(disk)
         self._running: dict[str, asyncio.Task[float]] = {}  # by place
@@ -162,16 +164,33 @@ class Nodes:
 
     async def _run(self, number: int, device: str) -> float:
         """One life of a node. Returns when to start it again: later each time that it refuses its card."""
-        name, key = f"{self._machine}-{number}", self._key(number)
+        name = f"{self._machine}-{number}"
         source = {"-": ["--stdin"], "default": []}.get(device, [f"--device={device}"])
-        async with vital.alongside(self._approve(name, key)):
-            words = ["node", name, "--disk", key.parent, *self._options, *source]
-            has_refused, why = await self._parts.run(f"node-{number}", words, {})
+        while (end := await self._use(name, number, source)) is None:
+            say(f"{name} moves behind the bridge, to be in step with the phones.")
+        has_refused, why = end
         say(f"{name} has stopped, and will be started again when its sound is there: {why}")
         self._retry_s[number] = (
             min(2 * self._retry_s.get(number, RETRY_S / 2), _MOST_RETRY_S) if has_refused else RETRY_S
         )
         return time.monotonic() + self._retry_s[number]
+
+    async def _use(self, name: str, number: int, source: Sequence[str]) -> tuple[bool, str] | None:
+        """As `Parts.run`, or None if it is time for the card to join the phones."""
+        log, key, phones = f"node-{number}", self._key(number), self._phones
+        async with phones.seat_for(name, number) if phones else nullcontext() as token:
+            if token:
+                return await self._parts.run(log, ["lend", DEVICE_PORT, *source], {"MICMESH_TOKEN": token})
+
+        async def end_for_a_seat() -> None:
+            if phones:
+                await phones.await_a_seat()
+                life.reschedule(0)
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(None) as life, vital.alongside(self._approve(name, key), end_for_a_seat()):
+                return await self._parts.run(log, ["node", name, "--disk", key.parent, *self._options, *source], {})
+        return None
 
     async def _approve(self, name: str, key: Path) -> None:
         while self._owner:

@@ -7,16 +7,15 @@ import sys
 from collections.abc import Coroutine, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import BinaryIO, TypeAlias
+from typing import TypeAlias
 
-from micmesh.children import child
+from micmesh.children import child, open_log
 from micmesh.common import InputError
 from micmesh.devices.network import ALL_HERE
 from micmesh.proxy.programs import MICMESH
 
 RETRY_S = 2.0
 _BAD_INPUT = 2  # a command's exit status
-_MOST_LOG_BYTES = 2**24
 
 Work: TypeAlias = Coroutine[None, None, None]
 
@@ -36,7 +35,7 @@ class Parts:
         command, log = [*MICMESH, *map(str, words)], self.logs / f"{name}.log"
         environment = {**secrets, ALL_HERE: str(self._all_here)}
         stdin = sys.stdin if "--stdin" in words else asyncio.subprocess.DEVNULL
-        with _opened(log) as output:
+        with open_log(log) as output:
             files = {"stdin": stdin, "stdout": output, "stderr": output, "pass_fds": [self._all_here]}
             async with child(command, environment, 0, **files) as process:
                 has_refused = await process.wait() == _BAD_INPUT
@@ -62,14 +61,6 @@ async def succeeds(attempt: Coroutine[None, None, object]) -> bool:
 def say(news: str) -> None:
     with suppress(OSError):  # the room outlives its terminal
         print(news, flush=True)
-
-
-def _opened(log: Path) -> BinaryIO:
-    """A part runs without its log rather than not at all."""
-    with suppress(OSError):
-        log.parent.mkdir(exist_ok=True)
-        return log.open("wb") if log.exists() and log.stat().st_size > _MOST_LOG_BYTES else log.open("ab")
-    return Path(os.devnull).open("wb")
 
 
 def _last_line(log: Path) -> str:

@@ -36,11 +36,12 @@ from micmesh.devices.battery import battery_percent
 from micmesh.devices.bridged_sound import BridgedSound
 from micmesh.devices.disk import FolderDisk
 from micmesh.devices.driver import Driver
+from micmesh.devices.gate_news import GateNews
 from micmesh.devices.hardware import HardwareGauge, watch_the_load
 from micmesh.devices.keys import RosterFile, read_identity
 from micmesh.devices.multicast import LOBBY
 from micmesh.devices.protocols import Devices, Radio
-from micmesh.devices.sound import LiveSound, NoSound, SoundEndedError, pipe, sound_card
+from micmesh.devices.sound import LiveSound, NoSound, SoundEndedError, pipe, silence_libraries, sound_card
 from micmesh.devices.suspension import SuspensionWatch
 from micmesh.node.enrolment import Enrolment
 from micmesh.node.node import Node
@@ -100,7 +101,7 @@ def run(arguments: argparse.Namespace) -> int:
     enrolment = Enrolment(identity, name, __version__, roster_file.signed, SystemRandom(), identify, trusted)
     is_piped = arguments.stdin or arguments.bridged
     if not is_piped:
-        _silence_libraries()
+        silence_libraries()
     log_as_json(stations.log_level(arguments))
     stations.keep_wifi_awake(arguments)
     sound.settle()
@@ -145,10 +146,17 @@ def _serve(
     _log.info("joined a room", extra={"room": keys.roster.room, "node": me})
     node, watch = Node(me, keys, SystemRandom(), settings, disk.load(), gauge.hardware), SuspensionWatch()
     gauge.standing = node.standing
+    bridge = GateNews(sys.stdout.fileno()) if arguments.bridged else None
+
+    def goes_on() -> bool:
+        if bridge:
+            bridge.tell(node.is_listening(sound.now_s()))
+        return enrolment.seat is seat and not watch.has_slept()
+
     gc.freeze()  # or a full collection walks every imported module, which takes longer than a frame can wait
     with closing(stations.open_radio(arguments, keys.roster.gateway, sound.local_s)) as radio:
         driver = Driver(node, Devices(sound, radio, disk, stations.log_note, sound))
-        driver.run(lambda: enrolment.seat is seat and not watch.has_slept())
+        driver.run(goes_on)
     gc.unfreeze()
     news = "its machine has slept: it joins again" if watch.has_slept() else "moved or revoked: it has left its room"
     _log.warning(news, extra={"room": keys.roster.room})
@@ -194,12 +202,6 @@ class _Identifier:
         if status := subprocess.run(self._command, shell=True, stdin=quiet, stdout=quiet, stderr=quiet).returncode:
             _log.warning("--identify failed", extra={"command": self._command, "status": status})
         self._running.release()
-
-
-def _silence_libraries() -> None:
-    """Only Python keeps standard error. PortAudio writes there without pause once its card has been unplugged."""
-    sys.stderr = os.fdopen(os.dup(2), "w", buffering=1, errors="backslashreplace")
-    os.dup2(os.open(os.devnull, os.O_WRONLY), 2)
 
 
 def _name(given: str | None) -> str:

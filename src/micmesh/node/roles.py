@@ -114,6 +114,9 @@ class Roles:
         self._levels = JamLevels(self._link, self._plans)
         self._leave_head()
 
+    def is_listening(self, now_s: float) -> bool:
+        return self._gate.is_open(now_s)
+
     def _listening_at_s(self) -> float | None:
         return None if self._gate.listens_since_s is None else self._worked_at_s
 

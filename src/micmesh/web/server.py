@@ -111,7 +111,8 @@ async def http_protocol(
         except Exception:
             _log.exception("request failed", extra={"path": request.path})
             raise
-        response.force_close()  # the proxy routes a connection by its first request, so there must be no second
+        if response.headers.get("Connection") != "keep-alive":
+            response.force_close()  # the proxy routes a connection by its first request, so there must be no second
         return response
 
     async def begins(request: web.Request, response: web.StreamResponse) -> None:

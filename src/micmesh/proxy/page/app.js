@@ -69,7 +69,7 @@ async function poll() {
     return setTimeout(poll, POLL_MS);
   }
   setTimeout(poll, POLL_MS);
-  showFor(venue.me);
+  showFor(venue);
   document.getElementById("one-machine").hidden = !venue.one_machine;
   main.classList.remove("unknown");
   routed === location.hash ? view.update(venue) : route();

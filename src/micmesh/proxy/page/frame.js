@@ -15,6 +15,7 @@ header.insertAdjacentHTML(
 header.insertAdjacentHTML(
   "beforeend",
   `<nav><a href="/" data-needs="audio archive operate">Rooms</a><a href="/fleet" data-needs="operate">Nodes</a>
+    <a href="/phones" data-needs="operate" hidden>Phones</a>
     <a href="/meetings" data-needs="archive operate">Meetings</a><a href="/people" data-needs="owner">People</a>
     <button hidden>Sign out</button></nav>`,
 );
@@ -26,7 +27,8 @@ header.querySelector("nav button").onclick = () => {
 };
 
 // An element with `data-needs` is shown only to someone who has one of those roles.
-export function showFor({ who, roles }) {
+export function showFor({ me: { who, roles }, bridged }) {
+  header.querySelector("[href='/phones']").hidden = !bridged?.length;
   document.body.dataset.roles = roles.join(" ");
   header.querySelector("nav button").title = who ?? "";
 }
@@ -63,6 +65,6 @@ export function keepRefreshing(everyMs, ask, show, forget = () => {}) {
 
 // Gives the venue's status once it is known, and goes on checking that this browser is still signed in.
 export const enter = () =>
-  new Promise((resolve) => keepRefreshing(WATCH_MS, () => askStatus("rooms"), (venue) => (showFor(venue.me), resolve(venue))));
+  new Promise((resolve) => keepRefreshing(WATCH_MS, () => askStatus("rooms"), (venue) => (showFor(venue), resolve(venue))));
 
 export const may = (role) => document.body.dataset.roles.split(" ").includes(role);

@@ -111,10 +111,13 @@ class Gateways:
         return {"Authorization": f"Bearer {room_secret(self._secret, room)}"} if self._secret else {"Host": "localhost"}
 
     async def relay(
-        self, method: str, room: str, resource: Sequence[str], body: bytes, key: str = ""
+        self, method: str, room: str, resource: Sequence[str], body: bytes, key: str = "", to: URL | None = None
     ) -> tuple[int, bytes]:
-        """The gateway's own answer, refusals too. It acts once on requests that have the same `key`."""
-        url = self.url(room).joinpath("v1", "rooms", room, *resource)
+        """The gateway's own answer, refusals too. It acts once on requests that have the same `key`.
+
+        `to` is another server that has its secret.
+        """
+        url = (to or self.url(room)).joinpath("v1", "rooms", room, *resource)
         try:
             status, answer = await self._exchange(method, room, url, body, _CHANGE_WITHIN, key)
         except (aiohttp.ClientError, TimeoutError):

@@ -1,0 +1,60 @@
+"""Runs a room's bridge, which takes the sound of phones and gives each a node. `micmesh host` runs it for you.
+
+MICMESH_TOKEN holds the secret of the room's gateway.
+
+example:
+  micmesh bridge main --gateway http://127.0.0.1:8701 --disk room --port 8720 --operator-port 8721
+"""
+
+import argparse
+import os
+import sys
+from pathlib import Path
+
+import uvloop
+from threadpoolctl import threadpool_limits
+from yarl import URL
+
+from micmesh.client import Client
+from micmesh.commands.connecting import add_tls_arguments
+from micmesh.commands.stations import add_heads_argument, add_trust_argument, room_name
+from micmesh.common import log_as_json
+from micmesh.devices.multicast import own_address
+from micmesh.phones.certificate import keep_certificate
+from micmesh.phones.nodes import Room
+from micmesh.phones.server import serve_bridge
+from micmesh.web.access import Access
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("room", metavar="ROOM")
+    add("--gateway", required=True, metavar="URL")
+    add("--disk", type=Path, required=True, metavar="DIR", help="for the list of devices, and their nodes")
+    add("--port", type=int, required=True, metavar="N", help="for devices: HTTPS and UDP")
+    add("--operator-port", type=int, required=True, metavar="N", help="for the proxy, on this machine")
+    add("--name", help="by which phones reach this machine (default: its address)")
+    add("--interface", metavar="NAME", help="of the room's network (default: the one with the default route)")
+    add_tls_arguments(parser)
+    add_trust_argument(parser)
+    add_heads_argument(parser)
+
+
+def run(arguments: argparse.Namespace) -> int:
+    def address() -> str:
+        return own_address(arguments.interface) or "127.0.0.1"
+
+    def site() -> URL:
+        return URL.build(scheme="https", host=arguments.name or address(), port=arguments.port, path="/")
+
+    secret, certificate = os.environ.get("MICMESH_TOKEN"), arguments.tls_cert or arguments.disk / "devices.pem"
+    devices = Access("0.0.0.0", arguments.port, secret, certificate, arguments.tls_key)
+    if not arguments.tls_cert:
+        keep_certificate(certificate, address())
+    options = [f"--{name}={value}" for name in ("interface", "trust", "heads") if (value := getattr(arguments, name))]
+    room = Room(room_name(arguments), Client(arguments.gateway, secret), arguments.disk, options)
+    log_as_json()
+    sys.setswitchinterval(0.001)  # packets must not wait for the thread that compares the devices
+    with threadpool_limits(1):
+        uvloop.run(serve_bridge(room, devices, Access(port=arguments.operator_port, token=secret), site))
+    return 0

@@ -1,0 +1,125 @@
+"""One device at the bridge. It joins that device's messages to the bridge's deciding part, and to its node."""
+
+import math
+from collections.abc import Callable
+from random import SystemRandom
+from typing import Literal, NamedTuple
+
+import numpy as np
+from msgspec import Struct
+
+from micmesh.bridge.bridge import Bridge
+from micmesh.common import InputError
+from micmesh.devices.bridged_sound import write_dated
+from micmesh.phones.nodes import DeviceNode
+from micmesh.phones.receiver import Receiver
+from micmesh.phones.wire import Message, Order, Sound, State, Token
+from micmesh.web.chatter import Chatter
+from micmesh.web.connections import Seats
+
+_AWAY_S = 2.0
+_MOST_TEXT = 250  # characters, so that an order fits a datagram
+
+
+class Record(Struct):
+    """What is stored of a device."""
+
+    token: str
+    name: str
+    # A phone has come by the link, and is forgotten with its seat. A card is the host's own, and is not stored.
+    kind: Literal["phone", "added", "card"]
+    node: str = ""  # its name, while the device has a seat
+
+
+class Line(NamedTuple):
+    """The way back to a device."""
+
+    send: Callable[[Message], None]
+    close: Callable[[], None]
+
+
+class Device:
+    def __init__(self, record: Record, bridge: Bridge, now_s: float) -> None:
+        self.record, self.token = record, Token.parse(record.token)
+        self.receiver = Receiver(SystemRandom())
+        self.node: DeviceNode | None = None
+        self.line: Line | None = None  # by which its last fresh report came
+        self.heard_at_s = now_s
+        self.refusal = ""
+        # These outlast a connection, or a flood would only have to reconnect.
+        self.bytes, self.messages = Chatter(2**19, 250_000), Chatter(1000, 400)
+        self.connections = Seats(3, oldest_leaves=True)
+        self.barred_until_s = -math.inf
+        self._bridge, self._id = bridge, self.token.id.hex()
+        self._joined: tuple[int | None, int] | None = None  # the run and rate that the bridge knows
+
+    def seat(self, node: DeviceNode) -> None:
+        self.node, self.record.node, self.refusal = node, node.name, ""
+
+    def unseat(self) -> None:
+        self._leave_the_bridge()
+        self.node, self.record.node = None, ""
+        self.receiver.listen(False)
+
+    def join_the_bridge(self, now_s: float) -> None:
+        """Once for each run."""
+        if self.node and self._joined != (run := (self.receiver.run, self.receiver.rate_hz)):
+            try:
+                self._bridge.join(self._id, self.receiver.rate_hz, now_s)
+                self._joined, self.refusal = run, ""
+            except InputError as error:
+                self._leave_the_bridge()
+                self.refusal = str(error)
+
+    def _leave_the_bridge(self) -> None:
+        if self._joined:
+            self._bridge.leave(self._id)
+        self._joined = None
+
+    def follow_its_node(self, now_s: float) -> None:
+        is_news = self.receiver.listen(bool(self._joined and self.node and self.node.listens(now_s)))
+        if is_news and self.line and self.receiver.run is not None:
+            self.line.send(self.order(self.receiver.run, now_s))
+
+    def order(self, run: int, now_s: float) -> Order:
+        if run != self.receiver.run and self.line and now_s < self.heard_at_s + _AWAY_S:
+            return self.receiver.order(run, State.STARTING, "This device is in the room already, as in another tab.")
+        if self.refusal:
+            return self.receiver.order(run, State.REFUSED, self.refusal[:_MOST_TEXT])
+        is_stopped = self.node and self.node.listens(now_s) is False
+        reason = self._bridge.status(self._id, now_s).reason if self._joined else ""
+        return self.receiver.order(run, State.STOPPED if is_stopped else State.STARTING, reason[:_MOST_TEXT])
+
+    def hear(self, sound: Sound, now_s: float) -> None:
+        self.follow_its_node(now_s)
+        new, resend = self.receiver.take_sound(sound, now_s)
+        if resend and self.line:
+            self.line.send(resend)
+        if new and self.node and (pipe := self.node.pipe) is not None:
+            samples = np.frombuffer(new.pcm, "<i2") / np.float32(32768)
+            for dated in self._bridge.hear(self._id, new.first, samples, now_s):
+                write_dated(pipe, dated)
+
+    def dismiss(self, run: int | None, why: str) -> None:
+        """Closes its line, with a last word for that run."""
+        line, self.line = self.line, None
+        if line and run is not None:
+            line.send(Order(run, State.DISMISSED, 0, 0, 0, why.encode()))
+        if line:
+            line.close()
+
+    def describe(self, now_s: float) -> dict[str, object]:
+        status = self._bridge.status(self._id, now_s) if self._joined else None
+        listens = self.node.listens(now_s) if self.node else None
+        if now_s < self.barred_until_s:
+            state, reason = "refused", "It sent too much, or something that is no message."
+        elif self.line is None or now_s > self.heard_at_s + _AWAY_S:
+            state, reason = "away", ""
+        elif self.refusal:
+            state, reason = "refused", self.refusal
+        elif listens and status:
+            state, reason = status.state, status.reason
+        else:
+            state, reason = "starting" if listens is None else "ready", ""
+        about = {"id": self._id, "name": self.record.name, "kind": self.record.kind, "node": self.record.node or None}
+        return {**about, "state": state, "reason": reason, "late_ms": status.late_ms if status else None}

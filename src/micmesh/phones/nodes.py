@@ -1,0 +1,181 @@
+"""The ordinary nodes that stand for the devices: each is a child process, enrolled with the room's gateway.
+
+A node outlasts its device, since it may hold frames or sound that the archive still lacks. Meanwhile a new device
+may have it. Otherwise it is revoked, and its sound is deleted, which no erasure could reach any more.
+"""
+
+import asyncio
+import itertools
+import logging
+import math
+import os
+import shutil
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from micmesh import vital
+from micmesh.children import child, open_log
+from micmesh.client import Client
+from micmesh.common import InputError
+from micmesh.devices.gate_news import NEWS, NEWS_LASTS_S
+from micmesh.devices.keys import RosterFile, read_identity
+from micmesh.devices.network import ALL_HERE
+from micmesh.protocol.security.identity import fingerprint
+from micmesh.protocol.security.roster import verified
+from micmesh.proxy.programs import MICMESH
+from micmesh.web.status import ListeningReport
+
+_RETRY_S = 1.0
+_SETTLED_S = 10.0  # by when a gateway knows that the archive lacks a moment
+_log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Room:
+    name: str
+    gateway: Client
+    disk: Path
+    node_options: Sequence[str]
+
+    async def await_the_archive(self) -> None:
+        """Until it has all that was said before now."""
+        until = math.inf
+        while True:
+            with suppress(InputError):
+                answer = await self.gateway.request("GET", "rooms", self.name, "listening")
+                report = msgspec.convert(answer, ListeningReport, str_keys=True)
+                until = min(until, report.now) if report.leads else math.inf
+                if report.now > until + _SETTLED_S and not report.is_behind(until):
+                    return
+            await asyncio.sleep(_RETRY_S)
+
+
+class DeviceNode:
+    def __init__(self, room: Room, name: str, folder: str) -> None:
+        self.name, self.folder = name, room.disk / folder
+        self.pipe: int | None = None  # for its sound
+        self.is_revoked = False
+        self._room, self._key = room, self.folder / "node.key"
+        self._told_at_s, self._is_listening = -math.inf, False
+
+    def listens(self, now_s: float) -> bool | None:
+        """None unless it has said so lately, as a member of the room."""
+        return self._is_listening if now_s < self._told_at_s + NEWS_LASTS_S else None
+
+    async def run(self) -> None:
+        async with vital.alongside(self._enrol(await self._public_key())):
+            while True:
+                try:
+                    await self._live()
+                except (OSError, asyncio.IncompleteReadError) as error:
+                    _log.warning("a device's node has stopped", extra={"node_name": self.name, "problem": str(error)})
+                await asyncio.sleep(_RETRY_S)
+
+    async def revoke(self) -> None:
+        self.is_revoked = True
+        room, node = self._room, fingerprint(await self._public_key())
+        while True:
+            with suppress(InputError):
+                members = (await room.gateway.request("GET", "rooms", room.name, "fleet"))["members"]
+                if any(it["fingerprint"] == node for it in members):
+                    await room.gateway.request("DELETE", "rooms", room.name, "fleet", node)
+                return
+            await asyncio.sleep(_RETRY_S)
+
+    def wipe(self) -> None:
+        """Its key stays, by which the host knows an old roster to name only this machine's nodes."""
+        with suppress(OSError):
+            RosterFile(self._key).path.unlink()
+        shutil.rmtree(self.folder / "sealed", ignore_errors=True)
+
+    async def _live(self) -> None:
+        command = [*MICMESH, "node", self.name, "--bridged", "--disk", str(self.folder), *self._room.node_options]
+        inherited = [int(os.environ[ALL_HERE])] if ALL_HERE in os.environ else []
+        sound, pipe = os.pipe()
+        try:
+            os.set_blocking(pipe, False)
+            with open_log(self._room.disk / "logs" / f"{self.folder.name}.log") as log:
+                async with child(command, {}, 0, stdin=sound, stderr=log, pass_fds=inherited) as process:
+                    assert process.stdout is not None
+                    self.pipe = pipe
+                    while True:
+                        self._told_at_s, self._is_listening = NEWS.unpack(await process.stdout.readexactly(NEWS.size))
+        finally:
+            self.pipe, self._told_at_s = None, -math.inf
+            os.close(sound)
+            os.close(pipe)
+
+    async def _public_key(self) -> bytes:
+        """Makes the key if there is none."""
+        while True:
+            try:
+                self.folder.mkdir(exist_ok=True)
+                return (await asyncio.to_thread(read_identity, self._key)).public_key
+            except (InputError, OSError) as error:
+                _log.warning("a device's node has no key", extra={"node_name": self.name, "problem": str(error)})
+            await asyncio.sleep(_RETRY_S)
+
+    async def _enrol(self, public_key: bytes) -> None:
+        """Has a new node approved, and notices when a person revokes it."""
+        room = self._room
+        body = msgspec.to_builtins({"nodes": [{"name": self.name, "public_key": public_key}]})
+        told_at_s = self._told_at_s
+        while not self.is_revoked:
+            if told_at_s == self._told_at_s:  # a member would have spoken
+                with suppress(InputError, OSError):
+                    if roster := verified((await asyncio.to_thread(RosterFile, self._key)).signed):
+                        self.is_revoked |= roster.member(public_key) is None
+                    elif not self.is_revoked:
+                        await room.gateway.request("POST", "rooms", room.name, "fleet", body=body)
+            told_at_s = self._told_at_s
+            await asyncio.sleep(2 * _RETRY_S)
+
+
+class NodePool:
+    def __init__(self, room: Room, tasks: asyncio.TaskGroup) -> None:
+        """It starts the nodes that an earlier life has left, as spare ones."""
+        self._room, self._tasks = room, tasks
+        self._running: dict[DeviceNode, asyncio.Task[None]] = {}
+        self._spare: dict[DeviceNode, asyncio.Task[None]] = {}  # each with the task that will retire it
+        self._one_leaves = asyncio.Lock()
+        for sealed in sorted(room.disk.glob("device-*/sealed")):
+            self.release(self._start(sealed.parent.name, sealed.parent.name))
+
+    def take(self, wanted: str = "") -> DeviceNode:
+        """A spare node, of that name if there is one, or else a new one."""
+        if spare := [it for it in self._spare if not it.is_revoked]:
+            node = next((it for it in spare if it.name == wanted), spare[-1])
+            self._spare.pop(node).cancel()
+            return node
+        names = (f"device-{number}" for number in itertools.count(1))
+        name = next(name for name in names if all(it.folder.name != name for it in self._running))
+        return self._start(name, name)
+
+    def release(self, node: DeviceNode) -> None:
+        self._spare[node] = self._tasks.create_task(self._retire(node))
+
+    def borrow(self, name: str, number: int) -> DeviceNode:
+        """The node of one of the host's own sound cards."""
+        return self._start(name, f"node-{number}")
+
+    def give_back(self, node: DeviceNode) -> None:
+        self._running.pop(node).cancel()
+
+    def _start(self, name: str, folder: str) -> DeviceNode:
+        node = DeviceNode(self._room, name, folder)
+        self._running[node] = self._tasks.create_task(node.run())
+        return node
+
+    async def _retire(self, node: DeviceNode) -> None:
+        await self._room.await_the_archive()
+        async with self._one_leaves:  # so that the room can hand its roles on
+            await node.revoke()
+            await asyncio.sleep(3 * _RETRY_S)
+        self._running[node].cancel()
+        await self._room.await_the_archive()
+        await asyncio.to_thread(node.wipe)
+        del self._running[node], self._spare[node]

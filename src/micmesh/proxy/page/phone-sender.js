@@ -1,0 +1,63 @@
+// A device's side of the bridge's protocol, as in micmesh/phones/sender.py.
+
+export const STATES = ["listening", "stopped", "starting", "refused", "dismissed"];
+const LEASE_S = 1, KEPT_S = 1, REPORT_EVERY_S = 0.2, STALL_S = 0.3, MOST_SAMPLES = 640;
+
+function encode(kind, numbers, samples = []) {
+  const head = 1 + 8 * numbers.length, view = new DataView(new ArrayBuffer(head + 2 * samples.length));
+  view.setUint8(0, kind.charCodeAt());
+  numbers.forEach((it, at) => view.setBigUint64(1 + 8 * at, BigInt(it), true));
+  samples.forEach((it, at) => view.setInt16(head + 2 * at, it, true));
+  return view.buffer;
+}
+
+export class Sender {
+  #run = crypto.getRandomValues(new BigUint64Array(1))[0];
+  #challenge = 0n;
+  #position = 0;
+  #sent = 0;
+  #start = 0; // it may send the samples from this one up to #stop
+  #stop = 0;
+  #capturedAtS = -Infinity;
+  #reportAtS = -Infinity;
+  #rate;
+  #ring;
+  #send;
+
+  constructor(rate, send) {
+    [this.#rate, this.#send, this.#ring] = [rate, send, new Int16Array(KEPT_S * rate)];
+  }
+
+  // After a stall the count is behind the present, so it neither sends nor reports until that has caught up.
+  capture(samples, lost, nowS) {
+    this.#position += lost;
+    if (lost || Math.abs(nowS - this.#capturedAtS) > STALL_S) [this.#start, this.#stop, this.#reportAtS] = [this.#position, 0, nowS + STALL_S];
+    this.#capturedAtS = nowS;
+    for (const it of samples) this.#ring[this.#position++ % this.#ring.length] = Math.max(-32768, Math.min(32767, Math.round(32768 * it)));
+    this.#sendSound(this.#sent, this.#position);
+    this.#sent = Math.max(this.#sent, Math.min(this.#position, this.#stop));
+    if (nowS < this.#reportAtS) return;
+    this.#reportAtS = nowS + REPORT_EVERY_S;
+    this.#send(encode("R", [this.#run, this.#rate, this.#position, this.#challenge]));
+  }
+
+  // Gives the state and the text of an order.
+  receive(message) {
+    const view = new DataView(message), number = (at) => view.getBigUint64(1 + 8 * at, true);
+    if (number(0) !== this.#run) return;
+    if (view.getUint8(0) === "A".charCodeAt()) return this.#sendSound(Number(number(1)), Math.min(Number(number(2)), this.#sent));
+    const [state, start, answers] = [STATES[number(1)], Number(number(2)), Number(number(3))];
+    this.#challenge = number(4);
+    if (state !== "listening") [this.#start, this.#stop] = [this.#position, 0];
+    else if (answers > this.#start) [this.#start, this.#stop] = [Math.max(this.#start, start), Math.max(this.#stop, answers + LEASE_S * this.#rate)];
+    return { state, text: new TextDecoder().decode(message.slice(41)) };
+  }
+
+  #sendSound(first, stop) {
+    const ring = this.#ring, last = Math.min(stop, this.#stop);
+    for (let at = Math.max(first, this.#start, this.#position - ring.length); at < last; at += MOST_SAMPLES) {
+      const samples = new Int16Array(Math.min(MOST_SAMPLES, last - at)).map((_, index) => ring[(at + index) % ring.length]);
+      this.#send(encode("S", [this.#run, at], samples));
+    }
+  }
+}
