@@ -68,11 +68,19 @@ def test_they_always_have(recording: Path) -> None:
     assert all(most_tracks(recording, seed) == TALKERS for seed in range(150))
 
 
-def test_in_the_whole_mesh_each_gets_a_stream_and_a_spare_one_is_the_exception(recording: Path, tmp_path: Path) -> None:
-    table = {"name": "hall", "nodes": NODES, "recording": str(recording)}
-    schedule.write_scenario(tmp_path / "hall.toml", {"seed": 1, "duration_s": SECONDS}, [table], [])
-    assert main(["run", str(tmp_path / "hall.toml"), "--virtual", "--out", str(tmp_path / "run")]) == 0
-    plans = sorted(map(json.loads, (tmp_path / "run/plans.jsonl").read_text().splitlines()), key=lambda it: it["at"])
+def streams_in_the_mesh(recording: Path, folder: Path, seed: int) -> tuple[int, float]:
+    """The most at once, and the seconds of spare ones."""
+    table, run = {"name": "hall", "nodes": NODES, "recording": str(recording)}, folder / str(seed)
+    schedule.write_scenario(folder / "hall.toml", {"seed": seed, "duration_s": SECONDS}, [table], [])
+    assert main(["run", str(folder / "hall.toml"), "--virtual", "--out", str(run)]) == 0
+    plans = sorted(map(json.loads, (run / "plans.jsonl").read_text().splitlines()), key=lambda it: it["at"])
     streams, times_s = np.array([(len(plan["groups"]), plan["at"] - plans[0]["at"]) for plan in plans]).T
-    spare_s = (streams - TALKERS).clip(0) @ np.diff(times_s, append=max(times_s[-1], SECONDS))
-    assert streams.max() >= TALKERS and spare_s < SECONDS * 2 / 3
+    return streams.max(), (streams - TALKERS).clip(0) @ np.diff(times_s, append=max(times_s[-1], SECONDS))
+
+
+@pytest.mark.timeout(1200)
+def test_in_the_whole_mesh_each_gets_a_stream_and_a_spare_one_is_the_exception(recording: Path, tmp_path: Path) -> None:
+    """One run in four has a spare stream (X5). With no allowance for sway, all have."""
+    most, spare_s = np.array([streams_in_the_mesh(recording, tmp_path, seed) for seed in range(1, 9)]).T
+    print("ECHO", most, spare_s)
+    assert most.min() == TALKERS and spare_s.mean() < SECONDS / 3

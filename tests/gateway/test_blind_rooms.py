@@ -1,18 +1,25 @@
 """What is said while the room can find nobody is in the stream of whoever is found afterwards."""
 
 import math
+from collections import Counter
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack
-from itertools import pairwise
+from functools import cache
+from itertools import count, pairwise
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 
-from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.dsp.tracking.places import Place, TrackNews
+from micmesh.dsp.primitives.units import BLOCK, SLOT_S
+from micmesh.dsp.tracking.places import Place, PlaceFinder, TrackNews
+from micmesh.dsp.tracking.sketch import sketch
+from micmesh.dsp.tracking.track import REFRESH_SLOTS
+from micmesh.events import plan_id_of
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
+from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.coordinator import second_look
 from micmesh.node.coordinator.blindness import Blindness
 from micmesh.node.coordinator.election import Election
@@ -22,6 +29,7 @@ from tests.gateway.test_failover import assert_all_is_saved, leader_of
 from tests.gateway.test_outages import spooled
 from tests.gateway.test_owed_sound import heard_s, holes_s, times_by_talker
 from tests.protocol.bare_link import BareLink
+from tests.speech import voice
 
 _REFRESH = stubs._ScriptedFinder.refresh
 
@@ -52,27 +60,48 @@ def jam(room: StubbedRoom, for_s: float) -> None:
 
 def test_speech_is_not_lost_if_every_node_reboots_in_a_jam() -> None:
     """The second talker has fallen silent by the time that the jam is over."""
-    assert talkers_through_a_reboot_in_a_jam(seed=1) >= 2
+    assert min(copies_through_a_reboot_in_a_jam(1)) >= 1
+
+
+@pytest.mark.slow
+def test_in_twenty_such_rooms_no_talker_is_lost_and_most_have_no_speech_twice() -> None:
+    rooms = [copies_through_a_reboot_in_a_jam(seed) for seed in range(1, 21)]
+    assert min(map(min, rooms)) >= 1 and rooms.count([1, 1]) > 10, rooms
 
 
 @pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Q604: each island finds the same talkers")
 def test_speech_comes_only_once_if_every_node_reboots_in_a_jam() -> None:
-    if any(talkers_through_a_reboot_in_a_jam(seed) > 2 for seed in range(1, 31)):
+    if any(max(copies_through_a_reboot_in_a_jam(seed)) > 1 for seed in range(1, 31)):
         pytest.fail("some speech is in more than one stream")
 
 
-def talkers_through_a_reboot_in_a_jam(seed: int) -> int:
-    with StubbedRoom(talkers=1, seed=seed) as room:
+@cache
+def copies_through_a_reboot_in_a_jam(seed: int) -> list[int]:
+    """How many streams have all of the first talker's speech, and of the second's."""
+    publish, talker_of, track_of = stubs._ScriptedFinder._publish, {}, {}
+
+    def note(finder: stubs._ScriptedFinder) -> None:
+        publish(finder)
+        talker_of.update(finder._talkers())
+
+    with StubbedRoom(talkers=1, seed=seed) as room, patch.object(stubs._ScriptedFinder, "_publish", note):
         room.cast.append(ScriptedTalker(-math.inf, 18, math.inf))
         room.run(6)
         jam(room, 15)
         room.run(1)
         room.strike(do="kill", target="any", count=6, for_s=1)
-        room.run(45)
+        room.run(2)
+        for _ in range(43 * 4):
+            room.run(0.25)
+            plans = filter(None, (room.node(node)._plans.newest for node in range(6)))
+            track_of |= {it.stream: it.track for plan in plans for it in plan.groups if it.track in talker_of}
+        frames = Counter(plan_id_of(it.stream) for it, _ in room.frames if 10 < it.captured_at - STARTED_AT < 18)
         assert not holes_s([it for it in heard_s(room) if it > 10])
         assert_all_is_saved(room)
-        return sum(sum(10 < it < 18 for it in times_s) * SLOT_S > 7.9 for times_s in times_by_talker(room))
+    talkers = [talker_of[track_of[stream]] for stream, held in frames.items() if held * SLOT_S > 7.9]
+    print("REFS", seed, talkers)
+    return [talkers.count(0), talkers.count(1)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="O312: they are dated back over their earlier stream")
@@ -274,12 +303,44 @@ class FinderOfMarks:
         self.news = TrackNews(until_slot, heard={self.track: {}} if is_heard else {})
 
 
+@cache
+def real_sketches(has_stranger):
+    """By node and slot. The known talker is beside node 0, and the stranger is as loud beside node 4."""
+    sounds = np.random.default_rng(0).normal(0, 1e-4, (6, 400 * BLOCK))
+    talkers = [(0, [20, 33, 53, 61, 45, 50]), (17, [47, 35, 58, 52, 20, 66])]
+    for from_s, delays in talkers[: 1 + has_stranger]:
+        sounds += [np.roll(voice(400 * SLOT_S, from_s=from_s), delay) * 20 / delay for delay in delays]
+    return [sketch(sound.reshape(-1, BLOCK)) for sound in sounds]
+
+
+class FinderOfSpeech(PlaceFinder):
+    """The real tracker, with real sketches in place of the marks, and a real track in place of the scripted one."""
+
+    def adopt(self, serial, snapshot, slot):
+        live, self.first_slot = PlaceFinder(count(1).__next__), slot - 100
+        for number in range(100):
+            for node, sketches in enumerate(real_sketches(False)):
+                live.add(node, number, sketches[number])
+            if (number + 1) % REFRESH_SLOTS == 0:
+                live.refresh(number + 1)
+        (known,) = live.places
+        super().adopt(serial, live.snapshot(known), slot)
+
+    def add(self, node, slot, mark):
+        super().add(node, slot, real_sketches(mark == b"stranger")[node][slot - self.first_slot])
+
+
 _X21 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: a successor does not look at the jam")
 
 
-@pytest.mark.parametrize("loses_coordinator", [False, pytest.param(True, marks=_X21)])
-def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near(loses_coordinator):
-    with StubbedRoom(talkers=1) as room, patch.object(second_look, "PlaceFinder", FinderOfMarks):
+@pytest.mark.parametrize(
+    ("finder", "loses_coordinator"),
+    [(FinderOfMarks, False), (FinderOfSpeech, False), pytest.param(FinderOfMarks, True, marks=_X21)],
+)
+def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near(
+    finder, loses_coordinator
+):
+    with StubbedRoom(talkers=1) as room, patch.object(second_look, "PlaceFinder", finder):
         with patch.object(sketcher, "sketch", lambda blocks: [b"stranger" * (room.world.now_s > 10)] * len(blocks)):
             speak_in_a_jam_beside_a_known_talker(room, {4: 25})
         if loses_coordinator:

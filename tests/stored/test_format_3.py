@@ -34,7 +34,9 @@ def test_a_venue_of_format_3_opens_whole(tmp_path):
         until("a takeover", lambda: '"takeover"' in (venue.logs / f"{last_leader}.log").read_text())
         venue.start_a_gateway(ASPEN, killed)
         assert venue.roster() == manifest["roster"]
-        assert [venue.call("GET", it["path"])[0] for it in manifest["gone"]] == [404]
+        (gone,) = manifest["gone"]
+        assert venue.call("GET", f"{gone['path']}/export")[0] == 404
+        until("the proxy's first sweep", lambda: venue.call("GET", gone["path"])[0] == 404)
         for stored in reversed(manifest["meetings"].values()):
             path = f"{MEETINGS}/{stored['id']}"
             assert lasting(venue.ask("GET", path)) == stored
