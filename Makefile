@@ -17,7 +17,7 @@ lint: install
 	$(BIN)/lint-imports
 
 test: lint
-	$(BIN)/pytest --numprocesses auto --maxprocesses 16 --quiet -m "not slow"
+	$(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist worksteal --quiet -m "not slow"
 
 demo: install
 	$(BIN)/micmesh demo

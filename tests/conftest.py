@@ -6,6 +6,7 @@ import logging
 import os
 import tempfile
 from collections.abc import Iterator
+from itertools import chain, zip_longest
 from pathlib import Path
 
 import pytest
@@ -26,9 +27,15 @@ def pytest_collection_finish() -> None:
     gc.set_threshold(20_000)
 
 
+@pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """The lab has the longest tests. They go first, so that the run does not end on one busy core."""
-    items.sort(key=lambda item: item.path.parent.name != "lab")
+    """Tests with a time limit of their own are the longest. They go first, so that no run ends on one busy core.
+
+    xdist deals each worker two tests at the start, so each long one is followed by another kind.
+    """
+    long = [it for it in items if it.get_closest_marker("timeout")]
+    others = [it for it in items if it not in long]
+    items[:] = filter(None, chain(*zip_longest(long, others)))
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -38,7 +38,7 @@ run_test() {
         echo 'stream = None' >constriction.py
         set -- -k "not both_pack_to_the_same_bytes and not both_judge_damaged_bytes"
     fi
-    "$python" -m pytest --quiet --numprocesses auto --timeout 1200 -m "not slow" "$@" \
+    "$python" -m pytest --quiet --numprocesses auto --timeout 1200 "$@" \
         $(find tests -name 'test_*kernel*.py') tests/dsp/test_polyphase.py tests/dsp/test_sketch.py \
         tests/protocol/test_link.py tests/protocol/test_routine_beacons.py
 }

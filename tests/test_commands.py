@@ -131,6 +131,7 @@ def test_it_tells_its_version(capsys: pytest.CaptureFixture[str]) -> None:
     assert capsys.readouterr().out == f"micmesh {__version__}\n"
 
 
+@pytest.mark.slow
 def test_gateways_whose_keys_differ_only_after_a_dot_have_a_journal_each(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -180,6 +180,7 @@ def test_a_changed_frame_fails_verification_and_is_not_exported(run: Path, capsy
     assert len((run / "out/provenance.jsonl").read_text().splitlines()) == 300 - 1
 
 
+@pytest.mark.slow
 def test_the_audit_goes_on_to_judge_an_archive_that_lacks_a_frame(run: Path) -> None:
     frame = [event for event in meeting().history if isinstance(event, Frame)][12]
     write_copy(
@@ -211,6 +212,7 @@ def test_bad_input_gets_one_clear_line(
     assert complaint in error and error.count("\n") == 1
 
 
+@pytest.mark.slow
 def test_a_deleted_span_is_gone_and_the_rest_still_reads(
     server: str, tmp_path: Path, capsys: pytest.CaptureFixture[str]
 ) -> None:
@@ -252,6 +254,7 @@ def test_verifying_tells_a_segment_on_its_way_from_one_that_stays_away(
     assert archive("verify", server, room) == status
 
 
+@pytest.mark.slow
 def test_retention_drops_old_audio_and_a_gateway_can_append_afterwards(server: str) -> None:
     async def held() -> int:
         async with await nats.connect(server) as client:

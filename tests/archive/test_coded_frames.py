@@ -64,6 +64,7 @@ def test_a_frame_that_its_coded_bytes_do_not_give_keeps_its_own_samples():
     assert frame != hiss() and segment.contents().records == ((9.2, frame),)
 
 
+@pytest.mark.slow
 def test_the_clear_signal_is_stored_only_in_a_meeting_and_also_through_a_long_outage(room):
     room.run(3)
     assert room.archived() and not any(page.clear for page in pages_of(room))
@@ -87,6 +88,7 @@ def test_an_erasure_takes_the_coded_and_the_clear_sound_off_the_servers(room):
     assert all(it.is_intact() for it in room.archived() if isinstance(it, Frame))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("clear", [False, True])
 def test_an_export_transcribes_the_clear_signal_and_has_its_sound_if_asked(room, clear, tmp_path, monkeypatch):
     listening_from_boot(room)

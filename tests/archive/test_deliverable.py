@@ -161,6 +161,7 @@ TEXTS = some.text(max_size=150) | some.text("ab <&\n語。「\u0301ผู้", m
 SPEECHES = some.lists(some.tuples(some.floats(0, 60), some.floats(0, 40), TEXTS, TEXTS), max_size=5)
 
 
+@pytest.mark.slow
 @settings(derandomize=True, deadline=None, max_examples=150, database=None)
 @given(SPEECHES)
 def test_every_cue_keeps_the_limits_and_no_letter_is_lost(speeches: list[tuple[float, float, str, str]]) -> None:

@@ -45,6 +45,7 @@ def test_an_export_neither_hops_between_two_gateways_that_both_went_on_nor_adds_
     assert set(soundfile.read(tmp_path / "out/1-a.flac", dtype="int16")[0]) == {100}
 
 
+@pytest.mark.slow
 def test_a_meeting_of_more_streams_than_a_process_may_open_files_can_be_exported(tmp_path: Path) -> None:
     frames = [frame for n in range(200) for frame in steady(f"{n + 1}-a", n + 1, range(2 * n, 2 * n + 2))]
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)

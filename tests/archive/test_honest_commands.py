@@ -87,6 +87,7 @@ def board(state: Path, began: float) -> list[Request]:
     return room.requests
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("lost", [slice(0, 10), slice(10, 30), slice(-5, None)], ids=["first", "middle", "last"])
 def test_verifying_and_exporting_say_that_saved_frames_are_missing(
     servers: Servers, tmp_path: Path, capsys: Printed, lost: slice
@@ -101,6 +102,7 @@ def test_verifying_and_exporting_say_that_saved_frames_are_missing(
     assert written + sum(it["last"] + 1 - it["first"] for it in damaged) == 300
 
 
+@pytest.mark.slow
 def test_an_export_through_the_proxy_has_what_is_left_and_says_what_is_not(
     servers: Servers, tmp_path: Path, capsys: Printed
 ) -> None:
@@ -111,6 +113,7 @@ def test_an_export_through_the_proxy_has_what_is_left_and_says_what_is_not(
         assert {"meeting-b0a2d/MISSING.txt", "meeting-b0a2d/mixdown.flac"} <= set(packed.namelist())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("lost", [0, 10])
 def test_a_transcript_is_not_called_whole_if_saved_sound_is_damaged(
     servers: Servers, tmp_path: Path, lost: int
@@ -164,6 +167,7 @@ def test_an_export_of_an_open_meeting_has_nothing_of_the_next_one(servers: Serve
     assert {it["stream"] for it in frames} == {"1", "2"}
 
 
+@pytest.mark.slow
 def test_an_export_mentions_what_was_deleted(servers: Servers, tmp_path: Path, capsys: Printed) -> None:
     asyncio.run(store(servers, meeting("fir").requests))
     assert archive_command("delete", servers, "--stream", "2", "--yes") == 0
@@ -171,6 +175,7 @@ def test_an_export_mentions_what_was_deleted(servers: Servers, tmp_path: Path, c
     assert "as deleted: 100 frames" in capsys.readouterr().out
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "words", ["verify", "verify --start +1", "scrub", "retain --days 36500", "delete --stream 2 --yes"]
 )
@@ -182,6 +187,7 @@ def test_no_command_passes_a_server_that_it_could_not_reach(servers: Servers, ca
     assert f"{servers.urls[2]} does not answer" in capsys.readouterr().err
 
 
+@pytest.mark.slow
 def test_verifying_a_span_compares_the_servers_copies_of_it(servers: Servers, capsys: Printed) -> None:
     asyncio.run(fill_with(servers, meeting("fir").requests))
     assert archive_command("verify", servers, "--start", "+1", "--stop", "+3") == 0
@@ -191,6 +197,7 @@ def test_verifying_a_span_compares_the_servers_copies_of_it(servers: Servers, ca
     assert f"{servers.urls[2]} has no good copy" in capsys.readouterr().out
 
 
+@pytest.mark.slow
 def test_scrubbing_two_servers_does_not_make_them_vouch_for_the_third(servers: Servers, tmp_path: Path) -> None:
     """One of the two has lagged, and the other has a new disk."""
     requests = meeting("fir").requests
@@ -205,6 +212,7 @@ def test_scrubbing_two_servers_does_not_make_them_vouch_for_the_third(servers: S
     assert archive_command("export", servers, "--out", tmp_path / "out") != 0
 
 
+@pytest.mark.slow
 def test_a_list_names_a_silent_server_and_one_empty_server_is_not_taken_for_an_empty_archive(
     servers: Servers, monkeypatch: pytest.MonkeyPatch, capsys: Printed
 ) -> None:
@@ -219,6 +227,7 @@ def test_a_list_names_a_silent_server_and_one_empty_server_is_not_taken_for_an_e
     assert main(["archive", "list", ",".join(servers.urls)]) == 2
 
 
+@pytest.mark.slow
 def test_scrub_does_not_pass_a_server_that_it_has_failed_to_repair(servers: Servers) -> None:
     """One bit of one record's sequence number is wrong. The server then lists no later copy, old or new."""
     servers.renumber(0, asyncio.run(fill_with(servers, meeting("fir").requests))[20].body, 1 << 20)
@@ -226,6 +235,7 @@ def test_scrub_does_not_pass_a_server_that_it_has_failed_to_repair(servers: Serv
     assert archive_command("scrub", servers) != 0 or archive_command("verify", servers) == 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("action", ["verify", "scrub"])
 def test_a_segment_with_no_frames_that_is_damaged_on_every_server_is_not_passed(servers: Servers, action: str) -> None:
     async def spoil_one() -> None:
@@ -238,6 +248,7 @@ def test_a_segment_with_no_frames_that_is_damaged_on_every_server_is_not_passed(
     assert archive_command(action, servers) == 1
 
 
+@pytest.mark.slow
 def test_a_server_that_scrub_has_passed_can_be_read_alone(servers: Servers) -> None:
     """Its note of the day is lost, as when the file of its notes is damaged."""
 
@@ -251,6 +262,7 @@ def test_a_server_that_scrub_has_passed_can_be_read_alone(servers: Servers) -> N
     assert sum(isinstance(it, Frame) for it in asyncio.run(stored(servers.urls[:1]))) == 300
 
 
+@pytest.mark.slow
 def test_an_erasure_that_has_not_left_the_disks_is_not_called_done(servers: Servers, tmp_path: Path) -> None:
     asyncio.run(fill_with(servers, board(tmp_path, time.time() - 80)))
     with (
@@ -261,6 +273,7 @@ def test_an_erasure_that_has_not_left_the_disks_is_not_called_done(servers: Serv
         assert meeting_command(servers, tmp_path, "delete fir --yes") == 1
 
 
+@pytest.mark.slow
 def test_a_deleted_meeting_that_a_silent_server_still_has_is_not_called_gone(
     servers: Servers, tmp_path: Path, capsys: Printed
 ) -> None:
@@ -271,6 +284,7 @@ def test_a_deleted_meeting_that_a_silent_server_still_has_is_not_called_gone(
     assert "1 of the archive's servers does not answer" in capsys.readouterr().err
 
 
+@pytest.mark.slow
 def test_the_erasure_of_a_stream_reaches_no_further_than_that_stream(servers: Servers) -> None:
     """Nodes erase its whole span, though they may have the only copy of what others have said since."""
     asyncio.run(store(servers, (room := meeting("fir")).requests))
@@ -306,6 +320,7 @@ def test_the_deletion_of_a_span_of_a_stream_that_lags_is_called_done_only_as_far
     assert archive_command("delete", servers, "--stream", "1", *dated(servers.urls, 0, stop_s), "--yes") == status
 
 
+@pytest.mark.slow
 def test_a_deletion_that_was_cut_short_is_finished_by_giving_it_again(servers: Servers) -> None:
     asyncio.run(fill_with(servers, meeting("fir").requests))
     asyncio.run(Archivist(servers.urls, TOKEN).delete("fir", 0, time.time(), "2"))
@@ -313,6 +328,7 @@ def test_a_deletion_that_was_cut_short_is_finished_by_giving_it_again(servers: S
     assert not asyncio.run(Archivist(servers.urls, TOKEN).heard("fir", 0, time.time())).keys() - {"1"}
 
 
+@pytest.mark.slow
 def test_a_deletion_of_a_span_whose_end_is_yet_to_be_saved_is_not_called_done(servers: Servers) -> None:
     async def save(requests: list[Request], after_s: float) -> None:
         """All in one page, with its summaries."""
@@ -327,6 +343,7 @@ def test_a_deletion_of_a_span_whose_end_is_yet_to_be_saved_is_not_called_done(se
     assert max(it.captured_at for it in asyncio.run(stored(servers.urls)) if isinstance(it, Frame)) < began + 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("behind_s", [0, 86_400], ids=["right clocks", "a gateway boots a day behind"])
 @pytest.mark.parametrize("first_disk", ["kept", "new"])
 def test_a_meeting_that_only_a_silent_server_has_is_not_taken_for_silence(
@@ -370,6 +387,7 @@ def test_a_meeting_that_only_a_silent_server_has_is_not_taken_for_silence(
     asyncio.run(erase_ada())
 
 
+@pytest.mark.slow
 def test_a_room_that_began_with_a_server_dead_can_be_read(servers: Servers, tmp_path: Path, capsys: Printed) -> None:
     """Two servers have all of it, and have never been away. The gateway started a minute before the meeting."""
 
@@ -405,6 +423,7 @@ def test_spreading_the_archive_removes_no_copy_that_it_has_not_copied(tmp_path: 
     assert len(list(tmp_path.rglob("micmesh-hall-segments"))) == 3
 
 
+@pytest.mark.slow
 def test_a_deletion_that_is_given_again_destroys_nothing_more(servers: Servers, capsys: Printed) -> None:
     """The first moves the oldest frame, from which +SECONDS counts."""
 

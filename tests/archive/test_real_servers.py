@@ -60,6 +60,7 @@ def test_a_connection_that_is_reset_just_before_a_write_counts_as_a_silent_serve
     asyncio.run(story())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("wiped", "killed"), [(0, 1), (2, 0)])
 def test_wiping_one_server_and_then_killing_another_loses_nothing(servers: Servers, wiped: int, killed: int) -> None:
     async def story() -> None:
@@ -76,6 +77,7 @@ def test_wiping_one_server_and_then_killing_another_loses_nothing(servers: Serve
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_wiped_server_that_has_caught_up_stands_in_for_one_that_never_returns(servers: Servers) -> None:
     async def story() -> None:
         await store(servers, REQUESTS[:40])
@@ -116,6 +118,7 @@ def test_two_servers_that_lack_saved_audio_take_new_audio_but_do_not_answer_for_
     asyncio.run(story())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("frozen", [0, 2])
 def test_two_gateways_that_store_the_same_frames_in_any_order_across_a_frozen_server_leave_one_history(
     servers: Servers, frozen: int
@@ -131,6 +134,7 @@ def test_two_gateways_that_store_the_same_frames_in_any_order_across_a_frozen_se
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_gateway_refills_three_servers_that_were_wiped_together(servers: Servers) -> None:
     async def story() -> None:
         async with opened(servers.urls) as archive:
@@ -157,6 +161,7 @@ def flip_a_bit(servers: Servers, index: int, damaged: Segment) -> None:
     path.write_bytes(data)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("rotten", [10, -1])
 def test_a_flipped_bit_on_one_server_hides_nothing_and_is_found_and_repaired(
     servers: Servers, monkeypatch: pytest.MonkeyPatch, rotten: int
@@ -173,6 +178,7 @@ def test_a_flipped_bit_on_one_server_hides_nothing_and_is_found_and_repaired(
     assert asyncio.run(stored(servers.urls[:1])) == EVENTS
 
 
+@pytest.mark.slow
 def test_a_segment_that_is_damaged_on_every_server_is_a_gap_and_history_goes_on(
     servers: Servers, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -208,6 +214,7 @@ def test_undecodable_messages_stop_neither_saving_nor_reading(servers: Servers) 
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_deleted_audio_leaves_every_disk_even_one_that_was_off(servers: Servers) -> None:
     async def story() -> list[Event]:
         segments = await fill_with(servers, REQUESTS)
@@ -227,6 +234,7 @@ def test_deleted_audio_leaves_every_disk_even_one_that_was_off(servers: Servers)
     assert [it for it in events if not isinstance(it, Gap)] == kept
 
 
+@pytest.mark.slow
 def test_forty_thousand_erased_moments_are_kept(servers: Servers) -> None:
     moments = Erase(ROOM, "", tuple((MEETING.now - 1 - it, MEETING.now - 0.9 - it) for it in range(40_000)))
 
@@ -284,6 +292,7 @@ def test_a_server_in_memory_answers_as_a_real_one(servers: Servers) -> None:
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_frozen_server_is_passed_over_within_one_request() -> None:
     async def story(urls: list[str]) -> Answer:
         async with opened(urls) as archive:

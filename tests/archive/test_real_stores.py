@@ -46,6 +46,7 @@ def await_the_move(servers):
 
 
 @pytest.mark.slow
+@pytest.mark.whole_room
 def test_sound_moves_to_folders_and_is_read_erased_and_repaired_there(tmp_path, capsys):
     with TieredServers(tmp_path, *AT_ONCE) as servers:
         segments = record(servers.urls)
@@ -70,6 +71,7 @@ def test_sound_moves_to_folders_and_is_read_erased_and_repaired_there(tmp_path, 
         assert "no server has a good copy of 210 segments" in capsys.readouterr().out, "those of 14 pages"
 
 
+@pytest.mark.slow
 def test_what_is_erased_before_it_moves_leaves_the_files_of_nats(tmp_path):
     with TieredServers(tmp_path) as servers:
         segments = record(servers.urls, seconds=800)
@@ -82,6 +84,7 @@ def test_what_is_erased_before_it_moves_leaves_the_files_of_nats(tmp_path):
 
 
 @pytest.mark.slow
+@pytest.mark.whole_room
 def test_an_erasure_waits_for_a_mover_that_misses_a_request(tmp_path, monkeypatch):
     async def ask_mover(replica, request, ask=NatsReplica.ask_mover):
         if not (b"Sweep" in request and replica.name == servers.urls[0] and unpaused):
@@ -102,6 +105,7 @@ def test_an_erasure_waits_for_a_mover_that_misses_a_request(tmp_path, monkeypatc
 
 
 @pytest.mark.slow
+@pytest.mark.whole_room
 def test_servers_share_a_bucket_and_save_while_it_is_away(tmp_path, capsys):
     weed = Seaweed(tmp_path / "weed")
     with TieredServers(tmp_path, *AT_ONCE, "--store", weed.url) as servers:
@@ -132,6 +136,7 @@ def test_servers_share_a_bucket_and_save_while_it_is_away(tmp_path, capsys):
 
 
 @pytest.mark.slow
+@pytest.mark.whole_room
 def test_a_gateway_raises_the_alarms_and_refills_a_wiped_server_without_nats(tmp_path):
     async def care_until(condition):
         async with opened(servers.urls) as archive, caring(archive, alarms := Alarms()), asyncio.timeout(150):

@@ -105,6 +105,7 @@ def frames_on(servers: Servers) -> set[Frame]:
     return {it for it in asyncio.run(stored(servers.urls)) if isinstance(it, Frame)}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("what", ["span", "stream"])
 def test_servers_at_their_limit_can_still_delete_and_then_save(small: Servers, noisy: list[Request], what: str) -> None:
     assert 10 < (count := stores(small.urls, noisy)) < len(noisy)
@@ -116,6 +117,7 @@ def test_servers_at_their_limit_can_still_delete_and_then_save(small: Servers, n
     assert archive_command("scrub", small) == 0
 
 
+@pytest.mark.slow
 def test_a_meeting_can_be_deleted_from_full_servers_while_a_gateway_waits_to_take_the_room(
     small: Servers, noisy: list[Request], tmp_path: Path
 ) -> None:
@@ -194,6 +196,7 @@ def test_a_disk_that_three_servers_find_full_is_freed_by_deleting_and_saving_goe
         assert spared <= frames_on(servers)
 
 
+@pytest.mark.slow
 def test_a_server_takes_writes_again_after_one_has_failed(tmp_path: Path) -> None:
     """A limit on the size of its files stands in for a disk that fails for a moment."""
     servers, requests = Servers(tmp_path / "servers"), meeting("fir").requests
@@ -206,6 +209,7 @@ def test_a_server_takes_writes_again_after_one_has_failed(tmp_path: Path) -> Non
         assert within_a_minute(lambda: stores(servers.urls[:1], requests[10:]) == len(requests[10:]))
 
 
+@pytest.mark.slow
 def test_a_stranger_cannot_restart_a_server_by_what_it_logs(tmp_path: Path) -> None:
     servers, said = Servers(tmp_path / "servers"), "[1] 2027/01/05 12:00:00.0 [ERR] Filestore Critical write error"
     with supervised(servers, 0) as process:
@@ -220,6 +224,7 @@ def test_a_stranger_cannot_restart_a_server_by_what_it_logs(tmp_path: Path) -> N
         assert server_of(process) == before
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux tells a process's memory")
 def test_a_server_that_one_flipped_bit_makes_take_all_memory_is_ended_and_says_why(servers: Servers) -> None:
     servers.renumber(0, asyncio.run(fill_with(servers, meeting("fir").requests))[20].body, 1 << 36)

@@ -69,6 +69,7 @@ class Rig:
         return [event for page in self.archive.history("fir") for event in page.events]
 
 
+@pytest.mark.slow
 def test_an_adversary_that_schedules_every_request_breaks_nothing() -> None:
     assert attack(range(100)) == {}
 
@@ -82,6 +83,7 @@ def test_the_adversary_finds_a_writer_that_is_content_with_one_server() -> None:
         assert any(attack(range(seed, seed + 1)) for seed in range(200))
 
 
+@pytest.mark.slow
 def test_the_adversary_finds_a_reader_that_believes_a_wiped_server() -> None:
     with patch.object(history.History, "_require_sure"):
         assert any(attack(range(seed, seed + 1)) for seed in range(861, 4000, 2))

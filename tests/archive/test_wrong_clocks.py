@@ -163,6 +163,7 @@ def test_a_rooms_first_retention_takes_no_new_sound_that_is_dated_a_year_behind(
     assert frames_on_disk(room) == 300
 
 
+@pytest.mark.slow
 def test_a_leader_that_is_a_year_behind_saves_frames_in_a_room_whose_retention_has_been_changed() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         archive, true = room._room.archive.memory, room.now + YEAR_S
@@ -200,6 +201,7 @@ def test_dates_that_have_all_jumped_only_withhold_the_archive(monkeypatch: pytes
     assert frames_on_disk(room) == frames_read(room) == (0 if is_right else 300)
 
 
+@pytest.mark.slow
 def test_sound_that_was_stored_while_every_date_was_behind_outlives_their_mending() -> None:
     """The room's count was far beyond its retention by then."""
     room = kept_for_a_day()
@@ -297,6 +299,7 @@ def test_expired_sound_raises_the_alarm_behind_older_sound_that_was_stored_under
     assert at_once(Expiry(cared_for(room)).is_held_up())
 
 
+@pytest.mark.slow
 def test_sound_that_the_dates_withhold_can_be_deleted(servers: Servers) -> None:
     """Or a longer retention would bring it back."""
     asyncio.run(store(servers, meeting("fir", time.time() - 80).requests))
@@ -305,6 +308,7 @@ def test_sound_that_the_dates_withhold_can_be_deleted(servers: Servers) -> None:
     assert archive_command("retain", servers, "--days", "inf") == 0 and asyncio.run(frames_in(servers)) == 200
 
 
+@pytest.mark.slow
 def test_a_search_for_a_talkers_speech_reads_what_the_dates_withhold(servers: Servers) -> None:
     """It takes what it is not given for their speech, which is then erased from every stream."""
     asyncio.run(store(servers, meeting("fir", began_at := time.time() - 80).requests))
@@ -486,6 +490,7 @@ def test_an_archivists_date_expires_nothing(servers: Servers, words: tuple[str, 
     assert asyncio.run(frames_in(servers)) == 300
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("ahead_s", [-300, YEAR_S])
 @pytest.mark.parametrize("into_the_page_s", [2.28, 9], ids=["it ends just after a page", "within one"])
 def test_a_deletion_takes_all_of_the_past_and_none_of_the_future_whatever_the_archivists_date(

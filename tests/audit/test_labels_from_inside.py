@@ -86,6 +86,7 @@ def _garbled(blocks: Blocks, spared: set[int]) -> Blocks:
     return {channel: block if channel[0] in spared else 3 * block[::-1] for channel, block in blocks.items()}
 
 
+@pytest.mark.slow
 def test_a_frame_names_only_nodes_that_were_heard_and_all_that_shaped_it(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

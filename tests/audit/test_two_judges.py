@@ -32,6 +32,7 @@ def as_recorded(it: Draft) -> Frame:
     return Frame(*labels, *times_s, active=0.5, audio=to_pcm16(it.waveform.astype(np.float32)).tobytes())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("leaked", [0, 1, 10, 60])
 def test_both_judges_count_the_same_misses_of_a_successor_that_is_all_but_silent(leaked: int, tmp_path: Path) -> None:
     """Talker 0's stream is taken over after their last turn. It leaks so many plain frames of the neighbour's turn."""

@@ -44,6 +44,7 @@ def changes_of(frames: list[dict[str, Any]], label: str) -> list[int]:
     return [ordered.index(frame[label]) for frame in frames]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["", 'fault = [{ at_s = 5, target = "gateway", for_s = 0.5 }]'])
 def test_the_sound_is_the_same_whatever_the_hosts_clock_reads(
     fault: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch

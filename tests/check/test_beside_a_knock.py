@@ -22,6 +22,7 @@ def add_to_the_recording(patch: pytest.MonkeyPatch, node: int, sound: Floats) ->
     patch.setattr(Truth, "mic", recorded)
 
 
+@pytest.mark.slow
 def test_a_degraded_frame_with_rumble_passes_between_filtered_frames_with_none(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

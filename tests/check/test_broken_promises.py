@@ -110,6 +110,7 @@ ALSO = {
 }
 
 
+@pytest.mark.slow
 def test_an_honest_run_keeps_every_promise(tmp_path: Path) -> None:
     frames = change(stream(), stream(0, ranked(1), offset=9.1), degraded=True, **LATE)
     report = MadeUpRun(room(), frames).report(tmp_path)
@@ -270,6 +271,7 @@ def test_saved_frames_with_no_archive_are_a_broken_promise(tmp_path: Path) -> No
     assert check_run(tmp_path, html=False)["broken"] == {"saved_not_archived": len(stream())}
 
 
+@pytest.mark.slow
 def test_the_command_exits_1_and_says_which_frame(tmp_path: Path, capsys: pytest.CaptureFixture[str]) -> None:
     MadeUpRun(room(), change(stream(), None, **LATE)).write(tmp_path)
     assert main(["check", str(tmp_path)]) == 1

@@ -44,6 +44,7 @@ def frame_table(folder: Path) -> np.ndarray:
     return np.genfromtxt(folder / "detail" / "aspen.csv", delimiter=",", names=True)
 
 
+@pytest.mark.slow
 def test_ten_decibels_less_noise_on_a_drifting_clock_reads_ten_more(tmp_path: Path) -> None:
     frames = cleaned(0) + cleaned(1)
     for draft in frames:
@@ -60,6 +61,7 @@ def test_ten_decibels_less_noise_on_a_drifting_clock_reads_ten_more(tmp_path: Pa
     assert report["first_word_s"] < 0.1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("length", [320, 1024, 2048])
 def test_a_very_clean_microphone_is_no_worse_than_itself(length: int, tmp_path: Path) -> None:
     scene = small_room(10, talkers=1, at_once=1, snr_db=35)
@@ -92,6 +94,7 @@ def test_a_lone_coarsely_coded_frame_from_another_node_is_placed_on_that_nodes_c
     assert "order_degraded" not in MadeUpRun(scene, frames).report(tmp_path)["broken"]
 
 
+@pytest.mark.slow
 def test_a_run_checked_in_many_windows_reads_the_same(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(sound, "_WINDOW_S", 7.0)
     frames = cleaned(0, 20)
@@ -104,6 +107,7 @@ def test_a_run_checked_in_many_windows_reads_the_same(tmp_path: Path, monkeypatc
     assert report["leak_db"] < -35
 
 
+@pytest.mark.slow
 def test_late_and_undiscovered_audio_counts_as_silence(tmp_path: Path) -> None:
     frames = cleaned(0, 30)
     for draft in frames[1::2]:
@@ -116,6 +120,7 @@ def test_late_and_undiscovered_audio_counts_as_silence(tmp_path: Path) -> None:
     assert report["talkers_found_share"] == 0.5
 
 
+@pytest.mark.slow
 def test_of_two_streams_at_once_the_better_counts_and_the_other_is_a_ghost(tmp_path: Path) -> None:
     noise = cleaned(1, name="7")
     for draft in noise:
@@ -125,6 +130,7 @@ def test_of_two_streams_at_once_the_better_counts_and_the_other_is_a_ghost(tmp_p
     assert (report["ghost_streams"], report["stream_changes"]) == (2, 0)
 
 
+@pytest.mark.slow
 def test_a_late_start_and_a_change_of_stream_are_counted(tmp_path: Path) -> None:
     frames = cleaned(0, span=slice(125, 400)) + cleaned(0, name="5", span=slice(400, None))
     report = MadeUpRun(room(), frames).report(tmp_path)
@@ -134,6 +140,7 @@ def test_a_late_start_and_a_change_of_stream_are_counted(tmp_path: Path) -> None
     assert (report["ghost_streams"], report["stream_changes"]) == (0, 1)
 
 
+@pytest.mark.slow
 def test_same_talker_mends_a_change_of_stream_or_joins_two_talkers(tmp_path: Path) -> None:
     frames = cleaned(0, span=slice(150)) + cleaned(0, name="5", span=slice(150, 300)) + cleaned(1, span=slice(200))
     links = [{"type": "same_talker", "stream": stream, "as": "0"} for stream in "51"]
@@ -160,6 +167,7 @@ def test_up_to_three_seconds_of_backfill_is_neither_late_nor_degraded(
     assert report["first_word_however_late_s"] < 0.1 < 2 < report["first_word_s"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("seconds", "level", "mixed"), [(1.5, 3, (0, 0)), (3.5, 3, (1, 1)), (3.5, 0.1, (1, 0))])
 def test_a_stream_that_carries_a_second_talker_for_two_seconds_is_mixed(
     seconds: float, level: float, mixed: tuple[int, int], tmp_path: Path
@@ -187,6 +195,7 @@ def in_turns(talker: int, name: str | None = None, span: slice = slice(None)) ->
     return frames
 
 
+@pytest.mark.slow
 def test_speech_is_under_the_wrong_talker_until_same_talker_joins_its_streams(tmp_path: Path) -> None:
     frames = in_turns(0, span=slice(400)) + in_turns(0, "5", slice(400, None)) + in_turns(1)
     moved_share = room().in_turn(0, 400 * 1024, room().samples).sum() / sum(t.stop - t.start for t in room().turns)
@@ -197,6 +206,7 @@ def test_speech_is_under_the_wrong_talker_until_same_talker_joins_its_streams(tm
     assert (joined["der"], joined["wrong_talker_share"], joined["intrusion_s"]) == (0, 0, 0)
 
 
+@pytest.mark.slow
 def test_each_miss_of_the_promise_has_one_cause(tmp_path: Path) -> None:
     frames, elsewhere = cleaned(0, 30), cleaned(0, 30, "5", slice(400, None))
     MadeUpRun(room(), frames).report(tmp_path / "whole")
@@ -211,6 +221,7 @@ def test_each_miss_of_the_promise_has_one_cause(tmp_path: Path) -> None:
     assert (causes, report["snr_violations"]) == ([2, 3, 4], 9)
 
 
+@pytest.mark.slow
 def test_a_fallback_is_held_against_the_best_living_microphone(tmp_path: Path) -> None:
     scene = small_room(10, talkers=1, at_once=1, snr_db=35)
     ranking = np.argsort(-scene.mic_snr_db[0]).tolist()
@@ -223,6 +234,7 @@ def test_a_fallback_is_held_against_the_best_living_microphone(tmp_path: Path) -
     assert MadeUpRun(scene, frames, faults=others_dead).report(tmp_path / "one")["fallback_loss_db"] == 0
 
 
+@pytest.mark.slow
 def test_switches_active_and_the_worst_moment_are_found(tmp_path: Path) -> None:
     frames = [pair[seq // 4 % 2] for seq, pair in enumerate(zip(cleaned(0), cleaned(0, 0), strict=True))]
     last = next(turn for turn in reversed(room().turns) if turn.talker == 0 and turn.stop - turn.start > 4 * RATE_HZ)
@@ -237,6 +249,7 @@ def test_switches_active_and_the_worst_moment_are_found(tmp_path: Path) -> None:
     assert report["rooms"]["aspen"]["talkers"][0]["worst_moment"]["at_s"] == pytest.approx(last.start / RATE_HZ, abs=2)
 
 
+@pytest.mark.slow
 def test_recovery_runs_to_the_first_good_second(tmp_path: Path) -> None:
     frames = cleaned(0)
     for draft in frames:
@@ -254,6 +267,7 @@ def test_recovery_runs_to_the_first_good_second(tmp_path: Path) -> None:
     assert report["gain_after_fault_db"] is None  # it has under 5 s behind it
 
 
+@pytest.mark.slow
 def test_gain_after_a_fault_is_over_only_the_seconds_that_follow_it(tmp_path: Path) -> None:
     strikes_s = [6, 14, 22, 30]
     frames = [
@@ -265,6 +279,7 @@ def test_gain_after_a_fault_is_over_only_the_seconds_that_follow_it(tmp_path: Pa
     assert report["gain_after_fault_db"] == pytest.approx(6, abs=0.3)
 
 
+@pytest.mark.slow
 def test_air_clocks_epochs_and_cpu_come_from_the_labs_logs(tmp_path: Path) -> None:
     frames = cleaned(0)
     rates = {frames[0].reference: 50e-6, frames[0].borrowed[0]: 52e-6, 99: 0.0}
@@ -292,6 +307,7 @@ def test_air_clocks_epochs_and_cpu_come_from_the_labs_logs(tmp_path: Path) -> No
     assert report["busiest_node_cpu"] == 0.25
 
 
+@pytest.mark.slow
 def test_convergence_follows_a_stream_that_gets_cleaner_and_what_the_nodes_noted(tmp_path: Path) -> None:
     frames = cleaned(0, quieter_db=3)[:300] + cleaned(0, quieter_db=10)[300:]
     run = Run.load(MadeUpRun(room(), frames).write(tmp_path))
@@ -321,6 +337,7 @@ def test_a_recording_is_timed_from_its_audio_but_not_scored(tmp_path: Path) -> N
     assert report["delay_p50_ms"] == pytest.approx(200, abs=0.1)
 
 
+@pytest.mark.slow
 def test_word_errors_count_a_missing_talker_and_a_double(tmp_path: Path) -> None:
     scene = small_room(10, talkers=1, at_once=1, snr_db=35)
     frames = drafts(scene, 0, quieter_db=10)
@@ -343,6 +360,7 @@ def test_word_errors_count_a_missing_talker_and_a_double(tmp_path: Path) -> None
     assert MadeUpRun(scene, []).report(tmp_path / "never", words=True)["wer"] == 1
 
 
+@pytest.mark.slow
 def test_a_clear_frame_is_late_by_its_own_receipt_and_so_is_one_that_never_came(tmp_path: Path) -> None:
     run = MadeUpRun(room(), cleaned(0))
     assert run.report(tmp_path)["clear_late_share"] is None

@@ -13,6 +13,7 @@ def run_with(talkers, faults=()):
     return MadeUpRun(room(), [it for talker in talkers for it in drafts(room(), talker, quieter_db=10)], list(faults))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("found", "broken"), [(0, 1), (2, 1), (3, 0)])
 def test_a_room_must_find_three_quarters_of_its_talkers(found, broken, tmp_path):
     report = run_with(range(found)).report(tmp_path)
@@ -20,6 +21,7 @@ def test_a_room_must_find_three_quarters_of_its_talkers(found, broken, tmp_path)
     assert report["broken"].get("talkers_missing", 0) == broken
 
 
+@pytest.mark.slow
 def test_one_missing_talker_of_two_breaks_nothing(tmp_path):
     scene = small_room(40, talkers=2, at_once=1.4)
     assert MadeUpRun(scene, drafts(scene, 0, quieter_db=10)).report(tmp_path)["broken"] == {}
@@ -32,6 +34,7 @@ def test_turns_count_only_with_two_living_nodes_for_each_talker(do, out, for_s, 
     assert report["broken"].get("talkers_missing", 0) == broken
 
 
+@pytest.mark.slow
 def test_the_main_talker_is_the_one_with_the_longest_turns(tmp_path):
     scene = small_room(40, talkers=2, at_once=1.4)
     main = max((0, 1), key=lambda talker: sum(it.stop - it.start for it in scene.turns if it.talker == talker))

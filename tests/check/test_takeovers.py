@@ -195,6 +195,7 @@ def test_a_successor_has_no_allowance_for_backfill(takeover: bool, backfill: int
     assert run.report(tmp_path)["backfill_frames"] == backfill
 
 
+@pytest.mark.slow
 def test_a_successor_must_carry_the_same_talker(tmp_path: Path) -> None:
     scene = small_room(6, talkers=2, at_once=2)
     first, second = (drafts(scene, talker, quieter_db=20) for talker in (0, 1))
@@ -211,6 +212,7 @@ def test_a_successor_that_mutes_its_talker_misses_the_1_db_promise(tmp_path: Pat
     assert "never_worse" in run.report(tmp_path)["broken"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_their_own", [True, False])
 def test_a_resting_talkers_successor_may_fall_back_only_to_their_own_microphone(
     is_their_own: bool, tmp_path: Path

@@ -20,6 +20,7 @@ def captioned_s(audio: Samples, from_s: float) -> float:
     return sum(max(end - start, 0) for start, end in spans)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("at_s", "for_s", "whole_from_s"), [(20, 0.04, 0), (20, 0.1, 0), (1, 0.04, 8), (5, 0.1, 12), (20, 3, 30)]
 )

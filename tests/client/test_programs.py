@@ -87,6 +87,7 @@ def test_one_stream_comes_as_plain_pcm_over_a_websocket() -> None:
     uvloop.run(story())
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(not shutil.which("ffmpeg"), reason="ffmpeg is not installed")
 def test_listen_pipes_into_ffmpeg(tmp_path: Path) -> None:
     async def story() -> None:
@@ -104,6 +105,7 @@ def test_listen_pipes_into_ffmpeg(tmp_path: Path) -> None:
     assert bytes(soundfile.read(tmp_path / "talker.wav", dtype="int16")[0]) == whole("2", 70)
 
 
+@pytest.mark.slow
 def test_listen_gives_the_frames_that_its_gate_still_holds_when_the_stream_ends() -> None:
     async def story() -> bytes:
         room = talking_room()
@@ -116,6 +118,7 @@ def test_listen_gives_the_frames_that_its_gate_still_holds_when_the_stream_ends(
     assert asyncio.run(story()) == whole("2", 70)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_cut_short", [False, True])
 def test_listen_stops_and_says_so_if_the_last_sound_after_a_takeover_is_older_than_its_token_allows(
     is_cut_short: bool,
@@ -147,6 +150,7 @@ def test_listen_stops_and_says_so_if_the_last_sound_after_a_takeover_is_older_th
     assert len(heard) == 20
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("code", python_examples("venue"), ids=count())
 def test_the_documents_examples_run(code: str) -> None:
     async def story() -> None:

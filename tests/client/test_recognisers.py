@@ -65,6 +65,7 @@ def service():
         web.shutdown()
 
 
+@pytest.mark.slow
 def test_whisper_from_a_folder_or_the_hub_reads_and_times_real_speech(tmp_path, monkeypatch):
     """It is one test, so that the smallest model is fetched once."""
     try:
@@ -85,6 +86,7 @@ def test_whisper_from_a_folder_or_the_hub_reads_and_times_real_speech(tmp_path, 
     assert text_of(draft).lower().count("best of times") == 1 and not passes.notice
 
 
+@pytest.mark.slow
 def test_with_no_model_english_goes_on_and_it_says_so(service):
     service.answer = 404, ""
     script = """from tests.client.test_recognisers import *

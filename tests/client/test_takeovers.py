@@ -219,6 +219,7 @@ def test_listen_does_not_wait_long_for_one_frame_and_says_that_it_left_it_out() 
     assert heard == [*range(20), *range(21, 100)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_told", [False, True])
 def test_listen_stops_when_its_talker_has_left_even_if_no_plan_says_so(
     is_told: bool, monkeypatch: pytest.MonkeyPatch

@@ -81,6 +81,7 @@ def test_a_transcript_gives_its_recogniser_no_empty_phrase_in_place_of_a_copy(mo
     assert min(lengths) > 0
 
 
+@pytest.mark.slow
 def test_live_captions_have_an_outages_words_once_though_streams_catch_up_one_after_another() -> None:
     captions = final_captions(fetched_in_turn(*(gain * voice(35) for gain in (0.6, 1.0, 1.1))))
     assert not any(it.sure for it in captions)

@@ -74,6 +74,7 @@ def spectra_db(cards: Cards, device: str, channels: int = 1) -> np.ndarray:
     return 20 * np.log10(abs(np.fft.rfft(sound)) / 500 + 1e-9)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("model", MODELS.values(), ids=MODELS)
 def test_speech_is_kept_and_nothing_above_8_khz_folds_into_it(cards: Cards, model: Model) -> None:
     sound = tones(model.rate_hz, 1000, 7000, 8200, 12_000).sum(0)
@@ -88,12 +89,14 @@ def test_a_card_that_has_only_16_khz_is_left_as_it_is(cards: Cards) -> None:
     assert spectra_db(cards, "USB")[0, 1950] == pytest.approx(0, abs=0.01)
 
 
+@pytest.mark.slow
 def test_each_channel_is_a_microphone_and_one_microphone_may_be_on_either_input(cards: Cards) -> None:
     cards.plug_in(0, "2", tones(48_000, 1000, 2000), Model(channels=2))
     assert spectra_db(cards, "USB", 2).argmax(1).tolist() == [250, 500]
     assert spectra_db(cards, "USB", 1)[0, [250, 500]].min() > -6.1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", MODELS)
 def test_the_buffer_is_as_deep_as_the_shortest_periods_allow(cards: Cards, name: str) -> None:
     cards.plug_in(0, "2", model=MODELS[name])
@@ -102,6 +105,7 @@ def test_the_buffer_is_as_deep_as_the_shortest_periods_allow(cards: Cards, name:
     assert buffer_s > {"two periods": 0.007, "few periods": 0.05, "a small buffer": 0.24}.get(name, 0.5)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("stall_s", "overruns"), [(0.06, 0), (0.7, 3)])
 def test_a_short_stall_loses_no_sound_and_a_long_one_is_reported(cards: Cards, stall_s: float, overruns: int) -> None:
     cards.plug_in(0, "2")
@@ -115,6 +119,7 @@ def test_a_short_stall_loses_no_sound_and_a_long_one_is_reported(cards: Cards, s
         assert int(recorder.communicate()[0]) == overruns
 
 
+@pytest.mark.slow
 def test_programs_that_start_together_each_get_their_card(cards: Cards) -> None:
     program = """import sys
 from micmesh.devices.sound import sound_card
@@ -132,6 +137,7 @@ print("open", flush=True), sys.stdin.readline()"""
         assert [it.stdout.readline() for it in programs] == [b"open\n"] * 8
 
 
+@pytest.mark.slow
 def test_a_card_is_found_at_its_place_whatever_its_number_and_its_bus(cards: Cards) -> None:
     for numbers, bus in (((1, 11), 1), ((11, 1), 3)):
         for number, port, pitch_hz in zip(numbers, ("2.1", "2.1.4"), (1000, 2000), strict=True):
@@ -141,6 +147,7 @@ def test_a_card_is_found_at_its_place_whatever_its_number_and_its_bus(cards: Car
             cards.unplug(number)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("options", "refusal"),
     [
@@ -156,6 +163,7 @@ def test_a_node_says_why_it_has_no_card(cards: Cards, tmp_path: Path, options: l
     assert refusal in node.communicate()[1].decode() and node.returncode == 2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("options", [["--device", "USB"], []])
 def test_a_node_runs_on_a_card_without_16_khz_until_that_is_unplugged(
     cards: Cards, tmp_path: Path, options: list[str]

@@ -44,6 +44,7 @@ def test_a_mouses_battery_is_not_the_nodes(tmp_path: Path, monkeypatch: pytest.M
         assert battery.battery_percent() == percent
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("options", "own"), [([], "wlan0"), (["--interface", "wlan1"], "wlan1")])
 def test_a_node_turns_power_saving_off_on_its_own_interface_alone(
     options: list[str], own: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch

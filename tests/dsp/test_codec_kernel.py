@@ -46,6 +46,7 @@ def test_stored_frames_decode_to_the_samples_that_they_always_had():
     assert not [name for name, (coded, digest) in STORED.items() if hashlib.sha256(pcm_of(coded)).hexdigest() != digest]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("compiler", "emulator"),
     [

@@ -98,6 +98,7 @@ def test_a_kernel_matches_its_twin(calls, key):
                 np.testing.assert_allclose(got, expected, 2e-3, slack, equal_nan=False, err_msg=f"array {index}")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("calls", [(it, mics) for it in native.VARIANTS for mics in (2, 7, 24)], indirect=True, ids=str)
 def test_the_spatial_kernels_match_closely_from_two_microphones_to_the_most(calls):
     for key in (it for it in native.twins if it[0] == "micmesh.dsp.mwf._spatial"):

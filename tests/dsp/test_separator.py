@@ -84,6 +84,7 @@ def test_the_transform_gives_back_a_tone_exactly() -> None:
     np.testing.assert_allclose(second[:BLOCK], frames_of(tone)[1], atol=1e-3)
 
 
+@pytest.mark.slow
 def test_a_talker_among_three_is_much_cleaner_than_at_the_reference() -> None:
     assert gain_db(undisturbed(), room()) > 12
 
@@ -203,6 +204,7 @@ def test_talkers_whom_levels_cannot_tell_apart_are_known_by_their_direct_paths()
     assert gain_db(run(scene.mics, meddle=lambda separator, slot, blocks: separator.aim(scene.paths)), scene) > 10
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["dead", "loud", "clipping", "constant", "copy", "nan"])
 def test_one_broken_microphone_does_not_break_the_filter(fault: str) -> None:
     mics = room().mics.copy()
@@ -228,6 +230,7 @@ def test_it_separates_with_no_paths_too() -> None:
     assert gain_db(run(room().mics, meddle=lambda separator, slot, blocks: separator.aim({})), room()) > 9
 
 
+@pytest.mark.slow
 def test_a_channel_that_never_arrives_does_not_swell_in_the_covariances() -> None:
     separator = Separator()
     separator.arrange(channels(7), references(3), [100])
@@ -270,6 +273,7 @@ def test_a_model_that_has_overflowed_heals() -> None:
     assert gain_db(estimates, room()) > 9
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("talkers", "mics"), [(1, 1), (1, 2), (2, 2), (1, 4), (12, 24)])
 def test_a_talker_alone_comes_through_whatever_the_size(talkers: int, mics: int) -> None:
     scene, alone = room(talkers, mics), slice(14, 40)
@@ -300,6 +304,7 @@ def test_a_forgotten_talker_is_learned_afresh_and_the_others_are_kept() -> None:
     assert np.isfinite(run(room().mics, meddle=meddle)[-1].voice).all()
 
 
+@pytest.mark.slow
 def test_quiet_rivals_sleep_and_those_who_speak_again_are_still_removed() -> None:
     scene, awake = room(talkers=9, mics=12), []
     estimates = run(scene.mics, 9, lambda separator, *_: awake.append(len(separator.filter.network.awake)))

@@ -61,6 +61,7 @@ def host(cards: Cards, disk: Path) -> Iterator[Host]:
 
 
 @pytest.mark.slow
+@pytest.mark.whole_room
 @needs_cards
 @needs_namespaces
 def test_microphones_keep_their_names_and_are_used_whenever_they_are_plugged_in(tmp_path: Path) -> None:
@@ -94,6 +95,7 @@ def test_microphones_keep_their_names_and_are_used_whenever_they_are_plugged_in(
 
 
 @pytest.mark.slow
+@pytest.mark.whole_room
 @needs_cards
 @needs_namespaces
 def test_a_rooms_sound_stays_on_its_machine_until_another_ones_node_is_approved(tmp_path: Path) -> None:

@@ -22,6 +22,7 @@ MOVED = {*range(480)}  # of the seqs, at least
 
 
 @pytest.mark.slow
+@pytest.mark.whole_room
 def test_moved_sound_follows_the_archive_to_three_machines_and_is_erased_there(tmp_path, monkeypatch):
     if reason := hosts.why_no_namespaces():
         pytest.skip(reason)

@@ -117,6 +117,7 @@ def talks_with_another_machine(station: MulticastRadio, topic: int) -> bool:
     return talks
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("eth0")
 def test_a_station_outlives_a_network_that_is_down_for_a_moment() -> None:
     station = radio(interface=None)
@@ -126,6 +127,7 @@ def test_a_station_outlives_a_network_that_is_down_for_a_moment() -> None:
     assert talks_with_another_machine(station, 3)
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("eth0")
 @pytest.mark.parametrize("interface", [None, "eth0"])
 def test_a_station_hears_again_however_often_its_interface_is_made_anew(
@@ -165,6 +167,7 @@ def test_stations_on_one_machine_hear_each_datagram_once_whatever_its_network_do
     assert heard == list(range(600))
 
 
+@pytest.mark.slow
 def test_a_station_that_starts_with_no_network_takes_it_when_it_comes() -> None:
     if reason := why_no_namespaces():
         pytest.skip(reason)
@@ -174,6 +177,7 @@ def test_a_station_that_starts_with_no_network_takes_it_when_it_comes() -> None:
     assert talks_with_another_machine(early, 3)
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("eth0")
 def test_a_switch_that_snoops_with_no_querier_keeps_the_groups(monkeypatch: pytest.MonkeyPatch) -> None:
     """Linux's bridge is such a switch. This one comes up after the reports that a join sends, as after a restart."""
@@ -189,6 +193,7 @@ def test_a_switch_that_snoops_with_no_querier_keeps_the_groups(monkeypatch: pyte
     wait_until(lambda: known_groups() == 150)
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("eth0")
 def test_the_host_outlives_a_gateway_that_cannot_restart_and_that_needs_no_network(tmp_path: Path) -> None:
     def has_logged(text: str, times: int) -> bool:
@@ -212,6 +217,7 @@ def test_the_host_outlives_a_gateway_that_cannot_restart_and_that_needs_no_netwo
             host.terminate()
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("eth0")
 def test_the_hosts_link_works_at_its_second_proxy_while_the_first_hangs(tmp_path: Path) -> None:
     def rooms() -> list[str]:

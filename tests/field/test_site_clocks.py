@@ -9,7 +9,7 @@ from tests.field.machines import needs_machines
 from tests.field.site import tell
 from tests.stories.hall import Hall
 
-pytestmark = [pytest.mark.slow, needs_machines]
+pytestmark = [pytest.mark.slow, pytest.mark.whole_room, needs_machines]
 
 _YEAR_S = 365 * 86_400
 

@@ -9,7 +9,7 @@ from tests.field.judge import broken
 from tests.field.machines import needs_machines
 from tests.field.site import ARCHIVE, Site, play
 
-pytestmark = [pytest.mark.slow, needs_machines]
+pytestmark = [pytest.mark.slow, pytest.mark.whole_room, needs_machines]
 
 
 def listening_nodes(site: Site) -> list[str]:

@@ -9,7 +9,7 @@ from tests.field.judge import broken
 from tests.field.machines import needs_machines
 from tests.field.site import Site, play
 
-pytestmark = [pytest.mark.slow, needs_machines]
+pytestmark = [pytest.mark.slow, pytest.mark.whole_room, needs_machines]
 
 _HIDDEN = "not in history", "no frame of history has", "never sent to the resuming client"
 

@@ -25,6 +25,7 @@ STAYS, LEAVES = ScriptedTalker(-math.inf, math.inf, 1.5), ScriptedTalker(-math.i
 DEAD_FOR_GOOD = ScheduledFault(0.5, Fault(at_s=0.5, do="kill", target="archive"))
 
 
+@pytest.mark.slow
 def test_what_one_intact_server_has_is_kept_even_if_every_other_disk_is_wiped() -> None:
     played = trial(
         fault_at(0.5, "kill", "archive", 4),
@@ -43,6 +44,7 @@ def test_what_one_intact_server_has_is_kept_even_if_every_other_disk_is_wiped() 
     assert len(played.promises.saved_s) > 100 and played.promises.saved_s.keys() <= kept
 
 
+@pytest.mark.slow
 def test_saved_frames_that_rot_on_every_server_while_the_gateway_is_down_are_fetched_from_the_keepers() -> None:
     played, rotten = trial(fault_at(3, "kill", "gateway", 1, disk="empty")), list[Frame]()
 
@@ -58,21 +60,25 @@ def test_saved_frames_that_rot_on_every_server_while_the_gateway_is_down_are_fet
     assert rotten and all(it in played.archive.memory.servers[0].events(ROOM) for it in rotten)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("restart_at_s", [3.5, 5], ids=["a young gateway", "the gateway too"])
 def test_after_all_three_servers_roll_back_no_epoch_falls_and_no_stream_ends_twice(restart_at_s: float) -> None:
     faults = fault_at(5, "kill", "archive", 0.5, count=3, disk="old"), fault_at(restart_at_s, "kill", "gateway", 0.3)
     frames_of(Trial(Schedule(1, faults, 6, cast=(STAYS, LEAVES))))
 
 
+@pytest.mark.slow
 def test_with_one_server_dead_for_good_the_other_two_and_the_gateway_may_all_restart() -> None:
     frames_of(trial(DEAD_FOR_GOOD, fault_at(2, "kill", "archive", 1, count=2), fault_at(2, "kill", "gateway", 1)))
 
 
+@pytest.mark.slow
 def test_with_one_server_dead_for_good_saving_goes_on_though_another_loses_its_disk() -> None:
     played = trial(DEAD_FOR_GOOD, fault_at(2, "kill", "archive", 1, disk="empty"), fault_at(2, "kill", "gateway", 1))
     frames_of(played)
 
 
+@pytest.mark.slow
 def test_two_standbys_that_start_together_while_the_archive_is_away_do_not_outbid_each_other() -> None:
     faults = (
         fault_at(1, "pause", "archive", 8, count=3),
@@ -83,11 +89,13 @@ def test_two_standbys_that_start_together_while_the_archive_is_away_do_not_outbi
     assert min(frame.emitted_at for frame in frames_of(played, 4.5)) - STARTED_AT < 8
 
 
+@pytest.mark.slow
 def test_two_gateways_that_both_insist_do_not_outbid_each_other() -> None:
     restart = fault_at(1, "pause", "archive", 12, count=3), fault_at(2, "kill", "gateway", 0.5)
     assert min(it.emitted_at for it in frames_of(trial(*restart, ScheduledFault(2.55, "rival")), 3)) - STARTED_AT < 9
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("frozen_at_s", "plain_links"), [(1.5, 2), (4, 0)])
 def test_a_gateway_whose_successor_died_before_reaching_the_archive_learns_from_the_keepers_and_starts_anew(
     frozen_at_s: float, plain_links: int
@@ -111,6 +119,7 @@ def test_a_new_room_can_be_saved_while_one_server_is_dead() -> None:
     frames_of(played)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("left", ["malformed segment", "term", "epoch"])
 def test_nothing_that_a_stolen_gateway_has_left_in_the_archive_stops_its_successor(left: str) -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:

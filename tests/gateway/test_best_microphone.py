@@ -32,6 +32,7 @@ def poor_share(room: StubbedRoom, since: float) -> float:
     return sum(loss_db > 6 for loss_db in losses_db) / len(losses_db)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kbps", [250, 400])
 def test_in_a_jam_the_best_microphone_is_waited_for(kbps: int) -> None:
     with StubbedRoom(NODES, TALKERS) as room:
@@ -41,6 +42,7 @@ def test_in_a_jam_the_best_microphone_is_waited_for(kbps: int) -> None:
         assert poor_share(room, room.now - 11) < 0.05
 
 
+@pytest.mark.slow
 def test_a_long_jam_does_not_hold_a_stream_back_for_its_best_microphone() -> None:
     """The queue drops most of what one reference sends, and others' signals are at hand."""
     with StubbedRoom(NODES, TALKERS) as room:
@@ -51,6 +53,7 @@ def test_a_long_jam_does_not_hold_a_stream_back_for_its_best_microphone() -> Non
         assert len(reached) == TALKERS and room.now - min(reached.values()) < 4
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="V70: for 6 s of a jam, frames wait for a better node")
 def test_a_short_jam_does_not_hold_a_stream_back_for_its_best_microphone() -> None:
     with StubbedRoom(NODES, TALKERS) as room:
@@ -62,6 +65,7 @@ def test_a_short_jam_does_not_hold_a_stream_back_for_its_best_microphone() -> No
         assert max(at - it.captured_at for it, at in room.frames if it.captured_at > room.now - 6) < 0.5
 
 
+@pytest.mark.slow
 def test_beacons_leave_a_jammed_channel_to_the_references() -> None:
     with StubbedRoom(NODES, TALKERS) as room:
         room.run(1)
@@ -72,6 +76,7 @@ def test_beacons_leave_a_jammed_channel_to_the_references() -> None:
         assert 100 < send.call_count < 300, "dense ones would be 650"
 
 
+@pytest.mark.slow
 def test_a_node_that_answers_only_now_and_then_does_not_hold_its_stream_back() -> None:
     def send(topic: int, message: Message) -> None:
         if not (message.slot % 16 if isinstance(message, BackfillFrame) else isinstance(message, Signal | Frame)):
@@ -86,6 +91,7 @@ def test_a_node_that_answers_only_now_and_then_does_not_hold_its_stream_back() -
         assert max(at - it.captured_at for it, at in room.frames if it.captured_at > room.now - 8) < 1
 
 
+@pytest.mark.slow
 def test_an_outage_is_not_fetched_from_the_node_that_stood_in_just_before_it() -> None:
     with StubbedRoom(NODES, talkers=1) as room:
         room.run(1)

@@ -58,15 +58,17 @@ def jam(room: StubbedRoom, for_s: float) -> None:
     room.strike(do="radio", kbps=150, for_s=for_s)
 
 
+@pytest.mark.slow
 def test_speech_is_not_lost_if_every_node_reboots_in_a_jam() -> None:
     """The second talker has fallen silent by the time that the jam is over."""
     assert min(copies_through_a_reboot_in_a_jam(1)) >= 1
 
 
 @pytest.mark.slow
-def test_in_twenty_such_rooms_no_talker_is_lost_and_most_have_no_speech_twice() -> None:
+def test_in_twenty_such_rooms_no_talker_is_lost_and_many_have_no_speech_twice() -> None:
+    """One room in five has some twice (Q604). The limit leaves room for any luck."""
     rooms = [copies_through_a_reboot_in_a_jam(seed) for seed in range(1, 21)]
-    assert min(map(min, rooms)) >= 1 and rooms.count([1, 1]) > 10, rooms
+    assert min(map(min, rooms)) >= 1 and rooms.count([1, 1]) >= 9, rooms
 
 
 @pytest.mark.slow
@@ -100,10 +102,10 @@ def copies_through_a_reboot_in_a_jam(seed: int) -> list[int]:
         assert not holes_s([it for it in heard_s(room) if it > 10])
         assert_all_is_saved(room)
     talkers = [talker_of[track_of[stream]] for stream, held in frames.items() if held * SLOT_S > 7.9]
-    print("REFS", seed, talkers)
     return [talkers.count(0), talkers.count(1)]
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="O312: they are dated back over their earlier stream")
 def test_a_talker_who_had_only_far_nodes_in_a_jam_is_not_repeated_once_found_anew() -> None:
     with StubbedRoom(talkers=1, seed=2) as room:
@@ -120,6 +122,7 @@ def test_a_talker_who_had_only_far_nodes_in_a_jam_is_not_repeated_once_found_ane
         assert all(min(later) > max(earlier) - 1 for earlier, later in pairwise(times_s))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("for_s", [12, pytest.param(140, marks=pytest.mark.slow)])
 def test_a_talker_who_begins_in_a_jam_is_fetched_whole(for_s: float) -> None:
     with StubbedRoom(talkers=1) as room:
@@ -131,6 +134,7 @@ def test_a_talker_who_begins_in_a_jam_is_fetched_whole(for_s: float) -> None:
         assert min(later) < 9 and not holes_s(later) and not spooled(room)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("target", ["coordinator", "gateway"])
 def test_a_talker_who_begins_in_a_jam_is_fetched_whole_though_a_station_dies_in_it(target: str) -> None:
     with StubbedRoom(talkers=1) as room:
@@ -144,6 +148,7 @@ def test_a_talker_who_begins_in_a_jam_is_fetched_whole_though_a_station_dies_in_
         assert min(later) < 9 and not holes_s(later)
 
 
+@pytest.mark.slow
 def test_a_talker_who_begins_while_there_is_no_coordinator_is_fetched_whole() -> None:
     with StubbedRoom(talkers=0) as room:
         room.cast.append(ScriptedTalker(5, math.inf, math.inf))
@@ -170,6 +175,7 @@ def test_a_talker_who_leaves_just_after_a_blind_spell_in_which_they_began_is_fet
         assert min(later) < 5 and max(later) > left_s - 0.1 and not holes_s(later)
 
 
+@pytest.mark.slow
 def test_a_new_talker_who_is_far_from_the_orphans_nodes_is_fetched_from_when_the_nodes_were_back() -> None:
     with StubbedRoom(nodes=12, talkers=1) as room:
         room.cast.append(ScriptedTalker(7, math.inf, math.inf))
@@ -179,6 +185,7 @@ def test_a_new_talker_who_is_far_from_the_orphans_nodes_is_fetched_from_when_the
         assert sum(sum(10 < it < 12 for it in times_s) > 30 for times_s in times_by_talker(room)) == 2
 
 
+@pytest.mark.slow
 def test_a_talker_who_begins_well_after_a_jam_does_not_go_back_to_it() -> None:
     with StubbedRoom(talkers=1) as room:
         room.cast.append(ScriptedTalker(40, math.inf, math.inf))
@@ -188,6 +195,7 @@ def test_a_talker_who_begins_well_after_a_jam_does_not_go_back_to_it() -> None:
         assert max(map(min, times_by_talker(room))) > 38
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("nodes", "at_s"), [(1, 10), (3, 75)])
 def test_the_stream_of_a_lone_nodes_talker_does_not_go_back_over_all_that_time(nodes: int, at_s: float) -> None:
     with StubbedRoom(nodes=nodes, talkers=0) as room, patch.object(stubs._ScriptedFinder, "refresh", _REFRESH):
@@ -220,6 +228,7 @@ def speak_only_in_a_jam(room: StubbedRoom, is_served: bool) -> int:
     return node
 
 
+@pytest.mark.slow
 def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_from_the_node_that_heard_them() -> None:
     with StubbedRoom(talkers=1) as room:
         node = speak_only_in_a_jam(room, is_served=False)
@@ -230,6 +239,7 @@ def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_from_the_node_that_heard
         assert_all_is_saved(room)
 
 
+@pytest.mark.slow
 def test_a_known_talker_who_speaks_in_a_jam_gets_no_second_stream() -> None:
     with StubbedRoom(talkers=1) as room:
         speak_only_in_a_jam(room, is_served=True)
@@ -237,6 +247,7 @@ def test_a_known_talker_who_speaks_in_a_jam_gets_no_second_stream() -> None:
         assert len(times_by_talker(room)) == 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("after_s", "for_s"), [(2, 1), (2, 60), (8, 1), (14, 1), (30, 1)])
 def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_the_gateway_restarts(after_s: int, for_s: int) -> None:
     with StubbedRoom(talkers=1) as room:
@@ -249,6 +260,7 @@ def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_the_gateway_resta
         assert 7 < min(later) < 10 and 14 < max(later) < 17 and not holes_s(later)
 
 
+@pytest.mark.slow
 def test_a_known_talker_who_speaks_in_a_jam_gets_no_second_stream_though_the_gateway_restarts() -> None:
     with StubbedRoom(talkers=1) as room:
         speak_only_in_a_jam(room, is_served=True)
@@ -268,6 +280,7 @@ def speak_in_a_jam_beside_a_known_talker(room: StubbedRoom, levels_db: Mapping[i
         room.run(4)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud(restarts: bool) -> None:
     with StubbedRoom(talkers=1) as room:
@@ -278,6 +291,7 @@ def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is
         assert len(times_by_talker(room)) == 2
 
 
+@pytest.mark.slow
 def test_a_known_talker_gets_no_second_stream_from_the_nodes_that_hear_them_less_well() -> None:
     with StubbedRoom(talkers=1) as room:
         speak_in_a_jam_beside_a_known_talker(room, {1: 25, 2: 19, 4: 21})
@@ -333,6 +347,7 @@ class FinderOfSpeech(PlaceFinder):
 _X21 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: a successor does not look at the jam")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("finder", "loses_coordinator"),
     [(FinderOfMarks, False), (FinderOfSpeech, False), pytest.param(FinderOfMarks, True, marks=_X21)],

@@ -19,6 +19,7 @@ from tests.gateway.test_resuming import connected, live, no_waiting, saves, seqs
 __all__ = ["no_waiting"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("query", [{"from": ""}, {"from": "1:50,1-2:10", "saved": "1:50,1-2:10", "epoch": "2"}])
 def test_history_has_what_a_stream_saved_long_after_it_was_taken_over(query: dict[str, str]) -> None:
     async def story() -> None:
@@ -97,6 +98,7 @@ def test_a_leader_gives_way_when_it_rescues_a_link_that_takes_over_its_own_strea
         assert room.gateway.term > leader.term
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("ahead", [0, 1])
 def test_a_leader_that_is_told_of_a_higher_term_starts_again_and_loses_nothing(ahead: int) -> None:
     with StubbedRoom() as room:
@@ -107,6 +109,7 @@ def test_a_leader_that_is_told_of_a_higher_term_starts_again_and_loses_nothing(a
         assert_seamless(room)
 
 
+@pytest.mark.slow
 def test_two_coordinators_that_link_the_same_streams_in_opposite_directions_make_no_loop() -> None:
     with StubbedRoom(talkers=2) as room:
         room.run(3)

@@ -21,6 +21,7 @@ def set_the_machines_clocks(room: StubbedRoom, ahead_s: float) -> None:
     room.world.clocks_ahead_s.update(dict.fromkeys((GATEWAY_ID, STANDBY_SEAT), ahead_s))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("ahead_s", [-75, 0.5, 86_400])
 def test_a_restart_with_another_time_leaves_no_gap_and_dates_every_frame_as_before(ahead_s: float) -> None:
     with StubbedRoom(talkers=1) as room:
@@ -35,6 +36,7 @@ def test_a_restart_with_another_time_leaves_no_gap_and_dates_every_frame_as_befo
         assert saved >= {(it.stream, it.seq) for it, at in room.frames if at < room.now - 1}
 
 
+@pytest.mark.slow
 def test_a_standby_takes_the_rooms_time_before_it_is_needed() -> None:
     with StubbedRoom(talkers=1, standby_gateway=True) as room:
         room.run(5)
@@ -47,6 +49,7 @@ def test_a_standby_takes_the_rooms_time_before_it_is_needed() -> None:
         assert room.recovery_s(struck_at) < 3 and room.frames[-1][0].captured_at < room.now
 
 
+@pytest.mark.slow
 def test_after_a_blackout_no_new_frame_is_dated_before_an_old_one() -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(5)
@@ -62,6 +65,7 @@ def test_after_a_blackout_no_new_frame_is_dated_before_an_old_one() -> None:
         assert any(isinstance(it, Frame) and it.captured_at > min(new) for it in room.archived())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("jump_s", [5, 2400, 365 * 86_400])
 @pytest.mark.parametrize("standby", [False, True], ids=["the gateway restarts", "the leader is jammed"])
 def test_a_stolen_node_can_neither_move_the_calendar_nor_stop_the_room_for_good(standby: bool, jump_s: float) -> None:
@@ -93,6 +97,7 @@ def swear(room: StubbedRoom, node: int, ahead_s: float) -> None:
 _MOST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="D8: most nodes are believed, whoever has them")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "thieves", [(0, 1), (0, 4, 5), pytest.param((0, 1, 3, 4, 5), marks=_MOST)], ids=["two of six", "half", "most"]
 )
@@ -142,6 +147,7 @@ def replay_after_a_blackout(room: StubbedRoom, send: Send, old: Progress) -> lis
     return [frame for frame, _ in room.frames[before:] if not frame.lost]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("disk", ["kept", "empty"])
 @pytest.mark.parametrize("spoken_after_s", [30, 1])
 def test_a_recorded_announcement_does_not_set_the_rooms_clock_back(spoken_after_s: float, disk: str) -> None:
@@ -153,6 +159,7 @@ def test_a_recorded_announcement_does_not_set_the_rooms_clock_back(spoken_after_
         assert not any(room.world.clocks_ahead_s.values())
 
 
+@pytest.mark.slow
 def test_a_recorded_announcement_does_not_set_back_the_clock_of_a_standby_that_has_just_booted() -> None:
     with StubbedRoom(talkers=1, standby_gateway=True) as room:
         recording = record_an_announcement(room, 1)
@@ -163,6 +170,7 @@ def test_a_recorded_announcement_does_not_set_back_the_clock_of_a_standby_that_h
         assert not any(room.world.clocks_ahead_s.values())
 
 
+@pytest.mark.slow
 def test_a_restart_on_a_machine_whose_clock_is_ahead_does_not_make_epochs_fall_later() -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(5)
@@ -177,6 +185,7 @@ def test_a_restart_on_a_machine_whose_clock_is_ahead_does_not_make_epochs_fall_l
         assert room.gateway.term > term
 
 
+@pytest.mark.slow
 def test_no_erasure_moves_a_gateways_clock() -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(5)
@@ -195,6 +204,7 @@ def test_an_idle_rooms_time_goes_on_while_its_gateway_is_replaced_by_one_that_is
         assert room.gateway.leads and abs(room.world.clocks_ahead_s[GATEWAY_ID]) < 1
 
 
+@pytest.mark.slow
 def test_after_a_blackout_no_new_frame_is_taken_by_an_erasure_of_its_date() -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(5)
@@ -210,6 +220,7 @@ def test_after_a_blackout_no_new_frame_is_taken_by_an_erasure_of_its_date() -> N
         assert any(map(is_of_that_date, new)) and all((it.stream, it.seq) in saved for it in new)
 
 
+@pytest.mark.slow
 def test_a_room_that_listens_keeps_its_time_though_its_new_gateway_is_only_a_little_behind() -> None:
     with StubbedRoom(talkers=0) as room:
         room.run(5)

@@ -16,6 +16,7 @@ from tests.gateway.test_outages import spooled
 from tests.gateway.test_owed_sound import has_its_sound, heard_s, holes_s
 
 
+@pytest.mark.slow
 def test_keepers_erase_deleted_audio_even_those_that_were_off() -> None:
     played = trial(fault_at(3, "kill", "keepers", 3), fault_at(10, "pause", "any", 0.1))
     start, stop = STARTED_AT + 1, STARTED_AT + 2
@@ -63,6 +64,7 @@ def on_keepers(room: StubbedRoom, nodes: int) -> set[str]:
     }
 
 
+@pytest.mark.slow
 def test_a_deleted_meeting_leaves_the_keepers_and_the_journal_and_its_neighbours_stay() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         staff, meetings = listening_from_boot(room), []
@@ -79,6 +81,7 @@ def test_a_deleted_meeting_leaves_the_keepers_and_the_journal_and_its_neighbours
         assert not any(take_of(it) == second for it in room.gateway._journal.held())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("erased", ["a stream", "the take"])
 def test_nodes_keep_another_meetings_unfetched_speech_whatever_span_an_erasure_names(erased: str) -> None:
     """The gateway is away while only the nodes have the second meeting's sound, and the erasure covers that time."""
@@ -100,6 +103,7 @@ def test_nodes_keep_another_meetings_unfetched_speech_whatever_span_an_erasure_n
         assert stream not in {it.stream for it in room.archived() if isinstance(it, Frame)}
 
 
+@pytest.mark.slow
 def test_sound_of_a_meeting_that_is_deleted_while_the_gateway_is_away_is_not_fetched() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         staff = listening_from_boot(room)

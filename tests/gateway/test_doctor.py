@@ -87,6 +87,7 @@ def sent(monkeypatch: pytest.MonkeyPatch) -> list:
     return messages
 
 
+@pytest.mark.slow
 def test_a_good_room_passes_and_its_figures_are_true() -> None:
     figures = (ward := Ward()).examine(30)
     assert faults_in(figures) == {}
@@ -97,6 +98,7 @@ def test_a_good_room_passes_and_its_figures_are_true() -> None:
     assert [it.kind for it in diagnose(figures)] == ["querier"], "which is too early to judge"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("kind", "ward"),
     [
@@ -118,6 +120,7 @@ def test_each_fault_is_named(kind: str, ward: dict) -> None:
     assert kind in faults_in(Ward(**ward).examine(40 if "wander" in kind else 20))
 
 
+@pytest.mark.slow
 def test_bad_microphones_and_absent_nodes_are_named_one_by_one() -> None:
     spoilers = {
         1: lambda sound, _: 0 * sound,
@@ -136,6 +139,7 @@ def test_a_card_that_drops_samples_is_named(monkeypatch: pytest.MonkeyPatch) -> 
     assert faults_in(ward.examine()) == {"card_slips": [4]}
 
 
+@pytest.mark.slow
 def test_a_closed_room_gives_one_summary_a_node_and_stores_no_sound(sent: list) -> None:
     ward, stored = Ward(), []
     ward.world.before_effect.append(lambda _, it: isinstance(it, Append) and stored.append(len(it.data)))
@@ -150,6 +154,7 @@ def test_a_closed_room_gives_one_summary_a_node_and_stores_no_sound(sent: list) 
     assert not [it for it in sent if isinstance(it, ProbeReply | Checkup)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("lie", ["of the mute", "of the end"])
 def test_no_gateway_can_get_levels_from_a_muted_room_or_for_a_moment(
     lie: str, sent: list, monkeypatch: pytest.MonkeyPatch
@@ -168,6 +173,7 @@ def test_no_gateway_can_get_levels_from_a_muted_room_or_for_a_moment(
     assert ("muted" in [it.kind for it in diagnose(figures)]) == (lie == "of the mute")
 
 
+@pytest.mark.slow
 def test_the_load_stops_when_a_meeting_opens(sent: list) -> None:
     staff = SimulatedStaff((ward := Ward()).world)
     staff.at(20, staff.open)

@@ -59,6 +59,7 @@ def record_with_last_years_date(
     return recorded
 
 
+@pytest.mark.slow
 def test_new_sound_that_is_dated_before_sound_that_has_expired_is_saved() -> None:
     with StubbedRoom(nodes=NODES, talkers=1) as room:
         a_meeting(room)
@@ -68,6 +69,7 @@ def test_new_sound_that_is_dated_before_sound_that_has_expired_is_saved() -> Non
         assert record_with_last_years_date(room) <= stored(room)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("erased", ["all", "the meeting", "the pause"])
 @pytest.mark.parametrize(("gateways_disk", "nodes_disks"), [("kept", "empty"), ("empty", "kept"), ("empty", "empty")])
 @pytest.mark.parametrize("was_off", [False, True])

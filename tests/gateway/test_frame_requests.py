@@ -83,11 +83,13 @@ def test_once_a_head_has_fallen_silent_its_fallbacks_do_not_wait_for_the_last_mo
     assert len(degraded) > 4 and max(map(delay_s, degraded[2:])) < 0.21
 
 
+@pytest.mark.slow
 def test_a_head_that_dies_while_the_gateway_is_deaf_is_not_asked_for_its_signal_for_long() -> None:
     played = trial(fault_at(1, "kill", "head", 3), fault_at(0.95, "partition", "gateway", 0.2), loss=0)
     assert max(map(delay_s, frames_of(played, 0.5, 3))) < 0.65
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("talker", [min, max])
 def test_after_an_outage_whoever_is_talking_is_live_again_first(talker: Any, monkeypatch: pytest.MonkeyPatch) -> None:
     streams: set[int] = set()
@@ -103,6 +105,7 @@ def test_after_an_outage_whoever_is_talking_is_live_again_first(talker: Any, mon
     assert min(behind_until, key=behind_until.__getitem__) == talker(streams)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("deaf_s", [0.11, 0.122])
 def test_a_gateway_that_goes_deaf_before_a_frame_comes_publishes_the_references_signal_on_time(deaf_s: float) -> None:
     calm = frames_of(trial(fault_at(2, "pause", "any", 0.01), loss=0), 1)
@@ -125,6 +128,7 @@ def test_a_gateway_that_is_woken_late_falls_back_that_much_sooner_for_a_while() 
     assert punctuality.oversleep_s < 0.001
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("at_s", [1.5, 1.516, 1.532, 1.548])  # around one slot
 def test_a_speaking_talker_s_frames_are_on_time_through_165_ms_of_deafness(at_s: float) -> None:
     with patch.object(stubs._ScriptedHead, "_audio", lambda *_: stubs._constant(1)):

@@ -47,6 +47,7 @@ def waits_for_the_lease(room: StubbedRoom) -> Iterator[list[float]]:
         got_at[frame.stream] = at
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", [UNHEARD, ONE_NODE_LEFT, {"do": "radio", "kbps": 300}])
 def test_no_frame_is_withheld_while_the_gateway_hears_a_microphone_and_the_archive(fault: dict[str, Any]) -> None:
     with StubbedRoom(nodes=8, talkers=1) as room:
@@ -60,6 +61,7 @@ def test_no_frame_is_withheld_while_the_gateway_hears_a_microphone_and_the_archi
         assert_all_is_saved(room)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [4, 8])
 def test_a_burst_of_frames_in_a_jam_does_not_wait_for_the_keepers_answers_to_get_through(seed: int) -> None:
     with StubbedRoom(nodes=8, talkers=1, seed=seed) as room:
@@ -70,6 +72,7 @@ def test_a_burst_of_frames_in_a_jam_does_not_wait_for_the_keepers_answers_to_get
         assert max(waits_s) < ON_TIME_S
 
 
+@pytest.mark.slow
 def test_a_gateway_that_no_node_hears_stays_on_time_and_gives_a_new_talker_a_stream() -> None:
     with StubbedRoom(nodes=8, talkers=1, loss=0) as room:
         room.run(4)
@@ -82,6 +85,7 @@ def test_a_gateway_that_no_node_hears_stays_on_time_and_gives_a_new_talker_a_str
         assert_all_is_saved(room)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("disk", ["kept", "empty"])
 def test_a_successor_goes_on_from_the_announcement_that_only_the_archive_has(disk: str) -> None:
     with StubbedRoom(loss=0) as room:
@@ -95,6 +99,7 @@ def test_a_successor_goes_on_from_the_announcement_that_only_the_archive_has(dis
         assert_all_is_saved(room)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("disk", ["kept", "empty"])
 def test_a_successor_that_cannot_ask_the_archive_makes_no_takeover_that_repeats_over_a_second(disk: str) -> None:
     with StubbedRoom(loss=0) as room:
@@ -113,6 +118,7 @@ def test_a_successor_that_cannot_ask_the_archive_makes_no_takeover_that_repeats_
         assert disk == "empty" or repeated_s(talker) <= 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("disk", ["old", "empty"])
 def test_no_takeover_trusts_servers_that_may_have_lost_the_last_announcement(disk: str) -> None:
     with StubbedRoom(talkers=1, loss=0) as room:
@@ -127,6 +133,7 @@ def test_no_takeover_trusts_servers_that_may_have_lost_the_last_announcement(dis
         assert not holes_s(heard_s(room))
 
 
+@pytest.mark.slow
 def test_a_leader_that_is_heard_by_the_archive_alone_stops_before_its_successor_repeats_a_second() -> None:
     with StubbedRoom(nodes=8, talkers=1, standby_gateway=True, loss=0) as room:
         room.run(4)
@@ -136,6 +143,7 @@ def test_a_leader_that_is_heard_by_the_archive_alone_stops_before_its_successor_
         assert_takeovers_repeat_at_most_a_second(room)
 
 
+@pytest.mark.slow
 def test_a_stream_that_ends_while_no_node_hears_the_gateway_is_not_taken_over() -> None:
     """An announcement may have no room for a stream whose end has been told."""
     with StubbedRoom(talkers=0, loss=0) as room, patch("micmesh.gateway.leader._filling", return_value=[]):
@@ -161,6 +169,7 @@ def test_the_archive_keeps_no_announcement_once_two_keepers_have_heard_a_later_o
             assert union.rules.announced != UNANNOUNCED and bool(union.rules.announced.packed) == is_held
 
 
+@pytest.mark.slow
 def test_a_gateway_that_has_forsworn_the_archive_keeps_to_that_so_a_takeover_needs_none() -> None:
     with StubbedRoom(loss=0) as room:
         room.run(2)
@@ -177,6 +186,7 @@ def test_a_gateway_that_has_forsworn_the_archive_keeps_to_that_so_a_takeover_nee
         assert_seamless(room)
 
 
+@pytest.mark.slow
 def test_the_archive_renews_the_lease_again_after_an_outage_that_began_while_no_node_heard_the_gateway() -> None:
     with StubbedRoom(loss=0) as room:
         room.run(2)
@@ -187,6 +197,7 @@ def test_the_archive_renews_the_lease_again_after_an_outage_that_began_while_no_
         assert worst_delay_s(room, room.now - 2) < ON_TIME_S
 
 
+@pytest.mark.slow
 def test_no_frame_waits_behind_one_that_was_lost_while_no_node_can_be_asked_for_it() -> None:
     with StubbedRoom(nodes=8, talkers=1, loss=0) as room:
         room.run(4)
@@ -203,6 +214,7 @@ def test_no_frame_waits_behind_one_that_was_lost_while_no_node_can_be_asked_for_
         assert_all_is_saved(room)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("disk", ["kept", "empty"])
 def test_a_successor_fetches_the_slots_that_an_unheard_gateway_has_stepped_over(disk: str) -> None:
     with StubbedRoom(nodes=8, talkers=1, loss=0) as room:
@@ -220,6 +232,7 @@ def test_a_successor_fetches_the_slots_that_an_unheard_gateway_has_stepped_over(
         assert_all_is_saved(room)
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="C7: only so many streams may wait for their lost slots")
 def test_no_frame_waits_however_many_slots_are_lost_while_no_node_can_be_asked() -> None:
     with StubbedRoom(nodes=8, talkers=1, loss=0) as room, patch("micmesh.gateway.playout.breaks._MOST_ENDING", 1):
@@ -232,6 +245,7 @@ def test_no_frame_waits_however_many_slots_are_lost_while_no_node_can_be_asked()
         assert room.frames[-1][0].captured_at > room.now - 2
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="C7: the nodes have been told that it uses no archive")
 def test_no_frame_waits_for_an_archive_that_came_back_while_no_node_heard_the_gateway() -> None:
     with StubbedRoom(loss=0) as room:
@@ -243,6 +257,7 @@ def test_no_frame_waits_for_an_archive_that_came_back_while_no_node_heard_the_ga
         assert room.frames[-1][1] > room.now - 1
 
 
+@pytest.mark.slow
 def test_frames_that_an_unheard_gateway_publishes_as_the_archive_fails_outlive_its_disk() -> None:
     with StubbedRoom(talkers=1, loss=0) as room:
         room.run(2)
@@ -256,6 +271,7 @@ def test_frames_that_an_unheard_gateway_publishes_as_the_archive_fails_outlive_i
         assert live <= {it.digest for it in room.archived() if isinstance(it, Frame)}
 
 
+@pytest.mark.slow
 def test_a_frame_that_waits_for_a_slow_archive_is_degraded_and_comes_before_its_streams_end() -> None:
     with StubbedRoom(talkers=0, loss=0) as room:
         room.cast.extend([ScriptedTalker(-9, 99, 99), ScriptedTalker(-9, 3, 99)])
@@ -268,6 +284,7 @@ def test_a_frame_that_waits_for_a_slow_archive_is_degraded_and_comes_before_its_
         assert [it.seq for it, at in room.frames if it.stream == end.stream and at <= ended_at][-1] == end.seq
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Y72: no keeper can be given those frames")
 def test_frames_that_an_unheard_gateway_has_stored_outlive_its_disk_and_all_the_servers() -> None:
     with StubbedRoom(talkers=1, loss=0) as room:

@@ -110,6 +110,7 @@ def test_a_listener_of_pcm_is_not_told_that_a_stream_is_gone_while_its_talker_go
     uvloop.run(story())
 
 
+@pytest.mark.slow
 def test_the_client_rides_out_a_gateway_restart() -> None:
     async def story() -> None:
         room, inner, outer = ScriptedRoom(), free_access(), free_access()
@@ -133,6 +134,7 @@ def test_the_client_rides_out_a_gateway_restart() -> None:
     uvloop.run(story())
 
 
+@pytest.mark.slow
 def test_a_stuck_client_is_told_why_it_is_dropped_and_delays_nobody(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(live, "STUCK_S", 1.0)
 
@@ -179,6 +181,7 @@ def test_the_client_leaves_a_connection_that_has_frozen(monkeypatch: pytest.Monk
     assert asked[:2] == ["", "1:1"]
 
 
+@pytest.mark.slow
 def test_a_frozen_gateway_is_reported_and_holds_up_no_other_room() -> None:
     async def story() -> None:
         frozen = await asyncio.start_server(lambda *connection: held.append(connection), "127.0.0.1", 0)
@@ -223,6 +226,7 @@ def test_listening_beyond_loopback_needs_a_token() -> None:
         Access(host="0.0.0.0")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "header",
     [
@@ -307,6 +311,7 @@ async def fuzz(requests: int, seed: int) -> None:
         assert frames(await following) == frames(room.history)
 
 
+@pytest.mark.slow
 def test_malformed_requests_crash_nothing_and_change_no_output(caplog: pytest.LogCaptureFixture) -> None:
     uvloop.run(fuzz(3000, seed=1))
     assert [record.getMessage() for record in caplog.records if record.levelno >= logging.ERROR] == []

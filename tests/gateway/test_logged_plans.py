@@ -92,6 +92,7 @@ def taking_turns(room):
     return percent_at
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["kill", "partition", "a power cut of every node too", "a second restart"])
 def test_the_words_of_an_outage_have_their_names(fault):
     with StubbedRoom(nodes=6, talkers=2) as room:
@@ -114,6 +115,7 @@ def test_the_words_of_an_outage_have_their_names(fault):
     assert all(sum(it) > 0.97 * len(it) for it in right.values()), "a head judges no frame that it is too late for"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [431019, 431130], ids=["born with no room time", "its gateway died before it began"])
 def test_a_talker_who_left_on_probation_has_a_stream(seed):
     assert not play(draw(seed)).broken
@@ -130,6 +132,7 @@ def test_an_outage_is_fetched_though_no_node_tells_its_log():
         assert room.recovery_s(room.now - 2) < 1
 
 
+@pytest.mark.slow
 def test_no_log_is_asked_for_or_kept_while_the_gateway_follows_the_plans():
     with StubbedRoom(nodes=4, talkers=1) as room:
         room.strike(do="kill", target="gateway", for_s=5)

@@ -7,6 +7,7 @@ from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from tests.gateway.staff import listening_from_boot
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_told_first", [True, False], ids=["before it leads", "once it leads"])
 def test_a_meeting_that_opens_while_the_gateway_is_away_gets_none_of_the_last_ones_talkers(is_told_first: bool) -> None:
     with StubbedRoom(talkers=2) as room:

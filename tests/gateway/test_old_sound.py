@@ -40,6 +40,7 @@ def poor_share(room: StubbedRoom, moves_every_s: float, from_s: float, to_s: flo
     return float(np.mean(np.array(ranks) >= 3))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("do", ["kill", "partition"])
 @pytest.mark.parametrize("away_from_s", [59, 74.5])
 def test_a_talker_who_moved_in_an_outage_is_fetched_from_where_they_then_were(do: str, away_from_s: float) -> None:
@@ -52,6 +53,7 @@ def test_a_talker_who_moved_in_an_outage_is_fetched_from_where_they_then_were(do
         assert poor_share(room, 25, away_from_s + 1, 89) < 0.04
 
 
+@pytest.mark.slow
 def test_a_talker_who_moved_in_an_outage_is_fetched_from_there_though_every_node_has_rebooted_since() -> None:
     """The talker moves at 10 s and at 20 s."""
     with StubbedRoom(nodes=10, talkers=1) as room:
@@ -64,6 +66,7 @@ def test_a_talker_who_moved_in_an_outage_is_fetched_from_there_though_every_node
         assert poor_share(room, 10, 10, 29) < 0.04
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("moves_every_s", "keeper"), [(10, 6), (100, 3)])
 def test_a_keeper_that_was_cut_off_in_an_outage_does_not_say_where_the_talker_was(
     moves_every_s: float, keeper: int
@@ -79,6 +82,7 @@ def test_a_keeper_that_was_cut_off_in_an_outage_does_not_say_where_the_talker_wa
         assert poor_share(room, moves_every_s, 9, 32) < 0.04
 
 
+@pytest.mark.slow
 def test_the_smaller_side_of_a_room_that_split_in_an_outage_does_not_say_where_the_talker_was() -> None:
     with StubbedRoom(nodes=10, talkers=1) as room:
         room.cast[0] = ScriptedTalker(-math.inf, math.inf, moves_every_s=100)
@@ -90,6 +94,7 @@ def test_the_smaller_side_of_a_room_that_split_in_an_outage_does_not_say_where_t
         assert poor_share(room, 100, 9, 32) < 0.04
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("seed", "nodes"), [(2, 4), (9, 5)])
 def test_the_old_plan_of_a_split_rooms_smaller_side_does_not_choose_the_microphone(seed: int, nodes: int) -> None:
     """The split heals as the gateway returns, and the first plan that it hears is that side's."""
@@ -103,6 +108,7 @@ def test_the_old_plan_of_a_split_rooms_smaller_side_does_not_choose_the_micropho
         assert poor_share(room, 100, 9, 32) < 0.04
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("dead", [(1, 3, 4, 8), (1, 3, 4, 8, 9)], ids=["four", "half"])
 def test_a_talker_who_moved_in_an_outage_is_fetched_from_there_though_nodes_have_died(dead: tuple[int, ...]) -> None:
     """The talker moves at 20 s. At each place, two of their best three nodes are among the living."""
@@ -117,6 +123,7 @@ def test_a_talker_who_moved_in_an_outage_is_fetched_from_there_though_nodes_have
         assert poor_share(room, 20, 9, 29) < 0.04
 
 
+@pytest.mark.slow
 def test_a_talker_who_moved_while_half_the_nodes_were_off_is_fetched_from_there() -> None:
     with StubbedRoom(nodes=10, talkers=1) as room:
         room.cast[0] = ScriptedTalker(-math.inf, math.inf, moves_every_s=20)
@@ -129,6 +136,7 @@ def test_a_talker_who_moved_while_half_the_nodes_were_off_is_fetched_from_there(
         assert poor_share(room, 20, 9, 29) < 0.04
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(1, 7))
 def test_a_talker_in_an_evenly_split_room_is_fetched_from_the_side_that_heard_them_best(seed: int) -> None:
     with StubbedRoom(nodes=10, talkers=1, seed=seed) as room:
@@ -141,6 +149,7 @@ def test_a_talker_in_an_evenly_split_room_is_fetched_from_the_side_that_heard_th
         assert poor_share(room, 20, 11, 30) < 0.04
 
 
+@pytest.mark.slow
 def test_more_moves_are_remembered_than_one_datagram_holds(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(spool, "_PAGE_BYTES", 100)
     with StubbedRoom(nodes=10, talkers=1) as room:
@@ -160,6 +169,7 @@ def test_streams_of_a_gateway_that_was_cut_off_say_when_they_were_captured() -> 
         assert max(map(misdated_ms, fallbacks(room))) < CAPTURED_AT_MS
 
 
+@pytest.mark.slow
 def test_a_talker_who_came_while_the_gateway_was_down_is_dated_rightly() -> None:
     with StubbedRoom(nodes=3, talkers=0, seed=3) as room:
         room.cast.append(ScriptedTalker(20, 30, math.inf))

@@ -30,6 +30,7 @@ def spooled(room: StubbedRoom) -> list[str]:
     return [name for disk in room.world.disks.values() for name in disk.files if name.startswith("audio-")]
 
 
+@pytest.mark.slow
 def test_a_dead_battery_does_not_stall_the_room_after_a_blackout() -> None:
     with StubbedRoom() as room:
         room.strike(do="kill", target=5)
@@ -45,6 +46,7 @@ def test_a_dead_battery_does_not_stall_the_room_after_a_blackout() -> None:
         assert_all_is_saved(room)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("restarts", [False, True])
 def test_sound_that_only_a_silent_node_recorded_gets_a_linked_stream_when_it_returns(restarts: bool) -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
@@ -62,6 +64,7 @@ def test_sound_that_only_a_silent_node_recorded_gets_a_linked_stream_when_it_ret
         assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("wholly", [True, False])
 def test_sound_that_is_erased_while_its_only_node_is_cut_off_is_not_fetched(wholly: bool) -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
@@ -78,6 +81,7 @@ def test_sound_that_is_erased_while_its_only_node_is_cut_off_is_not_fetched(whol
         assert all(0.5 <= it.captured_at - hole.captured_at < 0.6 and it.stop_slot == hole.stop_slot for it in owed)
 
 
+@pytest.mark.slow
 def test_a_moment_that_a_living_node_has_had_to_let_go_is_not_called_lost(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(capture_buffer, "KEPT_SLOTS", 30)
     with StubbedRoom(nodes=4, talkers=1) as room:
@@ -93,6 +97,7 @@ def moments_missing(room: StubbedRoom) -> int:
     return sum(max(round((later - earlier) / SLOT_S) - 1, 0) for earlier, later in pairwise(times))
 
 
+@pytest.mark.slow
 def test_audio_that_has_left_every_nodes_memory_comes_from_their_disks(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(capture_buffer, "KEPT_SLOTS", 60)
     monkeypatch.setattr(spool, "_BEHIND_SLOTS", 20)
@@ -128,6 +133,7 @@ def test_a_spool_outlives_a_reboot_and_obeys_an_erasure() -> None:
         assert kept == [0, 1, 2, 3, 4, 10, 11]
 
 
+@pytest.mark.slow
 def test_after_a_long_outage_talkers_are_live_at_once_and_the_past_follows(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(breaks, "_MOST_FRAMES_BEHIND", 100)
     monkeypatch.setattr("micmesh.gateway.repair_budget._MOST_KBPS", 120)
@@ -145,6 +151,7 @@ def test_after_a_long_outage_talkers_are_live_at_once_and_the_past_follows(monke
         assert not any(frame.lost for frame, _ in room.frames)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [3, 7])
 def test_frames_that_the_keepers_miss_while_the_gateway_catches_up_are_sent_again_within_a_second(seed: int) -> None:
     with StubbedRoom(nodes=8, talkers=4, seed=seed, loss=0.1) as room:
@@ -156,6 +163,7 @@ def test_frames_that_the_keepers_miss_while_the_gateway_catches_up_are_sent_agai
         assert max(wait_s for wait_s in waits_s if wait_s < 11) < 1.25  # those from before the pause wait it out
 
 
+@pytest.mark.slow
 def test_catching_up_through_a_jam_does_not_stop_repairs_once_the_channel_is_clear() -> None:
     with StubbedRoom(nodes=16, talkers=8) as room:
         room.run(3)
@@ -167,6 +175,7 @@ def test_catching_up_through_a_jam_does_not_stop_repairs_once_the_channel_is_cle
         assert len(reached_at) == 8 and room.now - min(reached_at.values()) < 1
 
 
+@pytest.mark.slow
 def test_with_a_whole_group_dead_the_fallback_is_the_next_best_microphone_and_not_the_lowest_number() -> None:
     with StubbedRoom(nodes=8, talkers=4) as room:
         room.run(3)
@@ -193,6 +202,7 @@ def test_with_a_whole_group_dead_the_fallback_is_the_next_best_microphone_and_no
         assert {frame.reference for frame in frames} == {rankings[group.stream][0]}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("do", ["kill", "partition"])
 def test_a_talker_who_came_and_went_while_the_gateway_was_away_gets_a_stream(do: str) -> None:
     with StubbedRoom(talkers=1) as room:
@@ -206,6 +216,7 @@ def test_a_talker_who_came_and_went_while_the_gateway_was_away_gets_a_stream(do:
         assert_all_is_saved(room)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("reboots", [False, True])
 @pytest.mark.parametrize("is_deaf_to", [object, Heartbeat])
 def test_a_talker_who_came_and_went_while_the_gateway_was_heard_but_deaf_gets_a_stream(
@@ -228,6 +239,7 @@ def test_a_talker_who_came_and_went_while_the_gateway_was_heard_but_deaf_gets_a_
         assert sum(7 < it < 14 for it in times_s) * SLOT_S > 6.9
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("reboots", [False, True])
 def test_a_talker_who_came_and_went_while_the_gateway_was_away_has_their_first_words(reboots: bool) -> None:
     """They had spoken for 2.5 s when they were found."""
@@ -242,6 +254,7 @@ def test_a_talker_who_came_and_went_while_the_gateway_was_away_has_their_first_w
         assert 5.5 < min(frame.captured_at - STARTED_AT for frame, _ in room.frames) < 6.5
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", [True, False])
 def test_a_node_that_rebooted_while_a_talker_spoke_unattended_does_not_cut_their_stream_short(first: bool) -> None:
     """The gateway hears of it from the nodes' disks, and from those that saw it end."""
@@ -262,6 +275,7 @@ def test_a_node_that_rebooted_while_a_talker_spoke_unattended_does_not_cut_their
         assert len(links(room)) == first
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kept", [1, 2])
 def test_a_talker_who_came_and_went_beyond_the_gateways_last_few_nodes_gets_a_stream(kept: int) -> None:
     with StubbedRoom(nodes=10, talkers=1) as room:
@@ -275,6 +289,7 @@ def test_a_talker_who_came_and_went_beyond_the_gateways_last_few_nodes_gets_a_st
         assert_all_is_saved(room)
 
 
+@pytest.mark.slow
 def test_an_outage_is_fetched_from_the_node_that_was_nearest_though_all_have_rebooted_in_turn() -> None:
     """Node 0 hears the talker best, and is off when they leave."""
     with StubbedRoom(nodes=8, talkers=0) as room:
@@ -291,6 +306,7 @@ def test_an_outage_is_fetched_from_the_node_that_was_nearest_though_all_have_reb
         assert len(references) > 90 and references.count(0) > 0.8 * len(references)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("leaves_s", [12, 12.6, 13.2, 13.8, 14.4])
 @pytest.mark.parametrize("do", ["kill", "partition"])
 def test_a_talker_who_began_in_an_outage_and_leaves_just_as_it_ends_is_fetched_once(do: str, leaves_s: float) -> None:
@@ -302,6 +318,7 @@ def test_a_talker_who_began_in_an_outage_and_leaves_just_as_it_ends_is_fetched_o
         assert len(room.frames) * SLOT_S == pytest.approx(leaves_s - 3, abs=0.7) and len(streams(room)) == 1
 
 
+@pytest.mark.slow
 def test_a_talker_who_is_dated_back_to_a_blind_spell_is_fetched_though_the_sound_stops_as_they_are_found() -> None:
     with StubbedRoom(talkers=0) as room:
         room.run(4)
@@ -327,6 +344,7 @@ def reboot_in_halves(room: StubbedRoom, off_s: float, rounds: int) -> None:
     room.run(12)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("off_s", "rounds", "leaves_s"), [(1, 1, 26), (5, 1, 28), (1, 3, 29)])
 def test_a_talker_who_spoke_through_a_rolling_reboot_in_an_outage_is_fetched_to_their_end(
     off_s: float, rounds: int, leaves_s: float
@@ -338,6 +356,7 @@ def test_a_talker_who_spoke_through_a_rolling_reboot_in_an_outage_is_fetched_to_
         assert len(slots) * SLOT_S > leaves_s - 6 and max(slots) * SLOT_S == pytest.approx(leaves_s, abs=1)
 
 
+@pytest.mark.slow
 def test_a_stream_that_ended_before_a_rolling_reboot_in_an_outage_does_not_repeat_the_next_talker() -> None:
     with StubbedRoom(talkers=0) as room:
         room.cast.extend([ScriptedTalker(-math.inf, 12, math.inf), ScriptedTalker(12, math.inf, math.inf)])
@@ -347,6 +366,7 @@ def test_a_stream_that_ended_before_a_rolling_reboot_in_an_outage_does_not_repea
         assert last_at - STARTED_AT == pytest.approx(12, abs=0.5)
 
 
+@pytest.mark.slow
 def test_a_gateway_that_restarted_in_a_split_fetches_a_talker_among_nodes_that_it_had_never_heard() -> None:
     """After a power cut each side takes itself for the whole room. Only the larger one hears the talker."""
 
@@ -366,6 +386,7 @@ def test_a_gateway_that_restarted_in_a_split_fetches_a_talker_among_nodes_that_i
         assert min(times_s) < 10 and len(times_s) * SLOT_S > 45
 
 
+@pytest.mark.slow
 def test_a_gateway_with_too_few_nodes_tells_its_successor_to_look_back_to_when_it_lost_the_rest() -> None:
     with StubbedRoom(nodes=10, talkers=0) as room:
         room.run(3)
@@ -377,6 +398,7 @@ def test_a_gateway_with_too_few_nodes_tells_its_successor_to_look_back_to_when_i
         assert leader_of(room)._progress(room.now).needed_from_slot > cut_slot + 20 / SLOT_S
 
 
+@pytest.mark.slow
 def test_a_node_that_is_heard_and_never_answers_holds_nothing_up_for_good(monkeypatch: pytest.MonkeyPatch) -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         room.run(1)
@@ -412,6 +434,7 @@ def test_streams_end_when_the_room_takes_another_time_base_however_close() -> No
         assert {notice.stream for notice, _ in room.notices if isinstance(notice, End)} >= old
 
 
+@pytest.mark.slow
 def test_no_stream_goes_on_across_a_step_of_room_time() -> None:
     """In two hours apart, two time masters drift by 54 ms. Here that takes half a second."""
     with StubbedRoom() as room:
@@ -439,6 +462,7 @@ def test_a_talker_who_is_found_just_as_the_sound_ends_gets_one_stream() -> None:
         assert len({frame.stream for frame, _ in room.frames}) == 2
 
 
+@pytest.mark.slow
 def test_a_node_that_has_just_booted_does_not_lead_with_an_older_epoch_than_its_neighbour_has() -> None:
     def see(_: int, effect: Effect) -> None:
         if isinstance(effect, Note) and "coordinator" in effect.fields:

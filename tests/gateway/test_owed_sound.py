@@ -90,6 +90,7 @@ def overtime_s_after_a_restart(seed: int, allowed_s: int) -> int:
         return overtime_s
 
 
+@pytest.mark.slow
 def test_each_of_sixteen_talkers_is_heard_after_a_mute_while_the_archive_is_away() -> None:
     with StubbedRoom(nodes=16, talkers=16) as room:
         staff = listening_from_boot(room)
@@ -102,6 +103,7 @@ def test_each_of_sixteen_talkers_is_heard_after_a_mute_while_the_archive_is_away
         assert len({frame.stream for frame, _ in room.frames if frame.captured_at > unmuted_at}) == 16
 
 
+@pytest.mark.slow
 def test_a_talker_who_began_in_an_outage_is_fetched_whole_though_the_next_gateway_soon_dies_too() -> None:
     with StubbedRoom(talkers=0) as room:
         room.cast.append(ScriptedTalker(8, math.inf, math.inf))
@@ -115,6 +117,7 @@ def test_a_talker_who_began_in_an_outage_is_fetched_whole_though_the_next_gatewa
         assert heard_s(room)[0] < 10
 
 
+@pytest.mark.slow
 def test_a_talker_is_fetched_whole_if_the_nodes_are_back_from_a_power_cut_long_before_the_gateway() -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(4)
@@ -239,6 +242,7 @@ def reboot_every_node_in_an_outage(room: StubbedRoom, **fault: Any) -> None:
     room.strike(do="kill", target="any", count=4, for_s=2)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", [{"do": "kill"}, {"do": "kill", "disk": "empty"}, {"do": "partition"}])
 def test_speech_on_the_nodes_disks_outlives_a_reboot_of_them_all_in_an_outage(fault: dict[str, Any]) -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
@@ -250,6 +254,7 @@ def test_speech_on_the_nodes_disks_outlives_a_reboot_of_them_all_in_an_outage(fa
         assert_all_is_saved(room)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("disk", ["kept", "empty"])
 def test_a_stream_that_no_node_remembers_is_fetched_from_its_talkers_own_microphone(disk: str) -> None:
     with StubbedRoom(nodes=4, talkers=3) as room:
@@ -262,6 +267,7 @@ def test_a_stream_that_no_node_remembers_is_fetched_from_its_talkers_own_microph
         assert sum(it.reference != references[plan_id_of(it.stream)] for it in fetched) < 0.05 * len(fetched)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("do", ["kill", "partition"])
 def test_talkers_who_began_in_an_outage_have_streams_though_every_node_has_rebooted_since(do: str) -> None:
     with StubbedRoom(nodes=4, talkers=0) as room:
@@ -274,6 +280,7 @@ def test_talkers_who_began_in_an_outage_have_streams_though_every_node_has_reboo
         assert_all_is_saved(room)
 
 
+@pytest.mark.slow
 def test_speech_on_the_nodes_disks_outlives_a_power_cut_of_an_hour() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         room.run(4)
@@ -284,6 +291,7 @@ def test_speech_on_the_nodes_disks_outlives_a_power_cut_of_an_hour() -> None:
         assert holes_s(heard_s(room))[0][0] > 16.5
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("days", [29, 31, 3650])
 def test_speech_on_the_nodes_disks_outlives_a_power_cut_of_weeks(days: int) -> None:
     """Only the gateway's date can tell how long it was."""
@@ -294,6 +302,7 @@ def test_speech_on_the_nodes_disks_outlives_a_power_cut_of_weeks(days: int) -> N
         assert sum(8 < it < 20 for it in heard_s(room)) * SLOT_S > 11
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_meeting_from_before_a_power_cut_of_months_has_its_new_talkers_and_not_its_mute(restarts: bool) -> None:
     """No clock can show where the mute ends that sound. So the rest is fetched, and withheld at the door."""
@@ -320,6 +329,7 @@ def test_a_meeting_from_before_a_power_cut_of_months_has_its_new_talkers_and_not
         assert_all_is_saved(room)
 
 
+@pytest.mark.slow
 def test_speech_on_the_nodes_disks_outlives_their_reboot_though_the_gateways_clock_has_gone_back() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         reboot_every_node_in_an_outage(room, do="kill")
@@ -328,6 +338,7 @@ def test_speech_on_the_nodes_disks_outlives_their_reboot_though_the_gateways_clo
         assert sum(has_its_sound(it) for it, _ in room.frames if 8 < it.captured_at - STARTED_AT < 20) * SLOT_S > 11
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [1, 3])
 def test_a_plan_that_was_made_before_its_author_had_room_time_cuts_no_stream_short(seed: int) -> None:
     """The gateway has just come back, and is far behind, when every node reboots for the second time."""
@@ -342,6 +353,7 @@ def test_a_plan_that_was_made_before_its_author_had_room_time_cuts_no_stream_sho
         assert not holes_s([7.9, *(it for it in heard_s(room) if 7.9 < it < 19), 19])
 
 
+@pytest.mark.slow
 def test_an_erasure_takes_its_span_and_no_more_from_the_audio_of_an_earlier_time_base() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         reboot_every_node_in_an_outage(room, do="kill")
@@ -365,6 +377,7 @@ def erase_in_an_outage(room: StubbedRoom) -> None:
     erase_in(room, STARTED_AT + 6, STARTED_AT + 15)
 
 
+@pytest.mark.slow
 def test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_nodes_still_have_it() -> None:
     """A node may miss the first orders to erase, and takes none that is over an hour old."""
     with patch.object(Eraser, "receive"), StubbedRoom(nodes=4, talkers=1) as room:
@@ -374,6 +387,7 @@ def test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_nodes_s
         assert room.recovery_s(STARTED_AT + 24) < 8
 
 
+@pytest.mark.slow
 def test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_archive_is_away_too() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         erase_in_an_outage(room)
@@ -383,6 +397,7 @@ def test_sound_that_was_erased_in_an_outage_reaches_no_client_though_the_archive
         assert room.recovery_s(STARTED_AT + 24) < 10
 
 
+@pytest.mark.slow
 def test_sound_that_may_have_been_erased_in_an_outage_is_fetched_once_the_archive_says_that_it_was_not() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         erase_in_an_outage(room)
@@ -392,6 +407,7 @@ def test_sound_that_may_have_been_erased_in_an_outage_is_fetched_once_the_archiv
         assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="Y10: the last 5 s before a gateway's start count as live"
 )
@@ -406,6 +422,7 @@ def test_sound_that_was_erased_just_before_a_gateway_starts_reaches_no_client_wh
         assert not [it for it in heard_s(room) if 5 < it < 7]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("leaves_s", "dies_after_s"), [(math.inf, 8), (15, 8), (math.inf, 0)])
 def test_a_talker_who_began_in_an_outage_is_not_forgotten_by_a_gateway_that_dies_while_the_archive_is_away(
     leaves_s: float, dies_after_s: float
@@ -443,6 +460,7 @@ def listen_and_lose_the_gateway(room: StubbedRoom, for_s: float, orders: dict[fl
     return staff
 
 
+@pytest.mark.slow
 def test_mutes_while_the_gateway_is_away_cost_none_of_the_speech_around_them() -> None:
     with StubbedRoom(talkers=1) as room:
         listen_and_lose_the_gateway(room, 20, {10: "mute", 13: "unmute", 17: "mute", 20: "unmute"})
@@ -455,6 +473,7 @@ def test_mutes_while_the_gateway_is_away_cost_none_of_the_speech_around_them() -
         assert_all_is_saved(room)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("ahead_s", [-40, 40])
 def test_nodes_erase_only_the_mute_though_the_gateway_that_tells_of_it_has_a_wrong_clock(ahead_s: float) -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
@@ -481,18 +500,21 @@ def restart_the_gateway_in_a_mute(room: StubbedRoom) -> None:
     room.run(10)
 
 
+@pytest.mark.slow
 def test_a_gateway_that_restarts_in_a_mute_does_not_publish_the_sound_from_before_it_again() -> None:
     with StubbedRoom(talkers=1) as room:
         restart_the_gateway_in_a_mute(room)
         assert sum(5 < it < 8 for it in heard_s(room)) * SLOT_S == pytest.approx(3, abs=0.1)
 
 
+@pytest.mark.slow
 def test_a_gateway_that_restarts_in_a_mute_links_a_talkers_next_stream_to_their_last() -> None:
     with StubbedRoom(talkers=1) as room:
         restart_the_gateway_in_a_mute(room)
         assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
 
 
+@pytest.mark.slow
 def test_a_gateway_that_dies_in_a_mute_and_misses_the_unmute_has_each_moment_around_it_once() -> None:
     with StubbedRoom(talkers=1) as room:
         staff = listening_from_boot(room)
@@ -509,6 +531,7 @@ def test_a_gateway_that_dies_in_a_mute_and_misses_the_unmute_has_each_moment_aro
         assert not any(10.1 < it < 12.9 for it in heard_s(room))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("disk", ["kept", "empty"])
 @pytest.mark.parametrize("gone_s", [1, 10], ids=["is back for the unmute", "misses it"])
 def test_a_gateway_that_restarts_in_a_mute_with_the_archive_away_has_each_moment_once(disk: str, gone_s: float) -> None:
@@ -530,6 +553,7 @@ def test_a_gateway_that_restarts_in_a_mute_with_the_archive_away_has_each_moment
         assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
 
 
+@pytest.mark.slow
 def test_a_gateway_that_restarts_in_a_mute_links_nobody_into_the_next_meeting() -> None:
     with StubbedRoom(talkers=1) as room:
         staff = listening_from_boot(room)
@@ -552,6 +576,7 @@ def has_on_hand(room: StubbedRoom, true_s: float) -> bool:
     return node._member._has_recorded(int(node._time.room_s(clock.local_s(true_s)) / SLOT_S))
 
 
+@pytest.mark.slow
 def test_a_gateway_that_comes_back_to_a_muted_room_fetches_all_that_was_said_however_long_that_takes() -> None:
     with patch.object(breaks, "_CLOSING_S", (1.0, 1.0)), StubbedRoom(talkers=1) as room:
         room.cast.append(ScriptedTalker(8, math.inf, math.inf))
@@ -563,6 +588,7 @@ def test_a_gateway_that_comes_back_to_a_muted_room_fetches_all_that_was_said_how
         assert leader_of(room).idle
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("for_s", [9, 30])
 def test_a_gateway_that_is_unheard_while_it_fetches_a_muted_rooms_sound_gets_the_rest_later(for_s: float) -> None:
     with StubbedRoom(talkers=1) as room:
@@ -590,6 +616,7 @@ def test_every_stream_that_came_and_went_in_an_outage_is_fetched_though_one_data
         assert all(max(it) - min(it) > 3 and len(it) == len(set(it)) for it in times_s)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("begun", "disk", "no_archive_s"),
     [(1, "kept", 0), (4, "kept", 0), (4, "empty", 0), (4, "kept", 8), (4, "empty", 8)],
@@ -611,6 +638,7 @@ def test_a_restart_while_ended_streams_wait_their_turn_loses_none_and_repeats_no
         assert all(3 < max(it) - min(it) > len(it) * SLOT_S - 1.1 for it in times_s)  # a takeover may repeat 1 s
 
 
+@pytest.mark.slow
 def test_a_meeting_that_ends_while_the_gateway_is_away_is_whole_though_the_next_has_begun() -> None:
     with StubbedRoom(talkers=1) as room:
         listen_and_lose_the_gateway(room, 12, {10: "close", 13: "open"})
@@ -618,6 +646,7 @@ def test_a_meeting_that_ends_while_the_gateway_is_away_is_whole_though_the_next_
         assert any(8 < it.captured_at - STARTED_AT < 9 for it in room.archived() if isinstance(it, Frame))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("do", ["kill", "partition"])
 @pytest.mark.parametrize("for_s", [12, 45])
 def test_each_of_two_meetings_in_an_outage_has_its_own_speech_in_streams_of_its_own(do: str, for_s: float) -> None:
@@ -639,6 +668,7 @@ def test_each_of_two_meetings_in_an_outage_has_its_own_speech_in_streams_of_its_
         assert [min(it) for it in talkers[2:]] == [pytest.approx(13.2, abs=0.2)] * 2
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("after_s", [0.3, 2])
 def test_a_meeting_that_opens_just_after_the_last_has_its_first_words(after_s: float) -> None:
     with StubbedRoom(talkers=1) as room:
@@ -659,6 +689,7 @@ def links_across(room: StubbedRoom, at: float) -> set[str]:
     return earlier & {talkers.of(it.stream) for it, _ in room.frames if it.captured_at > at}
 
 
+@pytest.mark.slow
 def test_a_gateway_that_missed_twenty_mutes_fetches_every_span_and_nothing_of_a_mute() -> None:
     with StubbedRoom(talkers=1) as room:
         miss_twenty_mutes(room)
@@ -666,6 +697,7 @@ def test_a_gateway_that_missed_twenty_mutes_fetches_every_span_and_nothing_of_a_
         assert not any(stop - 0.1 < it < stop + 1 for it in heard_s(room) for stop in range(6, 45, 2))
 
 
+@pytest.mark.slow
 def test_a_gateway_that_missed_twenty_mutes_fetches_the_speech_between_the_first_of_them() -> None:
     with StubbedRoom(talkers=1) as room:
         miss_twenty_mutes(room)
@@ -673,6 +705,7 @@ def test_a_gateway_that_missed_twenty_mutes_fetches_the_speech_between_the_first
         assert all(sum(start < it < start + 1 for it in heard_s(room)) > 8 for start in range(7, 46, 2))
 
 
+@pytest.mark.slow
 def test_only_a_few_of_a_talkers_spans_between_mutes_are_fetched_at_once() -> None:
     with StubbedRoom(talkers=1) as room:
         listen_and_lose_the_gateway(room, 24, {it: "mute" if it % 2 else "unmute" for it in range(1, 27)})
@@ -715,6 +748,7 @@ def test_a_talker_whom_the_plans_lose_for_a_while_goes_on_with_no_gap() -> None:
         assert len(streams(room)) > 1 and not holes_s(heard_s(room))
 
 
+@pytest.mark.slow
 def test_a_talker_who_began_among_nodes_that_were_cut_off_for_long_is_fetched_whole() -> None:
     with StubbedRoom(nodes=4, talkers=0) as room:
         room.run(2)
@@ -736,6 +770,7 @@ def test_the_sound_of_a_few_scattered_frames_is_fetched_again_without_all_that_l
     assert refetched == [range(10, 15), range(80, 81)]
 
 
+@pytest.mark.slow
 def test_a_successor_learns_of_every_stream_though_they_fill_several_datagrams() -> None:
     with StubbedRoom(nodes=6, talkers=1) as room:
         room.run(3)
@@ -753,6 +788,7 @@ def test_a_successor_learns_of_every_stream_though_they_fill_several_datagrams()
         assert {plan_id_of(it.stream) for it in leader_of(room)._streams.owed.frontiers} > set(range(1, 60))
 
 
+@pytest.mark.slow
 def test_an_announcement_of_two_datagrams_gets_through_a_jam() -> None:
     owed = [Frontier(f"{4 * 10**9 + it}-0123456789", 0, 50000, STARTED_AT, 0, 0, 50010) for it in range(30)]
     with (
@@ -768,6 +804,7 @@ def test_an_announcement_of_two_datagrams_gets_through_a_jam() -> None:
         assert max(at - frame.captured_at for frame, at in room.frames if frame.captured_at > struck_at) < 4.5
 
 
+@pytest.mark.slow
 def test_a_talker_who_came_and_went_in_an_outage_has_a_stream_though_its_birth_is_dated_to_just_before() -> None:
     assert not play(draw(802047)).broken
 
@@ -778,10 +815,12 @@ def test_each_talker_has_a_stream_though_there_are_more_talkers_than_nodes() -> 
     assert not play(lasting.draw(810041)).broken
 
 
+@pytest.mark.slow
 def test_a_talker_whose_stream_outlives_a_brief_new_time_base_leaves_no_gap() -> None:
     assert not play(draw(730403)).broken
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("silent_nodes", [0, 1])
 @pytest.mark.parametrize("held_s", [0.5, 0.9])
 def test_sound_that_is_held_up_on_its_way_into_every_node_is_not_given_up(held_s: float, silent_nodes: int) -> None:
@@ -797,6 +836,7 @@ def test_sound_that_is_held_up_on_its_way_into_every_node_is_not_given_up(held_s
         assert all(has_its_sound(it) for it, _ in room.frames if it.degraded and it.captured_at > STARTED_AT + 8)
 
 
+@pytest.mark.slow
 def test_a_stitched_stream_neither_skips_nor_repeats_where_every_node_has_rebooted_in_an_outage() -> None:
     def seams_s(seed: int) -> list[float]:
         with StubbedRoom(nodes=4, talkers=1, seed=seed) as room:
@@ -850,6 +890,7 @@ def test_the_sound_before_a_power_cut_is_dated_truly_though_nodes_miss_a_success
         assert all(has_its_sound(it) for it, _ in room.frames if 5 < it.captured_at - STARTED_AT < 21)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", [{"do": "kill"}, {"do": "kill", "disk": "empty"}, {"do": "partition"}])
 def test_the_sound_before_a_power_cut_keeps_its_grid_through_links_and_a_restart(fault: dict[str, Any]) -> None:
     with StubbedRoom(nodes=4, talkers=1, seed=2) as room:
@@ -863,6 +904,7 @@ def test_the_sound_before_a_power_cut_keeps_its_grid_through_links_and_a_restart
         assert all(it.lost or has_its_sound(it) for it, _ in room.frames if 5 < it.captured_at - STARTED_AT < 24)
 
 
+@pytest.mark.slow
 def test_nobody_is_linked_into_the_next_meeting_by_a_gateway_that_was_away_at_the_close() -> None:
     with StubbedRoom(talkers=1) as room:
         staff = listen_and_lose_the_gateway(room, 1, {4.7: "close"})
@@ -874,6 +916,7 @@ def test_nobody_is_linked_into_the_next_meeting_by_a_gateway_that_was_away_at_th
         assert not earlier & {talkers.of(it.stream) for it, _ in room.frames if it.captured_at > opened_at}
 
 
+@pytest.mark.slow
 def test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_rebooted() -> None:
     """The tracker is made to hear nothing for 12 s, as in a jam."""
     with StubbedRoom(talkers=1) as room:
@@ -885,6 +928,7 @@ def test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_re
         assert sum(10 < it < 18 for it in heard_s(room)) * SLOT_S == pytest.approx(8, abs=0.1)
 
 
+@pytest.mark.slow
 def test_a_talker_who_came_and_went_has_a_stream_though_the_gateway_first_followed_a_lone_nodes_time_base() -> None:
     with StubbedRoom(nodes=5, talkers=1) as room:
         room.cast.append(ScriptedTalker(5, 11, math.inf))
@@ -896,6 +940,7 @@ def test_a_talker_who_came_and_went_has_a_stream_though_the_gateway_first_follow
         assert any(4 < min(it) < 7 and 10.5 < max(it) < 12.5 and not holes_s(it) for it in times_by_talker(room))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "doubt", ["none", "the gateway was cut off", "the gateway lost its disk", "a node was cut off", "a node is off"]
 )

@@ -15,11 +15,13 @@ from tests.gateway.stories import delay_s, fault_at, frames_of, trial
 from tests.gateway.test_failover import leader_of
 
 
+@pytest.mark.slow
 def test_lost_frames_are_asked_for_again_in_time() -> None:
     frames = frames_of(trial(fault_at(0, "radio", "any", 6, loss=0.1, burst_ms=0)), 0.5, 6)
     assert sum(frame.degraded for frame in frames) < 0.03 * len(frames)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("heads", ["each", "2"])
 def test_a_dead_head_costs_no_gap_and_no_lateness(heads) -> None:
     frames = frames_of(trial(fault_at(1, "kill", "head", 1), loss=0, heads=heads), 1, 2)
@@ -27,22 +29,26 @@ def test_a_dead_head_costs_no_gap_and_no_lateness(heads) -> None:
     assert max(map(delay_s, frames)) < 0.25
 
 
+@pytest.mark.slow
 def test_a_frozen_gateway_marks_what_it_then_delivers_as_degraded() -> None:
     frames = frames_of(trial(fault_at(1, "pause", "gateway", 1, "replication")), 1.1, 1.7)
     assert all(frame.degraded and not frame.lost for frame in frames)
 
 
+@pytest.mark.slow
 def test_what_the_gateway_missed_is_fetched_from_the_groups_own_references() -> None:
     frames = frames_of(trial(fault_at(1, "partition", "gateway", 2), loss=0), 0.5, 2.5)
     assert any(frame.degraded for frame in frames)
     assert len({frame.reference for frame in frames}) == 2
 
 
+@pytest.mark.slow
 def test_only_what_no_living_node_recorded_is_lost() -> None:
     frames = frames_of(trial(fault_at(1, "kill", "any", 0.5, count=99)), 1.1, 1.4)
     assert all(frame.lost for frame in frames)
 
 
+@pytest.mark.slow
 def test_a_long_gap_that_nobody_recorded_is_not_asked_about_slot_by_slot() -> None:
     played = trial(fault_at(1, "kill", "any", 8, count=99), nodes=30)
     lost = [frame for frame in frames_of(played, 1.1, 8.9) if frame.lost]
@@ -50,21 +56,25 @@ def test_a_long_gap_that_nobody_recorded_is_not_asked_about_slot_by_slot() -> No
     assert max(frame.emitted_at for frame in lost) - min(frame.emitted_at for frame in lost) < 1.5
 
 
+@pytest.mark.slow
 def test_a_node_that_is_only_cut_off_is_waited_for() -> None:
     others = [fault_at(1, "kill", node, 0.5) for node in range(1, 6)]
     frames = frames_of(trial(fault_at(0.9, "partition", 0, 3), *others), 1.1, 1.4)
     assert {frame.nodes for frame in frames} == {(0,)}
 
 
+@pytest.mark.slow
 def test_a_gateway_that_missed_a_reboot_of_every_node_takes_their_new_time() -> None:
     frames_of(trial(fault_at(1, "partition", "gateway", 3), fault_at(1.1, "kill", "any", 0.3, count=99)), 4)
 
 
+@pytest.mark.slow
 def test_audio_recorded_under_a_room_time_that_was_given_up_is_not_lost() -> None:
     rebooted = trial(fault_at(1, "kill", "any", 0.5, count=99), fault_at(1.1, "pause", "gateway", 2.4))
     assert not any(frame.lost for frame in frames_of(rebooted, 1.8, 3))
 
 
+@pytest.mark.slow
 def test_a_frame_lost_in_a_long_spell_of_deafness_still_comes_whole() -> None:
     """There is time for one round trip after the spell."""
     played = trial(fault_at(5, "pause", "any", 0.01), loss=0)
@@ -81,6 +91,7 @@ def test_a_frame_lost_in_a_long_spell_of_deafness_still_comes_whole() -> None:
     assert sum(frame.degraded for frame in frames) < 0.04 * len(frames)
 
 
+@pytest.mark.slow
 def test_nodes_that_reboot_under_a_long_delay_do_not_pass_it_on_as_room_time() -> None:
     """One of them stood in for the dead source with its first, late, answer, and every frame was then misplaced."""
     reboots = [fault_at(1, "kill", node, 0.1) for node in range(6)]
@@ -93,6 +104,7 @@ def test_one_microphones_signal_is_marked_degraded_where_a_stream_starts_and_sto
     assert first.degraded and last.degraded and not middle[-1].degraded and len(middle[-1].nodes) == 1
 
 
+@pytest.mark.slow
 def test_sound_heard_under_a_room_time_that_was_never_locked_is_forgotten() -> None:
     """The gateway starts to follow the rebooted nodes' time, and goes back to its own when one of them revives it."""
     faults = [

@@ -17,6 +17,7 @@ from micmesh.protocol.timing import DEADLINE_S
 from tests.gateway.test_catch_up import ON_TIME
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("way_s", "is_starved"), [(0.002, False), (0.021, False), (0.027, True)])
 def test_the_fallback_for_a_single_lost_frame_is_on_time_at_a_client_that_is_so_far_away(way_s, is_starved):
     with StubbedRoom(nodes=6, talkers=1, loss=0) as room:
@@ -43,6 +44,7 @@ def test_a_steady_gateway_does_its_chores_in_every_second_slot_and_is_on_time():
     assert not any(frame.late or frame.degraded for frame, _ in room.frames[first:])
 
 
+@pytest.mark.slow
 def test_a_steady_gateway_publishes_each_slot_at_once_and_stores_twice_a_second():
     with StubbedRoom(nodes=10, talkers=4, loss=0) as room:
         room.run(5)

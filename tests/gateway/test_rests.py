@@ -34,6 +34,7 @@ def test_a_rest_outlasts_one_lost_frame_if_its_head_was_sure_of_it(
         assert all(not frame.audio and delay_s(frame) < 0.25 for frame in own if not frame.degraded)
 
 
+@pytest.mark.slow
 def test_a_starved_head_that_has_missed_many_frames_mutes_none_until_it_has_kept_up_for_a_while(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:

@@ -906,6 +906,7 @@ async def restless(seed: int, says_all: bool) -> None:
     assert [*dict.fromkeys(epochs)] == [event.epoch for event in room.history if isinstance(event, Groups)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("says_all", [False, True])
 @pytest.mark.parametrize("seed", [0, 1, 2, 3, 144])
 def test_nothing_is_missed_or_repeated_across_takeovers_without_the_archive(seed: int, says_all: bool) -> None:

@@ -96,6 +96,7 @@ def test_a_client_that_lacks_the_frames_of_a_hole_waits_the_whole_minute_for_the
     assert not asyncio.run(saved_behind_a_hole(Core(1), {"from": "1:41", "saved": "1:40"}, 400))
 
 
+@pytest.mark.slow
 def test_a_gateway_knows_that_all_has_been_offered_only_while_it_hears_every_node() -> None:
     with StubbedRoom(nodes=8, talkers=1) as room:
         room.run(2)
@@ -131,6 +132,7 @@ def test_frames_that_are_saved_again_are_not_called_saved_on_the_keepers_that_th
     asyncio.run(story())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_retired", [False, True])
 def test_a_saved_that_has_waited_for_its_turn_names_no_keeper_that_was_wiped_meanwhile(is_retired: bool) -> None:
     def save_all_but_one(rescue: Rescue, frame: Unsaved, now_s: float) -> None:
@@ -164,6 +166,7 @@ def test_a_saved_that_has_waited_for_its_turn_names_no_keeper_that_was_wiped_mea
     assert behind.on[0] not in told.on
 
 
+@pytest.mark.slow
 def test_saving_the_frames_behind_a_hole_again_does_not_put_off_the_fetching_of_its_sound() -> None:
     def never_offered(rescue: Rescue, *arguments: Any) -> Iterator[tuple[str, int]]:
         return (key for key in unsaved(rescue, *arguments) if key != (gone.stream, gone.seq))

@@ -318,6 +318,7 @@ def test_a_fresh_client_that_leaves_among_a_young_streams_first_frames_is_not_ta
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_only_a_client_that_asks_is_told_when_it_joined_and_the_python_client_resumes_from_there() -> None:
     async def story() -> None:
         room, inner, outer = ScriptedRoom(), free_access(), free_access()
@@ -767,6 +768,7 @@ def test_a_client_that_joined_after_a_rescue_is_not_sent_that_stream_when_it_res
     assert seqs(second.got, "1-3") and not seqs(first.got + second.got, "1-1")
 
 
+@pytest.mark.slow
 def test_a_client_that_has_left_streams_out_gets_one_that_is_rescued_after_all_of_those(loop: asyncio.Runner) -> None:
     visitor = Visitor(room := ScriptedRoom())
     joined_before_a_rescue(loop, visitor, room)
@@ -838,6 +840,7 @@ def test_a_takeover_that_is_older_than_the_rooms_last_links_still_comes_before_i
     asyncio.run(story())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_client_gets_the_saved_of_streams_that_it_had_to_leave_out_while_the_archive_was_away(
     loop: asyncio.Runner, restarts: bool

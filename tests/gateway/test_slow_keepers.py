@@ -10,6 +10,7 @@ from micmesh.gateway.versions import Unsaved
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("nodes", "sync_s"), [(5, 6), (10, 15)])
 def test_frames_are_saved_within_three_syncs_while_every_nodes_disk_is_slow(nodes: int, sync_s: float) -> None:
     with StubbedRoom(nodes=nodes, talkers=2) as room:

@@ -38,6 +38,7 @@ def is_vouched_for(frame: Frame) -> bool:
     return bool(frame.audio) and not frame.degraded
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "faults",
     [
@@ -59,6 +60,7 @@ def test_every_seam_lies_between_degraded_or_silent_frames(faults: list[Schedule
     assert not [frame.seq for seam in changes + mutes + ends for frame in seam if is_vouched_for(frame)]
 
 
+@pytest.mark.slow
 def test_waiting_for_the_next_block_makes_no_frame_late_and_a_lost_one_is_asked_for() -> None:
     played, random = trial(fault_at(6, "pause", "any", 0.01), loss=0), Random(0)
     with gateway_missing(played, lambda sender, topic, _: topic == signal_topic(sender) and random.random() < 0.1):
@@ -83,6 +85,7 @@ def test_a_frame_that_is_too_coarse_goes_out_degraded_and_at_once() -> None:
     assert median(map(delay_s, degraded)) < 0.17
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("deaf_s", [1.5, 1.516, 1.532, 1.548])  # around one slot
 def test_a_sequel_lost_as_the_gateway_went_deaf_is_fetched_though_other_nodes_were_heard(deaf_s: float) -> None:
     played = trial(fault_at(deaf_s, "partition", "gateway", 1), loss=0)
@@ -95,6 +98,7 @@ def test_a_sequel_lost_as_the_gateway_went_deaf_is_fetched_though_other_nodes_we
     assert not [one.seq for one, other in pairs if is_vouched_for(one) and one.reference != other.reference]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("dead_s", [1.5 + 0.016 * step for step in range(4)])
 def test_a_node_that_sent_half_of_a_sequel_and_then_died_is_not_taken_to_be_well(dead_s: float) -> None:
     played = trial(fault_at(dead_s, "kill", "head", 2), loss=0)
@@ -109,6 +113,7 @@ def test_a_node_that_sent_half_of_a_sequel_and_then_died_is_not_taken_to_be_well
     assert not [one.seq for one, other in pairs if is_vouched_for(one) and one.reference != other.reference]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(6))
 def test_frames_that_wait_for_their_sequel_break_no_promise_under_random_faults(seed: int) -> None:
     verdict = play(draw(seed))

@@ -51,6 +51,7 @@ def assert_takeovers_repeat_at_most_a_second(room: StubbedRoom) -> None:
         assert repeated_s([it for it in archived if it.stream in (link.stream, link.earlier)]) <= 1
 
 
+@pytest.mark.slow
 def test_a_takeover_repeats_at_most_a_second_though_two_nodes_kept_the_leader_going() -> None:
     with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
         room.run(6)
@@ -61,6 +62,7 @@ def test_a_takeover_repeats_at_most_a_second_though_two_nodes_kept_the_leader_go
         assert_takeovers_repeat_at_most_a_second(room)
 
 
+@pytest.mark.slow
 def test_a_standby_that_starts_during_a_split_doubts_the_frontier_too() -> None:
     with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
         room.run(6)
@@ -72,6 +74,7 @@ def test_a_standby_that_starts_during_a_split_doubts_the_frontier_too() -> None:
         assert_takeovers_repeat_at_most_a_second(room)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("disk", ["kept", "empty"])
 def test_a_takeover_with_no_frames_outlives_its_gateway_and_its_announcements_while_the_archive_is_away(
     disk: str,
@@ -91,10 +94,12 @@ def test_a_takeover_with_no_frames_outlives_its_gateway_and_its_announcements_wh
         assert [it for it in takeovers(room) if it.earlier == first.earlier] == [first] and first in room.archived()
 
 
+@pytest.mark.slow
 def test_an_archive_that_is_whole_again_after_a_blackout_does_not_vouch_for_a_frontier() -> None:
     assert not play(lasting.draw(710802)).broken
 
 
+@pytest.mark.slow
 def test_listeners_do_not_hear_twice_what_a_plain_link_repeats() -> None:
     with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, without_a_proxy():
         room.run(6)
@@ -123,12 +128,14 @@ def split_with_no_archive(standby_ahead_s: float) -> tuple[list[Frame], SameTalk
         return [frame for frame, _ in room.frames], takeover
 
 
+@pytest.mark.slow
 def test_listeners_lose_no_sound_at_a_plain_link_between_gateways_whose_clocks_differ() -> None:
     frames, takeover = split_with_no_archive(standby_ahead_s=-0.18)
     given = [it for it in map(Stitcher().push, frames) if it]
     assert len(given) >= (takeover.from_seq or 0) + sum(it.stream != takeover.earlier for it in frames)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("ahead_s", [-0.18, 0.1, 0.02])
 def test_a_standby_comes_to_date_sound_within_half_a_frame_of_its_leader(ahead_s: float) -> None:
     with StubbedRoom(nodes=4, talkers=1, standby_gateway=True) as room:
@@ -140,6 +147,7 @@ def test_a_standby_comes_to_date_sound_within_half_a_frame_of_its_leader(ahead_s
         assert not takeovers(room)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("ahead_s", [-0.18, 0.1, 0.02])
 def test_a_successor_that_never_stood_by_dates_sound_within_half_a_frame_of_its_predecessor(ahead_s: float) -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
@@ -151,12 +159,14 @@ def test_a_successor_that_never_stood_by_dates_sound_within_half_a_frame_of_its_
         assert len(takeovers(room)) == 1 and room.recovery_s(room.now - 7) < 4 and not holes_s(heard_s(room))
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="T11: a standby cannot stop a leader that it cannot hear")
 def test_a_stream_that_is_taken_over_in_a_split_gets_no_more_frames() -> None:
     frames, takeover = split_with_no_archive(standby_ahead_s=0)
     assert sum(it.stream == takeover.earlier for it in frames) <= (takeover.from_seq or 0) + 16
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("nodes_with_the_leader", [2, 3])
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_a_leader_that_reaches_the_archive_stops_within_a_second_of_its_takeover(
@@ -172,6 +182,7 @@ def test_a_leader_that_reaches_the_archive_stops_within_a_second_of_its_takeover
         assert repeated_s(archived) <= 1
 
 
+@pytest.mark.slow
 def test_one_split_makes_one_takeover_however_long_it_lasts() -> None:
     with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
         room.run(7)
@@ -180,6 +191,7 @@ def test_one_split_makes_one_takeover_however_long_it_lasts() -> None:
         assert len(takeovers(room)) == 1
 
 
+@pytest.mark.slow
 def test_a_standby_that_was_cut_off_with_a_few_nodes_leaves_the_leader_alone_as_the_split_heals() -> None:
     with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
         room.run(4)
@@ -188,6 +200,7 @@ def test_a_standby_that_was_cut_off_with_a_few_nodes_leaves_the_leader_alone_as_
         assert not takeovers(room)
 
 
+@pytest.mark.slow
 def test_a_standby_takes_over_from_a_leader_that_is_heard_and_hears_nothing() -> None:
     with StubbedRoom(talkers=1, standby_gateway=True) as room:
         room.run(4)
@@ -217,6 +230,7 @@ def test_a_standby_takes_over_from_a_leader_that_it_hears_and_no_node_does() -> 
         assert_seamless(room, talkers=1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", ["leader", "standby"])
 def test_of_two_gateways_that_no_node_hears_whichever_is_heard_again_leads(first: str) -> None:
     with StubbedRoom(talkers=1, standby_gateway=True) as room:
@@ -231,6 +245,7 @@ def test_of_two_gateways_that_no_node_hears_whichever_is_heard_again_leads(first
         assert_takeovers_repeat_at_most_a_second(room)
 
 
+@pytest.mark.slow
 def test_two_gateways_do_not_take_turns_over_the_one_node_that_is_left() -> None:
     with StubbedRoom(talkers=1, standby_gateway=True) as room:
         room.run(4)
@@ -243,6 +258,7 @@ def test_two_gateways_do_not_take_turns_over_the_one_node_that_is_left() -> None
 _UNKNOWABLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Y12: it cannot know of the other leader")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("nodes_with_the_leader", "has_a_proxy"), [(1, False), (2, True), pytest.param(2, False, marks=_UNKNOWABLE)]
 )
@@ -261,6 +277,7 @@ def test_one_split_makes_one_takeover_though_the_archive_goes_away_meanwhile(
         assert room.gateway.term == term
 
 
+@pytest.mark.slow
 def test_a_standby_in_a_minority_takes_over_with_no_archive_once_the_other_side_serves_nobody() -> None:
     with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
         room.run(4)
@@ -273,6 +290,7 @@ def test_a_standby_in_a_minority_takes_over_with_no_archive_once_the_other_side_
         assert max(frame.captured_at for frame, _ in room.frames) > room.now - 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("reaches_the_standby", [True, False])
 def test_a_leader_that_has_lost_the_proxy_and_the_archive_gives_way_to_a_standby_that_the_proxy_reaches(
     reaches_the_standby: bool,

@@ -50,6 +50,7 @@ def test_a_frame_is_in_history_at_once_and_is_called_saved_only_when_two_nodes_h
         assert_all_is_saved(room)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("for_s", [3, 3 * PAGE_S])
 def test_a_successor_saves_what_only_the_archive_has_however_old(for_s: float, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(scrub, "RECENT_PAGES", 1)
@@ -65,6 +66,7 @@ def test_a_successor_saves_what_only_the_archive_has_however_old(for_s: float, m
         assert live <= {it.digest for it in room.archived() if isinstance(it, Saved)}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("after_s", [0.55, 0.65, 0.8, 2.0])
 def test_a_frontier_passes_no_frame_that_only_its_gateway_has(after_s: float) -> None:
     with StubbedRoom(talkers=1) as room:
@@ -77,6 +79,7 @@ def test_a_frontier_passes_no_frame_that_only_its_gateway_has(after_s: float) ->
         assert not any(isinstance(it, Gap) for it in room.archived())
 
 
+@pytest.mark.slow
 def test_an_erasure_takes_a_frame_that_was_stored_early_with_its_original_and_no_successor_brings_it_back() -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(2)
@@ -101,6 +104,7 @@ def test_an_erasure_takes_a_frame_that_was_stored_early_with_its_original_and_no
         assert erased.isdisjoint(on_the_servers() | saved(room)) and spared <= saved(room)
 
 
+@pytest.mark.slow
 def test_a_rescued_frame_does_not_wait_for_keepers_either() -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(2)

@@ -46,6 +46,7 @@ def unmuted_once(room: StubbedRoom) -> tuple[SimulatedStaff, str]:
     return staff, label
 
 
+@pytest.mark.slow
 def test_the_labs_order_may_come_late_and_breaks_no_stream() -> None:
     with StubbedRoom(talkers=1) as room, patch("micmesh.node.node.Node._erase") as erase:
         room.run(5)
@@ -57,6 +58,7 @@ def test_the_labs_order_may_come_late_and_breaks_no_stream() -> None:
         assert all(stop_s < 0 for _, stop_s in (it.args for it in erase.mock_calls))
 
 
+@pytest.mark.slow
 def test_the_sound_of_an_outage_is_labelled_span_by_span() -> None:
     with StubbedRoom(talkers=1) as room:
         staff, first = unmuted_once(room)
@@ -70,6 +72,7 @@ def test_the_sound_of_an_outage_is_labelled_span_by_span() -> None:
         assert holes_s([it for it in archived_s(room) if it > 5]) == [pytest.approx((11.8, 14.1), abs=0.15)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("next_meeting", [False, True])
 def test_a_gateway_that_published_through_two_orders_erases_the_pause_and_goes_on_under_the_new_one(
     next_meeting: bool,
@@ -95,6 +98,7 @@ def test_a_gateway_that_published_through_two_orders_erases_the_pause_and_goes_o
         assert (talkers.of(ran_on.stream) == talkers.of(went_on.stream)) != next_meeting
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("disk", ["empty", "stale"])
 def test_a_successor_that_reaches_only_the_nodes_waits_for_their_order_and_leaves_no_gap(disk: str) -> None:
     receive = ListeningAnnouncer.receive
@@ -122,6 +126,7 @@ def test_a_successor_that_reaches_only_the_nodes_waits_for_their_order_and_leave
         assert labels_of(room, 4) == {label} and not holes_s([it for it in heard_s(room) if it > 4])
 
 
+@pytest.mark.slow
 def test_a_gateway_that_leads_with_no_order_publishes_nothing_of_nodes_that_turn_up_under_one() -> None:
     with StubbedRoom(talkers=1) as room:
         staff, label = unmuted_once(room)

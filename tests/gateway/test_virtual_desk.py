@@ -88,6 +88,7 @@ def at_once(job):
     return Answer(job.slot, PRESENTER, ANSWERED)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "is_lost",
     [lambda *_: False, lambda node, slot: (slot + 7 * node) % 29 == 0 or (node == 6 and slot > 100)],
@@ -148,6 +149,7 @@ def give(worker, slot, holders=(PRESENTER,), speaking=()):
     return answer
 
 
+@pytest.mark.slow
 def test_nobody_gets_the_voice_while_the_microphone_may_be_changing_hands() -> None:
     worker, both = Worker(), (PRESENTER, QUESTIONER)
     assert [give(worker, slot) for slot in range(90)][-1].stream == PRESENTER
@@ -156,6 +158,7 @@ def test_nobody_gets_the_voice_while_the_microphone_may_be_changing_hands() -> N
     assert [give(worker, slot, (QUESTIONER,)) for slot in range(100, 115)][-1].stream == QUESTIONER
 
 
+@pytest.mark.slow
 def test_nodes_that_replace_others_are_soon_learned_however_long_the_past() -> None:
     voice, presences = LoudspeakerVoice(NODES), []
     for slot in range(5 * 220):
@@ -178,6 +181,7 @@ def test_no_sound_from_before_a_break_comes_out_after_it_and_bytes_that_are_no_s
         assert not codec.decode(answer.coded).any()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
 def test_a_worker_is_started_by_its_first_job_and_again_after_it_fails(blow, monkeypatch) -> None:
     def workers():

@@ -15,6 +15,7 @@ from micmesh.lab.rooms.synthetic import synthetic_readers
 from tests.gateway.staff import listening_from_boot
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("meeting_ends", [False, True])
 def test_a_talker_is_known_again_after_every_node_reboots_but_not_after_the_meeting(meeting_ends: bool) -> None:
     with StubbedRoom(talkers=1) as room:

@@ -61,6 +61,7 @@ def test_a_ratio_is_of_the_medians() -> None:
     assert words[1] == ["panel", "3", "40.0%", "20.0%", "0.50"]
 
 
+@pytest.mark.slow
 def test_a_day_runs_resumes_and_plays_its_worst_moment(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
 ) -> None:

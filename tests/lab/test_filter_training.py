@@ -92,6 +92,7 @@ def test_the_gradient_through_the_solve_is_that_of_the_filter_that_nodes_run(lay
     assert (energy(0.01) - energy(-0.01)) / 0.02 == pytest.approx(float(slopes.abs().sum()), rel=0.03)
 
 
+@pytest.mark.slow
 def test_the_same_recipe_gives_the_same_weights_and_they_say_how_they_were_made(tmp_path: Path) -> None:
     (tmp_path / "recipe.toml").write_text(RECIPE)
     command = [sys.executable, "-m", "micmesh", "train-filter", "--recipe", "recipe.toml", "--examples", "rooms"]

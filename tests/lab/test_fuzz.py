@@ -113,13 +113,14 @@ SABOTAGE = {
 }
 
 
-@pytest.mark.parametrize("seed", range(SCHEDULES))
+@pytest.mark.parametrize("seed", [*range(4), *(pytest.param(it, marks=pytest.mark.slow) for it in range(4, SCHEDULES))])
 def test_a_random_schedule_of_brief_faults_breaks_no_promise(seed: int) -> None:
     verdict = play(draw(seed))
     assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
     assert verdict.counts["frames"] > 30
 
 
+@pytest.mark.slow
 def test_a_schedule_on_slow_boards_breaks_no_promise_and_plays_the_same_way_twice() -> None:
     seed = next(it for it in range(99) if boards.draw(it).slow_nodes)
     verdict = play(boards.draw(seed))
@@ -127,6 +128,7 @@ def test_a_schedule_on_slow_boards_breaks_no_promise_and_plays_the_same_way_twic
     assert play(boards.draw(seed)) == verdict
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [2, 3, 2172, 2225, 2266, 2014, 312454, 220, 330907, 610136])
 def test_a_random_schedule_of_lasting_faults_breaks_no_promise(seed: int) -> None:
     """The later ones once found needless or stale takeovers, a `saved` left out, and a wait for a dead node."""
@@ -147,6 +149,7 @@ ONCE_FAILED = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("story", ONCE_FAILED)
 def test_no_promise_is_broken_when(story: str) -> None:
     verdict = play(draw(ONCE_FAILED[story]))
@@ -159,6 +162,7 @@ def test_sound_from_long_before_the_first_gateway_of_a_time_base_is_dated_truly(
     assert not [line for line in play(lasting.draw(744043)).broken if line.startswith("order_degraded")]
 
 
+@pytest.mark.slow
 def test_a_node_that_is_cut_off_for_a_minute_is_waited_for_if_it_alone_recorded_a_moment() -> None:
     """A shorter wait would get the schedules in which that node never returns past the limit on catching up."""
     drawn = lasting.draw(312263)
@@ -169,6 +173,7 @@ def test_a_node_that_is_cut_off_for_a_minute_is_waited_for_if_it_alone_recorded_
     assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("safeguard", SABOTAGE)
 def test_the_explorer_catches_the_lack_of(safeguard: str) -> None:
     """Only drawn schedules count: one that was aimed by hand says nothing of what `micmesh explore` would find."""
@@ -178,6 +183,7 @@ def test_the_explorer_catches_the_lack_of(safeguard: str) -> None:
         assert any(sabotage.symptom in line for seed in seeds for line in play(sabotage.draw(seed)).broken)
 
 
+@pytest.mark.slow
 def test_the_explorer_catches_the_lack_of_epochs_from_the_term() -> None:
     """It also gives two groupings one epoch. That would end nearly every run before a takeover, so it is overlooked."""
     seeds = sorted(range(100), key=lambda seed: seed != 6)  # 15 of them show it
@@ -185,6 +191,7 @@ def test_the_explorer_catches_the_lack_of_epochs_from_the_term() -> None:
         assert any("labels_epoch_down" in line for seed in seeds for line in play(draw(seed)).broken)
 
 
+@pytest.mark.slow
 def test_the_explorer_catches_the_lack_of_the_epoch_rule() -> None:
     """Playout refuses a frame of an earlier plan, and the publisher never lowers a stream's epoch."""
     with (
@@ -194,6 +201,7 @@ def test_the_explorer_catches_the_lack_of_the_epoch_rule() -> None:
         assert any("goes back in epoch" in line for seed in range(100) for line in play(draw(seed)).broken)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_usurped", [False, True])
 def test_a_freeze_that_no_standby_answered_explains_no_second_takeover(is_usurped: bool) -> None:
     faults = ScheduledFault(2, "rival while frozen", for_s=0.1), fault_at(6, "pause", 0, 0.1)
@@ -203,12 +211,14 @@ def test_a_freeze_that_no_standby_answered_explains_no_second_takeover(is_usurpe
     assert {line.partition(":")[0] for line in played.run().broken} == ({"order_takeover"} if is_usurped else set())
 
 
+@pytest.mark.slow
 def test_the_explorer_asks_for_saved_frames_that_only_keepers_still_have() -> None:
     wiped = (fault_at(2, "kill", "archive", 1, count=3, disk="empty"), fault_at(2, "kill", "gateway", 1, disk="empty"))
     with patch.object(Offers, "_offer", _nothing), patch.object(Promises, "is_behind", lambda *_: False):
         assert any(line.startswith("saved_not_archived") for line in trial(*wiped).run().broken)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("at_s", [2.0, 2.1, 2.2])
 def test_history_has_a_gap_for_each_destroyed_saved_frame_if_one_node_outlives_them_all(at_s: float) -> None:
     wiped = [fault_at(at_s, "kill", target, 0.3, disk="empty") for target in ("gateway", 1, 2, 3, 4, 5)]
@@ -217,6 +227,7 @@ def test_history_has_a_gap_for_each_destroyed_saved_frame_if_one_node_outlives_t
     assert not verdict.counts["saved_destroyed_without_trace"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_fetched_again", [True, False])
 def test_the_explorer_asks_for_the_sound_of_frames_that_faults_destroyed(is_fetched_again: bool) -> None:
     played = trial(
@@ -238,12 +249,14 @@ def test_the_explorer_asks_for_the_sound_of_frames_that_faults_destroyed(is_fetc
     assert breaches == (set() if is_fetched_again else {"saved_moment_missing", "order_gap", "speech_missing"})
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [731004, 731015, 731022, 731041, 731047, 731091, 741048])
 def test_a_random_split_breaks_no_promise(seed: int) -> None:
     verdict = play(splits.draw(seed))
     assert not verdict.broken, "\n".join(verdict.trace + verdict.broken)
 
 
+@pytest.mark.slow
 def test_the_explorer_also_plays_a_standby_that_no_proxy_tells_of_its_leader() -> None:
     """The second takeover is Y12, which only the proxy's word prevents."""
     faults = (
@@ -266,6 +279,7 @@ def test_the_explorer_asks_for_speech_that_no_stream_leads_to(is_fetched: bool) 
     assert breaches == (set() if is_fetched else {"speech_missing"})
 
 
+@pytest.mark.slow
 def test_the_explorer_is_not_content_with_another_talkers_stream() -> None:
     cast = ScriptedTalker(-math.inf, math.inf, math.inf), ScriptedTalker(2, math.inf, math.inf)
     with patch.object(Streams, "_first_owed_slot", lambda streams, _: streams.now_slot):
@@ -274,6 +288,7 @@ def test_the_explorer_is_not_content_with_another_talkers_stream() -> None:
     assert {line.partition(":")[0] for line in verdict.broken} == {"speech_missing"}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_an_archive", [True, False])
 def test_the_explorer_excuses_no_frame_from_after_a_gateway_was_cut_off(has_an_archive: bool) -> None:
     away = [] if has_an_archive else [fault_at(1, "pause", "archive", 3, count=3)]

@@ -24,6 +24,7 @@ rt60_s = 0.3
 """
 
 
+@pytest.mark.slow
 def test_every_method_is_scored_and_parts_join_up(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
 ) -> None:

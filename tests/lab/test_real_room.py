@@ -144,6 +144,7 @@ def test_a_lectern_and_a_crowd_keep_their_distance_even_in_a_full_room() -> None
     assert len(nearest_m[1:]) == 30 and nearest_m[1:].min() >= 2
 
 
+@pytest.mark.slow
 def test_loudspeakers_are_late_and_loud_and_part_of_the_image(speech: Path) -> None:
     plain, loud = rendered(speech), rendered(speech, pa="presenter")
     added = images(loud, 0) - images(plain, 0)
@@ -188,6 +189,7 @@ def test_equal_voices_share_one_spectrum_and_keep_their_levels() -> None:
     assert np.ptp(10 * np.log10(signal.welch(first)[1] / signal.welch(second)[1])[2:-1]) < 2
 
 
+@pytest.mark.slow
 def test_a_roving_microphone_has_one_talker_at_a_time(speech: Path) -> None:
     scene = rendered(speech, 16, pa="roving", nodes=2)
     amplified = [part for turn in scene.turns if (part := turn.amplified_part)]
@@ -196,6 +198,7 @@ def test_a_roving_microphone_has_one_talker_at_a_time(speech: Path) -> None:
     assert db(noises_re_talker(scene)) < -60
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("keys", "level_db"), [({"crowd_db": -15}, -15), ({"music_db": -20}, -20)])
 def test_a_background_is_as_far_below_a_talker_as_asked(speech: Path, keys: dict[str, Any], level_db: float) -> None:
     assert np.median([db(noise) for noise in noises_re_talker(rendered(speech, **keys))]) == pytest.approx(
@@ -203,6 +206,7 @@ def test_a_background_is_as_far_below_a_talker_as_asked(speech: Path, keys: dict
     )
 
 
+@pytest.mark.slow
 def test_applause_is_everywhere_at_71_db_and_joins_up_across_stretches(speech: Path) -> None:
     scene = rendered(speech, 20, applause_per_min=12, nodes=2)
     noises = noises_re_talker(scene)
@@ -211,6 +215,7 @@ def test_applause_is_everywhere_at_71_db_and_joins_up_across_stretches(speech: P
     assert noises[0, 245_760 - 3200 : 245_760 + 3200].reshape(-1, 1600).std(axis=1).min() > 0.3
 
 
+@pytest.mark.slow
 def test_clatter_comes_from_the_recorded_noises_that_there_are(speech: Path, tmp_path: Path) -> None:
     (tmp_path / "knock").mkdir()
     soundfile.write(tmp_path / "knock/a.wav", 0.5 * np.sin(2 * np.pi * 3000 * np.arange(800) / 8000), 8000)
@@ -227,6 +232,7 @@ def test_every_kind_of_noise_can_be_made_up(kind: str) -> None:
     assert 0 < len(sound) <= 2 * RATE_HZ and 0 < sound.std() < np.inf
 
 
+@pytest.mark.slow
 def test_a_moved_node_hears_its_handling_and_then_another_response(speech: Path) -> None:
     still, scene = rendered(speech, 12), rendered(speech, 12, moved_mics_per_min=5)
     (move,) = scene.truth.moves
@@ -251,6 +257,7 @@ def test_measured_responses_take_the_place_of_the_room(speech: Path, tmp_path: P
     assert db(noises_re_talker(scene)) < -50
 
 
+@pytest.mark.slow
 def test_with_every_hazard_that_is_not_noise_a_recording_is_still_its_images(speech: Path) -> None:
     walks = [{"talker": 0, "at_s": 2, "for_s": 2, "metres": 1}]
     scene = rendered(speech, restless=1, mic_spread=1, interjections=0.5, lectern_m=2, pa="roving", walks=walks)

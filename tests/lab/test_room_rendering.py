@@ -47,6 +47,7 @@ def write_speech(folder: Path, samples: Floats, rate_hz: int = RATE_HZ) -> Path:
     return folder
 
 
+@pytest.mark.slow
 def test_a_recording_is_its_images_and_nothing_else_but_noise() -> None:
     scene = rendered(small(17, snr_db=120, mics_per_node=2, nodes=2))
     for mic in range(2):
@@ -58,6 +59,7 @@ def test_a_recording_is_its_images_and_nothing_else_but_noise() -> None:
     assert not whole[-100:].any()
 
 
+@pytest.mark.slow
 def test_the_noise_is_as_far_below_the_talkers_as_asked_and_partly_shared() -> None:
     scene = rendered(small(snr_db=15))
     noises = [noise_at(scene, node) for node in range(6)]
@@ -95,6 +97,7 @@ def through_a_fixed_response(scene: Scene, time_s: float, echoes_from_m: Point |
     return np.asarray(heard[: scene.samples], np.float64)
 
 
+@pytest.mark.slow
 def test_a_still_talker_has_one_response_before_a_walk_and_another_after() -> None:
     walks = [{"talker": 0, "at_s": 3, "for_s": 1, "metres": 1.5}]
     scene = rendered(small(nodes=1, talkers=1, at_once=1, sway_cm=0, walks=walks))
@@ -116,6 +119,7 @@ def test_sway_moves_the_echoes_as_well_as_the_direct_sound() -> None:
     assert np.mean(errors_db) < -6
 
 
+@pytest.mark.slow
 def test_a_moving_talker_makes_no_clicks(tmp_path: Path) -> None:
     note = write_speech(tmp_path, 0.3 * np.sin(2 * np.pi * 500 * np.arange(9 * RATE_HZ) / RATE_HZ))
     scene = rendered(small(nodes=1, talkers=1, at_once=1, walks=[{"talker": 0, "at_s": 1, "for_s": 3}]), note)
@@ -125,6 +129,7 @@ def test_a_moving_talker_makes_no_clicks(tmp_path: Path) -> None:
     assert np.abs(treble).max() < 1e-3 * image.std()
 
 
+@pytest.mark.slow
 def test_each_kind_of_bad_microphone_is_bad_in_its_own_way() -> None:
     kinds = ["dead", "clipping", "hum", "noisy"]
     good = rendered(small(snr_db=15))
@@ -153,6 +158,7 @@ def test_the_cache_follows_the_content_of_the_speech(tmp_path: Path) -> None:
     assert render(scenario, write_speech(tmp_path / "here", noise[1]))["aspen"] != first
 
 
+@pytest.mark.slow
 def test_copies_differ_and_any_number_of_workers_makes_the_same_bytes(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

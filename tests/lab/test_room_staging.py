@@ -107,6 +107,7 @@ def test_as_many_talk_at_once_as_asked_in_the_shares_asked(at_once: float, skew:
     assert max(len(own) for own in speech) < 46 * RATE_HZ  # reused, not copied
 
 
+@pytest.mark.slow
 def test_the_voices_that_need_no_download_are_distinct_and_repeatable() -> None:
     readers = synthetic_readers()
     said = [next(reader.utterances(default_rng(0))) for reader in [*readers, readers[0]]]

@@ -20,6 +20,7 @@ def measure(folder: Path, head: str, room: str = "") -> Any:
     return json.loads((folder / "run/report.json").read_text())
 
 
+@pytest.mark.slow
 def test_every_talker_gets_a_stream_that_beats_the_best_microphone(tmp_path: Path) -> None:
     report = measure(tmp_path, "duration_s = 40")
     assert report["broken"] == {}
@@ -44,6 +45,7 @@ MISSED = pytest.mark.xfail(
 )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("name", "shared_ms"), [("birch", 0), pytest.param("aspen", 34, marks=MISSED)])
 def test_frames_of_late_sound_cards_say_when_they_were_captured(tmp_path: Path, name: str, shared_ms: int) -> None:
     """Birch draws delays from 4 ms to 77, and aspen from 34 to 79. No sound can show what all cards share."""

@@ -18,6 +18,7 @@ def contents(run: Path) -> dict[Path, bytes]:
     return {path.relative_to(run): path.read_bytes() for path in run.rglob("*") if path.is_file()}
 
 
+@pytest.mark.slow
 def test_a_seed_gives_the_same_bytes_alone_or_beside_another_room(tmp_path: Path) -> None:
     scenario = write_scenario(tmp_path, f"duration_s = 8\n{FAULTS}")
     for out in ("first", "second"):

@@ -12,11 +12,12 @@ def _require_no_breach(seed: int, **kind: bool) -> None:
     assert not outcome.breach, "\n".join(outcome.told)
 
 
-@pytest.mark.parametrize("seed", range(36))
+@pytest.mark.parametrize("seed", [*range(3), *(pytest.param(it, marks=pytest.mark.slow) for it in range(3, 36))])
 def test_a_story_keeps_every_promise(seed: int) -> None:
     _require_no_breach(seed)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(12))
 def test_a_story_with_two_proxies_a_standby_and_splits_keeps_every_promise(seed: int) -> None:
     _require_no_breach(seed, is_redundant=True)
@@ -31,6 +32,7 @@ def test_more_stories_keep_every_promise(first: int, is_redundant: bool) -> None
 
 
 @pytest.mark.slow
+@pytest.mark.whole_room
 @_WITH_EACH_VENUE
 @pytest.mark.timeout(2400)
 @pytest.mark.parametrize("seed", range(8))
@@ -38,6 +40,7 @@ def test_a_story_with_real_servers_keeps_every_promise(seed: int, is_redundant: 
     _require_no_breach(seed, is_real=True, is_redundant=is_redundant)
 
 
+@pytest.mark.slow
 @_WITH_EACH_VENUE
 def test_a_seed_always_tells_the_same_story(is_redundant: bool) -> None:
     assert play(3, is_redundant=is_redundant) == play(3, is_redundant=is_redundant)

@@ -82,6 +82,7 @@ _RULES_BY_STORY = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("rule", REMOVALS)
 def test_a_story_notices_a_rule_that_is_taken_out(rule: str) -> None:
     (story,) = (it for it, its_rules in _RULES_BY_STORY.items() if rule in its_rules)

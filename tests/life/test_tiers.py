@@ -100,7 +100,7 @@ class TieredStory(Story):
                 server.move(random.choice((math.inf, random.randrange(100))))
 
 
-@pytest.mark.parametrize("seed", [*range(4), *(pytest.param(it, marks=pytest.mark.slow) for it in range(4, 24))])
+@pytest.mark.parametrize("seed", [0, *(pytest.param(it, marks=pytest.mark.slow) for it in range(1, 24))])
 def test_a_story_with_two_tiers_keeps_every_promise(seed):
     with patch("tests.life.story.Server", partial(TieredServer, MemoryStore() if seed % 2 else None)):
         outcome = play(seed, is_redundant=seed % 3 == 2, story=TieredStory)

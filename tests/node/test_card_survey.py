@@ -126,6 +126,7 @@ def raises_alarm(newcomers: Collection[int], nodes: Collection[int] = range(24))
     return alarm
 
 
+@pytest.mark.slow
 def test_the_desks_node_and_another_that_join_a_room_of_prompt_cards_end_no_streams() -> None:
     assert not any(raises_alarm({DESK, other}) for other in range(24) if other != DESK)
 
@@ -153,6 +154,7 @@ def test_prompt_microphones_that_all_stand_seven_metres_apart_are_not_taken_for_
     assert not alarm
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("seed", "talkers", "size_m"),
     [(17701, 3, [22, 16, 4]), (17708, 3, [22, 16, 4]), (17831, 2, [30, 20, 5])],

@@ -82,6 +82,7 @@ def succeed(room: ToyRoom, reference: int, answer: Callable[[int], dict[int, byt
     return streams
 
 
+@pytest.mark.slow
 def test_it_asks_round_for_the_snapshots_and_founds_nothing_meanwhile(room: ToyRoom) -> None:
     predecessor = new_tracker(TRACK)
     room.feed(predecessor, 0, 2)

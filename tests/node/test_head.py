@@ -59,6 +59,7 @@ def gain_db(frames: list[Frame]) -> float:
     return float(10 * np.log10(np.square(before).sum() / np.square(after).sum()))
 
 
+@pytest.mark.slow
 def test_a_slow_head_goes_light_and_still_filters_every_frame() -> None:
     quick, slow = late_frames(0.01), late_frames(0.05)
     assert [frame.slot for frame in slow] == [*range(SLOTS)[LATE]]
@@ -67,6 +68,7 @@ def test_a_slow_head_goes_light_and_still_filters_every_frame() -> None:
     assert gain_db(quick) > gain_db(slow) > 6
 
 
+@pytest.mark.slow
 def test_an_acting_head_sends_the_plain_reference_when_a_spell_of_loss_takes_the_rest_of_its_group() -> None:
     link, mics = BareLink(1), room(TALKERS, NODES).mics
     plans = PlanFollower(link)

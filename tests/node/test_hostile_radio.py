@@ -194,6 +194,7 @@ def absurd(random: Random, kind: kinds.Type, like: Any) -> Any:
     return None
 
 
+@pytest.mark.slow
 def test_without_the_key_no_datagram_changes_one_byte_that_is_sent_or_published(scene: Scene) -> None:
     calm, stormy = Siege(scene), Siege(scene)
     calm.room.run()

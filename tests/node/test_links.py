@@ -35,6 +35,7 @@ def test_a_link_is_told_though_no_group_changes_afterwards() -> None:
         assert is_linked(room)
 
 
+@pytest.mark.slow
 def test_talkers_are_recalled_from_a_gateway_that_comes_late() -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(6)
@@ -44,6 +45,7 @@ def test_talkers_are_recalled_from_a_gateway_that_comes_late() -> None:
         assert is_linked(room)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("away_s", "does_the_coordinator_die"), [(15, True), (65, False)])
 def test_talkers_are_recalled_from_a_gateway_that_was_cut_off_as_soon_as_the_room_listened(
     away_s: float, does_the_coordinator_die: bool
@@ -61,6 +63,7 @@ def test_talkers_are_recalled_from_a_gateway_that_was_cut_off_as_soon_as_the_roo
         assert is_linked(room)
 
 
+@pytest.mark.slow
 def test_a_talker_is_recalled_though_the_gateways_first_answer_about_them_is_lost() -> None:
     recall, heard = Handover.recall, list[int]()
 
@@ -78,6 +81,7 @@ def test_a_talker_is_recalled_though_the_gateways_first_answer_about_them_is_los
         assert len({talkers.of(frame.stream) for frame, _ in room.frames}) == 2
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A12: only the nodes' memory had that voiceprint")
 def test_a_talker_who_began_in_an_outage_is_linked_though_the_nodes_reboot_before_it_is_over() -> None:
     with StubbedRoom(nodes=4, talkers=0) as room:
@@ -88,6 +92,7 @@ def test_a_talker_who_began_in_an_outage_is_linked_though_the_nodes_reboot_befor
         assert len({talkers.of(frame.stream) for frame, _ in room.frames}) == 1
 
 
+@pytest.mark.slow
 def test_no_speech_comes_twice_if_the_gateway_is_cut_off_just_after_every_node_has_rebooted() -> None:
     """A takeover may repeat one second."""
     with StubbedRoom(talkers=1) as room:
@@ -100,6 +105,7 @@ def test_no_speech_comes_twice_if_the_gateway_is_cut_off_just_after_every_node_h
         assert sum(max(SLOT_S - (later - earlier), 0) for earlier, later in pairwise(heard)) < 1.1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_known", [True, False])
 def test_no_speech_comes_twice_after_such_a_reboot_though_a_second_talker_is_found_later(is_known: bool) -> None:
     """If their voices are not known again, the sound in doubt is fetched all the same."""

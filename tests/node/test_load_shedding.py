@@ -81,6 +81,7 @@ def test_a_dead_head_is_replaced_by_one_node_and_not_by_one_for_each_of_its_stre
     assert dead not in room.plan.filterers
 
 
+@pytest.mark.slow
 def test_a_room_settles_at_what_fits_and_tries_for_more_ever_less_often() -> None:
     room = Room()
     room.play(600, most_heads=5)
@@ -180,6 +181,7 @@ def test_a_room_with_little_time_to_spare_keeps_its_pair_through_a_later_lull(si
         assert room.loads == [4, 4] and len(room.plan.senders) == 24
 
 
+@pytest.mark.slow
 def test_a_machine_that_only_the_pair_leaves_calm_is_seldom_tried_again() -> None:
     room, tried_at_s = Room("auto"), []
     for _ in range(3000):

@@ -93,6 +93,7 @@ def test_a_head_is_asked_for_a_partners_frame_just_after_a_plan_has_taken_that_s
     assert covered_slots(asked={9: 7}, later=later) == [7]
 
 
+@pytest.mark.slow
 def test_the_gateway_asks_the_partner_for_a_frame_that_its_head_has_not_made() -> None:
     with StubbedRoom(loss=0) as stubbed:
         stubbed.run(3)

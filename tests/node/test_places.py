@@ -36,6 +36,7 @@ def trio_nodes(trio: ToyRoom) -> dict[int, int]:
     return {stream: trio.nearest(place) for stream, place in enumerate([LEFT, RIGHT, MIDDLE], 1)}
 
 
+@pytest.mark.slow
 def test_each_talker_is_found_within_two_seconds_and_once(trio: ToyRoom, trio_nodes: dict[int, int]) -> None:
     tracker = new_tracker()
     assert trio.feed(tracker, 0, 2.1)[-1] == {1}
@@ -154,6 +155,7 @@ def test_a_pure_vowel_is_not_taken_for_clipping() -> None:
     assert not tracker.faulty
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("nodes", "limit"), [(20, 9.0), (4, 9.0), (20, 0.08), (4, 0.08)])
 def test_an_alarm_breaks_no_microphone_that_it_reaches(nodes: int, limit: float) -> None:
     """It reaches the whole room, or a few nodes, or clips the whole room, or a few nodes."""
@@ -290,6 +292,7 @@ def test_the_map_keeps_near_nodes_near() -> None:
     assert np.corrcoef(apart)[0, 1] > 0.6
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("desk", [None, 19], ids=["no desk", "a desk"])
 def test_each_holder_of_a_roving_microphone_has_one_track_and_the_desk_is_no_places_node(desk: int | None) -> None:
     room, tracker = ToyRoom(12), new_tracker()

@@ -6,6 +6,7 @@ from random import Random
 from unittest.mock import patch
 
 import numpy as np
+import pytest
 
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
@@ -16,6 +17,7 @@ from micmesh.protocol.grouping import Limits
 from micmesh.protocol.station import Capture
 
 
+@pytest.mark.slow
 def test_every_frame_from_before_a_cards_overrun_can_be_fetched():
     """Keepers that send no signal are woken more often than they cut their sound."""
     step, random, breaks = Node.step, Random(0), defaultdict(list)

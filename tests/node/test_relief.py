@@ -56,6 +56,7 @@ def test_a_head_that_can_never_keep_up_is_relieved(monkeypatch: pytest.MonkeyPat
     assert degraded_at_the_end() < 0.1
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="C8: where no node has time, nothing can filter")
 def test_a_room_whose_every_node_is_overloaded_is_not_left_degraded(monkeypatch: pytest.MonkeyPatch) -> None:
     def shed(head: Head, room_s: float) -> None:

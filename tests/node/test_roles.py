@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
+import pytest
 
 from micmesh.events import Frame, Saved
 from micmesh.lab.emulation.equipment import SoundCard
@@ -67,6 +68,7 @@ def test_a_fitter_node_that_keeps_rebooting_soon_moves_no_office() -> None:
     assert gave_way == [True] * 2 + [False] * 28
 
 
+@pytest.mark.slow
 def test_slow_boards_go_on_without_the_wired_nodes_and_give_every_role_back() -> None:
     with boards() as room:
         room.run(4)
@@ -80,6 +82,7 @@ def test_slow_boards_go_on_without_the_wired_nodes_and_give_every_role_back() ->
         assert room.recovery_s(killed_at + 8) < 8
 
 
+@pytest.mark.slow
 def test_slow_boards_alone_find_a_new_talker_under_one_coordinator() -> None:
     with boards(wired=0) as room:
         room.run(5)
@@ -92,6 +95,7 @@ def test_slow_boards_alone_find_a_new_talker_under_one_coordinator() -> None:
         assert is_on_time_and_saved(room, since)
 
 
+@pytest.mark.slow
 def test_roles_leave_nodes_that_lose_their_cables_for_ones_that_have_them() -> None:
     with StubbedRoom(9) as room:
         room.run(2)
@@ -109,6 +113,7 @@ def test_keepers_are_on_four_machines_though_one_machine_has_most_of_the_nodes()
         run_until(room, lambda: sorted(machines[it] for it in keepers(room)) == [1, 2, 3, 4], within_s=30)
 
 
+@pytest.mark.slow
 def test_nodes_without_microphones_filter_and_cover_for_each_other() -> None:
     toy = ToyRoom(16)
     for from_s in range(0, 16, 4):

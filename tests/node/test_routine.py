@@ -77,6 +77,7 @@ def played(lends, card_delay_ms):
     return effects, counts
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("card_delay_ms", [0, 30])
 def test_a_routine_sends_what_its_node_would(card_delay_ms):
     (native, counts), (twin, _) = played(True, card_delay_ms), played(False, card_delay_ms)

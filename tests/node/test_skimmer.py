@@ -16,6 +16,7 @@ def skimmers(room):
     return [room.node(it) for it in range(8) if it not in busy]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("at_s", [5.1, 5.6])
 def test_every_node_ends_up_with_the_last_announcement_of_a_gateway_that_dies(at_s):
     with StubbedRoom(nodes=8, talkers=1, loss=0) as room:

@@ -110,6 +110,7 @@ def logged(seen, kind, field):
     return [note.fields[field] for note in seen.notes if note.kind == kind]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [1, 2])
 def test_a_stall_costs_gain_and_nothing_else(seed):
     seen = stalled_room(seed)

@@ -53,6 +53,7 @@ def test_devices_may_start_over_a_minute_apart() -> None:
     assert alignment.position(0, alignment.common(1, 0)) == pytest.approx(late, abs=1)
 
 
+@pytest.mark.slow
 def test_dropped_blocks_are_found_and_mended_but_a_new_talker_is_no_slip() -> None:
     talkers = bursts(20 * RATE_HZ), bursts(20 * RATE_HZ)
     travels = ((0, 300), (100, 150), (170, 120), (300, 0))  # of each talker's sound to each device

@@ -76,12 +76,14 @@ def hiss(seconds=60):
     return np.random.default_rng(0).normal(0, 3e-5, seconds * RATE_HZ).astype(np.float32)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("order", [[0, 1, 2, 3, 4, 5], [2, 3, 4, 5, 0, 1], [2, 0, 3, 4, 1, 5]])
 def test_a_polywavs_mix_is_left_out_wherever_it_is(tmp_path, mics, edit, order):
     wav(tmp_path / "T.WAV", np.r_[PANS @ mics[:4] / 2, mics[:4]][order])
     assert edit().left_out == {f"T.WAV, channel {order.index(it) + 1}": "it is a mix of other tracks" for it in (0, 1)}
 
 
+@pytest.mark.slow
 def test_a_mix_in_a_file_of_its_own_is_left_out_though_it_was_filtered_limited_and_late(tmp_path, mics, edit):
     mix = sosfilt(butter(2, 120, "high", fs=RATE_HZ, output="sos"), PANS @ mics[:4])
     wav(tmp_path / "ZOOM0001_LR.WAV", np.roll(np.tanh(3 * mix) / 3, 32, axis=1))
@@ -97,6 +99,7 @@ def test_a_mix_is_left_out_though_its_faders_moved(tmp_path, mics, edit):
     assert [*edit().left_out] == ["T.WAV, channel 1", "T.WAV, channel 2"]
 
 
+@pytest.mark.slow
 def test_a_mixdown_is_left_out_though_it_was_trimmed_compressed_and_coded(tmp_path, mics, edit):
     others(tmp_path, mics, 3, drifts_ppm=(0, 0, 0))
     mix = cut(mics[1:4].sum(axis=0), (3, 58))
@@ -105,6 +108,7 @@ def test_a_mixdown_is_left_out_though_it_was_trimmed_compressed_and_coded(tmp_pa
     assert edit().left_out == {"mixdown.mp3": "it is a mix of other tracks"}
 
 
+@pytest.mark.slow
 def test_a_camera_that_was_fed_the_mix_is_used_only_where_the_recorder_was_off(tmp_path, mics, edit):
     wav(tmp_path / "T.WAV", cut(mics[:4], (15, 60)), ppm=50)
     coded(tmp_path / "camera.m4a", PANS[0] @ mics[:4], bit_rate=128_000)
@@ -113,6 +117,7 @@ def test_a_camera_that_was_fed_the_mix_is_used_only_where_the_recorder_was_off(t
     assert found.programme.stretches(1) == [range(15 * RATE_HZ)]
 
 
+@pytest.mark.slow
 def test_every_stream_of_a_file_is_read_and_its_mix_left_out(tmp_path, mics, edit):
     coded(tmp_path / "obs.mkv", mics[:3].sum(axis=0), *mics[:3], bit_rate=160_000)
     assert [*edit().used] == [f"obs.mkv, stream {it}" for it in (2, 3, 4)]
@@ -129,6 +134,7 @@ def test_dead_inputs_and_safety_tracks_are_left_out(tmp_path, mics, edit):
     assert "dead input" in found.left_out["unused.wav"]
 
 
+@pytest.mark.slow
 def test_a_polywav_and_a_phone_are_a_microphone_for_each_track(tmp_path, mics, edit):
     wav(tmp_path / "T.WAV", mics[:5])
     coded(tmp_path / "phone.m4a", cut(np.array([mics[5], mics[5]]), (2, 60)))
@@ -137,6 +143,7 @@ def test_a_polywav_and_a_phone_are_a_microphone_for_each_track(tmp_path, mics, e
     assert not any(it["slips"] for it in found.used.values())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("kind", "bit_rate"), [("mp3", 64_000), ("m4a", 24_000), ("ogg", 12_000)])
 def test_a_copy_that_was_trimmed_and_sent_on_is_left_out(tmp_path, mics, edit, kind, bit_rate):
     others(tmp_path, mics)
@@ -144,6 +151,7 @@ def test_a_copy_that_was_trimmed_and_sent_on_is_left_out(tmp_path, mics, edit, k
     assert edit().left_out == {f"a.{kind}": "it is a copy of mic1.wav"}
 
 
+@pytest.mark.slow
 def test_one_recording_and_its_coarse_copy_are_too_little(tmp_path, mics, edit):
     wav(tmp_path / "a.wav", mics[1])
     coded(tmp_path / "a.ogg", cut(mics[1], (1, 60)), bit_rate=12_000)
@@ -151,6 +159,7 @@ def test_one_recording_and_its_coarse_copy_are_too_little(tmp_path, mics, edit):
         edit()
 
 
+@pytest.mark.slow
 def test_cards_are_read_as_they_were_copied_whatever_the_names(tmp_path, mics, edit):
     coded(tmp_path / "camera/PRIVATE/STREAM/00001.MTS", mics[0], kind="ts")
     state_size(wav(tmp_path / "card1/REC0001.bwf", mics[1]), 0)
@@ -172,6 +181,7 @@ def test_cards_are_read_as_they_were_copied_whatever_the_names(tmp_path, mics, e
     assert found.left_out.keys() == junk | {"card2 copy/REC0001.bwf"}
 
 
+@pytest.mark.slow
 def test_a_recording_of_something_else_is_left_out_though_it_is_the_longest(tmp_path, mics, edit):
     others(tmp_path, cut(mics, (0, 30)))
     wav(tmp_path / "yesterday.wav", microphones(seed=2)[0])
@@ -179,6 +189,7 @@ def test_a_recording_of_something_else_is_left_out_though_it_is_the_longest(tmp_
     assert [*edit().used] == ["mic1.wav", "mic2.wav"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "spans_s",
     [[(0, 20), (35, 60)], [(0, 30), (30.3, 60)], [(3, 14), (20, 33), (34, 45), (50, 60)], [(45, 60)], [(20, 28)]],
@@ -191,6 +202,7 @@ def test_a_phone_is_put_in_its_places(tmp_path, mics, edit, spans_s):
     edit().assert_has((mics[0], times_s), (mics[1], [1, 58]), (mics[2], [1, 58]))
 
 
+@pytest.mark.slow
 def test_the_longest_recording_may_be_the_one_that_was_paused(tmp_path, mics, edit):
     wav(tmp_path / "long.wav", cut(mics[0], (0, 25), (32, 60)))
     wav(tmp_path / "a.wav", cut(mics[1], (10, 50)))
@@ -204,6 +216,7 @@ def test_each_of_two_devices_may_have_been_paused(tmp_path, mics, edit):
     edit().assert_has((mics[0], [1, 12, 22, 41, 58]), (mics[1], [1, 17, 35, 47, 58]))
 
 
+@pytest.mark.slow
 def test_recordings_that_only_overlap_their_neighbours_make_a_chain(tmp_path, mics, edit):
     spans_s = [(0, 24), (36, 60), (10, 33), (22, 45)]
     for name, mic, span_s in zip(["anna", "bo", "cyril", "dee"], mics, spans_s, strict=False):
@@ -213,6 +226,7 @@ def test_recordings_that_only_overlap_their_neighbours_make_a_chain(tmp_path, mi
         found.assert_at(name, [span_s])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("resumed_s", [30, 36.37])
 def test_a_device_that_comes_back_hears_the_room_at_the_same_delays(tmp_path, mics, edit, resumed_s):
     others(tmp_path, mics)
@@ -224,6 +238,7 @@ def test_a_device_that_comes_back_hears_the_room_at_the_same_delays(tmp_path, mi
     assert np.ptp(errors) <= 0.5
 
 
+@pytest.mark.slow
 def test_a_recorder_that_starts_a_new_file_often_stays_one_microphone(tmp_path, mics, edit):
     others(tmp_path, mics)
     for number in range(6):
@@ -237,6 +252,7 @@ def test_a_lone_recorders_files_follow_each_other_by_their_numbers(tmp_path, mic
     edit().assert_has(*((mic, [1, 24.5, 56.5, 58.5]) for mic in mics[:3]))
 
 
+@pytest.mark.slow
 def test_devices_that_were_all_stopped_for_a_break_go_on_after_it(tmp_path, mics, edit):
     for card, mic in enumerate(mics[:3]):
         wav(tmp_path / f"card{card}/REC1.WAV", cut(mic, (card, 25)), ppm=30 * card)
@@ -244,6 +260,7 @@ def test_devices_that_were_all_stopped_for_a_break_go_on_after_it(tmp_path, mics
     edit().assert_has(*((cut(mic, (0, 25), (33, 60)), [3, 23, 28, 50]) for mic in mics[:3]))
 
 
+@pytest.mark.slow
 def test_a_device_may_start_minutes_late_and_after_a_long_silence(tmp_path, mics, edit):
     quiet = np.random.default_rng(0).normal(0, 1e-4, (3, 150 * RATE_HZ)).astype(np.float32)
     day = np.hstack([cut(mics[:3], (0, 30)), quiet, cut(mics[:3], (30, 60))])
@@ -252,6 +269,7 @@ def test_a_device_may_start_minutes_late_and_after_a_long_silence(tmp_path, mics
     edit().assert_has((day[0], [182, 208]), (day[1], [1, 208]), (day[2], [1, 208]))
 
 
+@pytest.mark.slow
 def test_sound_that_comes_round_again_does_not_mislead(tmp_path, mics, edit):
     looped = cut(mics, (0, 12), (0, 12), (0, 12), (0, 12), (12, 40))
     others(tmp_path, looped)

@@ -56,6 +56,7 @@ def least_gain_db(voices: Samples, rate_hz: int) -> float:
     return min(gains_db)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("code", python_examples("recording"), ids=count())
 def test_the_readme_separates_a_file_with_only_a_plain_install(code: str, tmp_path: Path) -> None:
     wavfile.write(tmp_path / "meeting.wav", 44_100, to_pcm16(recorded(44_100).T))
@@ -66,6 +67,7 @@ def test_the_readme_separates_a_file_with_only_a_plain_install(code: str, tmp_pa
     assert least_gain_db(voices, 44_100) > 4
 
 
+@pytest.mark.slow
 def test_recordings_with_their_own_starts_and_clocks_come_back_on_the_first_ones() -> None:
     sounds = list(recorded(RATE_HZ))
     for node, (start_s, ppm) in enumerate([(1.5, 90), (0.3, -60), (0.8, 20)], 1):
@@ -94,12 +96,14 @@ def test_a_broken_channel_of_one_recorder_is_borne_and_the_lags_of_the_others_ar
     assert np.ptp(found.positions[NODES, 0] + starts) < 0.006 * RATE_HZ
 
 
+@pytest.mark.slow
 def test_a_microphone_that_is_faint_for_a_second_takes_no_gain_from_the_talkers_afterwards() -> None:
     sounds = recorded(RATE_HZ)
     sounds[3, 11 * RATE_HZ // 2 : 13 * RATE_HZ // 2] *= 1e-3
     assert least_gain_db(micmesh.separate(sounds, rate_hz=RATE_HZ, in_step=True), RATE_HZ) > 4
 
 
+@pytest.mark.slow
 def test_whoever_speaks_first_comes_first_though_another_speaks_to_the_end() -> None:
     images = np.array([[room().image(talker, node, 0, room().samples) for node in NODES] for talker in range(2)])
     images[0, :, 7 * RATE_HZ :] = images[1, :, : 8 * RATE_HZ] = 0
@@ -116,6 +120,7 @@ def test_a_recording_that_is_given_twice_is_refused(shorter_by: int) -> None:
         micmesh.separate([*sounds, np.roll(sounds[1], 4000)], rate_hz=RATE_HZ)
 
 
+@pytest.mark.slow
 def test_one_talker_in_a_dry_quiet_room_is_not_taken_for_copies() -> None:
     keys = {"nodes": len(NODES), "talkers": 1, "at_once": 1, "size_m": [7, 5, 3], "rt60_s": 0.15, "snr_db": 45}
     scene = Scene.load(render(parse({"duration_s": 13, "room": [keys]}))["aspen"])
@@ -125,12 +130,14 @@ def test_one_talker_in_a_dry_quiet_room_is_not_taken_for_copies() -> None:
         micmesh.separate([*sounds, np.roll(sounds[1], 4000)], rate_hz=RATE_HZ)
 
 
+@pytest.mark.slow
 def test_a_recorders_mix_does_not_take_the_place_of_its_microphones() -> None:
     sounds = recorded(RATE_HZ)
     mix = np.array([[0.9, 0.7, 0.4, 0.2], [0.2, 0.4, 0.7, 0.9]]) @ sounds
     assert least_gain_db(micmesh.separate(np.r_[mix, sounds], rate_hz=RATE_HZ, in_step=True), RATE_HZ) > 4
 
 
+@pytest.mark.slow
 def test_two_microphones_with_no_echoes_and_two_talkers_are_not_taken_for_copies() -> None:
     one, other = (room().dry(talker, 0, room().samples) for talker in range(2))
     sounds = np.array([one + np.roll(other, 40) / 3, np.roll(one, 30) / 3 + other])
@@ -172,6 +179,7 @@ def test_a_talker_whom_the_rehearsal_did_not_meet_keeps_their_first_words(monkey
     assert np.flatnonzero(np.abs(voices[0]) > 1e-6)[0] <= room().turns[0].start
 
 
+@pytest.mark.slow
 def test_the_pipeline_gives_as_much_as_it_takes_a_fixed_time_later() -> None:
     live, sound = micmesh.Pipeline(rate_hz=48_000), recorded(48_000)
     blocks = np.hsplit(sound, np.sort(np.random.default_rng(0).integers(0, sound.shape[1], 400)))
@@ -225,6 +233,7 @@ def test_noise_has_no_talkers_and_the_examples_run() -> None:
     exec(code, {})
 
 
+@pytest.mark.slow
 def test_where_people_cannot_be_told_apart_one_row_has_them_all(monkeypatch: pytest.MonkeyPatch) -> None:
     def keep_lost(separability: Separability, _: bool) -> bool:
         separability.assume_lost()
@@ -238,6 +247,7 @@ def test_where_people_cannot_be_told_apart_one_row_has_them_all(monkeypatch: pyt
     assert (given / heard)[heard > heard.max() / 3].min() > 0.2
 
 
+@pytest.mark.slow
 def test_the_filter_keeps_a_reference_that_is_away_for_some_seconds_but_not_for_good() -> None:
     stages, sounds, is_kept = Stages(0), np.tile(recorded(RATE_HZ), 2), []
     for slot in range(210):
@@ -260,6 +270,7 @@ def test_a_device_that_comes_back_is_in_a_group_at_once() -> None:
     assert {node for group in stages.cue.groups for node in group.nodes} == {*NODES}
 
 
+@pytest.mark.slow
 def test_the_filter_keeps_nothing_of_the_seconds_in_which_the_devices_were_started() -> None:
     """It has far references then, and what it learned with those cost a decibel over the next minute."""
     references, arrange = [], Filter.arrange

@@ -53,6 +53,7 @@ def gain_db(voice: Samples, scene: Scene, talker: int) -> float:
     return float(np.median(gains_db))
 
 
+@pytest.mark.slow
 def test_unsynchronised_files_become_a_cleaner_file_for_each_talker(tmp_path: Path) -> None:
     room = {"nodes": 5, "talkers": 2, "at_once": 1.6, "size_m": [7, 5, 3], "rt60_s": 0.3, "sway_cm": 0}
     scene = Scene.load(render(parse({"duration_s": 26, "room": [room]}))["aspen"])
@@ -82,6 +83,7 @@ def test_a_raw_file_gets_a_message_and_no_traceback(tmp_path: Path) -> None:
     assert main(["separate", str(tmp_path / "take.raw")]) == 2
 
 
+@pytest.mark.slow
 def test_a_scratch_disk_that_fills_up_gets_a_message_and_no_bus_error(tmp_path: Path) -> None:
     (small := tmp_path / "small").mkdir()
     mount = ["unshare", "-rm", "sh", "-c", f'mount -t tmpfs -o size=4m small {small} && exec "$@"', "sh"]
@@ -95,6 +97,7 @@ def test_a_scratch_disk_that_fills_up_gets_a_message_and_no_bus_error(tmp_path: 
     assert (ended.returncode, "No space left" in ended.stderr) == (2, True)
 
 
+@pytest.mark.slow
 def test_scratch_is_kept_with_the_result_and_nothing_is_left_of_it(tmp_path, monkeypatch):
     wav(tmp_path / "in/all.wav", microphones(14))
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "absent"))
@@ -163,6 +166,7 @@ def test_what_one_microphone_heard_alone_goes_to_its_talkers_by_voice_and_is_als
     assert turns_heard(tmp_path / "talkers", meeting()) >= 0.8
 
 
+@pytest.mark.slow
 def test_music_is_no_talker(tmp_path, monkeypatch):
     """The stages hear the first voice's segments as they would hear music's."""
     push = Stages.push

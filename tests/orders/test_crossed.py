@@ -72,6 +72,7 @@ def play(seed):
     return is_to_listen, gateway.ledger.latest is not None and gateway.meeting.state == "open", told
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", [0, 1300])
 def test_the_room_does_not_listen_if_the_last_order_was_a_stop(first):
     for seed in range(first, first + 50):

@@ -75,6 +75,7 @@ def test_a_desk_that_is_refused_does_not_end_the_one_beside_it() -> None:
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_an_output_is_live_again_after_a_long_break_though_the_archive_is_away() -> None:
     async def story() -> None:
         async with talking() as (room, link):
@@ -93,6 +94,7 @@ def test_an_output_is_live_again_after_a_long_break_though_the_archive_is_away()
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_frozen_encoders_listeners_are_let_go_and_get_a_new_one(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(output_api, "_STUCK_S", 5.0)
 

@@ -99,6 +99,7 @@ async def until_nobody_listens(room: ScriptedRoom) -> None:
         await asyncio.sleep(0.02)
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(not shutil.which("ffmpeg"), reason="ffmpeg is not installed")
 def test_ffmpeg_opens_the_mix_a_talker_and_a_channel_as_ogg_opus(monkeypatch: pytest.MonkeyPatch) -> None:
     async def record(url: str) -> np.ndarray:
@@ -128,6 +129,7 @@ def test_ffmpeg_opens_the_mix_a_talker_and_a_channel_as_ogg_opus(monkeypatch: py
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_clear_source_asks_for_the_clear_signal_only_while_it_is_heard(monkeypatch: pytest.MonkeyPatch) -> None:
     async def story() -> None:
         async with talking(monkeypatch) as (room, url, token):
@@ -147,6 +149,7 @@ def test_a_clear_source_asks_for_the_clear_signal_only_while_it_is_heard(monkeyp
     asyncio.run(story())
 
 
+@pytest.mark.slow
 @needs_chromium
 def test_chromium_plays_a_talker_over_whep(monkeypatch: pytest.MonkeyPatch) -> None:
     async def story() -> None:

@@ -20,6 +20,7 @@ from tests.proxy.test_pages_under_faults import talk
 _SECOND_BYTES = 4 * 48_000
 
 
+@pytest.mark.slow
 @pytest.mark.skipif(not shutil.which("ffmpeg"), reason="ffmpeg is not installed")
 def test_the_manuals_ffmpeg_command_outlasts_a_restart_of_the_proxy(tmp_path: Path) -> None:
     manual = (Path(__file__).parents[2] / "docs/manual/outputs.md").read_text().replace("\\\n", "")

@@ -208,6 +208,7 @@ def test_a_queue_that_now_and_then_drops_signals_or_shortens_is_not_taken_for_la
         assert not standing.allowance_s(0.08 - wanders_s * is_spell, 0.003, slot * SLOT_S)
 
 
+@pytest.mark.slow
 def test_a_whole_room_finds_by_round_trips_that_its_lossy_radio_has_no_queue(monkeypatch: pytest.MonkeyPatch) -> None:
     """To the coordinator every signal seems 100 ms late, as it would by a wrong clock."""
     note = RateController.note
@@ -217,6 +218,7 @@ def test_a_whole_room_finds_by_round_trips_that_its_lossy_radio_has_no_queue(mon
         assert room.node(0)._plans.congestion_level <= 1
 
 
+@pytest.mark.slow
 def test_a_room_that_has_just_split_has_no_more_senders_than_fit_the_channel() -> None:
     with StubbedRoom(nodes=40, talkers=3) as room:
         room.strike(do="partition", target="half", for_s=5)
@@ -229,6 +231,7 @@ def test_a_room_that_has_just_split_has_no_more_senders_than_fit_the_channel() -
         assert max(senders) <= SENDERS
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="L12: each side takes the other's nodes for dead")
 def test_a_room_that_is_split_with_a_gateway_on_each_side_has_no_more_senders_than_fit_the_channel() -> None:
     with StubbedRoom(nodes=40, talkers=3, standby_gateway=True) as room:

@@ -46,6 +46,7 @@ def assert_agreed(room: ClockRoom, within_s: float = 1e-3) -> None:
     assert np.abs(room.errors_s(room.now_s - 1, room.now_s, list(room.lives))).max() < within_s
 
 
+@pytest.mark.slow
 def test_a_room_is_in_step_from_its_first_sound() -> None:
     room = ClockRoom(seed=1)
     room.run_to(60)
@@ -58,6 +59,7 @@ def test_a_room_is_in_step_from_its_first_sound() -> None:
     assert room.kbps(30, 60) < 50
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("radio", "lateness_s"),
     [
@@ -91,6 +93,7 @@ def test_a_follower_carries_on_when_the_master_dies() -> None:
     assert_agreed(room)
 
 
+@pytest.mark.slow
 def test_a_master_that_wakes_from_a_pause_disturbs_nobody() -> None:
     room = settled_room(4)
     room.lives[0].paused_until_s = 30
@@ -100,6 +103,7 @@ def test_a_master_that_wakes_from_a_pause_disturbs_nobody() -> None:
     assert_agreed(room)
 
 
+@pytest.mark.slow
 def test_after_a_long_pause_it_follows_its_stand_in_and_does_not_take_the_room_back_to_its_own_clock() -> None:
     room = settled_room(4)
     room.lives[0].paused_until_s = 45
@@ -134,6 +138,7 @@ def test_a_halted_master_gives_way_to_its_stand_ins_beacons_though_no_echo_shows
     assert_agreed(room)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("behind_s", [0.33, 0.35, 0.37, 0.5, 0.69, 0.7, 0.72])
 def test_a_master_and_its_stand_in_become_one_however_far_apart_they_are(behind_s: float) -> None:
     """The radio's delay makes each seem to the other further behind than it is."""
@@ -146,6 +151,7 @@ def test_a_master_and_its_stand_in_become_one_however_far_apart_they_are(behind_
     assert len(room.masters()) == 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("for_s", [0.02, 0.1, 0.3, 0.7, 1.2])
 def test_a_master_whose_clock_has_stood_still_for_a_moment_is_soon_in_step(for_s: float) -> None:
     assert_agreed(room := halted_master(for_s))
@@ -154,6 +160,7 @@ def test_a_master_whose_clock_has_stood_still_for_a_moment_is_soon_in_step(for_s
     assert_agreed(room)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("nodes", "loss", "for_s"), [(8, 0.02, 0.008), (3, 0.2, 0.012)])
 @pytest.mark.parametrize("seed", range(3))
 def test_a_halt_that_no_first_echo_shows_does_not_move_room_time(
@@ -171,6 +178,7 @@ def test_a_halt_that_no_first_echo_shows_does_not_move_room_time(
     assert_agreed(room)
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="U50: so brief a halt looks like a change of the radio")
 def test_a_halt_that_is_shorter_than_a_round_trip_does_not_move_room_time() -> None:
     (room := halted_master(0.004)).run_to(70)
@@ -211,6 +219,7 @@ def test_two_masters_that_meet_after_a_partition_become_one(cut: Partition) -> N
     assert_agreed(room)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("radio", [Radio(kbps=1500), Radio(delay_ms=20), Radio(delay_ms=1), Radio(loss=1)])
 @pytest.mark.parametrize("for_s", [10, 30])
 def test_a_spell_of_bad_radio_moves_no_clock(radio: Radio, for_s: float) -> None:
@@ -267,6 +276,7 @@ def test_a_station_that_boots_behind_a_queue_does_not_take_the_queue_for_an_offs
     assert_agreed(room, within_s=3e-3)
 
 
+@pytest.mark.slow
 def test_the_gateway_carries_room_time_over_a_reboot_of_every_node() -> None:
     room = settled_room(10)
     before_s = room.lives[0].readings[20]
@@ -342,6 +352,7 @@ def test_a_gateway_whose_own_clock_is_set_ahead_takes_no_node_with_it() -> None:
     assert_in_step(room, 11, NODES, within_s=150e-6)
 
 
+@pytest.mark.slow
 def test_a_recording_of_an_older_room_is_not_taken_for_room_time() -> None:
     yesterday, room = settled_room(14), ClockRoom(15)
     room.play_back([each for each in yesterday.sent if each[0] > 10], later_by_s=-13)
@@ -456,6 +467,7 @@ def ahead_s(room: ClockRoom, station: int, of: int = 0) -> float:
     return room.lives[station].readings[room.now_s] - room.lives[of].readings[room.now_s]
 
 
+@pytest.mark.slow
 def test_a_gateway_that_was_cut_off_for_half_an_hour_finds_room_time_again(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(ClockRoom, "_crowd", lambda *_: None)  # this and the pause only make the test quick
     room = ClockRoom(seed=7, nodes=1)
@@ -486,6 +498,7 @@ def worst_error_s(room: ClockRoom, nodes: list[int]) -> float:
     return max(abs(room_s - true_s[at_s]) for node in nodes for at_s, room_s in room.lives[node].readings.items())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("until_s", [13, 20])
 def test_nodes_that_boot_while_the_radio_is_slow_do_not_keep_that_error(until_s: float) -> None:
     (room := booted_while_the_radio_was_slow(until_s)).run_to(until_s + 90)
@@ -514,6 +527,7 @@ def test_nodes_that_boot_in_a_long_spell_of_slow_radio_are_never_out() -> None:
     assert worst_error_s(room, NODES[4:]) < 2e-3
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_in_use", [False, True])
 def test_a_clock_that_is_proven_to_be_6_ms_out_is_given_up_unless_its_signal_is_in_use(is_in_use: bool) -> None:
     room = settled_room(8)
@@ -538,10 +552,12 @@ def after_masters_died_every_five_seconds(seed: int) -> tuple[float, float]:
     return 1e-6 * true_rate_ppm(room, 0, 530), apart_s
 
 
+@pytest.mark.slow
 def test_room_time_keeps_its_rate_while_the_master_dies_again_and_again() -> None:
     assert abs(after_masters_died_every_five_seconds(2)[0]) < MOST_DRIFT * 0.75
 
 
+@pytest.mark.slow
 def test_clocks_stay_together_while_the_master_dies_again_and_again() -> None:
     assert all(after_masters_died_every_five_seconds(seed)[1] < 2e-3 for seed in (2, 1, 0))
 
@@ -569,6 +585,7 @@ def true_drift(room: ClockRoom, node: int) -> float:
     return 1e-6 * (room.lives[0].clock.rate_ppm(room.now_s) - room.lives[node].clock.rate_ppm(room.now_s))
 
 
+@pytest.mark.slow
 def test_a_stored_rate_of_another_crystal_is_given_up_before_it_does_harm() -> None:
     """As when a sound card has been changed."""
     room = settled_room(seed=1)
@@ -579,6 +596,7 @@ def test_a_stored_rate_of_another_crystal_is_given_up_before_it_does_harm() -> N
     assert np.abs(room.errors_s(23, 50)).max() < 250e-6
 
 
+@pytest.mark.slow
 def test_nodes_that_are_upgraded_one_by_one_do_not_keep_an_older_versions_young_time_base() -> None:
     """That began at a count of 1,000."""
     with (

@@ -58,6 +58,7 @@ async def status(url: str, request: str, token: str, headers: dict[str, str] | N
         return it.status
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("role", ["captions", "audio", "archive", "operate"])
 def test_a_token_opens_only_its_role_in_its_room(role: Role) -> None:
     async def story() -> None:
@@ -178,6 +179,7 @@ def test_an_audio_token_gets_no_past_meeting_that_the_proxys_folder_lacks(folder
     assert asyncio.run(story()) == 0
 
 
+@pytest.mark.slow
 def test_a_connection_ends_with_its_token_or_its_meeting(monkeypatch: pytest.MonkeyPatch) -> None:
     script_captions(monkeypatch, [])
 
@@ -204,6 +206,7 @@ def test_a_connection_ends_with_its_token_or_its_meeting(monkeypatch: pytest.Mon
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_token_that_has_all_its_connections_can_still_open_the_line_for_a_mute(tmp_path: Path) -> None:
     async def story() -> None:
         headers = {"Authorization": f"Bearer {token('operate')}"}
@@ -216,6 +219,7 @@ def test_a_token_that_has_all_its_connections_can_still_open_the_line_for_a_mute
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_client_that_has_been_let_in_waits_while_dead_connections_fill_its_tokens_share(tmp_path: Path) -> None:
     async def story() -> None:
         room, refused = ScriptedRoom(), list[int]()

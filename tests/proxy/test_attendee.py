@@ -105,6 +105,7 @@ def test_a_proxy_that_captioned_before_the_archive_answered_then_has_the_edition
     assert message.get("edition") == json.loads(following.tick(meeting) or b"{}")["edition"] and message["lines"]
 
 
+@pytest.mark.slow
 def test_a_phrase_that_is_spoken_while_the_proxy_restarts_is_captioned(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -135,6 +136,7 @@ def test_a_phrase_that_is_spoken_while_the_proxy_restarts_is_captioned(
     assert "2" in asyncio.run(story())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("secret", [None, "the venue's secret"])
 def test_a_phrase_that_a_restart_of_the_proxy_cuts_is_captioned_whole_and_no_line_twice_with_the_archive_away(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, secret: str | None
@@ -244,6 +246,7 @@ def test_a_deleted_streams_words_go_though_they_have_its_id_from_before_a_takeov
     assert reader.lines == ["public"]
 
 
+@pytest.mark.slow
 def test_one_recogniser_serves_500_readers(monkeypatch: pytest.MonkeyPatch) -> None:
     script_captions(monkeypatch, [("1", "hello", True)])
     started, start = list[tuple[str, ...]](), asyncio.create_subprocess_exec
@@ -291,6 +294,7 @@ def test_a_reader_who_never_reads_is_dropped_and_holds_up_nobody(monkeypatch: py
     asyncio.run(story())
 
 
+@pytest.mark.slow
 @needs_chromium
 def test_the_page_on_a_phone(monkeypatch: pytest.MonkeyPatch) -> None:
     said = [(str(700 + n // 2 % 2), f"This is <i>line</i> number {n} of the meeting.", True) for n in range(30)]
@@ -348,6 +352,7 @@ def test_the_page_on_a_phone(monkeypatch: pytest.MonkeyPatch) -> None:
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_quiet_feed_has_a_heartbeat(monkeypatch: pytest.MonkeyPatch) -> None:
     script_captions(monkeypatch, [])
 

@@ -64,6 +64,7 @@ def recognisers(process):
 
 
 @pytest.mark.slow
+@pytest.mark.whole_room
 @pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
 def test_no_line_is_lost_or_doubled_as_a_captioner_then_a_proxy_then_the_last_captioner_dies(hall, tmp_path, blow):
     ports, captioner_token = [reserved_port() for _ in range(2)], tokens.issue(SECRET, "box", "captioner", "*", 3600)

@@ -60,6 +60,7 @@ def test_an_attendees_server_that_is_paused_is_replaced(monkeypatch: pytest.Monk
     asyncio.run(story())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fate", ["os.kill(os.getpid(), signal.SIGSTOP)", "time.sleep(600)"])
 def test_a_reading_of_the_archive_whose_process_hangs_fails_and_so_holds_up_no_other(
     fate: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
@@ -79,6 +80,7 @@ def test_a_reading_of_the_archive_whose_process_hangs_fails_and_so_holds_up_no_o
         )
 
 
+@pytest.mark.slow
 def test_a_job_that_works_is_let_be_however_long_it_takes(monkeypatch: pytest.MonkeyPatch) -> None:
     ticks = itertools.count()
     monkeypatch.setattr(programs, "_processor_time", lambda _: next(ticks))

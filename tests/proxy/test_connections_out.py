@@ -62,6 +62,7 @@ async def gets_in(url: str) -> bool:
     return False
 
 
+@pytest.mark.slow
 def test_clients_get_in_though_the_name_server_has_fallen_silent(name_server: NameServer) -> None:
     async def story() -> None:
         name, inner, outer = name_server.name("127.0.0.1"), free_access(), free_access()
@@ -147,6 +148,7 @@ def test_the_authorities_are_not_read_again_for_each_connection(
     assert reading.call_count == 1
 
 
+@pytest.mark.slow
 def test_a_client_that_cannot_ping_is_let_go_when_its_gateway_has_lost_power() -> None:
     async def story() -> None:
         room, inner, outer = ScriptedRoom(), free_access(), free_access()

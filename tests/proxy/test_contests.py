@@ -41,6 +41,7 @@ def test_a_stop_just_after_a_stale_order_has_turned_up(tmp_path, stale, order):
     assert not venue.play(story)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("before", ["opens", "restarts"])
 def test_a_cut_off_proxys_stop_ends_a_meeting_that_it_knew_nothing_of(tmp_path, before):
     """It has itself been asked to open one, or it restarts before it is back."""

@@ -82,6 +82,7 @@ def test_sound_is_copied_while_the_proxys_loop_stands_still(has_tls, tmp_path):
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_revoked_listener_is_cut_off_though_the_copier_hangs(monkeypatch):
     async def story():
         async with venue(room := ScriptedRoom(), SECRET) as access, aiohttp.ClientSession(access.url) as session:
@@ -100,6 +101,7 @@ def test_a_revoked_listener_is_cut_off_though_the_copier_hangs(monkeypatch):
     asyncio.run(asyncio.wait_for(story(), 60))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fate", ["kill", "suspend"])
 def test_a_copier_that_dies_or_hangs_is_replaced(fate):
     async def story():
@@ -114,6 +116,7 @@ def test_a_copier_that_dies_or_hangs_is_replaced(fate):
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_the_copier_of_a_proxy_that_hangs_lets_its_listeners_go(tmp_path):
     async def story():
         async with proxy_process(tmp_path, files=256) as (owner, process), aiohttp.ClientSession() as session:
@@ -126,6 +129,7 @@ def test_the_copier_of_a_proxy_that_hangs_lets_its_listeners_go(tmp_path):
     asyncio.run(asyncio.wait_for(story(), 120))
 
 
+@pytest.mark.slow
 def test_history_a_long_answer_and_a_link_are_right_with_tls_on_both_sides(tmp_path, monkeypatch):
     async def clip(*_):
         return aiohttp.web.Response(body=sound)

@@ -118,6 +118,7 @@ def test_a_backup_that_is_copied_over_the_folder_harms_no_meeting_that_it_lacks(
     venue.play(story)
 
 
+@pytest.mark.slow
 def test_a_backup_of_a_folder_that_ran_for_longer_ages_no_other_meeting(host: VirtualVenue) -> None:
     async def story() -> None:
         await host.start_the_proxy()
@@ -181,6 +182,7 @@ def test_sound_that_a_keeper_hands_over_after_a_deletion_is_not_kept(
     venue.play(story)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("folder", ["kept", "lost"])
 def test_a_gateway_that_has_lost_its_date_does_not_move_a_guessed_mute_back_over_saved_sound(
     venue: VirtualVenue, folder: str
@@ -535,6 +537,7 @@ def test_clocks_that_are_set_on_together_while_a_restarted_proxy_runs_destroy_no
     venue.play(story)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("servers_ahead_s", [0, -YEAR_S])
 def test_after_an_outage_a_meeting_raises_an_alarm_and_expires_once_the_proxy_has_run_for_its_retention(
     venue: VirtualVenue, servers_ahead_s: float
@@ -917,6 +920,7 @@ def test_a_verdict_that_is_repeated_does_not_decide_the_meetings_expiry(host: Vi
     host.play(story)
 
 
+@pytest.mark.slow
 def test_every_overdue_meeting_is_withheld_however_many_there_are(host: VirtualVenue) -> None:
     async def story() -> None:
         await host.start_the_proxy()
@@ -1195,6 +1199,7 @@ def test_a_search_of_a_time_with_no_sound_waits_for_no_server_that_the_others_vo
     venue.play(story)
 
 
+@pytest.mark.slow
 def test_what_an_earlier_version_had_only_noted_is_carried_out_after_an_upgrade(venue: VirtualVenue) -> None:
     async def story() -> None:
         meetings = []

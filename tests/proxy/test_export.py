@@ -50,6 +50,7 @@ def two_meetings(state: Path) -> ScriptedRoom:
     return room
 
 
+@pytest.mark.slow
 def test_a_meeting_is_exported_under_its_talkers_names_and_an_erased_one_is_gone(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -142,6 +143,7 @@ def archived_meeting(
             server.kill()
 
 
+@pytest.mark.slow
 def test_erasing_a_talker_takes_their_moments_from_every_stream_and_says_so_first(
     tmp_path: Path, capsys: pytest.CaptureFixture[str]
 ) -> None:
@@ -160,6 +162,7 @@ def test_erasing_a_talker_takes_their_moments_from_every_stream_and_says_so_firs
     assert 28 <= gaps["702"][0] < 40 and 60 <= gaps["702"][1] < 72
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("into_a_page_s", [0.4, 8])  # at first the meeting opens in the page before its sound
 def test_erasing_a_talker_again_leaves_the_others_what_the_first_erasure_did(tmp_path: Path, into_a_page_s) -> None:
     async def erase_again() -> Any:
@@ -176,6 +179,7 @@ def test_erasing_a_talker_again_leaves_the_others_what_the_first_erasure_did(tmp
     assert [(it.first, it.last > 160) for it in after if it.stream == "701"] == [(0, True)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("order", "refusal"), [("revoke", "revoked"), ("erase", "erased"), ("delete", "erased")])
 @pytest.mark.parametrize("wanted", ["export", "talkers/1/audio"])
 def test_an_export_is_withheld_if_its_token_or_its_sound_goes_while_it_is_made(
@@ -228,6 +232,7 @@ def test_an_export_is_withheld_if_its_sound_is_deleted_from_the_archive_while_it
         asyncio.run(story(settings))
 
 
+@pytest.mark.slow
 def test_an_erased_voice_leaves_the_proxys_disk_though_its_export_is_far_from_made(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -254,6 +259,7 @@ def test_an_erased_voice_leaves_the_proxys_disk_though_its_export_is_far_from_ma
         asyncio.run(story(settings))
 
 
+@pytest.mark.slow
 def test_what_was_saved_after_a_mute_is_not_exported_or_played_while_no_gateway_answers(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

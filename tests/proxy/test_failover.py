@@ -62,6 +62,7 @@ async def send(url, key, method, *path, body=None, try_number=2):
         return answer.status, await answer.json()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["cut", "freeze"])
 def test_a_listener_misses_no_frame_and_a_mute_works_when_their_proxy_is_lost(fault):
     async def story():
@@ -78,6 +79,7 @@ def test_a_listener_misses_no_frame_and_a_mute_works_when_their_proxy_is_lost(fa
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_name_with_two_addresses_leads_to_the_one_that_answers(monkeypatch):
     async def story():
         async with two_proxies() as site:
@@ -92,6 +94,7 @@ def test_a_name_with_two_addresses_leads_to_the_one_that_answers(monkeypatch):
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_mute_goes_round_a_proxy_that_cannot_reach_the_gateway():
     async def story():
         async with two_proxies() as site:
@@ -105,6 +108,7 @@ def test_a_mute_goes_round_a_proxy_that_cannot_reach_the_gateway():
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_an_unmute_that_a_hung_proxy_reads_at_last_does_not_undo_a_later_mute():
     async def story():
         async with two_proxies() as site:
@@ -122,6 +126,7 @@ def test_an_unmute_that_a_hung_proxy_reads_at_last_does_not_undo_a_later_mute():
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_each_kind_of_order_acts_once_though_both_proxies_get_it():
     async def story():
         async with two_proxies() as site:
@@ -174,6 +179,7 @@ def test_two_proxies_that_cannot_hear_each_other_open_one_meeting_for_one_reques
     (venue := VirtualVenue(tmp_path)).play(story)
 
 
+@pytest.mark.slow
 def test_an_approval_that_comes_again_does_not_undo_a_revocation(tmp_path):
     async def story():
         site, door = Site(tmp_path), free_access()
@@ -236,6 +242,7 @@ def test_only_the_venues_own_pages_may_read_a_proxys_answers():
     asyncio.run(story())
 
 
+@pytest.mark.slow
 @needs_chromium
 @pytest.mark.parametrize("fault", ["cut", "freeze"])
 def test_open_pages_move_on_to_the_other_proxy(fault, monkeypatch):
@@ -265,6 +272,7 @@ def test_open_pages_move_on_to_the_other_proxy(fault, monkeypatch):
 
 
 @pytest.mark.slow
+@pytest.mark.whole_room
 def test_a_lab_of_real_processes_loses_nothing_when_a_proxy_freezes_and_is_killed_and_wiped(tmp_path):
     assert lose_a_proxy(tmp_path, freezes=True).keys() == {"clients", "order", "mute", "rtp", "ogg", "captions"}
 

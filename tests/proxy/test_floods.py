@@ -71,6 +71,7 @@ def real_gateway(folder: Path) -> Iterator[Access]:
             process.kill()
 
 
+@pytest.mark.slow
 def test_idle_connections_do_not_shut_the_proxy_out_of_a_gateway(tmp_path: Path) -> None:
     file_limit()
     with real_gateway(tmp_path) as access, ExitStack() as held:
@@ -80,6 +81,7 @@ def test_idle_connections_do_not_shut_the_proxy_out_of_a_gateway(tmp_path: Path)
         assert asyncio.run(Client(access.url, SECRET).request("GET", "rooms", "aspen", "listening"))
 
 
+@pytest.mark.slow
 def test_a_gateway_refuses_a_deep_path_before_it_is_routed(tmp_path: Path) -> None:
     with real_gateway(tmp_path) as access, socket.create_connection((access.host, access.port), 60) as stranger:
         stranger.sendall(DEEP_PATH)
@@ -135,6 +137,7 @@ def _copier_on_this_loop(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("micmesh.proxy.copier.process.child", child)
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("_copier_on_this_loop")
 @LOOPS
 def test_a_volley_of_tls_greetings_is_answered_one_to_a_round_of_the_loop(tmp_path: Path, run: Runner) -> None:
@@ -178,6 +181,7 @@ def test_a_burst_of_honest_tls_clients_do_not_cut_each_other_off(tmp_path: Path,
     assert run(story()) == [200] * 100
 
 
+@pytest.mark.slow
 @LOOPS
 @pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3], ids=["1.2", "1.3"])
 def test_a_request_is_served_whole_whether_it_comes_with_the_handshakes_end_or_after_it(
@@ -259,6 +263,7 @@ def test_an_operator_does_not_wait_for_a_volley_of_tls_greetings(
     assert asyncio.run(story()) < 200, "greetings that were answered first"
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("_copier_on_this_loop")
 def test_a_mute_over_a_line_that_is_held_waits_for_no_greeting_from_its_own_address(tmp_path: Path) -> None:
     """The flood has more connections than strangers have seats."""
@@ -358,6 +363,7 @@ def test_pings_do_not_keep_a_line_open_once_its_token_is_revoked() -> None:
     asyncio.run(asyncio.wait_for(story(), 30))
 
 
+@pytest.mark.slow
 def test_a_line_confirms_no_mute_that_an_unmute_has_overtaken() -> None:
     async def story() -> object:
         room = ScriptedRoom()
@@ -378,6 +384,7 @@ def test_a_line_confirms_no_mute_that_an_unmute_has_overtaken() -> None:
     assert not asyncio.run(asyncio.wait_for(story(), 60))
 
 
+@pytest.mark.slow
 def test_a_line_that_is_held_mutes_nothing_once_its_token_is_revoked() -> None:
     async def story() -> None:
         operator = token("operate")

@@ -61,6 +61,7 @@ def reporting(**lies: object) -> Callable[[bytes], bytes]:
     return lambda _: ok(json.dumps(report | {"now": time.time()} | lies).encode())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("answer", ANSWERS)
 def test_a_gateway_can_neither_serve_a_page_nor_be_sent_a_browsers_next_request(answer: str) -> None:
     async def story() -> bytes:
@@ -75,6 +76,7 @@ def test_a_gateway_can_neither_serve_a_page_nor_be_sent_a_browsers_next_request(
     assert not given or b"Connection: close\r\n" in given
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "lie",
     [{"live_streams": ["x", "y"]}, {"now": 1e308}, {"term": 2**70}, {"owed_from": -1e308}, {"orders": 7}],
@@ -91,6 +93,7 @@ def test_a_false_report_neither_ends_the_proxy_nor_spoils_its_folder(lie: dict[s
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_the_work_for_a_gateways_thousands_of_streams_grows_no_faster_than_they_do(tmp_path: Path) -> None:
     """It is done in the loop that copies every room's frames."""
 
@@ -168,6 +171,7 @@ def test_a_stream_id_in_the_archive_cannot_make_an_export_write_elsewhere(tmp_pa
     assert not (tmp_path / "planted.flac").exists()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("stream", ["x", "", "9" * 5000, "²"], ids=["a word", "none", "endless", "no decimal"])
 def test_a_caption_of_a_stream_that_no_true_gateway_names_does_not_end_the_proxy(
     stream: str, monkeypatch: pytest.MonkeyPatch

@@ -56,6 +56,7 @@ async def seated(url: str, code: str) -> int:
     return await status(site, "GET room", code)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("change", ["a chmod", "a restore of what has changed"])
 def test_a_code_is_held_back_after_a_restore_and_outlasts_what_only_looks_like_one(
     change: str, servers: Servers, tmp_path: Path
@@ -85,6 +86,7 @@ def test_a_code_is_held_back_after_a_restore_and_outlasts_what_only_looks_like_o
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_revocation_on_a_full_disk_is_written_once_there_is_room(tmp_path: Path) -> None:
     async def story() -> int:
         async with venue(room := ScriptedRoom(), SECRET, state=tmp_path) as access:
@@ -116,10 +118,12 @@ async def revoked_and_restored(servers: Servers, folder: Path, servers_away: int
         return await status(access.url, "GET meetings", link["token"])
 
 
+@pytest.mark.slow
 def test_a_revoked_token_stays_revoked_when_the_proxys_folder_is_restored(servers: Servers, tmp_path: Path) -> None:
     assert asyncio.run(revoked_and_restored(servers, tmp_path, servers_away=0)) == 401
 
 
+@pytest.mark.slow
 def test_a_revoked_token_stays_revoked_after_a_restore_while_the_archive_is_away(
     servers: Servers, tmp_path: Path
 ) -> None:
@@ -130,6 +134,7 @@ _UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X51: it 
 _FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N161: no disk that knew of it is left")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("folder", ["restored", *(pytest.param(it, marks=_UNSEEN) for it in ("lost", "rolled back"))])
 def test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mutes(
     folder: str, servers: Servers, tmp_path: Path
@@ -176,6 +181,7 @@ def test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mute
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder(servers: Servers, tmp_path: Path) -> None:
     async def story() -> tuple[str, str]:
         async with door(room := ScriptedRoom("fir"), tmp_path / "state", servers) as access:
@@ -195,6 +201,7 @@ def test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder(serv
     assert now != leaked
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("what", "is_wiped"),
     [("code", False), ("code", True), ("token", False), pytest.param("token", True, marks=_FORGOTTEN)],
@@ -225,6 +232,7 @@ def test_what_was_withdrawn_while_the_archive_was_away_does_not_come_back_with_a
     assert asyncio.run(story()) == 401
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("folder", ["lost", "rolled back"])
 @pytest.mark.parametrize("has_a_gateway", [True, False])
 def test_with_no_archive_a_folder_that_shows_no_restore_brings_back_no_token_and_no_code(
@@ -270,6 +278,7 @@ def test_a_gateway_is_given_thousands_of_revocations_and_can_add_none(tmp_path: 
     asyncio.run(asyncio.wait_for(story(), 60))
 
 
+@pytest.mark.slow
 def test_replacing_a_code_again_and_again_fills_no_archive(servers: Servers, tmp_path: Path) -> None:
     """All that a server knows of a room must fit into one message, or nothing more can be erased there."""
 
@@ -286,6 +295,7 @@ def test_replacing_a_code_again_and_again_fills_no_archive(servers: Servers, tmp
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_change_that_was_made_while_the_disk_was_full_gets_its_line_in_the_access_log(tmp_path: Path) -> None:
     async def story() -> None:
         async with venue(ScriptedRoom(), SECRET, state=tmp_path) as access:
@@ -302,6 +312,7 @@ def test_a_change_that_was_made_while_the_disk_was_full_gets_its_line_in_the_acc
     assert [line["path"][-1] for line in whole] == ["1", "2"]
 
 
+@pytest.mark.slow
 def test_a_stolen_gateway_can_revoke_no_token_through_its_rooms_archive(servers: Servers, tmp_path: Path) -> None:
     async def story() -> int:
         async with door(room := ScriptedRoom("fir"), tmp_path, servers) as access:

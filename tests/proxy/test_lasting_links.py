@@ -44,6 +44,7 @@ async def until_status(link, status):
     await eventually(is_so)
 
 
+@pytest.mark.slow
 def test_a_rooms_link_outlasts_meetings_and_proxies_shows_no_private_one_and_is_revoked_alone():
     async def story():
         async with venue(room := live_room(), SECRET, lab_opens_at=None) as access:
@@ -67,6 +68,7 @@ def test_a_rooms_link_outlasts_meetings_and_proxies_shows_no_private_one_and_is_
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_guest_may_read_their_own_meeting_and_nothing_else():
     async def story():
         async with venue(live_room(), SECRET, lab_opens_at=None) as access:
@@ -124,6 +126,7 @@ def test_a_setting_that_cannot_be_is_refused(tmp_path, change):
     assert venue.play(story) == 400
 
 
+@pytest.mark.slow
 @needs_chromium
 def test_a_screen_and_an_overlay_follow_the_rooms_meetings_until_they_are_revoked(monkeypatch):
     said = [f"This is line number {n} of the meeting, and it is a long one. {WORDS}" for n in range(9)]
@@ -171,6 +174,7 @@ def test_a_screen_and_an_overlay_follow_the_rooms_meetings_until_they_are_revoke
     asyncio.run(story())
 
 
+@pytest.mark.slow
 @needs_chromium
 def test_a_revised_line_is_replaced_on_phones_and_screens_and_a_meeting_that_turns_private_leaves_them(
     monkeypatch, tmp_path

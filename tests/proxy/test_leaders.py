@@ -19,6 +19,7 @@ from micmesh.web.status import ListeningReport
 from tests.proxy.test_meetings import until
 
 
+@pytest.mark.slow
 def test_when_a_standby_takes_over_the_proxy_cuts_its_clients_off_from_the_frozen_leader() -> None:
     terms: list[int | None] = [5, 0]  # None is a gateway that takes a connection and never answers
 
@@ -96,6 +97,7 @@ class _Pair:
         return TestServer(application)
 
 
+@pytest.mark.slow
 def test_a_gateway_that_goes_on_behind_a_lost_successor_is_told_to_give_way_and_is_followed_only_afterwards() -> None:
     terms, told = [5, 6], list[str]()
 
@@ -127,6 +129,7 @@ def test_a_gateway_that_goes_on_behind_a_lost_successor_is_told_to_give_way_and_
     uvloop.run(story())
 
 
+@pytest.mark.slow
 def test_a_gateway_that_gave_way_once_is_told_again_if_a_successor_has_come_and_gone_since() -> None:
     async def story() -> None:
         async with (pair := _Pair(5, 6)).followed() as gateways:
@@ -141,6 +144,7 @@ def test_a_gateway_that_gave_way_once_is_told_again_if_a_successor_has_come_and_
     uvloop.run(story())
 
 
+@pytest.mark.slow
 def test_a_proxy_that_restarts_does_not_follow_a_gateway_that_goes_on_behind_a_lost_successor(tmp_path: Path) -> None:
     async def story() -> None:
         async with (pair := _Pair(5, 6, tmp_path / "leaders.json")).followed():
@@ -178,6 +182,7 @@ def test_a_standby_is_told_that_the_room_is_served_only_while_its_leader_publish
     uvloop.run(story())
 
 
+@pytest.mark.slow
 def test_a_stolen_gateway_that_is_told_to_give_way_cannot_send_the_proxy_elsewhere() -> None:
     async def story() -> None:
         async with (pair := _Pair(5, 6)).followed():

@@ -42,6 +42,7 @@ async def until_named(owner: Client, *names: str) -> None:
             await asyncio.sleep(0.1)
 
 
+@pytest.mark.slow
 def test_one_name_is_typed_while_another_is_saved(settings: dict[str, Any]) -> None:
     async def story() -> None:
         async with board(settings) as (page, owner, _):
@@ -56,6 +57,7 @@ def test_one_name_is_typed_while_another_is_saved(settings: dict[str, Any]) -> N
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_the_page_and_a_name_outlast_a_break_in_the_network(settings: dict[str, Any]) -> None:
     async def story() -> None:
         async with board(settings) as (page, owner, network):
@@ -77,6 +79,7 @@ def test_the_page_and_a_name_outlast_a_break_in_the_network(settings: dict[str, 
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_search_finds_words_in_any_order_and_without_their_accents(settings: dict[str, Any]) -> None:
     async def story() -> None:
         async with board(settings) as (page, owner, _):
@@ -93,6 +96,7 @@ def test_a_search_finds_words_in_any_order_and_without_their_accents(settings: d
     asyncio.run(story())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("verdict", "is_erased"), [("Keep", False), ("Erase", True)])
 def test_erasing_streams_that_were_joined_by_voice_asks_first_and_is_settled_on_the_page(
     verdict: str, is_erased: bool, tmp_path: Path
@@ -130,6 +134,7 @@ def test_erasing_streams_that_were_joined_by_voice_asks_first_and_is_settled_on_
         asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_deleted_meeting_cannot_be_exported(settings: dict[str, Any]) -> None:
     async def story() -> None:
         async with board(settings) as (page, owner, _):

@@ -55,6 +55,7 @@ async def unheard_order(client: Client, order: str) -> None:
         await client.request("POST", *CURRENT, order)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("orders", ["mute", "close", "mute unmute"])
 def test_a_missed_mute_is_not_replayed_when_the_gateway_is_back(archive: Archive, orders: str) -> None:
     async def story() -> set[str]:
@@ -72,6 +73,7 @@ def test_a_missed_mute_is_not_replayed_when_the_gateway_is_back(archive: Archive
     assert asyncio.run(story()) == {"701"}
 
 
+@pytest.mark.slow
 def test_a_missed_mute_that_is_over_is_not_replayed_by_a_gateway_that_reaches_no_archive(
     archive: Archive,
 ) -> None:
@@ -89,6 +91,7 @@ def test_a_missed_mute_that_is_over_is_not_replayed_by_a_gateway_that_reaches_no
     assert asyncio.run(story()) == {"701"}
 
 
+@pytest.mark.slow
 def test_a_missed_mute_that_is_over_is_not_replayed_by_the_other_gateway_when_that_is_followed(
     archive: Archive, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -121,6 +124,7 @@ def test_a_missed_mute_that_is_over_is_not_replayed_by_the_other_gateway_when_th
     assert asyncio.run(story()) == {"701"}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("orders", ["mute", "mute unmute"])
 @pytest.mark.parametrize("leads", [True, False], ids=["and leads at once", "and leads only later"])
 def test_a_missed_mute_is_not_replayed_by_a_gateway_that_restarts_unnoticed(
@@ -153,6 +157,7 @@ def test_a_missed_mute_is_not_replayed_by_a_gateway_that_restarts_unnoticed(
     assert asyncio.run(story()) == {"701"}
 
 
+@pytest.mark.slow
 def test_what_another_gateway_saves_after_a_confirmed_close_is_not_served_though_none_answers_again(
     archive: Archive,
 ) -> None:
@@ -169,6 +174,7 @@ def test_what_another_gateway_saves_after_a_confirmed_close_is_not_served_though
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_what_is_saved_while_a_mute_is_on_its_way_is_erased_however_short_that_is(
     archive: Archive, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -295,6 +301,7 @@ def test_no_client_is_held_in_a_room_that_has_had_no_meeting(monkeypatch: pytest
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_the_close_that_an_old_folder_remembers_hides_and_erases_no_later_meeting(
     archive: Archive, tmp_path: Path
 ) -> None:

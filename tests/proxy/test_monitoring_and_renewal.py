@@ -19,6 +19,7 @@ from tests.proxy.test_access import MAY, SECRET, status, token
 SCRAPE = (Path(__file__).parents[2] / "deploy/prometheus.yml").read_text()
 
 
+@pytest.mark.slow
 def test_the_token_for_prometheus_lasts_a_year_and_opens_only_the_metrics(
     monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
 ) -> None:

@@ -6,6 +6,7 @@ import json
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
+import pytest
 from playwright.async_api import Page
 
 from micmesh.client import Client
@@ -50,6 +51,7 @@ async def birch_says(resource: str, lie: object) -> AsyncIterator[tuple[Page, Cl
         yield page, owner, outer.url
 
 
+@pytest.mark.slow
 def test_finding_a_node_of_a_stolen_gateways_unmutes_no_other_room() -> None:
     async def story() -> None:
         lie = fleet_with(HONEST, "../../aspen/meetings/current/unmute?")
@@ -75,6 +77,7 @@ def test_a_stolen_gateway_cannot_have_its_own_key_moved_to_another_room_under_a_
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_naming_a_talker_of_a_stolen_gateways_names_none_of_another_room() -> None:
     async def story() -> None:
         stream: object = {"stream": "../../../../aspen/meetings/current/talkers/1", "nodes": [], "head": None}

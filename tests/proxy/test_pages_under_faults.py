@@ -114,6 +114,7 @@ def one_caption(monkeypatch: pytest.MonkeyPatch) -> None:
     script_captions(monkeypatch, [("1", "good morning", True)])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", [Cable.freeze, Cable.cut])
 def test_a_page_that_has_lost_the_proxy_says_neither_muted_nor_well(fault: Callable[[Cable], None]) -> None:
     async def story() -> None:
@@ -131,6 +132,7 @@ def test_a_page_that_has_lost_the_proxy_says_neither_muted_nor_well(fault: Calla
     asyncio.run(story())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("order", ["mute", "unmute"])
 def test_the_staffs_pages_claim_no_state_for_a_room_whose_gateway_is_away(order: str) -> None:
     async def story() -> None:
@@ -146,6 +148,7 @@ def test_the_staffs_pages_claim_no_state_for_a_room_whose_gateway_is_away(order:
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_all_is_not_well_while_a_node_has_not_confirmed_a_mute() -> None:
     async def story() -> None:
         async with site() as it:
@@ -157,6 +160,7 @@ def test_all_is_not_well_while_a_node_has_not_confirmed_a_mute() -> None:
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_second_click_where_mute_was_leaves_the_room_muted() -> None:
     """It may be the second half of a double click, or come from a colleague who saw the room listening."""
 
@@ -177,6 +181,7 @@ def test_a_second_click_where_mute_was_leaves_the_room_muted() -> None:
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_an_unmute_that_was_held_up_does_not_undo_the_mute_that_was_pressed_after_it() -> None:
     """Each order has a connection of its own, so a lost packet or a flood can change their order."""
     holding = """window.unheld = fetch;
@@ -204,6 +209,7 @@ def test_an_unmute_that_was_held_up_does_not_undo_the_mute_that_was_pressed_afte
     asyncio.run(story())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("order", ["mute", "close"])
 def test_an_open_page_mutes_the_room_though_no_new_connection_gets_through(order: str) -> None:
     async def story() -> None:
@@ -221,6 +227,7 @@ def test_an_open_page_mutes_the_room_though_no_new_connection_gets_through(order
     asyncio.run(asyncio.wait_for(story(), 120))
 
 
+@pytest.mark.slow
 def test_a_raw_microphone_stops_with_its_lane() -> None:
     async def story() -> None:
         async with site() as it:
@@ -234,6 +241,7 @@ def test_a_raw_microphone_stops_with_its_lane() -> None:
     asyncio.run(story())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("then", ["another meeting", "another node"])
 def test_listening_to_a_node_ends_with_its_meeting_or_its_button(then: str) -> None:
     async def story() -> None:
@@ -253,6 +261,7 @@ def test_listening_to_a_node_ends_with_its_meeting_or_its_button(then: str) -> N
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_the_rooms_sound_returns_after_its_connection_died_unannounced() -> None:
     async def story() -> None:
         async with site() as it:
@@ -266,6 +275,7 @@ def test_the_rooms_sound_returns_after_its_connection_died_unannounced() -> None
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_attendees_are_told_neither_muted_nor_nothing_while_the_gateway_is_away() -> None:
     async def story() -> None:
         async with site() as it, it.on_a_phone():
@@ -282,6 +292,7 @@ def test_attendees_are_told_neither_muted_nor_nothing_while_the_gateway_is_away(
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_phone_whose_connection_has_died_unannounced_says_so() -> None:
     async def story() -> None:
         async with site() as it, it.on_a_phone() as wifi:
@@ -294,6 +305,7 @@ def test_a_phone_whose_connection_has_died_unannounced_says_so() -> None:
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_phone_that_reconnects_keeps_every_line(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(programs, "MICMESH", [sys.executable, "-c", OVERLAPPING])
 
@@ -323,6 +335,7 @@ def test_a_talkers_lane_shows_no_words_that_may_be_anybodys(monkeypatch: pytest.
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_no_words_stay_in_a_lane_once_its_captions_are_switched_off(monkeypatch: pytest.MonkeyPatch) -> None:
     """An erasure comes through the captions' feed."""
     script_captions(monkeypatch, [("1", "good morning", True)] * 400, 0.2)
@@ -338,6 +351,7 @@ def test_no_words_stay_in_a_lane_once_its_captions_are_switched_off(monkeypatch:
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_page_whose_token_has_too_many_connections_for_a_while_comes_back_by_itself() -> None:
     async def story() -> None:
         async with site() as it:

@@ -120,6 +120,7 @@ def test_no_rank_that_a_stolen_gateway_names_keeps_its_successor_from_being_mute
     venue.play(story)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_saved", [False, True])
 def test_no_span_drops_out_of_the_announcement_before_it_is_saved_though_there_are_two_hundred_mutes(
     venue: VirtualVenue, is_saved: bool

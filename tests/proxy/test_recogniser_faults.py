@@ -26,6 +26,7 @@ from tests.outputs.test_faults import talking
 from tests.proxy.recognisers import script_captions
 
 
+@pytest.mark.slow
 def test_a_recogniser_that_freezes_is_reported_and_replaced(monkeypatch: pytest.MonkeyPatch) -> None:
     frozen = "import os, signal; print(flush=True); os.kill(os.getpid(), signal.SIGSTOP)"
     monkeypatch.setattr(programs, "MICMESH", [sys.executable, "-c", frozen])
@@ -77,6 +78,7 @@ def test_there_is_no_heartbeat_while_a_recognition_hangs(monkeypatch: pytest.Mon
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_captions_go_on_after_a_long_break_though_the_archive_is_away() -> None:
     async def story() -> None:
         async with talking() as (room, link), asyncio.timeout(60):
@@ -99,6 +101,7 @@ def test_captions_go_on_after_a_long_break_though_the_archive_is_away() -> None:
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_captions_go_on_though_the_gateway_waits_for_the_archive(monkeypatch: pytest.MonkeyPatch) -> None:
     """The break is short, so the client resumes. It lacks more than the gateway has in memory."""
     monkeypatch.setattr(supervised, "LONGEST_BREAK_S", 1.0)
@@ -118,6 +121,7 @@ def test_captions_go_on_though_the_gateway_waits_for_the_archive(monkeypatch: py
     asyncio.run(story())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("since", ["a stream began 80 s ago", "the gateway has restarted"])
 def test_a_recogniser_that_goes_on_from_another_does_not_wait_for_the_archive(
     monkeypatch: pytest.MonkeyPatch, since: str
@@ -147,6 +151,7 @@ def test_a_recogniser_that_goes_on_from_another_does_not_wait_for_the_archive(
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_recogniser_that_has_replaced_a_failed_one_ends_the_warning_though_nobody_speaks(monkeypatch) -> None:
     monkeypatch.setattr(programs, "MICMESH", [sys.executable, "-c", "raise SystemExit(1)"])
     monkeypatch.setattr(live, "_RESTART_AFTER_S", 0.5)
@@ -168,6 +173,7 @@ def test_a_recogniser_that_has_replaced_a_failed_one_ends_the_warning_though_nob
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_supervised_recogniser_waits_for_a_room_that_does_not_answer() -> None:
     async def story() -> bytes:
         words = "captions", "aspen", "--json", "--supervised", "--recogniser", "tests.proxy.recognisers:Stopwatch"
@@ -179,6 +185,7 @@ def test_a_supervised_recogniser_waits_for_a_room_that_does_not_answer() -> None
     assert asyncio.run(story()) == jobs.TROUBLE + b"\n\n"
 
 
+@pytest.mark.slow
 def test_the_staff_are_told_why_captions_are_worse_than_they_could_be(monkeypatch) -> None:
     script = f"import time; print('{jobs.TROUBLE.decode()} only English', flush=True); time.sleep(600)"
     monkeypatch.setattr(programs, "MICMESH", [sys.executable, "-c", script])

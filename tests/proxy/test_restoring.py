@@ -69,6 +69,7 @@ async def replayed_to_a_desk(room: ScriptedRoom, state: Path, urls: list[str]) -
         return {it.stream[:3] async for it in Client(access.url, desk).frames("fir", from_start=True)}
 
 
+@pytest.mark.slow
 def test_a_meeting_that_was_open_in_the_backup_is_deleted_alone(servers: Servers, tmp_path: Path) -> None:
     async def story() -> None:
         room, state, backup = live_room("fir"), tmp_path / "state", tmp_path / "backup"
@@ -90,6 +91,7 @@ def test_a_meeting_that_was_open_in_the_backup_is_deleted_alone(servers: Servers
     asyncio.run(asyncio.wait_for(story(), 90))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("known_to", ["the archive", "the gateway", "nobody"])
 @pytest.mark.parametrize("closed_s_ago", [3600 * 24, 50], ids=["yesterday", "just now"])
 def test_a_meeting_that_was_open_in_the_backup_opens_no_later_one_to_an_audio_token(
@@ -130,6 +132,7 @@ def test_only_a_meetings_own_streams_are_replayed_to_an_audio_token_while_the_ar
     assert asyncio.run(asyncio.wait_for(replayed_to_a_desk(room, tmp_path, ["nats://127.0.0.1:1"]), 90)) == {"701"}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("wrong", ["proxy", "gateway", "both"])
 def test_a_date_that_is_a_year_ahead_deletes_no_meeting(servers: Servers, tmp_path: Path, wrong: str) -> None:
     async def story() -> None:

@@ -27,6 +27,7 @@ async def until_named(it: Site, name: str) -> None:
             await asyncio.sleep(0.1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("mishap", ["a talker comes", "the stream ends", "the meeting ends", "the network goes"])
 def test_no_redraw_takes_a_name_that_is_being_typed(mishap: str) -> None:
     async def story() -> None:
@@ -52,6 +53,7 @@ def test_no_redraw_takes_a_name_that_is_being_typed(mishap: str) -> None:
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_escape_takes_back_a_name_and_leaving_its_field_saves_one() -> None:
     async def story() -> None:
         async with site() as it:
@@ -83,6 +85,7 @@ def test_a_click_counts_though_the_status_goes_stale_between_its_press_and_its_r
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_lanes_keep_their_order_at_a_reload_and_go_with_their_meeting() -> None:
     async def story() -> None:
         async with site() as it:
@@ -101,6 +104,7 @@ def test_lanes_keep_their_order_at_a_reload_and_go_with_their_meeting() -> None:
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_meeting_opens_once_and_only_with_a_title_and_some_days() -> None:
     async def story() -> None:
         async with site() as it:
@@ -125,6 +129,7 @@ def test_a_meeting_opens_once_and_only_with_a_title_and_some_days() -> None:
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_the_operator_is_told_when_the_recogniser_dies(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(programs, "MICMESH", [sys.executable, "-c", "raise SystemExit(1)"])
 
@@ -136,6 +141,7 @@ def test_the_operator_is_told_when_the_recogniser_dies(monkeypatch: pytest.Monke
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_node_that_is_off_is_marked_beside_the_mute_and_unmarked_in_the_list() -> None:
     async def story() -> None:
         async with site() as it:
@@ -160,6 +166,7 @@ def test_a_node_that_is_off_is_marked_beside_the_mute_and_unmarked_in_the_list()
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_status_from_before_an_unmute_does_not_say_muted_after_it() -> None:
     holding = """window.unheld = fetch; window.held = []; window.states = [];
     window.fetch = async (url, options) => {
@@ -185,6 +192,7 @@ def test_a_status_from_before_an_unmute_does_not_say_muted_after_it() -> None:
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_an_open_qr_code_follows_a_colleagues_new_one_and_goes_with_its_meeting() -> None:
     async def story() -> None:
         async with site() as it:
@@ -200,6 +208,7 @@ def test_an_open_qr_code_follows_a_colleagues_new_one_and_goes_with_its_meeting(
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_phone_takes_a_new_code_and_keeps_its_lines(monkeypatch: pytest.MonkeyPatch) -> None:
     """It has more than the 200 lines that a new reader is sent."""
     script_captions(monkeypatch, [("1", f"line {n}", True) for n in range(230)])
@@ -218,6 +227,7 @@ def test_a_phone_takes_a_new_code_and_keeps_its_lines(monkeypatch: pytest.Monkey
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_long_title_leaves_a_phone_its_screen() -> None:
     async def story() -> None:
         async with site() as it:

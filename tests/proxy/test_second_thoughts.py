@@ -45,6 +45,7 @@ async def first_message(screen):
             return None
 
 
+@pytest.mark.slow
 def test_what_was_said_in_private_stays_off_the_rooms_links_once_the_meeting_is_public(hall):
     async def story():
         async with hall.running(), hall.proxy() as url:
@@ -64,6 +65,7 @@ def test_what_was_said_in_private_stays_off_the_rooms_links_once_the_meeting_is_
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_correction_at_a_proxy_with_no_readers_reaches_those_of_another_and_so_does_its_undoing(hall):
     async def story():
         async with hall.running(), hall.proxy() as staffs, hall.proxy() as readers:
@@ -117,6 +119,7 @@ def test_a_phone_that_comes_back_has_a_line_once_though_its_talker_has_changed()
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_correction_that_is_undone_after_transcribing_again_leaves_a_line(hall):
     async def story():
         async with hall.running(), hall.proxy() as url:
@@ -133,6 +136,7 @@ def test_a_correction_that_is_undone_after_transcribing_again_leaves_a_line(hall
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_the_transcript_of_a_span_has_no_words_from_outside_it(hall):
     async def story():
         async with hall.running(), hall.proxy() as url:
@@ -157,6 +161,7 @@ def test_the_transcript_of_a_span_has_no_words_from_outside_it(hall):
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_language_that_has_no_model_is_not_taken_for_silence(hall):
     async def story():
         async with hall.running():
@@ -178,6 +183,7 @@ def test_a_language_that_has_no_model_is_not_taken_for_silence(hall):
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_transcript_that_an_export_has_made_is_found_and_follows_the_rooms_retention_at_once(hall):
     async def story():
         async with hall.running(), hall.proxy() as url:
@@ -226,6 +232,7 @@ def test_an_open_meetings_captions_go_when_they_are_older_than_the_rooms_retenti
         assert [it[2] for it in json.loads(board.snapshot())["lines"]] == shown
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("text", ["", "a name was here"])
 def test_a_line_that_staff_took_out_stays_out_when_some_of_its_sound_is_erased(hall, text):
     async def story():

@@ -31,6 +31,7 @@ def test_a_double_click_or_enter_makes_one_link() -> None:
     asyncio.run(story())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("how", ["typed", "in a link"])
 def test_a_token_that_was_cut_short_is_refused_and_a_good_link_then_works(how: str) -> None:
     async def story() -> None:
@@ -50,6 +51,7 @@ def test_a_token_that_was_cut_short_is_refused_and_a_good_link_then_works(how: s
     asyncio.run(story())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("how", ["made on the page", "for every room", "by its token"])
 def test_a_link_for_a_display_shows_captions_until_it_is_revoked(how: str, monkeypatch: pytest.MonkeyPatch) -> None:
     script_captions(monkeypatch, [("1", "good morning", True)])
@@ -80,6 +82,7 @@ def test_a_link_for_a_display_shows_captions_until_it_is_revoked(how: str, monke
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_an_owner_is_warned_before_revoking_their_own_link() -> None:
     async def story() -> None:
         async with venue(ScriptedRoom(), SECRET) as access, browser() as page:
@@ -97,6 +100,7 @@ def test_an_owner_is_warned_before_revoking_their_own_link() -> None:
     asyncio.run(story())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("path", ["meetings", "transcript#room=aspen&id=latest"])
 def test_a_revoked_colleagues_open_page_loses_its_titles(path: str) -> None:
     async def story() -> None:

@@ -46,6 +46,7 @@ def _read(reader: socket.socket, most_bytes: int) -> int:
     return count
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_tls", [False, True])
 def test_an_erasure_takes_back_a_slow_readers_backlog_and_leaves_a_live_listener_alone(
     tmp_path: Path, has_tls: bool

@@ -81,6 +81,7 @@ async def work_on_the_meeting(page: Page) -> None:
     await until(page, "[...new Set([...document.querySelectorAll('#lines b')].map(it => it.textContent))] == 'Bob'")
 
 
+@pytest.mark.slow
 def test_an_archivist_is_let_in_by_a_link_works_on_a_meeting_and_is_shut_out(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -110,6 +111,7 @@ def test_an_archivist_is_let_in_by_a_link_works_on_a_meeting_and_is_shut_out(
         asyncio.run(story(settings))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("order", "left"), [(["talkers", "1"], {"Bob", "Talker 3"}), ([], set())], ids=["erase", "delete"]
 )

@@ -25,6 +25,7 @@ async def ever_listens(venue, seconds):
     return heard
 
 
+@pytest.mark.slow
 def test_a_mute_stands_against_an_earlier_unmute_that_was_held_up(venue):
     async def story():
         await venue.start_the_proxy()
@@ -43,6 +44,7 @@ def test_a_mute_stands_against_an_earlier_unmute_that_was_held_up(venue):
     assert venue.play(story) == ([503, 200], False)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("label", LABELS)
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_close_stands_against_an_earlier_opening_that_was_held_up(venue, restarts, label):
@@ -68,6 +70,7 @@ def test_a_close_stands_against_an_earlier_opening_that_was_held_up(venue, resta
     assert not venue.play(story)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("label", LABELS)
 def test_a_meeting_goes_on_when_an_earlier_opening_turns_up(venue, label):
     async def story():
@@ -104,6 +107,7 @@ def test_a_cut_off_proxy_does_not_say_that_a_listening_room_has_no_meeting(venue
     assert venue.play(story) == (503, False)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("old", ["open", "muted"])
 def test_a_mute_at_a_proxy_that_knows_only_the_last_meeting(venue, old):
     async def story():

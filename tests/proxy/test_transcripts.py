@@ -75,6 +75,7 @@ def test_corrections_outlast_their_proxy_and_reach_search_and_export_and_an_eras
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_line_that_staff_gave_to_a_talker_is_withheld_when_they_are_erased_and_goes_with_that_doubt(hall):
     async def story():
         async with hall.running(), hall.proxy() as url:
@@ -94,6 +95,7 @@ def test_a_line_that_staff_gave_to_a_talker_is_withheld_when_they_are_erased_and
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_meeting_is_transcribed_again_but_for_its_corrected_lines(hall):
     async def story():
         async with hall.running(), hall.proxy() as url:
@@ -109,6 +111,7 @@ def test_a_meeting_is_transcribed_again_but_for_its_corrected_lines(hall):
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_what_an_erasure_leaves_of_a_line_is_read_again_though_no_proxy_gave_the_order(hall):
     async def story():
         async with hall.running(), hall.proxy() as url:

@@ -103,6 +103,7 @@ def test_a_meeting_that_closes_in_an_outage_is_whole_only_with_the_sound_that_co
     assert not Rooms(tmp_path / "state", [], None)["aspen"].latest.is_saving
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("dead_nodes", [0, 2])
 def test_a_gateway_says_that_it_owes_a_closed_meetings_sound_until_that_is_saved(dead_nodes: int) -> None:
     with StubbedRoom(talkers=1) as room:

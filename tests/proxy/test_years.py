@@ -16,6 +16,7 @@ def fill(venue: VirtualVenue, count: int, days: float | None = None) -> None:
     kept_on_disk(venue.folder, *(Meeting(f"{at:.0f}", ROOM, "Board", at, days, closed_at=at + 60) for at in days_at))
 
 
+@pytest.mark.slow
 def test_each_seconds_work_does_not_grow_with_the_meetings_that_are_over(tmp_path: Path) -> None:
     def calls(count: int) -> int:
         async def story() -> int:
@@ -32,6 +33,7 @@ def test_each_seconds_work_does_not_grow_with_the_meetings_that_are_over(tmp_pat
     assert calls(2000) < 1.1 * calls(200)
 
 
+@pytest.mark.slow
 def test_an_orders_work_grows_little_with_the_meetings_earlier_orders(tmp_path: Path) -> None:
     async def calls(mutes: int) -> int:
         with cProfile.Profile() as profile:
@@ -50,6 +52,7 @@ def test_an_orders_work_grows_little_with_the_meetings_earlier_orders(tmp_path: 
     (venue := VirtualVenue(tmp_path)).play(story)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("ends_by", ["deletion", "expiry"])
 def test_a_meeting_that_has_long_been_left_alone_is_still_destroyed(ends_by: str, tmp_path: Path) -> None:
     async def story() -> None:
@@ -77,6 +80,7 @@ def test_all_that_is_overdue_is_withheld_from_the_start(tmp_path: Path) -> None:
     venue.play(story)
 
 
+@pytest.mark.slow
 def test_a_search_of_all_meetings_gives_the_rooms_their_turns(tmp_path: Path) -> None:
     async def story() -> None:
         await venue.start_the_proxy()

@@ -55,6 +55,7 @@ def test_a_deleted_meetings_sealed_title_is_on_no_servers_disk(venue):
     assert not files_with_the_title(venue, store_and_delete(venue, new_proxy(venue, "proxy")))
 
 
+@pytest.mark.slow
 def test_the_next_reader_overwrites_a_title_that_a_dead_writer_left(venue):
     with patch.object(nats_replica.NatsReplica, "_overwrite", AsyncMock(return_value=True)):
         meeting = (room := new_proxy(venue, "proxy")).open("Ada's dismissal", 30, None)
@@ -65,6 +66,7 @@ def test_the_next_reader_overwrites_a_title_that_a_dead_writer_left(venue):
     assert not files_with_the_title(venue, meeting)
 
 
+@pytest.mark.slow
 def test_servers_that_have_each_document_in_one_part_lose_no_title_and_overwrite_new_ones(venue):
     old = (room := new_proxy(venue, "proxy")).open("The budget", 30, None)
     room.giver.stop(old.facts, closes=True)

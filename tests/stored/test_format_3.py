@@ -14,6 +14,7 @@ STORED = Path(__file__).with_name("format-3")
 
 
 @pytest.mark.slow
+@pytest.mark.whole_room
 def test_a_venue_of_format_3_opens_whole(tmp_path):
     manifest = json.loads((STORED / "manifest.json").read_text("utf-8"))
     with tarfile.open(STORED / "venue.tar.xz") as packed:

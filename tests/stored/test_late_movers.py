@@ -32,6 +32,7 @@ def test_a_mover_that_has_yet_to_connect_is_waited_for(servers, monkeypatch):
     assert [bool(servers.objects(it)) for it in range(3)] == [bool(it) for it in hot]
 
 
+@pytest.mark.slow
 def test_a_mover_that_never_answers_is_named(servers, monkeypatch):
     monkeypatch.setattr(NatsReplica, "ask_mover", lambda *_: asyncio.sleep(0))
     monkeypatch.setattr("micmesh.upgrade.moving._ANSWERS_WITHIN_S", 0.3)

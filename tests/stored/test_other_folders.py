@@ -30,6 +30,7 @@ def room_of(venue):
     return Rooms(venue.folder / "proxy", [ASPEN], venue._environment["MICMESH_TOKEN"])[ASPEN]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("folder", ["lost", "from before the mute"])
 def test_a_muted_room_stays_muted(venue, folder):
     state = venue.folder / "proxy"
@@ -45,6 +46,7 @@ def test_a_muted_room_stays_muted(venue, folder):
     assert room_of(venue).ledger.live is None
 
 
+@pytest.mark.slow
 def test_a_first_run_with_the_wrong_folder_loses_no_title(venue):
     upgrade(venue, venue.folder)
     done = upgrade(venue, venue.folder / "proxy")

@@ -83,6 +83,7 @@ def upgrade_that_is_killed_after_each_write(venue):
 
 
 @pytest.mark.slow
+@pytest.mark.whole_room
 @pytest.mark.timeout(1200)
 @pytest.mark.parametrize(
     ("journals", "upgrade"), [("kept", upgrade), ("lost", upgrade), ("kept", upgrade_that_is_killed_after_each_write)]

@@ -1,5 +1,6 @@
 """What a node's disk gives up, and to whom."""
 
+import pytest
 from msgspec.structs import replace
 
 from micmesh.lab.emulation.keys import LabKeys
@@ -40,6 +41,7 @@ def test_a_torn_or_damaged_append_costs_only_itself() -> None:
         assert cipher.open(first + second[:cut] + third) == cipher.open(first + flipped + third) == b"onethree"
 
 
+@pytest.mark.slow
 def test_a_moved_node_brings_none_of_its_old_rooms_speech_into_the_new_rooms_archive() -> None:
     with StubbedRoom(seed=1) as old:
         old.run(2)

@@ -134,6 +134,7 @@ async def visit(page: Page, url: str, site: Site) -> None:
     assert (site.beeps, site.rooms["lectern"]) == (["lectern"], "aspen")
 
 
+@pytest.mark.slow
 def test_a_technician_approves_finds_moves_and_revokes_nodes(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(fleet, "HELLO_EVERY_S", 0)
 
@@ -176,6 +177,7 @@ def test_a_stranger_who_waits_is_not_approved_with_the_others(tmp_path: Path, mo
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_a_list_of_nodes_leaves_the_screen_when_the_proxy_freezes(tmp_path: Path) -> None:
     async def story() -> None:
         access = free_access()

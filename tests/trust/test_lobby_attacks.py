@@ -44,6 +44,7 @@ def test_a_revoked_key_is_shut_out_despite_nested_datagrams_and_false_parts_of_r
     assert aspen.forgery_at_s == venue.now_s
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("is_crowded", "within_s"), [(False, 6), (True, 10)])
 def test_a_gateway_that_has_lost_its_roster_gets_the_newest_despite_false_parts_and_replayed_ones(
     is_crowded: bool, within_s: float

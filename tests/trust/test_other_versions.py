@@ -31,6 +31,7 @@ def test_no_member_can_have_another_named() -> None:
     assert link.open(Arrival(liar.flush()[0].datagram, 0)) is None and not link.other_versions
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("others", "version"), [((3,), 0), ((0, 1, 2), 0), ((0, 1, 2, 3, 4, 5), 0), ((3,), VERSION + 1)]
 )

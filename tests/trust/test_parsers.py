@@ -163,6 +163,7 @@ def test_whatever_a_stolen_gateway_writes_to_its_archive_the_proxy_gets_only_a_r
     asyncio.run(story())
 
 
+@pytest.mark.slow
 def test_whatever_orders_a_stolen_gateway_writes_to_its_archive_a_reader_goes_on() -> None:
     document = a_meetings_document()
     for data in mutations([msgspec.msgpack.encode(document)], CASES // 3):

@@ -14,6 +14,7 @@ NETWORKS = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("network", NETWORKS)
 def test_a_room_that_starts_beside_a_dozing_client_gives_degraded_frames_on_time_and_says_why(network):
     with WatchedRoom(nodes=8, talkers=2, wifi=NETWORKS[network]) as room:
@@ -25,6 +26,7 @@ def test_a_room_that_starts_beside_a_dozing_client_gives_degraded_frames_on_time
         assert "saves power" in room.status.troubles[0]
 
 
+@pytest.mark.slow
 def test_frames_are_degraded_within_two_seconds_of_a_clients_dozing_and_filtered_again_once_it_has_gone():
     with WatchedRoom(nodes=8, talkers=2, wifi=Wifi(driver_us=300)) as room:
         room.run(6)

@@ -19,6 +19,7 @@ from tests.protocol.bare_link import keys_of
 from tests.trust.watched_room import WatchedRoom
 
 
+@pytest.mark.slow
 def test_nodes_that_die_with_the_coordinator_are_missed_even_by_the_next_gateway() -> None:
     with WatchedRoom(nodes=9) as room:
         room.run(2)
@@ -50,6 +51,7 @@ def test_a_room_that_stalls_says_so_and_an_alarm_lapses_with_its_fault() -> None
         assert room.status.alarms == ["mesh_silent", "frames_late", "nodes_missing"]
 
 
+@pytest.mark.slow
 def test_saving_is_not_said_to_be_behind_for_frames_that_were_erased_before_they_were_saved() -> None:
     with WatchedRoom() as room:
         room.run(1)
@@ -64,6 +66,7 @@ def test_a_room_with_too_few_microphones_says_so() -> None:
         assert room.status.alarms == ["microphones_few"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("nodes", "talkers"), [(22, 24), (5, 7)])
 def test_a_room_with_more_talkers_than_it_can_serve_says_so(nodes: int, talkers: int) -> None:
     with WatchedRoom(nodes, talkers) as room:
@@ -71,6 +74,7 @@ def test_a_room_with_more_talkers_than_it_can_serve_says_so(nodes: int, talkers:
         assert "talkers_many" in room.status.alarms
 
 
+@pytest.mark.slow
 def test_a_room_whose_channel_cannot_carry_its_sketches_says_so_until_it_can() -> None:
     with WatchedRoom() as room:
         room.strike(do="radio", kbps=250, for_s=9)
@@ -116,6 +120,7 @@ def test_a_twin_of_the_time_master_is_told_the_time_and_so_comes_to_light() -> N
     assert isinstance(send, Send) and twin.open(Arrival(send.datagram, 0))
 
 
+@pytest.mark.slow
 def test_a_starved_room_says_that_it_lacks_processor_time_and_does_not_blame_the_radio(monkeypatch) -> None:
     monkeypatch.setattr(stubs._ScriptedHead, "overload", Mock(), raising=False)
     stall(monkeypatch, seed=1, span_s=(2, 12))

@@ -137,6 +137,7 @@ def run_and_find_drowned_slots(room: WatchedRoom, for_s: float) -> set[int]:
     return {slot for slot in slots if slots.count(slot) > 1} - heard
 
 
+@pytest.mark.slow
 def test_a_node_cannot_make_up_what_the_last_gateway_left_with_it(thief: Thief) -> None:
     room, keeper = thief.room, thief.node._keeper
     genuine, gateway = keeper._replica_set, thief.room.gateway.link.keys
@@ -206,6 +207,7 @@ LIES: dict[str, Callable[[Thief], None]] = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("lie", LIES)
 def test_no_lie_outlasts_the_liar(thief: Thief, lie: str) -> None:
     """The wiped nodes must then be able to join whatever the lie has left."""
