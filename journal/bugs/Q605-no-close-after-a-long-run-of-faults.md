@@ -1,12 +1,19 @@
 # Q605: After a long run of faults, no client was told that the lab's room had closed
 
-State: open
+State: partly fixed
 
-Found by: `python -m audit --moves --rooms 1 --seconds 720 --seed 460001`, in both of its runs, on starved cores. The second was at cc0e9a8e.
+Found by: `python -m audit --moves --rooms 1 --seconds 720 --seed 460001`, in all four of its runs on starved cores. The last two had one core.
 
-**How it showed.** The steady client had the last `end` and `saved` 0.5 s after the sound stopped. No client's connection was closed in the 15 s until the run ended. Only a lab's room closes, and nothing was lost.
+**How it showed.** The steady client had the last `end` and `saved` 0.5 s after the sound stopped. No client's connection was closed in the 15 s until the run ended. Only a lab's room closes, and no saved frame was lost.
 
-**Cause.** Not traced. The steady client lacked the `saved` of 24 destroyed frames in 13 streams, and a server was dead. A feed searches the archive for those once more before it closes, which may have been too slow.
-A short story on virtual time, with one such stream and a dead server, closes.
+**Cause.** The gateway had not finished. It began to lead 73 s before the end, and a new term must first read every copy of the archive's last 20 pages.
+That survey took 1 s on the run's disks with a core to itself, but 3 to 6 s a page in the starved room. Meanwhile the gateway copies whatever keepers offer, which takes more of the same core.
+Frames that earlier gateways stored without their `saved` get it only after the survey. So the room did have more to say, and a close would have been wrong.
 
-**Test.** None: only that audit shows it.
+**A wrong guess, which found another wait.** We suspected the feed, which searched the archive for a client's missing `saved` before it closed. In the audit it never got so far.
+But with a server that is silent or stuck, that search had no end. A client that has every frame is now closed after 5 s in which the search finds nothing.
+
+**Open:** the last fix that was tried put the survey before the reading back of new pages. The audit's last gateway still did not end its survey, so the commit after "Put a term's first survey before reading back" reverts it.
+A starved gateway can thus take over a minute to say `saved` for its predecessors' last frames.
+
+**Test.** `tests/gateway/test_closing.py` has the feed's wait. What is open has none: only that audit shows it, since virtual time charges nothing for reading.
