@@ -1,6 +1,7 @@
 """A real `micmesh host`, and Chromiums that stand for phones, each with a file as its microphone."""
 
 import asyncio
+import os
 import re
 from contextlib import asynccontextmanager, suppress
 
@@ -57,6 +58,7 @@ class Host:
 
 @asynccontextmanager
 async def host(disk, *options, **how):
+    os.environ.setdefault("MICMESH_RECOGNISER", "moonshine")  # nothing can be downloaded in there
     with hosts.loopback():
         words = [*MICMESH, "host", "--interface=lo", f"--disk={disk}", *options]
         it = Host(await asyncio.create_subprocess_exec(*words, stdout=asyncio.subprocess.PIPE, **how))

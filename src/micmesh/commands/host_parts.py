@@ -11,6 +11,7 @@ from typing import TypeAlias
 
 from micmesh.children import child, open_log
 from micmesh.common import InputError
+from micmesh.devices.hardware import NODE_NICENESS
 from micmesh.devices.network import ALL_HERE
 from micmesh.proxy.programs import MICMESH
 
@@ -37,7 +38,7 @@ class Parts:
         stdin = sys.stdin if "--stdin" in words else asyncio.subprocess.DEVNULL
         with open_log(log) as output:
             files = {"stdin": stdin, "stdout": output, "stderr": output, "pass_fds": [self._all_here]}
-            async with child(command, environment, 0, **files) as process:
+            async with child(command, environment, NODE_NICENESS if words[0] == "node" else 0, **files) as process:
                 has_refused = await process.wait() == _BAD_INPUT
         return has_refused, _last_line(log).removeprefix("micmesh: ") if has_refused else f"see {log}"
 

@@ -22,6 +22,7 @@ from micmesh.children import child, open_log
 from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.devices.gate_news import NEWS, NEWS_LASTS_S
+from micmesh.devices.hardware import NODE_NICENESS
 from micmesh.devices.keys import RosterFile, read_identity
 from micmesh.devices.network import ALL_HERE
 from micmesh.protocol.security.identity import fingerprint
@@ -99,7 +100,7 @@ class DeviceNode:
         try:
             os.set_blocking(pipe, False)
             with open_log(self._room.disk / "logs" / f"{self.folder.name}.log") as log:
-                async with child(command, {}, 0, stdin=sound, stderr=log, pass_fds=inherited) as process:
+                async with child(command, {}, NODE_NICENESS, stdin=sound, stderr=log, pass_fds=inherited) as process:
                     assert process.stdout is not None
                     self.pipe = pipe
                     while True:

@@ -24,8 +24,20 @@ from micmesh.web.access import Access, RefusalError
 from micmesh.web.connections import Acceptor, Connection, Head, Seats, guarded
 from micmesh.web.idempotency import RecentKeys
 from micmesh.web.server import bind, http_protocol, json_response, read_json
+from micmesh.web.turns import Ticket, Turns
 
-_MOST_STRANGERS = 128
+_MOST_STRANGERS = 256
+_REST_S = 0.005  # before each step of a stranger's handshake or request
+
+
+class _SlowTurns(Turns):
+    """Strangers get a small share of the time, since any delay here makes every device late."""
+
+    @asynccontextmanager
+    async def turn(self, ticket: Ticket) -> AsyncIterator[None]:
+        async with super().turn(ticket):
+            await asyncio.sleep(_REST_S)
+            yield
 
 
 class _Card(Struct):
@@ -63,6 +75,7 @@ async def serving(
             connection.hand_to(public(), head.raw + head.rest)
 
         acceptor = Acceptor(handle, Seats(_MOST_STRANGERS, oldest_leaves=True), devices.tls())
+        acceptor.turns = _SlowTurns()
         try:
             async with vital.alongside(acceptor.serve(listener), table.run()):
                 yield
