@@ -1,4 +1,4 @@
-"""Plays a room over and over: into nodes' pipes, or as phones that speak docs/reference/devices.md by WebSocket."""
+"""Plays a room over and over: into nodes' pipes, or as phones do, by docs/reference/microphone-protocol.md."""
 
 import asyncio
 import os
