@@ -117,7 +117,7 @@ def test_a_host_remembers_where_its_archive_went_before_it_removes_its_own_copie
     platter: Platter, tmp_path: Path
 ) -> None:
     (tmp_path / "archive-1").mkdir()
-    arguments = Namespace(room="main", disk=tmp_path, interface="lo", hosts="alder,birch,cedar")
+    arguments = Namespace(room="main", disk=tmp_path, interface="lo", heads="auto", hosts="alder,birch,cedar")
     remembered: list[bytes | None] = []
     with (
         patch.multiple(host._Host, _archive_server=lambda *_: asyncio.sleep(9), _copy_among=AsyncMock()),

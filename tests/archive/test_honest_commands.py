@@ -413,7 +413,7 @@ def test_spreading_the_archive_removes_no_copy_that_it_has_not_copied(tmp_path: 
     if room != "another":
         (tmp_path / "hosts").write_text("alder,birch,cedar")
     name = "main" if room == "another" else "hall"
-    arguments = Namespace(room=name, disk=tmp_path, interface="lo", hosts="alder,birch,cedar")
+    arguments = Namespace(room=name, disk=tmp_path, interface="lo", heads="auto", hosts="alder,birch,cedar")
     copy = AsyncMock(side_effect=None if room == "another" else InterruptedError)
     with (
         patch.multiple(host._Host, _archive_server=lambda *_: asyncio.sleep(9), _copy_among=copy),

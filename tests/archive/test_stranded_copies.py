@@ -17,7 +17,9 @@ def refusal(disk: Path, index: int, hosts: str | None, *has: str) -> str | None:
     """Why the machine at that place does not start, if its disk has those folders."""
     for name in has:
         (disk / name).mkdir()
-    machine = host._Host(Namespace(room="main", disk=disk, interface="lo", hosts=hosts, join=False, second_proxy=False))
+    machine = host._Host(
+        Namespace(room="main", disk=disk, interface="lo", heads="auto", hosts=hosts, join=False, second_proxy=False)
+    )
     machine._archive_token = "token"
     with (
         patch.object(host, "_index_among", return_value=index),
@@ -54,7 +56,7 @@ def test_a_machine_that_strands_no_copy_starts(index: int, hosts: str | None, ha
 
 def test_the_backup_of_the_proxys_folder_remembers_the_hosts(tmp_path: Path) -> None:
     def machine(name: str, hosts: str | None) -> host._Host:
-        return host._Host(Namespace(room="main", disk=tmp_path / name, interface="lo", hosts=hosts))
+        return host._Host(Namespace(room="main", disk=tmp_path / name, interface="lo", heads="auto", hosts=hosts))
 
     (tmp_path / "old").mkdir()
     asyncio.run(machine("old", HOSTS)._spread_the_archive(""))

@@ -30,6 +30,12 @@ def test_a_node_takes_no_further_step_with_what_it_held_before_its_machine_slept
     monkeypatch.setattr("micmesh.commands.stations.open_radio", MagicMock())
     gauge = MagicMock(hardware=None)
     node._serve(
-        argparse.Namespace(), seat, MagicMock(seat=seat), MagicMock(), MagicMock(load=dict), NodeSettings(), gauge
+        argparse.Namespace(bridged=False),
+        seat,
+        MagicMock(seat=seat),
+        MagicMock(),
+        MagicMock(load=dict),
+        NodeSettings(),
+        gauge,
     )
     assert len(steps) == 1000
