@@ -18,10 +18,10 @@ _STRIDE = 2 * SEGMENT // _POINTS  # samples
 _REACH = 1800  # points either way: 450 ms
 _NEAR = 600
 _CLEAR = 25  # times the mean power near the peak; chance gives about 9
-_TRAVEL = 50  # samples, for each factor of e in the power of its peaks
+_TRAVEL = 55  # samples, for each factor of e in the power of its peaks
 _KEPT_DELAYS = 40
 _LONGEST_PATH = 640  # samples, or 14 m
-_OUTLIER = 80  # samples
+_OUTLIER = 32  # samples
 _NEIGHBOURS = 5
 
 

@@ -135,7 +135,8 @@ class JitterBuffer:
             if not signal.repeated:
                 self._has_lost |= signal.slot - self._first_sent.get(node, signal.slot) == 2
                 self._first_sent[node] = signal.slot
-                self._arrivals.room.note(signal.held_ms, room_s)
+                turn_ms = round(1000 * self._arrivals.turns_s[node])
+                self._arrivals.room.note(signal.held_ms and signal.held_ms + turn_ms, room_s)
                 self._arrivals.note(node, room_s - (signal.slot + 1) * SLOT_S)
 
     def wait(
