@@ -28,12 +28,13 @@ def digests(frames: list[Json]) -> dict[tuple[str, int], str]:
 
 def check_frames(evidence: Evidence) -> Iterator[Breach]:
     stocks, muted = evidence.of("staff", "stock", when="closed"), evidence.mutes(surely=True)
+    earlier = [frame for it in evidence.of("staff", "stock", when="upgraded") for frame in it["frames"]]
     for name in ("roamer", "library"):
         reading = client_reading(evidence.logs[name], Habit(name))
         yield from (Breach("client_raised", it["error"]) for it in reading.of("raised"))
         yield from _in_order(reading)
         for stock in stocks:
-            yield from _against_export(reading, stock, evidence.mutes(surely=False))
+            yield from _against_export(reading, earlier + stock["frames"], evidence.mutes(surely=False))
         closed_at = evidence.mutes(surely=False)[-1][0]
         if not any(it.captured_at > closed_at - 12 and not it.late and not it.degraded for it in reading.frames):
             yield Breach("progress", f"{name} got no good frame in the last 12 s")
@@ -56,8 +57,8 @@ def _in_order(reading: Reading) -> Iterator[Breach]:
     yield from (Breach("gap_damaged", str(it)) for it in reading.of("gap") if it["why"] == "damaged")
 
 
-def _against_export(reading: Reading, stock: Json, mutes: list[Span]) -> Iterator[Breach]:
-    kept, saved = digests(stock["frames"]), digests(reading.of("saved"))
+def _against_export(reading: Reading, export: list[Json], mutes: list[Span]) -> Iterator[Breach]:
+    kept, saved = digests(export), digests(reading.of("saved"))
     got = {(it.stream, it.seq): it for it in reading.frames}
     for name, frame in got.items():
         if name in kept:

@@ -76,7 +76,7 @@ def check_lines(evidence: Evidence) -> Iterator[Breach]:
     for name in ("screen-0", "screen-1"):
         states = [[], *screens(evidence.of(name, "captions"))]
         for line in sorted({it for state in states for it in state}):
-            if overlap_s(line.start, line.end + _EDGE_S, spans) <= 0:
+            if overlap_s(line.start, max(line.end, line.start + 1), spans) <= 0:  # a screen has whole seconds
                 yield Breach("line_lost", f"the transcript has nothing for {line}")
         last = [corrected.get(it.text, it) for it in states[-1]]
         oldest = min(it.start for it in last) if len(last) >= 150 else 0  # a reset brings only 200, with empty ones

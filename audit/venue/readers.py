@@ -39,6 +39,7 @@ async def listen_by_library(proxies: list[str], token: str, out: Path) -> None:
     try:
         async for event in Client(",".join(proxies), token).events(ROOM, from_start=True):
             log.note(**msgspec.to_builtins(event))
+        log.note("raised", error="it ended, as if the room had closed")
     except Exception as error:
         log.note("raised", error=repr(error))
 

@@ -61,6 +61,7 @@ class Site:
         self._gateway, self.device_port, self._bridge_port = f"http://127.0.0.1:{ports.pop()}", *ports[:2]
         (out / "logs").mkdir()
         self.disks.mkdir()
+        (self.disks / "archive.token").write_text(self._environment["MICMESH_ARCHIVE_TOKEN"])  # for tracing a breach
 
     def start(self, name: str, *words: object, stdin: int = subprocess.DEVNULL, **environment: str) -> Part:
         log = self.out / "logs" / f"{name}.log"

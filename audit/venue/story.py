@@ -122,7 +122,8 @@ class Story:
         site, staff = self._site, self._staff
         await self._until("/v1/captioners", lambda it: len(it["captioners"]) == 2, proxy=1)
         await self._open("The audit")
-        code = (await self._until(f"{staff.meeting}/invitation")).body["code"]
+        poster = await staff.change("PUT", f"{IN_ROOM}/links/poster")  # a restored proxy changes the meeting's own code
+        code = poster.body["links"]["poster"]["url"].rpartition("token=")[2]
         self._clients += [
             _start(readers.roam, site.proxies, site.token, site.out, duration_s, self._seed),
             _start(readers.listen_by_library, site.proxies, site.token, site.out),
