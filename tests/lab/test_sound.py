@@ -65,3 +65,12 @@ def test_late_cards_are_still_allowed_for_after_a_power_cut(tmp_path: Path, disk
     frames = np.genfromtxt(tmp_path / "run/detail/birch.csv", delimiter=",", names=True)
     assert np.abs(frames["claimed_error_ms"][frames["anchor"] == 1]).max() < 15
     assert (frames["anchor"][frames["true_sample"] > 14 * RATE_HZ] == 1).sum() > 30
+
+
+@pytest.mark.slow
+def test_phones_behind_the_bridge_are_separated_in_time(tmp_path: Path) -> None:
+    """Their wait is longer than a slot, and heads that come after the first must still wait for their signals."""
+    report = measure(tmp_path, "duration_s = 40", 'devices = "phones"')
+    assert report["talkers_found_share"] == 1 and report["gain_db"] > 4
+    assert report["late_share"] <= 0.01 and report["degraded_share"] < 0.1
+    assert sum(count for name, count in report["broken"].items() if name != "never_worse") < 10  # a slip may show

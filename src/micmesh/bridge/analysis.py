@@ -37,6 +37,7 @@ class Findings:
     slipped: dict[int, int] = field(default_factory=dict)  # likewise
     ppm: dict[int, float] = field(default_factory=dict)
     gains_db: dict[int, Floats] = field(default_factory=dict)
+    suppressions_db: dict[int, float] = field(default_factory=dict)
 
 
 def _faded(sound: Samples) -> Samples:
@@ -55,7 +56,7 @@ class Analyst:
 
     def analyse(self, number: int, heard: dict[int, Heard], present: set[int]) -> Findings:
         self._note_changes(heard, present)
-        findings = Findings(heard)
+        findings = Findings(heard, ppm=dict(self._rates.ppm))
         sounds = {it: _faded(its.sound) for it, its in heard.items()}
         if not (sounds := {it: sound for it, sound in sounds.items() if np.count_nonzero(sound) > SEGMENT / 8}):
             return findings
@@ -74,6 +75,7 @@ class Analyst:
         trusted = {it for it in sounds if heard[it].is_used} or sounds.keys()
         self._levels.push({it: heard[it].sound for it in sounds}, trusted)
         findings.ppm, findings.gains_db = dict(self._rates.ppm), dict(self._levels.gains_db)
+        findings.suppressions_db = dict(self._levels.suppressions_db)
         return findings
 
     def _note_changes(self, heard: dict[int, Heard], present: set[int]) -> None:

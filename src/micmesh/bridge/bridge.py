@@ -5,7 +5,7 @@ promptest is taken to have none, as any node's sound card is. See journal/bridge
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 from itertools import count
 from typing import Literal
@@ -27,17 +27,19 @@ MOST_WAIT_S = 0.09  # a head waits 96 ms for its signals
 
 _WAIT_MARGIN_S, _WAIT_FALL_S = 0.003, 0.002  # the wait rises at once, and falls by so much in a segment
 _TOO_LATE_S, _IN_TIME_S = MOST_WAIT_S + 0.02, MOST_WAIT_S + 0.01  # most blocks of a device at the limit are in time
+_SUPPRESSED_DB, _PLAIN_DB = 5.0, 2.0
+_UNSTEADY_UPSETS, _STEADY_UPSETS = 2.5, 2.0
 _SILENT_S = 1.5
 _SEGMENT_WAIT_S = 0.2
 _PPM_A_SECOND_LATE, _MOST_COMMON_PPM, _MOST_PPM_STEP = 30_000, 400, 3.0
 _MISDATED_S = 0.04
-_MOST_RESTARTS = 3
 
 _TOO_LATE = (
     "Its sound comes too late to be used live. Disconnect any Bluetooth headset, close other apps, or move nearer to "
     "the access point."
 )
-_MISNUMBERED = "Its sound does not come at the rate that it named, or its samples are wrongly numbered."
+_SUPPRESSES = "It suppresses noise, which spoils the separation. Turn off voice isolation or noise reduction."
+_MISNUMBERED = "Its sound is damaged or wrongly numbered, or does not come at the rate that it named."
 _UNHEARD = "It has not yet heard the same sound as the other devices."
 
 
@@ -61,7 +63,7 @@ class Bridge:
         self._next_segment, self._has_job_out = 0, False
         self._common_ppm = 0.0
 
-    def join(self, device: str, rate_hz: int, now_s: float, can_chirp: bool = False) -> None:
+    def join(self, device: str, rate_hz: int, now_s: float) -> None:
         """A new numbering begins. If the device was here before, its rate and its levels are remembered."""
         if rate_hz not in RATES_HZ:
             raise InputError(f"{rate_hz} Hz is no common sampling rate; use 16000, 44100 or 48000")
@@ -93,16 +95,18 @@ class Bridge:
     def status(self, device: str, now_s: float) -> Status:
         if not (it := self._devices.get(device)) or now_s > it.heard_s + _SILENT_S:
             return Status("silent")
+        late_ms = round(1000 * it.delays.usual.most_s) if it.is_placed else None
+        if it.is_unsteady or now_s > it.sounded_s + _SILENT_S + _SEGMENT_WAIT_S:
+            return Status("left_out", _MISNUMBERED, late_ms)
         if not it.is_placed:
-            return Status("left_out", _MISNUMBERED) if it.restarts >= _MOST_RESTARTS else Status("finding", _UNHEARD)
-        return Status("left_out" if it.objection else "in_step", it.objection, round(1000 * it.delays.usual.most_s))
+            return Status("finding", _UNHEARD)
+        if it.is_used:
+            return Status("in_step", "", late_ms)
+        return Status("left_out", _TOO_LATE if it.is_too_late else _SUPPRESSES, late_ms)
 
     def levelling(self, device: str) -> Samples:
         """The taps of the filter that a device's sound now goes through."""
         return self._devices[device].taps
-
-    def take_chirps(self, now_s: float) -> list[str]:
-        return []
 
     def take_job(self, now_s: float) -> Callable[[], Findings] | None:
         """About once a second there is one. Its result must go to `finish`."""
@@ -118,15 +122,18 @@ class Bridge:
     def finish(self, findings: Findings, now_s: float) -> None:
         self._has_job_out = False
         sounding = self._sounding(now_s)
-        is_first = not any(it.is_placed for it in sounding)
+        were_placed = sum(it.is_placed for it in sounding)
         for it in sounding:
             if not it.doubted:
                 it.delays.judge()
             if it.number in findings.heard and findings.heard[it.number].breaks == it.breaks:
                 self._correct(it, findings, now_s)
+            it.is_unsteady = it.upsets > (_STEADY_UPSETS if it.is_unsteady else _UNSTEADY_UPSETS)
         if placed := [it for it in sounding if it.is_placed]:
-            self._keep_the_date(placed, is_first)
-            self._choose_the_wait(placed)
+            self._keep_the_date([it for it in placed if not it.is_unsteady], are_new=len(placed) >= 2 * were_placed)
+            _leave_out(placed, findings.suppressions_db)
+            needed_s = max([0.0, *(it.delays.usual.most_s for it in placed if it.is_used)]) + _WAIT_MARGIN_S
+            self.wait_s = min(max(needed_s, self.wait_s - _WAIT_FALL_S), MOST_WAIT_S)
             sure = {it.number for it in placed} - findings.slipped.keys()
             self._paths.choose([pair for pair in findings.pairs if {*pair} <= sure])
         for it in sounding:
@@ -140,16 +147,18 @@ class Bridge:
             )
 
     def _sounding(self, now_s: float) -> list[Device]:
-        return [it for it in self._devices.values() if now_s <= it.heard_s + _SILENT_S and it.tape.end]
+        return [it for it in self._devices.values() if now_s <= it.sounded_s + _SILENT_S and it.tape.end]
 
     def _correct(self, it: Device, findings: Findings, now_s: float) -> None:
+        if it.is_placed and it.number in findings.slipped | findings.late:
+            it.upset()
         if it.number in findings.slipped:
             self._watches[it].start_again()
             self._paths.forget(it.number)
             it.mend(-findings.slipped[it.number])
         if it.number in findings.late:
             it.move(findings.late[it.number])
-            if it.given_until and not it.is_placed:
+            if it.given_until and not it.is_placed and any(other.is_sure for other in self._sounding(now_s)):
                 self._watches[it].expect_a_return(now_s)
             else:
                 self._watches[it].start_again()
@@ -157,19 +166,26 @@ class Bridge:
         if it.number in findings.gains_db:
             it.level(findings.gains_db[it.number])
 
-    def _keep_the_date(self, placed: list[Device], is_first: bool) -> None:
-        """Steers all rates alike, which is nothing to the filter, so that the promptest device stays on time."""
-        late_s = min(it.delays.usual.least_s for it in placed)
-        if is_first or abs(late_s) > _MISDATED_S:
+    def _keep_the_date(self, placed: list[Device], are_new: bool) -> None:
+        """Steers all rates alike, which is nothing to the filter, so that the promptest device stays on time.
+
+        A step makes every stream jump, so there is one only at the start, or when the dates are of no use.
+        """
+        late_s = min((it.delays.usual.least_s for it in placed), default=0.0)
+        if are_new or late_s < -_MISDATED_S or (late_s > _MISDATED_S and any(it.is_too_late for it in placed)):
             for it in self._devices.values():
                 it.move(-late_s * RATE_HZ)
         else:
             wanted_ppm = min(max(-_PPM_A_SECOND_LATE * late_s, -_MOST_COMMON_PPM), _MOST_COMMON_PPM)
             self._common_ppm += min(max((wanted_ppm - self._common_ppm) / 4, -_MOST_PPM_STEP), _MOST_PPM_STEP)
 
-    def _choose_the_wait(self, placed: list[Device]) -> None:
+
+def _leave_out(placed: list[Device], suppressions_db: Mapping[int, float]) -> None:
+    """Suppression on most devices does less harm than to go without them would."""
+    for it in placed:
+        it.is_too_late = it.delays.usual.most_s > (_IN_TIME_S if it.is_too_late else _TOO_LATE_S)
+        if it.number in suppressions_db:
+            it.suppresses_noise = suppressions_db[it.number] > (_PLAIN_DB if it.suppresses_noise else _SUPPRESSED_DB)
+    if sum(it.is_used for it in placed) < max(sum(it.suppresses_noise for it in placed), 2):
         for it in placed:
-            is_late = it.delays.usual.most_s > (_IN_TIME_S if it.objection == _TOO_LATE else _TOO_LATE_S)
-            it.objection = _TOO_LATE if is_late else ""
-        needed_s = max((it.delays.usual.most_s for it in placed if it.is_used), default=0.0) + _WAIT_MARGIN_S
-        self.wait_s = min(max(needed_s, self.wait_s - _WAIT_FALL_S), MOST_WAIT_S)
+            it.suppresses_noise = False

@@ -77,6 +77,7 @@ class Delays:
     def start_again(self) -> None:
         self._segments.clear()
         self._recent_s.clear()
+        self._chances[:] = 1
 
     def add(self, by_s: float) -> None:
         self._packets = [it.plus(by_s) for it in self._packets]

@@ -17,7 +17,9 @@ from micmesh.bridge.tape import KEPT
 from micmesh.dsp.primitives.resample import REACH
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples
 
-_EARLY_S = 0.1
+_EARLY_S = 0.05  # sound that is so much earlier than usual has been dated wrongly
+_SHORT_PAUSE_S, _LONG_PAUSE_S = 30, 600  # crystals wander: after these its delays, and then its offset, are out of date
+_UPSETS_FADE_S, _MOST_UPSETS = 40, 3.5
 _USUAL_BUFFER = 160  # a slip of any other size may be a fraction of a sample out
 _GAIN_SLACK_DB, _GAIN_STEP_DB = 0.5, 0.25  # the filter has to follow each change, so they are rare and small
 
@@ -26,9 +28,9 @@ class Device:
     def __init__(self, number: int, rate_hz: int) -> None:
         self.number = number
         self.breaks = 0  # see `Heard`
-        self.restarts = 0  # for numbers that did not fit the time, of late
-        self.heard_s = -math.inf
-        self.objection = ""  # why it is left out
+        self.upsets, self._upset_s = 0.0, -math.inf  # how often it has lately been found far out of step
+        self.heard_s = self.sounded_s = -math.inf  # when its last packet came, and the last that was of any use
+        self.is_too_late = self.suppresses_noise = self.is_unsteady = False
         self.step = 1.0  # of position, for each of date
         self.gains_db: Floats = np.zeros(BANDS)
         self.taps = taps_for(self.gains_db)
@@ -39,15 +41,19 @@ class Device:
         """A new numbering."""
         self._intake = Intake(rate_hz)
         self.tape = self._intake.tape
+        self._timely_until = 0  # the position
+        self._date_by_arrival(0.0)
+
+    def _date_by_arrival(self, now_s: float) -> None:
         self.breaks += 1
         self.is_placed = False
-        self._date = self._position = 0.0  # of one sample
+        self._date, self._position = now_s * RATE_HZ, float(self.tape.end)  # of one sample
         self.delays = Delays()
         self.doubted: range | None = None  # positions at which it may have slipped
 
     @property
     def is_used(self) -> bool:
-        return self.is_placed and not self.objection
+        return self.is_placed and not (self.is_too_late or self.suppresses_noise or self.is_unsteady)
 
     @property
     def is_sure(self) -> bool:
@@ -67,19 +73,32 @@ class Device:
         start = self.tape.end
         self._intake.take(first, samples, now_s)
         if self.tape.end > start:
-            if not start:
-                self._date, self._position = now_s * RATE_HZ, self.tape.end
             self._note_arrival(start, now_s)
+        self.upsets *= math.exp(min(self.heard_s - now_s, 0) / _UPSETS_FADE_S)
         self.heard_s = now_s
-        if self._intake.is_astray or self.delays.stays_behind:
-            self.restarts += 1
+        if self._intake.is_astray:
+            self.upset()
             self.start(self._intake.rate_hz)
 
     def _note_arrival(self, start: int, now_s: float) -> None:
-        if not self.is_placed and self.date(self.tape.end) > (now_s + _EARLY_S) * RATE_HZ:  # earlier ones were held up
-            self._date, self._position, self.delays = now_s * RATE_HZ, self.tape.end, Delays()
-            self.breaks += 1
-        self.delays.note(Delay(*(now_s - self.date(it) / RATE_HZ for it in (self.tape.end, start - REACH))), now_s)
+        pause_s, self.sounded_s = now_s - self.sounded_s, now_s
+        if not start or pause_s > _LONG_PAUSE_S:
+            self._date_by_arrival(now_s)
+        elif pause_s > _SHORT_PAUSE_S:
+            self.delays.start_again()
+        delay = Delay(*(now_s - self.date(it) / RATE_HZ for it in (self.tape.end, start - REACH)))
+        self.delays.note(delay, now_s)
+        if delay.least_s < self.delays.usual.least_s - _EARLY_S or self.delays.stays_behind:
+            if self.is_placed or self.delays.stays_behind or start > 2 * RATE_HZ:  # or its first packets were held up
+                self.upset()
+                self.tape.splice(range(self._timely_until), 0)
+            self._date_by_arrival(now_s)
+        elif not self.delays.is_behind:
+            self._timely_until = self.tape.end
+
+    def upset(self) -> None:
+        if self.heard_s > self._upset_s + 1:  # a backlog that clears is one upset
+            self.upsets, self._upset_s = min(self.upsets + 1, _MOST_UPSETS), self.heard_s
 
     def move(self, earlier: float) -> None:
         """Dates its sound so many samples earlier."""

@@ -8,7 +8,7 @@ from micmesh.bridge.tape import Tape
 from micmesh.dsp.native.polyphase import Resampler
 from micmesh.dsp.primitives.units import RATE_HZ, Samples
 
-_RESEND_S = 0.04  # for which later packets wait behind a missing one
+_RESEND_S, _MOST_WAITING = 0.04, 64  # for which later packets wait behind a missing one
 _AHEAD_S = 0.5  # a packet that is numbered so much later than the time allows is a stray
 _ASTRAY_S = 0.5  # after so long with only strays and repeats, the numbering has changed
 _BURST_S, _MOST_SPEED, _LEAST_PACKET_S = 6.0, 1.5, 0.002  # a token bucket, in seconds of sound
@@ -48,7 +48,8 @@ class Intake:
             self._waiting.setdefault(first, (samples, now_s))
         while self._waiting:
             if (first := min(self._waiting)) > self._next:
-                if now_s < min(at_s for _, at_s in self._waiting.values()) + _RESEND_S:
+                may_come = len(self._waiting) < _MOST_WAITING and first < self._next + self.rate_hz
+                if may_come and now_s < min(at_s for _, at_s in self._waiting.values()) + _RESEND_S:
                     return
                 self._skip_to(first)
             if len(fresh := self._waiting.pop(first)[0][self._next - first :]):

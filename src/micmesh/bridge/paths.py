@@ -58,12 +58,13 @@ class Paths:
                     cross *= _KEPT_SHARES
                     cross += spectra[b] * spectra[a].conj()
 
-    def match(self, device: int, glimpse: Samples, others: Mapping[int, Samples]) -> Floats:
+    def match(self, device: int, glimpse: Samples, others: Mapping[int, Samples], was_away: bool) -> Floats:
         """For each of `LAGS`, in standard deviations of chance: that the glimpse lies so far into the others' sound."""
         own, *theirs = _whitened([glimpse, *others.values()])
         product = np.zeros(LESSON // 2 + 1, np.complex64)
         for other, spectrum in zip(others, theirs, strict=True):
-            cross = _WEIGHTS @ self._crosses[min(device, other), max(device, other)]
+            memories = self._crosses[min(device, other), max(device, other)]
+            cross = memories[-1] if was_away else _WEIGHTS @ memories
             product[_BINS] += spectrum * (cross if other < device else cross.conj())
         product[_BINS] *= own.conj()
         curve = fft.irfft(product)[:LAGS]

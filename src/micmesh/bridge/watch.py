@@ -23,6 +23,7 @@ _LONGEST_HOLD_S = 4.0
 _HOP = 256
 _SWAY = 64  # samples by which a talker who is new may move a match
 _HEIGHTS = np.array([[0.0], [2], [3.5], [5]])  # of a true match, in standard deviations
+_CLEAR, _SURE_SHARE = 6.0, 0.99
 _FRESH_SHARE = 0.75  # of a glimpse's evidence, since they overlap
 
 
@@ -77,7 +78,8 @@ class SlipWatch:
                 it.delays.judge()
             self.start_again()
         else:
-            self._listen(paths, [devices[each] for each in neighbours if devices[each].is_placed])
+            placed = [devices[each] for each in neighbours if devices[each].is_placed]
+            self._listen(paths, [each for each in placed if each.is_sure or not self._has_returned])
             self._judge(now_s)
 
     def _listen(self, paths: Paths, witnesses: list[Device]) -> None:
@@ -94,11 +96,12 @@ class SlipWatch:
             for each, end in ends.items()
             if end > first + GLIMPSE
         }
-        self._weigh(paths.match(it.number, it.sound(stop - GLIMPSE, GLIMPSE), others), least)
+        self._weigh(paths.match(it.number, it.sound(stop - GLIMPSE, GLIMPSE), others, self._has_returned), least)
 
     def _weigh(self, matches: Floats, least: int) -> None:
         likelihoods = np.ones(len(SHIFTS))
-        peaks = np.exp(_FRESH_SHARE * _HEIGHTS * (matches.clip(max=12) - _HEIGHTS / 2)).mean(axis=0)
+        tempered = np.minimum(matches, _CLEAR + (matches - _CLEAR) / 8)  # the last talker's paths make clear peaks too
+        peaks = np.exp(_FRESH_SHARE * _HEIGHTS * (tempered - _HEIGHTS / 2)).mean(axis=0)
         likelihoods[least - SHIFTS[0] :][:LAGS] = np.convolve(peaks, _SWAYS, "same")
         if not self._has_returned:
             likelihoods /= likelihoods[-SHIFTS[0]]
@@ -114,7 +117,7 @@ class SlipWatch:
         if not it.doubted:
             self._held_at_s = now_s
             it.doubt(self._cleared - _HOP)
-        if self._odds[best] < max(_SURE, odds / 2) or self._heard[best] < _HEARD:
+        if self._odds[max(best - 2, 0) : best + 3].sum() < max(_SURE, _SURE_SHARE * odds) or self._heard[best] < _HEARD:
             self._odds *= min(_MOST / odds, 1)
             return
         if self._has_returned:
