@@ -162,3 +162,14 @@ def test_a_spell_of_loss_does_not_jam_the_next_slot_with_repairs() -> None:
     air = Air()
     air.play(dead=NODES[8:])
     assert air.play().asks == [(NODES[8], (air.slot - 1,))]
+
+
+def test_a_bridges_wait_is_not_taken_for_the_radios_delay() -> None:
+    class BridgedAir(Air):
+        def _send(self, at_s: float, node: int, signal: Signal) -> None:
+            held_s = 0 if signal.repeated else 0.09 - self._turns_s[node]
+            held = Signal(signal.slot, b"", repeated=signal.repeated, held_ms=round(1000 * held_s))
+            super()._send(at_s + held_s, node, held)
+
+    air = BridgedAir(0.0003, 0.0001)
+    assert sum(air.play().got == {*NODES} for _ in range(50)) > 45

@@ -162,7 +162,7 @@ class Bridge:
                 self._watches[it].expect_a_return(now_s)
             else:
                 self._watches[it].start_again()
-            it.is_placed, it.restarts = True, 0
+            it.is_placed = True
         if it.number in findings.gains_db:
             it.level(findings.gains_db[it.number])
 
