@@ -238,3 +238,17 @@ The run was not repeated after O361's fix. With it, 400051 passes, and so do the
 
 The seeds were written here before any was played: 500000 to 501969 in memory, and 520000 to 520029 with real servers. A seed is redundant if 3 divides it,
 and an episode unless 4 divides `seed // 4`. That is the last run's mix.
+
+All 2,000 were played, on the source of 66683aad's orders and archive: 1,498 episodes, and 667 redundant. They saved 519,001 frames. The oracle did not change. **Four broke, so the aim of none was missed again.**
+All four also break on 6206a5eb. None of the 30 with real servers broke.
+
+| Seed | Breach | By |
+|---|---|---|
+| 501778 | 56 frames were kept after their expiry. | [O365](bugs/O365-a-close-just-after-the-clocks-were-set.md), which is fixed |
+| 500535 and 501704, episodes | 20 frames each were kept after their expiry. | As 400473: a close that was answered with 503 was lost with the only folder that had it. Both pass if another half hour goes by. |
+| 501627, episodes and redundant | 5 frames were destroyed on a keeper, and the oracle knows no order for that. | The same limit, as [O348](bugs/O348-a-pause-across-a-blind-opening.md) leaves it with two proxies |
+
+In 501627 a cut-off proxy closed a meeting and opened the next, and answered both with 503. The first meeting's hours then ran out. The gateway and the other proxy closed it, and erased the 0.8 s that
+the nodes had recorded beyond them. To the oracle that sound is the next meeting's, of which nobody in reach knew. Only withholding it would put a person's verdict at the end of every meeting that its hours close.
+
+The run was not repeated after O365's fix. With it, 501778 passes. `test_safeguards.py` was run before and after it: a scripted story fails without each of the 29 rules. The search for drawn stories that do was not repeated.

@@ -347,3 +347,18 @@ async def test_a_cut_off_proxys_first_mute_reaches_a_meeting_that_it_had_missed(
             await it.open()
     await asyncio.sleep(15)
     assert await it.is_withheld(said)
+
+
+@scripted
+async def test_a_meeting_that_is_closed_just_after_the_clocks_were_put_back_expires_in_time(it: Script) -> None:
+    it.faults.misdate(EVERY, YEAR_S)
+    await it.cut_the_power()
+    await it.open(days=1)
+    await it.wait(3)
+    said = await it.say()
+    await it.faults.heal_one()
+    await it.wait(1)
+    await it.order("close")
+    await it.wait(3)
+    await it.cut_the_power(2 * DAY_S)
+    assert await it.is_withheld(said)

@@ -179,8 +179,10 @@ class Custodian:
 
     async def _keep_sharing(self, pacer: Pacer) -> None:
         looked_at_s = dated_at_s = -math.inf
-        refusals = 0
+        refusals, ahead_s = 0, time.time() - time.monotonic()
         while True:
+            if abs(time.time() - time.monotonic() - ahead_s) > _STEP_S:  # the servers' dates may have been set too
+                ahead_s, looked_at_s, dated_at_s = time.time() - time.monotonic(), -math.inf, -math.inf
             is_calm, now_s = self._liaison.report is not None and not self.room.current, time.monotonic()
             has_news = self._shared_at < self.room.ledger.version
             if has_news or now_s > looked_at_s + _LOOK_EVERY_S[is_calm]:
