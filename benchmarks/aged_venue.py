@@ -37,6 +37,8 @@ _HOUR_S, _DAY_S, _OLD_MEETING_S = 3600, 86_400, 12_000
 
 
 class Venue:
+    rooms = ROOMS
+
     def __init__(self, folder: Path, recorded: list[Segment]) -> None:
         self.folder, self._recorded = folder, [it.contents() for it in recorded if it.label.frames]
         self._began_at = min(it.label.earliest for it in recorded if it.label.frames)
@@ -55,8 +57,11 @@ class Venue:
     def make(self, servers: TieredServers, days: int, store_gb: float, hot_gb: float) -> str:
         yesterday = (time.time() // _DAY_S - 1) * _DAY_S
         old = [yesterday - day * _DAY_S + it * 4 * _HOUR_S for day in range(days + 1, 1, -1) for it in range(3)]
-        hours = math.ceil(store_gb * 1e9 / len(ROOMS) / self.bytes_a_second / _HOUR_S)
-        cold, self.middle_at = [yesterday - _DAY_S + 2 * it * _HOUR_S for it in range(hours)], old[len(old) // 2]
+        hours = math.ceil(store_gb * 1e9 / len(self.rooms) / self.bytes_a_second / _HOUR_S)
+        cold, self.middle_at = (
+            [yesterday - _DAY_S + 2 * it * _HOUR_S for it in range(hours)],
+            [*old, 0.0][len(old) // 2],
+        )
         (disk := servers.disk(0)).mkdir(parents=True, exist_ok=True)
         self._keys, stored_bytes = open_keys(disk, TOKEN), 0
         for start in old:
@@ -64,21 +69,21 @@ class Venue:
             self._store(ROOMS[0], (cut(it, None, 0)[0] for it in pages))
         for start in cold:
             segments = self._hour(start)
-            for room in ROOMS:
+            for room in self.rooms:
                 stored_bytes += self._store(room, segments) if stored_bytes < store_gb * 1e9 or room == ROOMS[0] else 0
-        for room in ROOMS:
+        for room in self.rooms:
             ids = self._hold_meetings(
                 room, [*((it, _OLD_MEETING_S) for it in old), *((it, _HOUR_S) for it in (*cold, yesterday))]
             )
             self.cold = self.cold or [(ids[it], it) for it in cold]
             self.hot = self.hot or [(ids[yesterday], yesterday)]
-        command = server_command(address := ServerAddress("127.0.0.1", reserved_port()), disk, TOKEN, rooms=ROOMS)
+        command = server_command(address := ServerAddress("127.0.0.1", reserved_port()), disk, TOKEN, rooms=self.rooms)
         settings = json.loads(Path(command[-1]).read_text())
         del settings["jetstream"]["sync_interval"]
         Path(command[-1]).write_text(json.dumps(settings))
         with subprocess.Popen(command, stderr=subprocess.DEVNULL) as server:
             try:
-                asyncio.run(self._fill(address.url, self._hour(yesterday), hot_gb * 1e9 / len(ROOMS)))
+                asyncio.run(self._fill(address.url, self._hour(yesterday), hot_gb * 1e9 / len(self.rooms)))
             finally:
                 server.terminate()
         for index in 1, 2:
@@ -141,7 +146,7 @@ class Venue:
 
     async def _fill(self, url: str, hour: list[Segment], room_bytes: float) -> None:
         share = room_bytes / sum(len(it.body) for it in hour)
-        for room in ROOMS:
+        for room in self.rooms:
             segments = hour if room == ROOMS[0] else hour[: round(share * len(hour))]
             async with aclosing(RoomArchive([url], room, TOKEN, orders=self.ledgers[room])) as archive:
                 await write_all(archive, [Request(1)])
