@@ -64,6 +64,7 @@ async def play_as_phones(port: int, invitation: str, out: Path, seed: int) -> No
                             await _Phone(socket, number, random.getrandbits(48), log).run(sounds[number])
                     for _ in range(2000 * (number == len(sounds) - 1)):
                         await socket.send_bytes(random.randbytes(200))
+                        await asyncio.sleep(0)
             await asyncio.sleep(random.uniform(0.2, 2))
 
     async with aiohttp.ClientSession(
