@@ -156,3 +156,17 @@ async def test_a_damaged_list_of_devices_gives_a_new_link(tmp_path, content):
     (tmp_path / "devices.json").write_bytes(content)
     async with bench(tmp_path) as it:
         assert [(await it.scan("a"))["status"], (await it.scan())["status"]] == [401, 200]
+
+
+@asynchronous
+async def test_a_backlog_reaches_the_bridge_in_one_piece(tmp_path):
+    async def post(*messages):
+        answer = await it.http.post(f"/v1/sound?token={token}", data=wire.batched(messages))
+        return [*map(wire.decode, wire.unbatched(await answer.read()))]
+
+    async with bench(tmp_path) as it:
+        token, order = (await it.scan())["token"], Order(1, State.STARTING, 0, 0, 0)
+        while order.state != State.LISTENING:
+            *_, order = await post(wire.Report(1, 16_000, 160, order.challenge))
+        await post(*(Sound(1, first, bytes(320)) for first in range(160, 1760, 160)))
+        assert [len(piece) for piece in (await eventually(lambda: it.of(token))).values()] == [1600]

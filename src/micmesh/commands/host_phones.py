@@ -64,6 +64,6 @@ class Phones:
 def invitation(url: str) -> str:
     """With a QR code, if standard output can show one."""
     segno.make_qr(url).terminal(drawn := io.StringIO(), compact=True, border=2)
-    rows = drawn.getvalue().splitlines() if (sys.stdout.encoding or "").lower() == "utf-8" else []
-    code = [f"{_WHITE_ON_BLACK}{row}{_PLAIN}" for row in rows] if sys.stdout.isatty() else rows
+    rows = drawn.getvalue().splitlines() if sys.stdout and (sys.stdout.encoding or "").lower() == "utf-8" else []
+    code = [f"{_WHITE_ON_BLACK}{row}{_PLAIN}" for row in rows] if rows and sys.stdout.isatty() else rows
     return "\n".join(["To lend a phone's microphone to the room, scan or open this:", "", *code, url, ""])

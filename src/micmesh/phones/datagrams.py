@@ -20,7 +20,7 @@ from micmesh.web.chatter import Chatter
 Address: TypeAlias = tuple[str, int]
 
 _READS_AT_ONCE, _OWN_READS_PER_S, _SHARED_READS_PER_S = 300, 500, 4000
-_REST_S = 0.02
+_READS_A_TURN, _REST_S = 16, 0.02
 
 
 class Port:
@@ -51,14 +51,19 @@ class Port:
             self._loop.add_reader(self._socket.fileno(), self._read)
 
     def _read(self) -> None:
-        if not self._reads.allows(1):
-            self._loop.remove_reader(self._socket.fileno())
-            self._loop.call_later(_REST_S, self._resume)
-            return
-        try:
-            datagram, peer = self._socket.recvfrom(MOST_BYTES)
-        except OSError:  # as when its device's port has closed
-            return
+        for _ in range(_READS_A_TURN):
+            try:
+                datagram, peer = self._socket.recvfrom(MOST_BYTES)
+            except OSError:  # nothing waits, or its device's port has closed
+                return
+            if not self._reads.allows(1):
+                self._loop.remove_reader(self._socket.fileno())
+                self._loop.call_later(_REST_S, self._resume)
+                self._take(datagram, peer)
+                return
+            self._take(datagram, peer)
+
+    def _take(self, datagram: bytes, peer: Address) -> None:
         if device := self._table.devices.get(datagram[:ID_BYTES]):
             match device.token.open(datagram):
                 case Sound() as sound:

@@ -1,5 +1,6 @@
 """One device at the bridge. It joins that device's messages to the bridge's deciding part, and to its node."""
 
+import asyncio
 import math
 from collections.abc import Callable
 from random import SystemRandom
@@ -52,6 +53,8 @@ class Device:
         self.barred_until_s = -math.inf
         self._bridge, self._id = bridge, self.token.id.hex()
         self._joined: tuple[int | None, int] | None = None  # the run and rate that the bridge knows
+        self._held: Sound | None = None  # until the event loop has read all that has come
+        self._held_at_s = now_s
 
     def seat(self, node: DeviceNode) -> None:
         self.node, self.record.node, self.refusal = node, node.name, ""
@@ -64,6 +67,7 @@ class Device:
     def join_the_bridge(self, now_s: float) -> None:
         """Once for each run."""
         if self.node and self._joined != (run := (self.receiver.run, self.receiver.rate_hz)):
+            self._pass_on()
             try:
                 self._bridge.join(self._id, self.receiver.rate_hz, now_s)
                 self._joined, self.refusal = run, ""
@@ -95,9 +99,22 @@ class Device:
         new, resend = self.receiver.take_sound(sound, now_s)
         if resend and self.line:
             self.line.send(resend)
-        if new and self.node and (pipe := self.node.pipe) is not None:
-            samples = np.frombuffer(new.pcm, "<i2") / np.float32(32768)
-            for dated in self._bridge.hear(self._id, new.first, samples, now_s):
+        if new is None:
+            return
+        if (held := self._held) and held.stop == new.first and new.stop - held.first <= self.receiver.rate_hz // 2:
+            self._held = held._replace(pcm=held.pcm + new.pcm)
+        else:
+            self._pass_on()
+            self._held = new
+            asyncio.get_running_loop().call_soon(self._pass_on)
+        self._held_at_s = now_s
+
+    def _pass_on(self) -> None:
+        """A backlog goes on in one piece, which costs hardly more than one packet. So lateness does not feed itself."""
+        held, self._held = self._held, None
+        if held and self.node and (pipe := self.node.pipe) is not None:
+            samples = np.frombuffer(held.pcm, "<i2") / np.float32(32768)
+            for dated in self._bridge.hear(self._id, held.first, samples, self._held_at_s):
                 write_dated(pipe, dated)
 
     def dismiss(self, run: int | None, why: str) -> None:

@@ -53,7 +53,7 @@ class Receiver:
 
     def take_sound(self, sound: Sound, now_s: float) -> tuple[Sound | None, Resend | None]:
         """What of it was ordered and is new, and what to ask for again."""
-        first, stop = sound.first, sound.first + len(sound.pcm) // 2
+        first, stop = sound.first, sound.stop
         if sound.run != self.run or self._start is None or stop > self._position + LEASE_S * self.rate_hz:
             return None, None
         gap = next((it for it in self._gaps if first in it), None) if first < self._expected else None

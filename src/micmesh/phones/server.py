@@ -21,6 +21,7 @@ from micmesh.phones.table import Table
 from micmesh.protocol.security.roster import NodeName
 from micmesh.proxy.pages import link_and_qr
 from micmesh.web.access import Access, RefusalError
+from micmesh.web.chatter import Chatter
 from micmesh.web.connections import Acceptor, Connection, Head, Seats, guarded
 from micmesh.web.idempotency import RecentKeys
 from micmesh.web.server import bind, http_protocol, json_response, read_json
@@ -28,15 +29,20 @@ from micmesh.web.turns import Ticket, Turns
 
 _MOST_STRANGERS = 256
 _REST_S = 0.005  # before each step of a stranger's handshake or request
+_STEPS_AT_ONCE, _STEPS_PER_S = 400, 40  # a phone needs some 40 to load its page and join
 
 
 class _SlowTurns(Turns):
     """Strangers get a small share of the time, since any delay here makes every device late."""
 
+    def __init__(self) -> None:
+        super().__init__()
+        self._steps = Chatter(_STEPS_AT_ONCE, _STEPS_PER_S)
+
     @asynccontextmanager
     async def turn(self, ticket: Ticket) -> AsyncIterator[None]:
         async with super().turn(ticket):
-            await asyncio.sleep(_REST_S)
+            await asyncio.sleep(_REST_S if self._steps.allows(1) else 1 / _STEPS_PER_S)
             yield
 
 

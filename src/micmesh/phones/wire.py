@@ -41,6 +41,10 @@ class Sound(NamedTuple):
     first: int
     pcm: bytes  # 16 bits, little-endian
 
+    @property
+    def stop(self) -> int:
+        return self.first + len(self.pcm) // 2
+
 
 class Order(NamedTuple):
     run: int
