@@ -9,6 +9,7 @@ example:
 import argparse
 import os
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import uvloop
@@ -18,7 +19,7 @@ from yarl import URL
 from micmesh.client import Client
 from micmesh.commands.connecting import add_tls_arguments
 from micmesh.commands.stations import add_heads_argument, add_trust_argument, room_name
-from micmesh.common import log_as_json
+from micmesh.common import InputError, log_as_json
 from micmesh.devices.multicast import own_address
 from micmesh.phones.certificate import keep_certificate
 from micmesh.phones.nodes import Room
@@ -42,7 +43,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     def address() -> str:
-        return own_address(arguments.interface) or "127.0.0.1"
+        with suppress(InputError):  # the host has checked the name, so its adapter is only unplugged
+            return own_address(arguments.interface) or "127.0.0.1"
+        return "127.0.0.1"
 
     def site() -> URL:
         return URL.build(scheme="https", host=arguments.name or address(), port=arguments.port, path="/")
