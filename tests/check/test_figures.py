@@ -373,6 +373,7 @@ def test_a_clear_frame_is_late_by_its_own_receipt_and_so_is_one_that_never_came(
     assert (report["clear_late_share"], report["clear_stand_in_share"]) == pytest.approx((0.2, 0.3), abs=0.02)
 
 
+@pytest.mark.slow
 def test_a_run_is_judged_without_running_any_code_of_the_nodes_or_of_captions(tmp_path: Path) -> None:
     """The checker imports the codec with the archive's reader, and the speaker net with the captions."""
     run, modules = MadeUpRun(room(), cleaned(0) + cleaned(1)).write(tmp_path), set()

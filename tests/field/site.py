@@ -22,7 +22,7 @@ from micmesh.archive.stores import Servers
 from micmesh.client import Client
 from micmesh.common import InputError, room_secret
 from micmesh.devices.keys import read_identity
-from micmesh.events import Event, from_message
+from micmesh.events import Event, Frame, from_message
 from tests.field.judge import Order, Record
 from tests.field.machines import MORTAL, Machines, address
 
@@ -148,9 +148,13 @@ class Site(Machines):
             if not (status := await self.status())["streams"] and not status["unsaved_s"] and turn > 8:
                 break
         self.say("at the end:", status["troubles"])
-        with suppress(TimeoutError):
-            async with asyncio.timeout(5):
-                await self._follow("history", self.owner.events(ROOM, from_start=True))
+        reading = asyncio.create_task(self._follow("history", self.owner.events(ROOM, from_start=True)))
+        for _ in range(12):  # history has no end, so it is read until no more comes
+            frames = len(self.record.of("history", Frame))
+            await asyncio.sleep(5)
+            if 0 < frames == len(self.record.of("history", Frame)):
+                break
+        reading.cancel()
         if span := await spans.held(store := Servers(self.urls, ARCHIVE_SECRET), ROOM):
             async for frame, _ in spans.frames_of(store, ROOM, spans.Span(span.start, span.stop + 1)):
                 self.record.note("archive", frame)

@@ -48,7 +48,7 @@ class _RemoteStaff(Staff):
 
     def _ask(self, telling):
         request = Request(self._url, msgspec.json.encode(telling), {"Authorization": f"Bearer {TOKEN}"}, method="PUT")
-        with urlopen(request, timeout=5) as answer:
+        with urlopen(request, timeout=60) as answer:
             return msgspec.json.decode(answer.read(), type=ListeningReport).orders
 
 

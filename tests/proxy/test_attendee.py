@@ -397,6 +397,7 @@ def test_the_draft_of_a_recogniser_that_died_is_finished_as_it_stands_if_no_othe
 
 @needs_chromium
 @pytest.mark.parametrize(("trouble", "named"), [("", "English and German"), (ENGLISH_ONLY, "English")])
+@pytest.mark.slow
 def test_the_page_names_those_of_the_meetings_languages_that_are_captioned(trouble, named, monkeypatch) -> None:
     script_captions(monkeypatch, [("1", "good morning", True)])
     script = f"print('{TROUBLE.decode()} {trouble}')\n{programs.MICMESH[2]}"

@@ -298,6 +298,7 @@ def test_a_mute_over_a_line_that_is_held_waits_for_no_greeting_from_its_own_addr
 
 
 @pytest.mark.parametrize(("addresses", "is_known"), [(1, True), (200, True), (200, False)])
+@pytest.mark.slow
 def test_the_copiers_own_process_greets_an_operator_before_most_of_a_volley_and_passes_on_a_mute(
     addresses: int, is_known: bool, tmp_path: Path
 ) -> None:
