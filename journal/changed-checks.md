@@ -5,7 +5,7 @@
 A failing check is mended in the system, and a test that is itself wrong may be replaced only by one as strict. So someone
 who wrote none of it read the changes to the checker, the explorer and the audit, and the assertions, limits, waits,
 workloads and seeds that changed in the tests. Where an old form still applied, it was run again.
-The second review covers 424c0d6 to 6007541, and the third goes on to **0ce2c07**.
+The second review covers 424c0d6 to 6007541, and the third goes on to **0ce2c07**. [The last section](#the-weaker-checks-restored) says what became of those that the last readings left weaker.
 
 ## Weakened, and still so
 
@@ -475,7 +475,7 @@ Someone who wrote none of it read every change to an older test, judge, stub or 
 Someone who wrote none of them read each changed test, checker, stub or import contract from cc0e9a8e to e31b1788, and the two earlier changes that were unread.
 The old forms were not run again. The restored ones pass, but have had no second reader themselves. Rates of failure are the authors' own.
 
-### Weaker, and still so
+### Weaker, until [the next reading](#the-weaker-checks-restored)
 
 | Change | What now passes |
 |---|---|
@@ -535,3 +535,44 @@ The manual named only the senders' priority. [It now gives them all](../docs/int
 | A gateway's children count towards its processor time; a gateway's own syncs are not logged | Stricter; as strict | Only a node's sync can justify a `saved`. |
 | The end of a recogniser's warning, Q409, a second seed of the keepers' outage, a lent processor, a crash's traceback and a refused upgrade | As strict, or stricter | They keep their assertions, or have more. |
 | Imports, signatures and stand-ins that follow moved code; the other layers; Moonshine as the tests' recogniser | As strict | What they assert is the same. So most tests of captions do not run the default recogniser. |
+
+## The weaker checks, restored
+
+Someone who wrote none of them took up the checks that the last two readings left weaker, at 6206a5eb. The new forms were run, and pass. They have had no second reader.
+
+| Check | Verdict | Now |
+|---|---|---|
+| `test_echoing_room.py` | Stricter than it was left, **but not restored** | The mesh is played with eight seeds. One at least must never have a fourth stream, and spare streams may last 5 s on average, where they could last 26. Seven had none, and one had 3.6 s. The old form is false, and stays X5's strict expected failure on the tracker. |
+| `test_blind_rooms.py` | As strict about loss; the rest is Q604 | Each stream is traced to its talker, so two copies of one cannot hide the other. That holds in 20 seeds, where one was played. Three of the first 19 had some speech twice. At least 9 of 20 must have none, and "never" stays a strict expected failure. |
+| `test_dozing.py` | Restored | On a radio that loses nothing, each of four windows must have no news, and keep the old ceilings. With loss, it now fails if every window has news. The floor of two reviews was right: nodes whose clocks have learned doze longer. |
+| The cap on commands | The change was right | `upgrade`, `captioner` and `doctor` are things that users do, and hiding them would help nobody. The others are capped at twenty, as at first. The help is also held to three headings of at most eight, and the test's name says so. |
+| A dead recogniser's draft | Restored | It goes through a proxy again, with the old assertion. Only the wait for a successor is shortened. |
+| The attendees' "English" | Restored, **and the product was wrong** | Captions are in English alone by default, even with Whisper, and the page no longer said so. It now names the meeting's languages, or English if the recogniser knows no other. |
+| The two exemptions from import contracts | As strict for the checker | Two more contracts hold the checker's use of the archive to `archive.copy`, its use of the client to `words.py`, and the client away from the codec. A test traces every call of a check, and finds none in the nodes' code, the segments' or the client's. The client's use of the speaker net is right: it is the product that is scored. |
+| `caption_wer` | The change was right | It must repeat on any machine, so it never had a limit of time, and it must score the recogniser that ships. It is the figure of a captioner that keeps up. `MICMESH_RECOGNISER=moonshine` gives the old recogniser's, whose drafts are what an English meeting keeps when the final pass is behind. |
+| The gradient's test | The change was right, but left a hole | The old form fails: 4 of 928 cells are out by up to 0.047, against 0.03. That is the rounding to bytes, which [costs 0.00 dB](fused-filter.md). A new test holds the nodes' filter to the trained one within -32 dB, over 40 frames and in each variant. It is -40 with AVX-512, -37 with AVX2 and -43 plain. |
+| X21's scripted tracker | Restored | A second case gives the real tracker the sketches of two real voices, and it finds the stranger. |
+| Three tests of TLS floods | Two restored in substance | A copier in its own process is stopped while 400 greetings arrive. It must then answer the operator's among the first 200, in three cases, and pass on a mute. Greetings to a round of the loop, and those before a mute, can be counted without a race only on the test's loop, so that change was right. |
+| Two tests of the tracker | Restored | They run the native code as well as the twins, with the same assertions. The native search takes sketches, so its mouths are made as much louder as two bits a bin lose. |
+| The explorer's `speech_missing` | Stricter | The set of breaches is exact again. In that test the explorer reports 1 s of missing speech, and not 2: it must with the sabotage, and must not without. |
+
+**A wrong guess:** that the whole mesh would always have a spare stream without the rule for sway. Five seeds of eight then had one, for at most 7.8 s, and the new test still passed.
+So only the tracker's own tests guard that rule.
+
+The five restorations of e31b1788 were read too:
+
+| Restoration | Verdict |
+|---|---|
+| The resampler | As strict. Each variant meets scipy and the twin, and each argument is wrong in turn. |
+| The explorer's excuse for a degraded room | As strict. Only `boards.py` gives a schedule slow nodes, and only while no fast node is left does the excuse hold. |
+| The logged exports | Stricter than either earlier form. |
+| The layer `roles` | As strict. |
+| The planted bugs | As strict. All fit the source. The four that had been rewritten were planted again, and caught. |
+
+These were changed so that they cannot fail by chance:
+
+| Test | Change |
+|---|---|
+| `test_format_3.py` | A deleted meeting is shown while a proxy is still sweeping it, so the test waits for its 404. It now also demands that the meeting's export is refused at once. |
+| A restart while catching up, in `test_owed_sound.py` | Four seeds took 22, 18, 18 and 19 s. The limit of 25 s is now on the median of three rooms, and one may take 35. None of the three may have a hole, where one was played. |
+| The sites' history, and a venue's orders | History had 5 s to come, and is now read until it stops. A request had 5 s, and has 60. Neither time is promised, and the judges are the same. |

@@ -80,6 +80,6 @@ def streams_in_the_mesh(recording: Path, folder: Path, seed: int) -> tuple[int, 
 
 @pytest.mark.timeout(1200)
 def test_in_the_whole_mesh_each_gets_a_stream_and_a_spare_one_is_the_exception(recording: Path, tmp_path: Path) -> None:
-    """One or two runs in eight have a spare stream (X5). With no allowance for sway, all have."""
+    """One or two runs in eight have a spare stream (X5). It lasts up to 7 s."""
     most, spare_s = np.array([streams_in_the_mesh(recording, tmp_path, seed) for seed in range(1, 9)]).T
-    assert most.min() == TALKERS and spare_s.mean() < SECONDS / 4
+    assert most.min() == TALKERS and spare_s.mean() < 5
