@@ -10,3 +10,35 @@ Nor can one machine lose its power, with the writes that were not synced.
 So: on the fewest machines that carry all 30 rooms, are under 0.2% of frames late, and is every frame saved, when the power of an archive's machine and of a proxy's is cut at full load?
 
 A room takes about 1.2 cores, and a machine should be under two thirds busy. That makes seven machines of 8 cores for the rooms. The two whose power is cut need machines of their own.
+
+## Method
+`venue-1800` with its own faults, on LibriSpeech, as real processes. The machines are AMD virtual machines with AVX2, whose speeds can differ by a factor of 2. Their network is tunnelled, with an MTU of 1,500 and a round trip of 2 ms or more.
+Besides the rooms' machines there are four: 8 cores for the recorder and an archive server, 4 for the second proxy and an archive server, and 2 each for the first proxy and the third archive server.
+That archive server's power was cut at 37 s, and the first proxy's at 95 s. A cut drops unsynced writes and closes no connection. They were started again 10 and 8 s later.
+
+```sh
+micmesh run scenarios/venue-1800.toml --speech speech --out run --disks disks --machines "$all" --machine "$this" \
+    --rooms-on 4,5,6,7,8,9,10 --archive-on 0,2,3 --proxies-on 1,3
+```
+
+"Otherwise late" below is the share of all frames that took over 250 ms, leaving out those of the 2.3 s around the proxy's cut, and each stream's first 40, which are fetched from before it was found.
+The checker's `late_share` counts only frames in their talker's turns, and includes the resuming.
+
+## Seven machines, at f23e2874
+**The venue gained 4.2 dB, with 8.1% late.** The hosts of two machines took much of their processor time.
+
+| Machine | Rooms | Busy | Taken by its host | Gain, dB | `late_share` | Otherwise late |
+|--:|--:|--:|--:|--:|--:|--:|
+| 4 | 4 | 68% | 0 | 8.0 | 1.2% | 0.08% |
+| 8 | 4 | 70% | up to 12% | 10.0 | 0.9% | 0.09% |
+| 10 | 5 | 75% | 0 | 6.7 | 1.3% | 0.25% |
+| 5 | 4 | 76% | 0 | 8.3 | 1.7% | 0.40% |
+| 7 | 5 | 74% | 0 | 7.5 | 1.7% | 0.64% |
+| 6 | 4 | 68% | up to 36% | 0.0 | 6.6% | 5.3% |
+| 9 | 4 | 50% | 21 to 58% | -12.0 | 45% | 41% |
+
+- The archive's power cut showed in no machine's late frames. Nothing crashed, and the archive has every live frame.
+- After the proxy's cut, the rooms of the six other machines had frames again in 1.4 to 1.6 s. Most of that is the client's wait for a ping's answer. It makes 1.0% of a two-minute run's frames late.
+- No second was late on every machine at once, as six were at 419c8d74. So what the rooms share is no longer the cause.
+- Two rooms lacked talkers. On machine 9, 1,180 archived frames of two rooms never got their `saved`. In the one that was examined, the gateway kept changing keepers, and `saved` came up to 90 s late. That is [O303](bugs/O303-a-starved-venue-ends-unsaved.md).
+- **The guess of seven machines was wrong.** A room took 1.27 cores, the tunnels took more, and machines that were three quarters busy were already late.
