@@ -3,8 +3,11 @@
 import logging
 import os
 import threading
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import asynccontextmanager
+from typing import TypeVar
+
+T = TypeVar("T")
 
 _EX_SOFTWARE = 70
 _log = logging.getLogger(__name__)
@@ -35,3 +38,12 @@ async def alongside(*work: Coroutine[None, None, object]) -> AsyncIterator[None]
                 task.cancel()
     except BaseExceptionGroup as failures:
         raise failures.exceptions[0] from failures.exceptions[0].__cause__
+
+
+async def within(work: Awaitable[T], seconds: float) -> T:
+    """As `asyncio.wait_for`. In Python 3.11 that swallows a cancellation which meets the work's end, and so hangs
+    whoever waits for the cancelled task."""
+    import asyncio
+
+    async with asyncio.timeout(seconds):
+        return await work

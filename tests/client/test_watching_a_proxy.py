@@ -2,13 +2,11 @@
 
 import asyncio
 
-import pytest
 from yarl import URL
 
 from micmesh.client.failover import Failover, Server
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X82: `wait_for` swallows the cancellation")
 def test_a_request_returns_though_it_ends_just_as_a_ping_is_answered(monkeypatch):
     servers = [Server(URL(f"http://127.0.0.1:{it}")) for it in (1, 2)]
     for name in ("_HEAD_START_S", "_PING_EVERY_S"):

@@ -12,7 +12,6 @@ __all__ = ["hall", "servers"]
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X80: a correction ignores its Idempotency-Key")
 def test_a_repeated_correction_does_not_replace_a_later_one(hall):
     async def story():
         async with hall.running(), hall.proxy() as url, aiohttp.ClientSession() as session:

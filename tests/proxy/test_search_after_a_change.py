@@ -11,7 +11,6 @@ __all__ = ["hall", "servers"]
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X81: the index calls itself whole until it notices")
 def test_a_search_finds_a_correction_or_says_that_it_is_not_whole(hall, monkeypatch):
     async def story():
         async def search(word):

@@ -11,6 +11,7 @@ from micmesh.archive.segment import page_of
 from micmesh.archive.summary import FRAME_S, Extent, Record, Summary
 from micmesh.events import End, Frame, Gap, Groups, SameTalker, Saved
 from micmesh.orders.facts import Why
+from micmesh.protocol.timing import SPOOL_S
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -41,7 +42,7 @@ class Collator:
         extents = {stream: it.whole for stream, it in summary.streams.items() if page_of(it.whole.reached_at) <= page}
         (places, notices), vanished = _sorted_out(records), dict(self.vanished)
         if self.since == -math.inf:  # a later reading cannot tell such a stream from one that lies before it
-            unlisted = {it: extent for it, extent in _vanished(notices) if it not in summary.streams}
+            unlisted = {it: extent for it, extent in _vanished(notices, summary, holes) if it not in summary.streams}
             vanished |= dict.fromkeys(it for it in unlisted if it not in next_seqs)
             extents = unlisted | extents
         for stream in [it for it in vanished if places.get(it)]:  # a clock that was behind has dated its end
@@ -116,13 +117,19 @@ class Collator:
             yield extent.time_of(seq), Gap(self.room, stream, seq, hole[-1], "damaged")
 
 
-def _vanished(records: Sequence[Record]) -> Iterator[tuple[str, Extent]]:
+def _vanished(records: Sequence[Record], summary: Summary, holes: Holes) -> Iterator[tuple[str, Extent]]:
     """An `end` or a takeover shows how many frames a stream had, even if not one of them is left."""
     for at, event in records:
         if isinstance(event, End) and event.seq >= 0:
             yield event.stream, Extent.up_to(event.seq, at)
         elif isinstance(event, SameTalker) and event.from_seq:
-            yield event.earlier, Extent.up_to(event.from_seq - 1, at)
+            # A link is later than the last frame by any outage. Only the successor's first frame tells by how much.
+            if successor := summary.streams.get(event.stream):
+                stops = [successor.began_at]
+            else:
+                lasted_s = (event.from_seq - 1) * FRAME_S
+                stops = [b for a, b, _ in holes(event.earlier) if a + lasted_s < min(b, at) and b > at - SPOOL_S]
+            yield event.earlier, Extent.up_to(event.from_seq - 1, min(at, max(stops, default=math.inf) - FRAME_S))
 
 
 def _sorted_out(records: Sequence[Record]) -> tuple[defaultdict[str, dict[int, list[Record]]], list[Record]]:

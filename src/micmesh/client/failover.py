@@ -125,7 +125,7 @@ class Failover:
         await asyncio.sleep(_HEAD_START_S)
         while others:
             try:
-                await asyncio.wait_for(self._ping(server), _SILENT_S)
+                await vital.within(self._ping(server), _SILENT_S)
             except NO_ANSWER:
                 with suppress(*NO_ANSWER):
                     self._move_to(await self._first_to_answer(others))

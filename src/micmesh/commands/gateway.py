@@ -11,7 +11,6 @@ example:
 """
 
 import argparse
-import asyncio
 import logging
 import os
 import time
@@ -21,6 +20,7 @@ from pathlib import Path
 
 import uvloop
 
+from micmesh import vital
 from micmesh.archive.replica import OtherFormatError
 from micmesh.archive.stores import Servers
 from micmesh.commands import stations
@@ -109,7 +109,7 @@ def _read_keys(key: Path, room: str) -> tuple[Keyring, RosterFile]:
 async def _try_archive(urls: Sequence[str], room: str, token: str | None) -> None:
     """A refusal will not mend itself. Silence may: after a power cut, the servers start when the gateways do."""
     try:
-        await asyncio.wait_for(Servers(urls, token).summary(room), _REFUSAL_WITHIN_S)
+        await vital.within(Servers(urls, token).summary(room), _REFUSAL_WITHIN_S)
     except OtherFormatError:
         raise
     except (InputError, TimeoutError) as error:

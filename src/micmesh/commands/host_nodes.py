@@ -207,7 +207,7 @@ async def _ask_portaudio() -> list[cards.Card]:
     command = [sys.executable, "-c", "from micmesh.devices import cards; cards.print_free_cards()"]
     with suppress(TimeoutError):
         async with child(command, {}, 0, stderr=asyncio.subprocess.PIPE) as process:
-            listing, said = await asyncio.wait_for(process.communicate(), _ANSWER_WITHIN_S)
+            listing, said = await vital.within(process.communicate(), _ANSWER_WITHIN_S)
         if process.returncode:
             raise InputError(said.decode(errors="replace").strip().rpartition("\n")[2] or "PortAudio has crashed")
         return msgspec.json.decode(listing.splitlines()[-1], type=list[cards.Card])

@@ -14,6 +14,7 @@ from collections.abc import Callable
 
 from aiohttp import web
 
+from micmesh import vital
 from micmesh.events import Event, Frame
 
 _FEW_FRAMES = 32  # a client reads so many in a moment
@@ -67,7 +68,7 @@ class CatchUp:
         self._pong.clear()
         await self._socket.ping(_PING)
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._pong.wait(), _PONG_WITHIN_S)
+            await vital.within(self._pong.wait(), _PONG_WITHIN_S)
         self._unread, self._is_deaf = 0, not self._pong.is_set()  # a client that does not answer is not asked again
         return True
 

@@ -10,6 +10,7 @@ from functools import partial
 
 from aiohttp import WSCloseCode, WSMsgType, web
 
+from micmesh import vital
 from micmesh.dsp import codec
 from micmesh.dsp.primitives.units import BLOCK
 from micmesh.events import End, Event, Frame, plan_id_of, stream_of, to_audio, to_message
@@ -149,7 +150,7 @@ class LiveApi:
         with self._monitor.tap(node) as signals, contextlib.suppress(TimeoutError):
             last_slot = None
             while True:
-                signal = await asyncio.wait_for(signals.get(), _TAP_IDLE_S)
+                signal = await vital.within(signals.get(), _TAP_IDLE_S)
                 missed = 0 if last_slot is None else signal.slot - last_slot - 1
                 if missed >= 0:
                     last_slot = signal.slot

@@ -50,7 +50,7 @@ class Worker:
             said = problem
             try:
                 async with self._failover.session(server) as session:
-                    socket = await asyncio.wait_for(session.ws_connect(url, headers=self._headers), SILENT_S)
+                    socket = await vital.within(session.ws_connect(url, headers=self._headers), SILENT_S)
                     _log.info("serving a proxy", extra={"url": str(server.url), "address": server.address})
                     said, problem = None, "it has closed the connection"
                     await self._serve(server, socket)

@@ -83,7 +83,7 @@ class Captioner:
             new, self._unsent = self._unsent, {}
             await socket.send_bytes(msgspec.msgpack.encode(Jobs([*self._jobs], new)))
             with suppress(TimeoutError):
-                await asyncio.wait_for(self._has_news.wait(), BEAT_S)
+                await vital.within(self._has_news.wait(), BEAT_S)
 
     def receive(self, message: Load | Output | Ended) -> None:
         match message:

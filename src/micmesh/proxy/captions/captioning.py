@@ -83,7 +83,7 @@ class Captioning:
                 self._attendees.publish({room: await self._tick(room, is_due) for room in rooms}, are_all=is_due)
                 await asyncio.sleep(_BETWEEN_S)
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(self._has_news.wait(), tick_at_s - time.monotonic())
+                    await vital.within(self._has_news.wait(), tick_at_s - time.monotonic())
 
     async def _caption(self, name: str, chores: asyncio.TaskGroup) -> None:
         room = self.rooms[name]

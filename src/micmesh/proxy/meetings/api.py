@@ -160,7 +160,7 @@ class MeetingApi:
         if asked.title is None or asked.retention_days is None:
             raise RefusalError(400, "a meeting needs a `title` and its `retention_days`")
         await liaison.catch_up()
-        if (meeting := room.done_for(key := _key(request, asked))) is None:
+        if (meeting := room.done_for(key := request_key(request, asked))) is None:
             liaison.require_room_to_listen()
             meeting = room.open(notes[TITLE], asked.retention_days, asked.hours * _HOUR_S, key=key, notes=notes)
         request[ATTEMPT].meeting = meeting.id
@@ -186,7 +186,7 @@ class MeetingApi:
             if liaison.ahead_s is None:
                 raise RefusalError(503, f"nothing was done: the gateway of room {room.name!r} has yet to tell its time")
             notes[PUBLIC_FROM] = str(time.time() + liaison.ahead_s)
-        if REQUEST + (key := _key(request, change)) not in meeting.notes:
+        if REQUEST + (key := request_key(request, change)) not in meeting.notes:
             if change.retention_days:
                 room.retain(meeting, change.retention_days)
             for name, text in notes.items():
@@ -209,7 +209,7 @@ class MeetingApi:
 
     async def _change_talker(self, request: web.Request) -> web.StreamResponse:
         change, meeting = await read_json(request, _TalkerChange), await self.find_afresh(request)
-        if REQUEST + (key := _key(request, change)) in meeting.notes:
+        if REQUEST + (key := request_key(request, change)) in meeting.notes:
             return json_response(self.describe(meeting))
         room, talker = self._meetings.of(meeting.room).room, talker_in(meeting, request)
         if change.same_as is not None:
@@ -227,7 +227,7 @@ class MeetingApi:
         return json_response(self.describe(meeting))
 
     async def _erase_talker(self, request: web.Request) -> web.StreamResponse:
-        if REQUEST + (key := _key(request)) in (meeting := await self.find_afresh(request)).notes:
+        if REQUEST + (key := request_key(request)) in (meeting := await self.find_afresh(request)).notes:
             return await self._erase(meeting)
         room, talker = self._meetings.of(meeting.room).room, talker_in(meeting, request)
         if (named := {*request.query.get("streams", "").split(",")} - {""}) and named.isdisjoint(talker.streams):
@@ -241,7 +241,7 @@ class MeetingApi:
         room, liaison, _ = self._meetings.of(request.match_info["room"])
         await liaison.catch_up()
         if (
-            _key(request)
+            request_key(request)
             and (deleted := room.view(request.match_info["meeting"]))
             and not self._meetings.is_listed(deleted)
         ):
@@ -254,7 +254,7 @@ class MeetingApi:
     async def _decide(self, request: web.Request) -> web.StreamResponse:
         verdict, meeting = await read_json(request, _Verdict), await self.find_afresh(request)
         room, _, custodian = self._meetings.of(meeting.room)
-        if REQUEST + (key := _key(request, verdict)) in meeting.notes:
+        if REQUEST + (key := request_key(request, verdict)) in meeting.notes:
             return await self._erase(meeting, is_a_verdict=True)
         if not custodian.doubt(meeting):
             raise RefusalError(409, "nothing of this meeting is in doubt")
@@ -296,7 +296,7 @@ class MeetingApi:
     async def _invitation(self, request: web.Request) -> web.StreamResponse:
         if (meeting := await self.find_afresh(request)).state == "closed":
             raise RefusalError(409, f"the meeting {meeting.title!r} has ended")
-        key = _key(request)
+        key = request_key(request)
         if (request.method == "POST" and REQUEST + key not in meeting.notes) or meeting.code is None:
             (room := self._meetings.of(meeting.room).room).replace_code(meeting.id, key)
             await self.pass_on(meeting := room.fresh(meeting))
@@ -330,7 +330,7 @@ class MeetingApi:
             raise RefusalError(503, f"it is done, but a restart of the proxy may undo it: {error}") from None
 
 
-def _key(request: web.Request, body: object = None) -> str:
+def request_key(request: web.Request, body: object = None) -> str:
     return key_of(request, request[ATTEMPT].grant, request.rel_url.path, request.query.get("streams"), body)
 
 

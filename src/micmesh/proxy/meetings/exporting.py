@@ -65,7 +65,7 @@ class Exporter:
                     try:
                         while chunk := await asyncio.to_thread(file.read, _CHUNK_BYTES):
                             watch.require_allowed()
-                            await asyncio.wait_for(response.write(chunk), _STUCK_S)
+                            await vital.within(response.write(chunk), _STUCK_S)
                     except (TimeoutError, RefusalError):
                         assert request.transport is not None
                         request.transport.abort()

@@ -9,9 +9,9 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from micmesh.common import InputError, printable
 from micmesh.proxy.access.admission import ATTEMPT
-from micmesh.proxy.meetings.api import MeetingApi, talker_of
+from micmesh.proxy.meetings.api import MeetingApi, request_key, talker_of
 from micmesh.proxy.meetings.venue import Meetings
-from micmesh.proxy.meetings.view import folded
+from micmesh.proxy.meetings.view import REQUEST, folded
 from micmesh.proxy.transcripts.index import Index, terms_of
 from micmesh.proxy.transcripts.library import Library
 from micmesh.proxy.transcripts.lines import Correction, Line, Script
@@ -66,6 +66,10 @@ class TranscriptApi:
     async def _correct(self, request: web.Request) -> web.StreamResponse:
         change, id = await read_json(request, _Change), request.match_info["line"]
         meeting = await self._meeting_api.settle_for_reading(await self._meeting_api.find_afresh(request))
+        if REQUEST + (key := request_key(request, change)) in meeting.notes:
+            if id not in (script := (await _or_unavailable(self._library.read(meeting))).script).heard:
+                raise RefusalError(404, "that correction was made, and an erasure has since taken its line")
+            return json_response(_detailed(script.corrected(id), script))
         corrections = list[Correction]()
         if change.text is not UNSET:
             corrections.append(Correction(id, "text", change.text and printable(change.text)))
@@ -78,6 +82,8 @@ class TranscriptApi:
         if not corrections:
             raise RefusalError(400, "give the line's text, its talker, or both")
         script = await _or_unavailable(self._library.correct(meeting, corrections), "the correction is not saved: ")
+        if not (room := self._meetings.of(meeting.room).room).fresh(meeting).facts.is_deleted:
+            room.note_request(meeting.id, key)
         await self._meeting_api.pass_on(meeting)
         return json_response(_detailed(script.corrected(id), script))
 

@@ -56,8 +56,7 @@ class Index:
 
     @property
     def is_whole(self) -> bool:
-        is_behind = any(self._noticed_at.get(it.room.name) is None for it in self._meetings)
-        return not (is_behind or self._due or any(len(it) > _IN_A_TURN for it in self._unchecked.values()))
+        return not (self._due or any(self._is_behind(it.room) for it in self._meetings))
 
     async def run(self) -> None:
         while True:
@@ -79,6 +78,13 @@ class Index:
         tests = f"room IN ({','.join('?' * len(rooms))})" + " AND instr(terms, ?)" * len(hashes)
         query = f"SELECT room, id FROM meetings INDEXED BY by_time WHERE opened_at < ? AND {tests}"
         return await self._execute(f"{query} ORDER BY opened_at DESC LIMIT ?", before, *rooms, *hashes, most)
+
+    def _is_behind(self, room: Room) -> bool:
+        """Whether a closed meeting has changed since its row was checked."""
+        if room.name not in self._noticed_at:
+            return True
+        changed = *self._unchecked[room.name], *room.ledger.changed_since(self._noticed_at[room.name])
+        return any(it and it.state == "closed" for it in map(room.view, changed))
 
     async def _drop_the_stale(self, room: Room) -> None:
         unchecked = self._unchecked.setdefault(room.name, {})
