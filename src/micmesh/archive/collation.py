@@ -11,7 +11,6 @@ from micmesh.archive.segment import page_of
 from micmesh.archive.summary import FRAME_S, Extent, Record, Summary
 from micmesh.events import End, Frame, Gap, Groups, SameTalker, Saved
 from micmesh.orders.facts import Why
-from micmesh.protocol.timing import SPOOL_S
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -20,6 +19,7 @@ Holes: TypeAlias = Callable[[str], Sequence[tuple[float, float, Why]]]  # see `U
 
 _REMEMBERED = 4096  # streams, and notices; far more than any summary names
 _SLACK_S = 0.5
+_OUTAGE_S = 2700.0  # for so long nodes keep their sound
 
 
 @dataclass(frozen=True, slots=True)
@@ -128,7 +128,7 @@ def _vanished(records: Sequence[Record], summary: Summary, holes: Holes) -> Iter
                 stops = [successor.began_at]
             else:
                 lasted_s = (event.from_seq - 1) * FRAME_S
-                stops = [b for a, b, _ in holes(event.earlier) if a + lasted_s < min(b, at) and b > at - SPOOL_S]
+                stops = [b for a, b, _ in holes(event.earlier) if a + lasted_s < min(b, at) and b > at - _OUTAGE_S]
             yield event.earlier, Extent.up_to(event.from_seq - 1, min(at, max(stops, default=math.inf) - FRAME_S))
 
 
