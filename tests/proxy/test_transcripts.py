@@ -169,7 +169,7 @@ def test_a_correction_needs_two_servers_and_a_scrub_gives_it_to_a_wiped_one(hall
 
         async def is_mended():
             await Servers(hall.servers.urls, hall.servers.token).scrub(hall.name, repair=True)
-            return hall.on_disk(0) == {CORRECTED, ("701", HEARD)}
+            return hall.on_disk(0) == {CORRECTED, "", ("701", HEARD)}  # the empty one is its marker
 
         await eventually(is_mended)
 
