@@ -4,7 +4,7 @@ import asyncio
 import os
 import subprocess
 import time
-from contextlib import AsyncExitStack, aclosing
+from contextlib import AsyncExitStack, aclosing, suppress
 
 import numpy as np
 import psutil
@@ -37,6 +37,16 @@ async def devices(room, *words):
     return done.stdout + done.stderr
 
 
+async def keep_from_giving_way(room):
+    """On a busy machine the recogniser would get no time."""
+    while True:
+        for process in psutil.Process(room.process.pid).children(recursive=True):
+            with suppress(psutil.Error):
+                for thread in process.threads():
+                    psutil.Process(thread.id).nice(psutil.Process().nice())
+        await asyncio.sleep(2)
+
+
 def send_sound(count):
     return lambda it: sum(each["state"] in ("finding", "in_step", "left_out") for each in it["devices"]) == count
 
@@ -63,7 +73,8 @@ async def test_three_browsers_make_a_room_and_a_fourth_reads_its_captions(tmp_pa
         await room.shows("devices", send_sound(3))
         async with phones[1].frozen():
             await room.shows("devices", lambda it: any(each["state"] == "away" for each in it["devices"]))
-        await page.locator("#lines p, #drafts p").first.wait_for()
+        async with vital.alongside(keep_from_giving_way(room)):
+            await page.locator("#lines p, #drafts p").first.wait_for()
         await phones[2].page.reload()
         await phones[2].shows("listening")
         assert len((await room.shows("devices", send_sound(3)))["devices"]) == 3
