@@ -9,7 +9,7 @@ from micmesh.protocol.room_wait import RoomWait
 from micmesh.protocol.timing import CLIENT_S, EARLIEST_FALLBACK_AGE_S, FALLBACK_AGE_S, LATEST_FRAME_AGE_S, RTT_S
 
 _MOST_OVERSLEEP_S, _MOST_DELIVERY_S, _MEMORY_S = 0.014, 0.018, 4.0
-_MOST_UNSEEN_S = 0.024
+_MOST_UNSEEN_S = 0.02
 STARVED_FALLBACK_AGE_S = 0.224
 # Just after the references' signals make a fallback, and twice for the heads' frames. A fourth step gives those up.
 _STARVED_AGES_S = (0.176, 0.192, 0.21)

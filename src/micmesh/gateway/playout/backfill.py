@@ -69,7 +69,7 @@ class Backfill:
         for node in preferred:
             if node in heard.signals:
                 return node
-            may_answer = settling or self._may_answer(node, now_s)
+            may_answer = (settling or self._may_answer(node, now_s)) and not self._received.is_soundless(node, slot)
             if may_answer and node not in heard.unrecorded and not self._rounds(slot, node, now_s):
                 return None
         return min(heard.signals, default=None)
@@ -165,5 +165,5 @@ class Backfill:
         unrecorded = self.slots[slot].unrecorded
         everyone = dict.fromkeys([*preferred, *sorted(senders), *self._received.heard_at_s])
         candidates = [node for node in everyone if node not in unrecorded and self._may_answer(node, now_s)]
-        candidates.sort(key=lambda node: self._rounds(slot, node, now_s))
+        candidates.sort(key=lambda node: self._rounds(slot, node, now_s) + self._received.is_soundless(node, slot))
         return candidates[: max(1, 2 * (len(unrecorded) - 1))]

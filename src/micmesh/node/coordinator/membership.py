@@ -17,11 +17,6 @@ _SOUNDLESS_BATCHES = 2
 _REPORTED_DEAD_S = 12.0  # by then the tracker has judged the microphone itself
 
 
-def _has_sound(report: Sketches) -> bool:
-    """In a jam a node sends only its level."""
-    return bool(report.sketches) or report.level_db is not None
-
-
 class Membership:
     def __init__(self, now_s: float) -> None:
         self._opened_at_s = now_s
@@ -44,7 +39,7 @@ class Membership:
         elif isinstance(message, Sketches):
             self.reports[node] = message
             self.ranking.note(node, message)
-            is_alone = not _has_sound(message) and self._most_have_sound(at_s)
+            is_alone = not message.has_sound and self._most_have_sound(at_s)
         else:
             if isinstance(message, DeadReference):
                 self._reported_dead_at_s[message.node] = at_s
@@ -103,4 +98,4 @@ class Membership:
 
     def _most_have_sound(self, now_s: float) -> bool:
         alive = self.alive(now_s) & self.reports.keys()
-        return 2 * sum(_has_sound(self.reports[node]) for node in alive) >= len(alive) > 0
+        return 2 * sum(self.reports[node].has_sound for node in alive) >= len(alive) > 0
