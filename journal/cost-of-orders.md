@@ -46,6 +46,9 @@ Keeping old documents packed was weighed and not built. Six passes at a start as
 and what are its words. Each answer would have to be stored, and a stale one would leave erased sound on a disk. A wiped proxy would fetch everything all the same.
 A second proxy hides a start altogether.
 
+A later run with 11,000 meetings took 160 µs for each: 2 to read it, 20 to decode it, 24 in the collector, and the rest spread over merging, unsealing and indexing. So any start that decodes every meeting
+costs a year at least 0.7 s, and tuning cannot make it level. Only loading old meetings after the proxy has begun to serve could. Meanwhile every search and every reader would have to wait, or be wrong. That was not built.
+
 ## Lines
 
 The aim was 2,250. They have about 4,900, so **it is missed by more than before**: indexes, overwritten names, keyed requests, crossed orders and changes of retention added to the 4,480.

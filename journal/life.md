@@ -252,3 +252,7 @@ In 501627 a cut-off proxy closed a meeting and opened the next, and answered bot
 the nodes had recorded beyond them. To the oracle that sound is the next meeting's, of which nobody in reach knew. Only withholding it would put a person's verdict at the end of every meeting that its hours close.
 
 The run was not repeated after O365's fix. With it, 501778 passes. `test_safeguards.py` was run before and after it: a scripted story fails without each of the 29 rules. The search for drawn stories that do was not repeated.
+
+## After O365
+
+The same mix, from seed 600000 in memory, and 620000 to 620029 with real servers. These seeds too were written first.

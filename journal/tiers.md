@@ -58,6 +58,27 @@ A lively room has 123 frames a second. For a second of it, inflating takes 0.45 
 These are single runs on a busy machine. The first was a wrong guess: the loops were slow because a page's 5 MB miss the cache, and not for their instructions.
 From NATS, `verify` also reads and lists all three copies, where a mover checks its own objects.
 
+## The floors of an export
+
+`python -m benchmarks.export` has an hour of eight streams, 436,000 frames, in three servers' NATS. 200 times real time is 18 s of CPU. Each library call was timed alone, once, on a busy machine.
+
+| Seconds for the hour | `verify` | `export --streams-only` |
+|---|--:|--:|
+| Inflating and MessagePack | 1.2 | 1.2 |
+| Decoding | 2.0 | 2.0 |
+| Digests | 0.7 | 0.7 |
+| The provenance's JSON | | 0.5 |
+| Nine FLAC files, at 0.6 for an hour of sound and 0.4 for one of silence | | 4.6 |
+| **The floor** | **3.9** | **9.0** |
+| Measured | 23.5, 24.3, 25.2 | 31.7, 34.8 |
+
+So both aims can be had, and **both are missed**. No change was tried. `py-spy` shows where the rest goes.
+
+- An export spends about 8 s in laying frames out one by one, half of it in a stitcher that has nothing to stitch. It asks for each frame's verdict, 1.6 s, where one question for each stream and page would do.
+- `verify` checks a page's segments one by one, and then decodes the whole page again if any frame is stored twice. Here 2% of the frames are, so that is most pages, and a fifth of the time. Only those frames' segments need it.
+- Through a proxy, the whole export took 134 and 140 s, with the servers, the proxy and the client all on one core. It is 3.5 GB. The files are written and synced, copied into a ZIP file, and then read and sent in pieces of 256 kB.
+  Making them takes about 50 s, scaled from 20 minutes. A ZIP file that is sent straight from the files would need only their checksums, 0.6 s.
+
 ## What is left
 
 A start is [still not level](cost-of-orders.md#a-year-of-meetings), because of the orders.
