@@ -128,6 +128,19 @@ def test_a_device_that_suppresses_noise_is_left_out_and_a_faint_one_is_not():
     assert "suppresses noise" in table.status(odd).reason
 
 
+def test_a_room_whose_devices_are_all_late_keeps_them():
+    table = table_with(Phone(2, jitter_s=0.14), jitter_s=0.14).run_until(8)
+    assert {table.status(it).state for it in table.phones} == {"in_step"}
+
+
+@pytest.mark.parametrize("at_s", [0.6, 1.1, 1.8])
+def test_a_drop_while_a_device_is_being_found_does_not_misplace_it(at_s):
+    table = table_with(odd := Phone(2)).run_until(at_s)
+    odd.taken += 192
+    table.run_until(8)
+    assert abs(lag_of(table, odd, 7)) < 0.003 * RATE_HZ
+
+
 def test_a_lone_device_is_used():
     table = Table(phone := Phone(0)).run_until(6)
     assert table.status(phone).state == "in_step" and 0 < phone.lag(1) < 0.02 * RATE_HZ

@@ -14,7 +14,7 @@ from micmesh.dsp.sync.slips import SlipFinder, whitened
 
 _TAPER = np.hanning(SEGMENT).astype(np.float32) ** 0.25
 _FADE = np.hanning(129).astype(np.float32) / 64
-_GROSS = 320  # samples. A step upsets the filter and the tracker more than a smaller error of offset does.
+_GROSS = 256  # samples. A step upsets the filter and the tracker more than a smaller error of offset does.
 _PATIENCE = 4  # segments, after which devices that share no sound with the rest are dated by their arrivals
 
 
@@ -72,6 +72,8 @@ class Analyst:
         findings.late = self._place(sounds.keys() - findings.slipped.keys(), placed)
         for device, late in findings.late.items():
             self._offsets.moved(device, late)
+            if device in placed:  # or its templates would show the step as a slip, and undo it
+                self._slips.forget(device)
         trusted = {it for it in sounds if heard[it].is_used} or sounds.keys()
         self._levels.push({it: heard[it].sound for it in sounds}, trusted)
         findings.ppm, findings.gains_db = dict(self._rates.ppm), dict(self._levels.gains_db)
@@ -93,7 +95,9 @@ class Analyst:
         steps: dict[int, float] = {}
         for group in self._offsets.groups(devices):
             is_first, has_waited = not (placed or steps), min(self._waited[it] for it in group) >= _PATIENCE
-            if (settled := placed & group.keys()) or is_first + has_waited + (len(group) > 1) >= 2:
+            is_most = len(group) > max(len(devices) / 2, 1)
+            may_begin = (is_first or len(group) > 1) if has_waited else (is_first and is_most)
+            if (settled := placed & group.keys()) or may_begin:
                 usual = float(np.median([group[it] for it in settled or group]))
                 steps |= {it: at - usual for it, at in group.items() if it not in placed or abs(at - usual) > _GROSS}
         return steps

@@ -27,6 +27,7 @@ MOST_WAIT_S = 0.09  # a head waits 96 ms for its signals
 
 _WAIT_MARGIN_S, _WAIT_FALL_S = 0.003, 0.002  # the wait rises at once, and falls by so much in a segment
 _TOO_LATE_S, _IN_TIME_S = MOST_WAIT_S + 0.02, MOST_WAIT_S + 0.01  # most blocks of a device at the limit are in time
+_PROMPT_S = 0.07
 _SUPPRESSED_DB, _PLAIN_DB = 5.0, 2.0
 _UNSTEADY_UPSETS, _STEADY_UPSETS = 2.5, 2.0
 _SILENT_S = 1.5
@@ -89,7 +90,9 @@ class Bridge:
         if it.tape.end == end or not it.is_placed:
             return []
         self._watches[it].look(self._paths, self._by_number, now_s)
-        self._learn_the_paths(now_s)
+        if (lesson := math.floor((now_s - self.wait_s) * RATE_HZ / LESSON) - 1) >= self._next_lesson:
+            self._next_lesson = lesson + 1
+            self._learn_the_paths(lesson * LESSON, now_s)
         return it.give(self.wait_s)
 
     def status(self, device: str, now_s: float) -> Status:
@@ -136,15 +139,14 @@ class Bridge:
             self.wait_s = min(max(needed_s, self.wait_s - _WAIT_FALL_S), MOST_WAIT_S)
             sure = {it.number for it in placed} - findings.slipped.keys()
             self._paths.choose([pair for pair in findings.pairs if {*pair} <= sure])
+        if len(placed) > were_placed:  # a newcomer may have slipped since the segment that placed it
+            for date in range((self._next_segment - 1) * SEGMENT, self._next_segment * SEGMENT, LESSON):
+                self._learn_the_paths(date, now_s)
         for it in sounding:
             it.set_rate(findings.ppm.get(it.number, 0.0) + self._common_ppm)
 
-    def _learn_the_paths(self, now_s: float) -> None:
-        if (lesson := math.floor((now_s - self.wait_s) * RATE_HZ / LESSON) - 1) >= self._next_lesson:
-            self._next_lesson = lesson + 1
-            self._paths.learn(
-                {it.number: it.sound(lesson * LESSON, LESSON) for it in self._sounding(now_s) if it.is_sure}
-            )
+    def _learn_the_paths(self, date: int, now_s: float) -> None:
+        self._paths.learn({it.number: it.sound(date, LESSON) for it in self._sounding(now_s) if it.is_sure})
 
     def _sounding(self, now_s: float) -> list[Device]:
         return [it for it in self._devices.values() if now_s <= it.sounded_s + _SILENT_S and it.tape.end]
@@ -152,17 +154,18 @@ class Bridge:
     def _correct(self, it: Device, findings: Findings, now_s: float) -> None:
         if it.is_placed and it.number in findings.slipped | findings.late:
             it.upset()
+            self._paths.forget(it.number)
         if it.number in findings.slipped:
             self._watches[it].start_again()
-            self._paths.forget(it.number)
             it.mend(-findings.slipped[it.number])
         if it.number in findings.late:
             it.move(findings.late[it.number])
-            if it.given_until and not it.is_placed and any(other.is_sure for other in self._sounding(now_s)):
-                self._watches[it].expect_a_return(now_s)
-            else:
-                self._watches[it].start_again()
-            it.is_placed = True
+            self._watches[it].start_again()
+            if not it.is_placed:
+                has_company = any(other.is_sure for other in self._sounding(now_s))
+                it.settle()
+                if it.is_placed and it.given_until and has_company:
+                    self._watches[it].expect_a_return(now_s)
         if it.number in findings.gains_db:
             it.level(findings.gains_db[it.number])
 
@@ -172,7 +175,8 @@ class Bridge:
         A step makes every stream jump, so there is one only at the start, or when the dates are of no use.
         """
         late_s = min((it.delays.usual.least_s for it in placed), default=0.0)
-        if are_new or late_s < -_MISDATED_S or (late_s > _MISDATED_S and any(it.is_too_late for it in placed)):
+        are_overdue = late_s > _MISDATED_S and any(it.delays.usual.most_s > _TOO_LATE_S for it in placed)
+        if are_new or late_s < -_MISDATED_S or are_overdue:
             for it in self._devices.values():
                 it.move(-late_s * RATE_HZ)
         else:
@@ -181,9 +185,11 @@ class Bridge:
 
 
 def _leave_out(placed: list[Device], suppressions_db: Mapping[int, float]) -> None:
-    """Suppression on most devices does less harm than to go without them would."""
+    """Lateness of all devices, or suppression on most, does less harm than to go without them would."""
+    steady_s = [it.delays.usual.most_s for it in placed if not it.is_unsteady]
+    excused_s = max(min(steady_s, default=0.0) - _PROMPT_S, 0)
     for it in placed:
-        it.is_too_late = it.delays.usual.most_s > (_IN_TIME_S if it.is_too_late else _TOO_LATE_S)
+        it.is_too_late = it.delays.usual.most_s - excused_s > (_IN_TIME_S if it.is_too_late else _TOO_LATE_S)
         if it.number in suppressions_db:
             it.suppresses_noise = suppressions_db[it.number] > (_PLAIN_DB if it.suppresses_noise else _SUPPRESSED_DB)
     if sum(it.is_used for it in placed) < max(sum(it.suppresses_noise for it in placed), 2):

@@ -16,6 +16,7 @@ _EDGES_MS = np.arange(-4, 152)  # of a histogram of delays, counted from the lea
 _STRAY_CHANCE, _EARLY_CHANCE, _MOST_LIKELIHOOD = 1e-4, 1e-10, 1e3  # the first two are of each bin
 _KEPT_PACKETS = 500
 _JUDGED_SEGMENTS = 5
+_LEAST_RISE_S = 0.008
 _NEARLY_ALL = 0.98
 _BEHIND_S, _BEHIND_FOR_S = 0.15, 1.5
 
@@ -31,6 +32,7 @@ class Delay(NamedTuple):
 class Delays:
     def __init__(self) -> None:
         self.latest = self.usual = Delay(0.0, 0.0)  # of the last packet; and of the promptest and nearly the latest
+        self.has_risen = self.may_have_risen = False  # as after a drop: in all the last segment, or at its end
         self._packets: list[Delay] = []
         self._segments = deque[Delay](maxlen=_JUDGED_SEGMENTS)
         self._recent_s = deque[float](maxlen=_KEPT_PACKETS)
@@ -61,6 +63,8 @@ class Delays:
             self._segments.append(Delay(min(of_last), sorted(of_first)[int(_NEARLY_ALL * len(of_first))]))
             self.usual, self._packets = Delay(*map(median_low, zip(*self._segments, strict=True))), []
             self._recent_s += of_last
+            risen_s = min(self._recent_s) + max(_LEAST_RISE_S, (median_low(of_last) - min(of_last)) / 2)
+            self.has_risen, self.may_have_risen = min(of_last) > risen_s, min(of_last[-len(of_last) // 4 :]) > risen_s
             counts = np.histogram(1000 * (np.array(self._recent_s) - self.usual.least_s), _EDGES_MS)[0]
             self._chances = np.convolve(counts / len(self._recent_s), [0.25, 0.5, 0.25], "same")
             self._chances += np.where(_EDGES_MS[:-1] >= -2, _STRAY_CHANCE, _EARLY_CHANCE)

@@ -17,9 +17,10 @@ from micmesh.bridge.tape import KEPT
 from micmesh.dsp.primitives.resample import REACH
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples
 
-_EARLY_S = 0.05  # sound that is so much earlier than usual has been dated wrongly
+_EARLY_S, _EARLY_WHILE_UNPLACED_S = 0.05, 0.15  # sound that is so much earlier than usual has been dated wrongly
 _SHORT_PAUSE_S, _LONG_PAUSE_S = 30, 600  # crystals wander: after these its delays, and then its offset, are out of date
 _UPSETS_FADE_S, _MOST_UPSETS = 40, 3.5
+_MOST_TRIES = 3
 _USUAL_BUFFER = 160  # a slip of any other size may be a fraction of a sample out
 _GAIN_SLACK_DB, _GAIN_STEP_DB = 0.5, 0.25  # the filter has to follow each change, so they are rare and small
 
@@ -46,7 +47,7 @@ class Device:
 
     def _date_by_arrival(self, now_s: float) -> None:
         self.breaks += 1
-        self.is_placed = False
+        self.is_placed, self._tries = False, 0
         self._date, self._position = now_s * RATE_HZ, float(self.tape.end)  # of one sample
         self.delays = Delays()
         self.doubted: range | None = None  # positions at which it may have slipped
@@ -88,7 +89,8 @@ class Device:
             self.delays.start_again()
         delay = Delay(*(now_s - self.date(it) / RATE_HZ for it in (self.tape.end, start - REACH)))
         self.delays.note(delay, now_s)
-        if delay.least_s < self.delays.usual.least_s - _EARLY_S or self.delays.stays_behind:
+        early_s = _EARLY_S if self.is_placed else _EARLY_WHILE_UNPLACED_S
+        if delay.least_s < self.delays.usual.least_s - early_s or self.delays.stays_behind:
             if self.is_placed or self.delays.stays_behind or start > 2 * RATE_HZ:  # or its first packets were held up
                 self.upset()
                 self.tape.splice(range(self._timely_until), 0)
@@ -104,6 +106,15 @@ class Device:
         """Dates its sound so many samples earlier."""
         self._date -= earlier
         self.delays.add(earlier / RATE_HZ)
+
+    def settle(self) -> None:
+        """Its offset has been found. That does not count if it seems to have dropped samples meanwhile."""
+        self._tries += 1
+        self.is_placed = not self.delays.may_have_risen or self._tries > _MOST_TRIES
+        if self.delays.has_risen and not self.is_placed:
+            self.breaks += 1
+            self.delays.start_again()
+            self.tape.splice(range(self.tape.end - SEGMENT), 0)
 
     def doubt(self, since: int) -> None:
         """From that position on. What its node has not yet taken of that is recalled."""

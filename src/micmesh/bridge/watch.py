@@ -17,7 +17,7 @@ from micmesh.dsp.primitives.units import RATE_HZ, Floats
 
 _LEAST_SLIP = 96  # another talker may look like a smaller one, which is left to `SlipFinder`
 _SLIP_EVERY = 100 * RATE_HZ
-_LISTEN, _HOLD, _SURE, _MOST = 2e-4, 0.01, 1e3, 1e5  # odds
+_LISTEN, _HOLD, _SURE, _MOST = 2e-4, 0.003, 1e3, 1e5  # odds
 _HEARD = 12.0  # the log likelihood that the sound alone must give, since a network too can grow slower
 _LONGEST_HOLD_S = 4.0
 _HOP = 256
