@@ -581,11 +581,16 @@ def test_a_gateway_that_comes_back_to_a_muted_room_fetches_all_that_was_said_how
     with patch.object(breaks, "_CLOSING_S", (1.0, 1.0)), StubbedRoom(talkers=1) as room:
         room.cast.append(ScriptedTalker(8, math.inf, math.inf))
         listen_and_lose_the_gateway(room, 45, {45: "mute"})
-        room.run(15)
+        published_when_idle = set()
+        for _ in range(15):
+            room.run(1)
+            published_when_idle |= {len(room.frames)} if leader_of(room).idle else set()
         times_s = times_by_talker(room)
         assert len(times_s) == 2 and not any(map(holes_s, times_s))
         assert all(min(it) < 10 and 44.7 < max(it) < 45 for it in times_s)
-        assert leader_of(room).idle
+        assert not leader_of(room)._streams.playouts and leader_of(room).writer.idle
+        room.run(1)  # the coordinator's blind spell ends at about 15 s, and the gateway then reads the logs once more
+        assert leader_of(room).idle and published_when_idle == {len(room.frames)}
 
 
 @pytest.mark.slow
