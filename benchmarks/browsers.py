@@ -75,7 +75,7 @@ async def _meet(scenario: Scenario, scene: Scene, folder: Path, events: list[tup
         await room.ask("POST", "meetings", body={"title": "By phone", "retention_days": 1})
         async with vital.alongside(listen()):
             cpu_s = _bridge_cpu_s(room)
-            await reader.goto((await room.ask("GET", "meetings", "current", "invitation"))["url"])
+            await reader.goto(await room.captions_link())
             await reach(_FROZEN_AT_S)
             async with phones[frozen].frozen():
                 await reach(_FROZEN_AT_S + _FROZEN_S)

@@ -8,9 +8,11 @@ from contextlib import asynccontextmanager, suppress
 import psutil
 import soundfile
 from playwright.async_api import async_playwright
+from yarl import URL
 
 from micmesh import vital
 from micmesh.client import Client
+from micmesh.commands.host_parts import succeeds
 from micmesh.common import RATE_HZ, InputError
 from micmesh.proxy.programs import MICMESH
 from tests.field import hosts
@@ -42,6 +44,13 @@ class Host:
 
     async def ask(self, method, *path, body=None):
         return await self.owner.request(method, "rooms", "main", *path, body=body)
+
+    async def captions_link(self):
+        """Of the open meeting, once the attendees' process has been told its code."""
+        link = URL((await self.ask("GET", "meetings", "current", "invitation"))["url"])
+        attendee = Client(str(link.origin()), link.with_query(link.fragment).query["token"])
+        await eventually(lambda: succeeds(attendee.request("GET", "room")))
+        return str(link)
 
     async def shows(self, resource, condition):
         async def look():

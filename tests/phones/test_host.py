@@ -65,7 +65,7 @@ async def test_three_browsers_make_a_room_and_a_fourth_reads_its_captions(tmp_pa
             await phone.shows("stopped")
             await phone.press("Stop")
         await room.ask("POST", "meetings", body={"title": "By phone", "retention_days": 1})
-        page = (await start((await room.ask("GET", "meetings", "current", "invitation"))["url"])).page
+        page = (await start(await room.captions_link())).page
         at = time.time() + 8
         for node, phone in enumerate(phones):
             await phone.cue(scene.mic(node, 0, scene.samples), at)
