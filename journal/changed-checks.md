@@ -576,3 +576,5 @@ These were changed so that they cannot fail by chance:
 | `test_format_3.py` | A deleted meeting is shown while a proxy is still sweeping it, so the test waits for its 404. It now also demands that the meeting's export is refused at once. |
 | A restart while catching up, in `test_owed_sound.py` | Four seeds took 22, 18, 18 and 19 s. The limit of 25 s is now on the median of three rooms, and one may take 35. None of the three may have a hole, where one was played. |
 | The sites' history, and a venue's orders | History had 5 s to come, and is now read until it stops. A request had 5 s, and has 60. Neither time is promised, and the judges are the same. |
+| A deletion from full servers, in `test_supervisor.py` | Saving took 118.6 of its 120 s. The test's gateway had no scrubber, so its writer gave way for the whole two minutes. It now scrubs, but only once the proxy alone has erased the meeting. The limit is the same, and the test takes seconds. |
+| The printed link with TLS, in `test_guide.py` | It took the first HTTPS link, which can now be the phones'. It takes the one with a token. |

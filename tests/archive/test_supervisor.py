@@ -17,7 +17,9 @@ from random import Random
 import psutil
 import pytest
 
+from micmesh import vital
 from micmesh.archive.exchange import Request
+from micmesh.archive.scrub import Scrubber
 from micmesh.archive.servers import ServerAddress, server_command
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.archive.supervisor import LEFT_FREE_BYTES, RESERVE_BYTES
@@ -123,6 +125,11 @@ def test_a_meeting_can_be_deleted_from_full_servers_while_a_gateway_waits_to_tak
 ) -> None:
     """Another meeting is opened while they are full."""
 
+    async def keep_scrubbing(scrubber: Scrubber) -> None:
+        """As a gateway does. Its writer gives way for two minutes, unless the servers are known to be swept."""
+        while True:
+            await asyncio.sleep(await scrubber.step())
+
     async def story() -> None:
         async with opened(small.urls) as gateway, door(ScriptedRoom("fir"), small, tmp_path) as access:
             client = Client(access.url)
@@ -133,7 +140,11 @@ def test_a_meeting_can_be_deleted_from_full_servers_while_a_gateway_waits_to_tak
             saving = asyncio.create_task(write_all(gateway, panel.requests))
             with suppress(InputError):  # an order that is answered with 503 is kept all the same
                 await client.request("DELETE", *MEETINGS, "b0a2d")
-            await asyncio.wait_for(saving, 120)
+            async with asyncio.timeout(120):  # the proxy must erase it with no help from the gateway
+                while any(isinstance(it, Frame) and it.stream != "9" for it in await stored(small.urls)):
+                    await asyncio.sleep(0.5)
+            async with vital.alongside(keep_scrubbing(Scrubber(gateway.union, gateway.writer))):
+                await asyncio.wait_for(saving, 120)
             async with asyncio.timeout(120):
                 while (tmp_path / "meetings/b0a2d.json").exists():
                     await asyncio.sleep(0.1)
