@@ -2,7 +2,10 @@
 
 import asyncio
 import contextlib
+import ctypes
 import os
+import struct
+import sysconfig
 from asyncio.subprocess import DEVNULL, PIPE, Process
 from collections.abc import AsyncIterator, Mapping, Sequence
 from pathlib import Path
@@ -11,6 +14,20 @@ from typing import Any, BinaryIO
 from micmesh.orphans import PARENT_PID
 
 _MOST_LOG_BYTES = 2**24
+_SCHED_SETATTR = {"x86_64-linux-gnu": 314, "aarch64-linux-gnu": 274}  # neither Python nor an older glibc wraps it
+_SCHED_ATTR, _KEEP_POLICY = struct.Struct("IIQiIQQQ"), 0x08
+_LONG_SLICE_NS = 4_000_000  # the kernel's own are 3 ms at most
+
+
+def give_way(pid: int, niceness: int) -> None:
+    """Lowers a process's priority to that niceness, which needs no privilege.
+
+    It also gets a long time slice: from Linux 6.12 on, whatever wakes with a shorter one can preempt it.
+    """
+    os.setpriority(os.PRIO_PROCESS, pid, lowered := max(niceness, os.getpriority(os.PRIO_PROCESS, 0)))
+    if niceness > 0 and (call := _SCHED_SETATTR.get(sysconfig.get_config_var("MULTIARCH"))):
+        wish = _SCHED_ATTR.pack(_SCHED_ATTR.size, 0, _KEEP_POLICY, lowered, 0, _LONG_SLICE_NS, 0, 0)
+        ctypes.CDLL(None).syscall(call, pid, wish, 0)
 
 
 @contextlib.asynccontextmanager
@@ -24,7 +41,7 @@ async def child(
     process = await asyncio.create_subprocess_exec(*command, env=environment, **options)
     try:
         with contextlib.suppress(ProcessLookupError):
-            os.setpriority(os.PRIO_PROCESS, process.pid, max(niceness, os.getpriority(os.PRIO_PROCESS, 0)))
+            give_way(process.pid, niceness)
         yield process
     finally:
         with contextlib.suppress(ProcessLookupError):
