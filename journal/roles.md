@@ -56,7 +56,7 @@ These are real processes on 5 cores of a shared machine, for 45 s: one lively ro
 **The last five rows cannot be told apart, and only two meet the aim of 3 dB with under 3% late.** Each change answers a collapse in the logs of the run before it. Until the 6 s, two to four rooms stopped
 filtering for ten seconds in mid-run. Afterwards none did, though in the last run heads still rested.
 Several of these runs missed the 1 dB promise 100 to 150 times, nearly all by a stream's identity in one or two rooms. That was not traced.
-Only root may raise a priority. For any other user senders wait like spares, which was not measured. `micmesh host` sets no priorities.
+Only root may raise a priority, so these priorities have since [gone](venues-without-root.md).
 
 **What failed.** Priorities, with no limit on how late spares may be, gave -6.5 and -14 dB and 30% late or more: keepers and requests for the past starved, and coordinators were replaced.
 

@@ -27,6 +27,7 @@ So the copying has mostly gone, but `saved` is no sooner: both keepers must stil
 
 **Open:** a proxy or client that stalls for over 100 ms can still get a frame that is late and unmarked. One of five runs of `venue-1800` had eight. Nothing is lost, and a client can compare `captured_at` with its own clock.
 The last fix that was tried asked the kernel for short time slices for the relay, gateway, proxy and client, which needs no root. Three rooms on three cores then delivered within 40, 24 and 89 ms at 99%, against 29 and 20 without. It was not kept.
+[Long slices for the nodes](../venues-without-root.md) were kept instead. Twelve runs of half venues, six of them with those, had no breach of order and saved every frame.
 Marking frames in the Python client was not tried: the recorder would then pass the check whatever happened. [a-room-in-one-core.md](../a-room-in-one-core.md) has the venues' figures.
 
 **Test.** `tests/node/test_starvation.py`, `tests/gateway/test_late_keepers.py` and `tests/lab/test_starved_runs.py`. What is open has none: no run of three starved rooms has shown it.
