@@ -20,6 +20,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 from functools import partial
+from itertools import product
 from pathlib import Path
 from statistics import median
 from typing import Any, NamedTuple
@@ -142,18 +143,20 @@ async def measure(token: str, meetings: list[Meeting], features: list[str], watc
         await page.goto(f"{URL}/#token={token}")
         await page.locator("main .card").first.wait_for()
         interfaces = Pages(page), Command(token), Http(token), Python(token)
-        for interface, meeting in zip(interfaces, [meetings[0], *meetings], strict=True):
-            for _ in range(_TRIES * any(it in features for it in LIVE)):
-                await hold_a_meeting(watch, interface, token, meeting)
-            for feature in (it for it in (*READING * _TRIES, *ONCE) if it in features and hasattr(interface, it)):
+        users = [*zip(interfaces, [meetings[0], *meetings], strict=True)]
+        for interface, meeting in users * _TRIES * any(it in features for it in LIVE):
+            await hold_a_meeting(watch, interface, token, meeting)
+            await page.goto("about:blank")
+        for feature, (interface, meeting) in product((*READING * _TRIES, *ONCE), users):
+            if feature in features and hasattr(interface, feature):
                 arguments = {"find": (), "search": (), "export": (meeting, out)}.get(feature, (meeting,))
                 await asyncio.sleep(_REST_S if feature in ONCE else _REST_S / 10)
                 await watch.time(feature, interface, meeting, *arguments)
+                await page.goto("about:blank")
                 if feature == "export":
                     assert is_whole(out)
                     print(f"the export has {out.stat().st_size / 1e6:.0f} MB")
                     out.unlink()
-            await page.goto("about:blank")
 
 
 def main() -> None:
