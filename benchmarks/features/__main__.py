@@ -147,7 +147,7 @@ async def measure(token: str, meetings: list[Meeting], features: list[str], watc
         for interface, meeting in users * _TRIES * any(it in features for it in LIVE):
             await hold_a_meeting(watch, interface, token, meeting)
             await page.goto("about:blank")
-        for feature, (interface, meeting) in product((*READING * _TRIES, *ONCE), users):
+        for (interface, meeting), feature in [*product(users * _TRIES, READING), *product(users, ONCE)]:
             if feature in features and hasattr(interface, feature):
                 arguments = {"find": (), "search": (), "export": (meeting, out)}.get(feature, (meeting,))
                 await asyncio.sleep(_REST_S if feature in ONCE else _REST_S / 10)

@@ -119,7 +119,7 @@ class History:
         self._room.ledger.add(Extent(meeting.id, meeting.take, meeting.start, meeting.stop))
         for number, (stream, frames) in enumerate(sorted(streams.items()), 1):
             self._room.ledger.add(Voice(meeting.id, stream, frames[0][0], number))
-            self.texts += (it.packed() for it in _lines(stream, [*frames, (meeting.stop, False)]))
+            self.texts += (it.packed() for it in _lines(stream, [*frames, (meeting.stop - FRAME_S / 4, False)]))
         self._room.notes.keep(meeting.id, _COMPLETED + label_of(meeting.take))
         self._room.notes.write(meeting.id, TEXT, "drawn")
 
