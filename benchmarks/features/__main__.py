@@ -29,7 +29,7 @@ from unittest.mock import patch
 import psutil
 
 from benchmarks.features.history import ROOM, SAID, History, Meeting
-from benchmarks.features.interfaces import MEETINGS, POLL_S, URL, Command, Http, Pages, Python, is_whole
+from benchmarks.features.interfaces import MEETINGS, POLL_S, URL, Command, Http, Pages, Python, missing_from
 from micmesh.archive.stores import Servers
 from micmesh.client import Client
 from micmesh.common import RATE_HZ, InputError
@@ -154,7 +154,7 @@ async def measure(token: str, meetings: list[Meeting], features: list[str], watc
                 await watch.time(feature, interface, meeting, *arguments)
                 await page.goto("about:blank")
                 if feature == "export":
-                    assert is_whole(out)
+                    assert not missing_from(out), missing_from(out)
                     print(f"the export has {out.stat().st_size / 1e6:.0f} MB")
                     out.unlink()
 

@@ -185,8 +185,7 @@ class Pages:
                 await asyncio.sleep(0.01)
 
 
-def is_whole(export: Path) -> bool:
+def missing_from(export: Path) -> list[str]:
     with ZipFile(export) as packed:
-        return bool(
-            json.loads(packed.read(next(it for it in packed.namelist() if it.endswith("/export.json"))))["whole"]
-        )
+        summary = next(it for it in packed.namelist() if it.endswith("/export.json"))
+        return list(json.loads(packed.read(summary)).get("missing", ()))
