@@ -96,12 +96,15 @@ class History:
         streams, summary = defaultdict[str, list[tuple[float, bool]]](list), Summary()
         lap_s = self._lap[1] - self._lap[0]
         for lap in range(int((meeting.stop - meeting.start) / lap_s) + 1):
-            by_s = meeting.start + lap * lap_s - self._lap[0]
+            by_s, played = meeting.start + lap * lap_s - self._lap[0], set[tuple[str, int]]()
             for contents in self._recorded:
                 records, moved = list[Record](), {}
                 for at, it in contents.records:
                     last = min(self._lap[1], meeting.stop - 1 - by_s)
                     if isinstance(it, Frame) and self._lap[0] < it.captured_at < last:
+                        if (it.stream, it.seq) in played:  # the archive may hold a frame twice
+                            continue
+                        played.add((it.stream, it.seq))
                         seq = len(streams[stream := f"{plan_id_of(it.stream)}-{meeting.take}"])
                         names = moved[it.stream, it.seq] = {"stream": stream, "seq": seq}
                         signed = digest(stream, seq, it.epoch, it.nodes, it.reference, it.degraded, it.pcm)
