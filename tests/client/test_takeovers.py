@@ -20,7 +20,7 @@ from micmesh.client.progress import Progress
 from micmesh.commands import listen
 from micmesh.common import InputError
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Talkers
-from micmesh.proxy.meetings import archive_reader
+from micmesh.proxy.meetings import clips
 from micmesh.proxy.transcripts.whole import recognised
 from tests.gateway.scripted_room import ScriptedRoom
 from tests.gateway.test_resuming import connected, live, no_waiting, of_kind, seqs
@@ -174,18 +174,15 @@ def test_the_pages_transcript_has_a_takeovers_repeat_once(monkeypatch: pytest.Mo
     assert 0 < sum(map(int, asyncio.run(texts()))) <= len(noise)
 
 
-def test_a_clip_is_no_louder_where_a_takeover_repeats_it(capsysbinary: pytest.CaptureFixture[bytes]) -> None:
+def test_a_clip_is_no_louder_where_a_takeover_repeats_it() -> None:
     level = np.full(32 * 1024, 0.01, np.float32)
 
     async def saved() -> AsyncIterator[Frame]:
         for frame in (*frames_of("7-a", level), *frames_of("7-b", level, STARTED_AT + 24 * FRAME_S)):
             yield frame
 
-    job = archive_reader._Job(
-        "clip", [], None, "aspen", "m", Span(STARTED_AT, STARTED_AT + 56 * FRAME_S), ("7-a", "7-b")
-    )
-    asyncio.run(archive_reader._cut_clip(job, saved()))
-    assert len(set(np.frombuffer(capsysbinary.readouterr().out[44:], np.int16))) == 1
+    clip = clips.Clip("aspen", "m", Span(STARTED_AT, STARTED_AT + 56 * FRAME_S), ("7-a", "7-b"))
+    assert len(set(np.frombuffer(asyncio.run(clips.cut(clip, saved()))[44:], np.int16))) == 1
 
 
 def test_listen_goes_on_after_a_takeover_whose_frontier_was_in_doubt() -> None:

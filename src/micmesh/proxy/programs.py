@@ -48,11 +48,15 @@ class Watchdog:
 async def job(
     command: Sequence[str], secrets: Mapping[str, str], niceness: int, **options: Any
 ) -> AsyncIterator[Process]:
-    """A `child` that works until it is done. It is killed if it uses no processor for a minute."""
-    async with child(command, secrets, niceness, **options) as process:
-        watchdog = Watchdog(process, _IDLE_S)
-        async with vital.alongside(watchdog.run(), _allow_while_it_works(process, watchdog)):
-            yield process
+    """A `child` that is `watched` until it is done."""
+    async with child(command, secrets, niceness, **options) as process, watched(process):
+        yield process
+
+
+def watched(process: Process) -> contextlib.AbstractAsyncContextManager[None]:
+    """Within this, the process is killed if it uses no processor for a minute."""
+    watchdog = Watchdog(process, _IDLE_S)
+    return vital.alongside(watchdog.run(), _allow_while_it_works(process, watchdog))
 
 
 async def _allow_while_it_works(process: Process, watchdog: Watchdog) -> None:

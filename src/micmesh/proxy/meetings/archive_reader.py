@@ -3,17 +3,13 @@
 import asyncio
 import os
 import sys
-import wave
-from collections import defaultdict
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing
 from functools import partial
-from io import BytesIO
 from tempfile import TemporaryFile
 from typing import Literal, TypeAlias
 
 import msgspec
-import numpy as np
 from msgspec import Struct
 
 from micmesh.archive import spans
@@ -21,20 +17,21 @@ from micmesh.archive.moments import Speech, SpeechFinder
 from micmesh.archive.stores import Servers
 from micmesh.archive.tiers.texts import Text
 from micmesh.client.lines import Vocabulary
-from micmesh.common import RATE_HZ, InputError, Samples, to_pcm16
+from micmesh.common import InputError
 from micmesh.events import Frame, plan_id_of
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import take_of, term_of_take
 from micmesh.orders.verdict import touched_by
 from micmesh.orphans import PARENT_PID, die_with_parent
 from micmesh.proxy import programs
+from micmesh.proxy.meetings.clips import Clip, ClipProcesses
 from micmesh.proxy.meetings.view import MeetingView
 from micmesh.proxy.transcripts.lines import Read
 from micmesh.proxy.transcripts.whole import recognised, stored_script
 
-_Kind: TypeAlias = Literal["speech", "transcript", "clip"]
+_Kind: TypeAlias = Literal["speech", "transcript"]
 
-_NICENESS = {"speech": 0, "clip": 5, "transcript": 19}  # until speech is found, an erased voice can still be heard
+_NICENESS = {"speech": 0, "transcript": 19}  # until speech is found, an erased voice can still be heard
 _TOKEN = "MICMESH_ARCHIVE_TOKEN"
 _TEXTS = b"micmesh: texts "
 _LACKING = b"micmesh: saved sound is lacking"  # a transcript's last line, if so
@@ -66,6 +63,7 @@ class ArchiveReader:
     def __init__(self, urls: Sequence[str], token: str | None, recogniser: str | None) -> None:
         self._job = partial(_Job, urls, recogniser)
         self._secrets = {_TOKEN: token} if token else {}
+        self._clips = ClipProcesses(urls, self._secrets)
 
     async def speech(
         self, room: str, meeting: str, span: spans.Span, streams: Sequence[str], family: int | None = None
@@ -77,7 +75,10 @@ class ArchiveReader:
 
     async def clip(self, room: str, meeting: str, span: spans.Span, streams: Sequence[str]) -> bytes:
         """These streams together, as a WAV file."""
-        return b"".join([piece async for piece in self._run(self._job("clip", room, meeting, span, streams, None))])
+        return await self._clips.ask(Clip(room, meeting, span, streams))
+
+    async def aclose(self) -> None:
+        await self._clips.aclose()
 
     async def transcribe(
         self, meeting: MeetingView, owed: list[Moment], read: Read, take: Callable[[list[Text]], Awaitable[None]]
@@ -145,8 +146,6 @@ async def _work(job: _Job, missing: spans.Missing | None) -> None:
         sys.stdout.buffer.write(msgspec.json.encode(speech))
     elif missing:
         await _transcribe(job, msgspec.msgpack.decode(sys.stdin.buffer.read(), type=_Owed), missing)
-    else:
-        await _cut_clip(job, (frame async for frame, _ in spans.frames_of(_servers(job), job.room, job.span)))
 
 
 async def _given_to_them(job: _Job) -> list[Moment]:
@@ -162,23 +161,6 @@ async def _transcribe(job: _Job, it: _Owed, missing: spans.Missing) -> None:
     found = recognised(_servers(job), job.room, job.span, it.spans, it.read, job.recogniser, it.vocabulary, missing)
     async for lines in found:
         print(f"\n{(_TEXTS + msgspec.json.encode([line.packed() for line in lines])).decode()}", flush=True)
-
-
-async def _cut_clip(job: _Job, frames: AsyncIterator[Frame]) -> None:
-    silence = np.zeros(round((job.span.stop - job.span.start) * RATE_HZ), np.float32)
-    sounds = defaultdict[int, Samples](silence.copy)  # by plan id: a successor replaces what it repeats
-    origins: dict[str, int] = {}  # where each stream's seq 0 would lie, so that jitter in `captured_at` makes no clicks
-    async for frame in frames:
-        if frame.stream in job.streams:
-            due = round((frame.captured_at - job.span.start) * RATE_HZ)
-            at = origins.setdefault(frame.stream, due - frame.seq * frame.samples) + frame.seq * frame.samples
-            piece = frame.waveform[max(-at, 0) : max(len(silence) - at, 0)]
-            sounds[plan_id_of(frame.stream)][max(at, 0) :][: len(piece)] = piece
-    sound = sum(sounds.values(), silence)
-    with wave.open(file := BytesIO(), "wb") as clip:
-        clip.setparams((1, 2, RATE_HZ, 0, "NONE", ""))
-        clip.writeframes(to_pcm16(sound * np.float32(_PEAK / np.abs(sound).max(initial=_PEAK / _MOST_GAIN))).tobytes())
-    sys.stdout.buffer.write(file.getvalue())
 
 
 def _main(job: _Job) -> None:
