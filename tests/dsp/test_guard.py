@@ -389,3 +389,12 @@ def test_a_very_clean_passthrough_keeps_its_1_db_after_a_filtered_frame() -> Non
     errors = np.concatenate([it.samples for it in sent]) - vowel.ravel(), noise.ravel()
     ours, microphones = np.square(signal.sosfiltfilt(band, errors)[:, 2 * BLOCK :]).sum(1)
     assert is_faint(sent[-1], 2e-4) or ours < 1.26 * microphones
+
+
+@pytest.mark.parametrize("others_are_amplified", [False, True])
+def test_a_doubt_under_loudspeakers_does_not_make_the_gateway_send_the_loud_frame_after_it(others_are_amplified: bool):
+    guard = after_a_turn(others_are_amplified)
+    guard.decide(another_voice(0.0001, 0.001))
+    soft = guard.decide(another_voice(0.01, 0.03), elsewhere=True)
+    assert soft.samples is not None
+    assert fragile_ends(soft)[1] != others_are_amplified

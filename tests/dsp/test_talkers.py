@@ -31,6 +31,8 @@ class Room:
         self.kin: dict[tuple[int, int], float] = {}  # by the track that is heard, and another
         self.merged: dict[int, int] = {}
         self.are_nodes_together = False
+        self.holders = frozenset[int]()
+        self.untracked: set[int] = set()  # a filter finds speech there, and the tracker does not
         self.like_ann = 0.0  # how much of her voice every other has
         self.slot = 0
         self._random = np.random.default_rng(0)
@@ -47,9 +49,9 @@ class Room:
                 self.slot += 4
                 tracks = frozenset({*self.talkers.seats, *voices} - self.merged.keys())
                 heard = {track: {other: self.kin.get((track, other), -9) for other in tracks} for track in voices}
-                self.talkers.follow(
-                    TrackNews(self.slot, tracks, heard, frozenset(), self.merged, self.are_nodes_together)
-                )
+                heard = {track: kin for track, kin in heard.items() if track not in self.untracked}
+                news = TrackNews(self.slot, tracks, heard, frozenset(), self.merged, self.are_nodes_together)
+                self.talkers.follow(news._replace(holders=self.holders))
             for track, voice in voices.items() if reported else ():
                 vector = np.eye(1, DIMENSIONS, voice)[0] + self._random.normal(0, 0.04, DIMENSIONS)
                 vector[ANN] += self.like_ann * (voice != ANN)
@@ -361,7 +363,7 @@ def test_a_likely_double_waits_only_if_it_has_said_enough_to_be_linked_some_day(
     beliefs.is_real, beliefs.carried_s = dict.fromkeys([double, other], 1.0), {double: carried_s, other: 9.0}
     beliefs.voiceprints = dict.fromkeys([double, other], Voiceprint.of(np.eye(1, DIMENSIONS)[0], carried_s))
     beliefs.is_same = {double: {other: 0.9}, other: {double: 0.9}}
-    seating = seat_everyone({1: Seat(1, 0)}, [other, double], beliefs, Thresholds(), 0)
+    seating = seat_everyone({1: Seat(1, 0)}, [other, double], beliefs, Thresholds(), TrackNews(0))
     assert seating == ({1: other}, [double] * waits)
 
 
@@ -429,7 +431,7 @@ def test_only_a_segment_that_is_plainly_its_talkers_waits_for_the_next_refresh(
     assert answer.call_count == answers
 
 
-@pytest.mark.parametrize(("own_s", "others_s", "waits"), [(6, 6, False), (1, 1, True), (48, 6, True)])
+@pytest.mark.parametrize(("own_s", "others_s", "waits"), [(6, 6, False), (48, 6, False), (1, 1, True), (180, 6, True)])
 def test_a_leavers_stream_ends_if_much_of_it_was_their_successors_voice(
     room: Room, own_s: float, others_s: float, waits: bool
 ) -> None:
@@ -454,3 +456,48 @@ def test_recalling_a_talker_again_takes_no_seconds_from_their_voice():
     room.talkers.recall(snapshots[0])
     room.talk({1: BOB}, 2)
     assert min(room.talkers.snapshot(it).voiceprint.seconds for it in room.talkers.known) >= 0
+
+
+def test_a_moments_stranger_at_a_seat_leaves_no_stream_waiting_there(room: Room) -> None:
+    room.talk({1: CAT}, 1.5)  # as Ann may sound while she walks
+    assert room.streams[1] == THIRD
+    room.talk({1: ANN})
+    assert THIRD not in {*room.streams.values(), *room.talkers.waiting}
+
+
+@pytest.mark.parametrize(
+    ("holders", "at_once", "seconds", "rests"),
+    [({1}, True, 1.5, False), ({1}, True, 4, True), ({1}, False, 1.5, True), ((), True, 1.5, True)],
+    ids=["a remark over the loudspeakers", "a question over them", "a remark in their pause", "with none"],
+)
+def test_a_short_stream_that_began_under_the_loudspeakers_ends_and_its_talker_is_linked_later(
+    room: Room, holders: set[int], at_once: bool, seconds: float, rests: bool
+) -> None:
+    room.holders = frozenset(holders)
+    room.talk({3: CAT, 1: ANN} if at_once else {3: CAT}, seconds)
+    assert room.streams[3] == THIRD
+    room.talk({1: ANN})
+    assert (3 in room.streams) == rests
+    room.talk({3: CAT})
+    room.talk({1: ANN})
+    assert (room.streams[3], list(room.talkers.links)) == ((THIRD, []) if rests else (THIRD + 1, [(THIRD + 1, THIRD)]))
+
+
+@pytest.mark.parametrize(("like_ann", "is_published"), [(0.9, False), (0, True)])
+def test_a_filter_that_only_picks_up_the_presenter_makes_no_stream(room: Room, like_ann: float, is_published: bool):
+    room.holders = frozenset({1})
+    room.talk({3: CAT}, 0.5, reported=False)
+    room.untracked, room.like_ann = {3}, like_ann
+    room.talk({3: CAT, 1: ANN}, 3, pauses=False)
+    assert (3 in room.streams) == is_published
+
+
+@pytest.mark.parametrize(("holders", "streams"), [({1}, 1), ((), 2)])
+def test_the_lesser_of_two_streams_with_a_presenters_voice_does_not_rest(holders: set[int], streams: int) -> None:
+    room = Room()
+    room.holders, room.like_ann = frozenset(holders), 0.78
+    room.talk({1: ANN})
+    room.talk({2: BOB}, 3)
+    assert room.streams == {1: FIRST, 2: SECOND}
+    room.talk({1: ANN})
+    assert (room.streams[1], len(room.streams), room.talkers.waiting) == (FIRST, streams, {})

@@ -27,18 +27,17 @@ LECTERN, SEAT = (1.0, 1.0), (3.0, 2.0)
 PRESENTER_STOPS_S, QUESTION_S = 4.6, 3.5
 
 
-def hall(is_amplified: bool) -> ToyRoom:
+def hall(is_amplified: bool, presenter_stops_s: float = PRESENTER_STOPS_S) -> ToyRoom:
     room = ToyRoom(9)
-    room.talk(0.5, PRESENTER_STOPS_S, LECTERN)
+    room.talk(0.5, presenter_stops_s, LECTERN)
     if is_amplified:
-        room.amplify(0.5, PRESENTER_STOPS_S)
+        room.amplify(0.5, presenter_stops_s)
     room.talk(QUESTION_S, 9, SEAT, voice=1)
     return room
 
 
-@pytest.mark.parametrize("is_amplified", [False, True])
-def test_a_questioners_first_words_begin_once_the_loudspeakers_are_quiet(is_amplified: bool) -> None:
-    room, link = hall(is_amplified), BareLink(ME)
+def questioners_group(room: ToyRoom):
+    link = BareLink(ME)
     plans = PlanFollower(link)
     coordinator = Coordinator(link, plans, TrueTime(link), Snapshots(link), 0)
     for slot in range(135):
@@ -48,6 +47,16 @@ def test_a_questioners_first_words_begin_once_the_loudspeakers_are_quiet(is_ampl
                 voice = Segment(slot - 7, slot, 8, False, 9.0, np.full(DIMENSIONS, (-1) ** number, np.float32))
                 coordinator.receive(Heard(group.head, VoiceReport(group.track, (voice.encode(),)), slot * SLOT_S))
     _, questioner = plans.newest.published
+    return questioner
+
+
+def test_a_questioner_has_no_backfill_while_the_loudspeakers_are_still_heard() -> None:
+    assert questioners_group(hall(is_amplified=True, presenter_stops_s=8)).lead_slots == 0
+
+
+@pytest.mark.parametrize("is_amplified", [False, True])
+def test_a_questioners_first_words_begin_once_the_loudspeakers_are_quiet(is_amplified: bool) -> None:
+    questioner = questioners_group(hall(is_amplified))
     begins_s = (questioner.born_slot - questioner.lead_slots) * SLOT_S
     assert (begins_s > PRESENTER_STOPS_S - REFRESH_SLOTS * SLOT_S) == is_amplified
     assert begins_s < PRESENTER_STOPS_S + 0.6

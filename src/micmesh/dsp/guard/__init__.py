@@ -96,7 +96,9 @@ class Guard:
         errors = np.full(PASSTHROUGH + 1, self._floor.rms**2) if outlook is None else np.exp(outlook.log_errors) * power
         step, noise_power = _STEP_PER_ERROR * math.sqrt(errors[option]), float(errors[PASSTHROUGH])
         if option == PASSTHROUGH:
-            noise_power = min(noise_power, self._floor.rms**2) if self._policy.is_in_doubt else noise_power
+            # The gateway follows a fragile end with the bare microphone, which would be the loud frame that was muted.
+            if self._policy.is_in_doubt and not self._policy.hears_loudspeakers(estimate.active):
+                noise_power = min(noise_power, self._floor.rms**2)
             plain_step = PLAIN_STEP_PER_FLOOR * self._floor.rms * min(self._blocks / _FLOOR_FOUND_BLOCKS, 1)
             return GuardDecision(reference, min(step, plain_step), noise_power=noise_power)
         return GuardDecision(self._faded(estimate.voice, reference, before, errors[option]), step, True, noise_power)

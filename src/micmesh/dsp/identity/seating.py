@@ -6,6 +6,8 @@ from typing import NamedTuple
 from micmesh.dsp.identity.beliefs import Beliefs, Talker
 from micmesh.dsp.identity.seats import Seat, Turn
 from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.dsp.speaker.scoring import Voiceprint
+from micmesh.dsp.tracking.places import TrackNews
 
 _UNREPORTED_HEARINGS = 8  # after which a candidate is believed, though no head has reported on it
 
@@ -25,8 +27,11 @@ class Thresholds(NamedTuple):
     other_voice: float = 3.0  # a segment begins a turn if it is another's by this log-likelihood ratio
     waiting_s: float = 300.0  # a talker who has no track keeps their stream for so long after their last words
     mixed: float = 0.25  # unless it has carried `link_s` of other people, and this much for each second of them
+    unshared_mixed: float = 0.05  # or this much, where nobody has been heard to share the place
+    changeover_s: float = 1.2  # and then this in all, which is more than any change of voice takes to be noticed
     real: float = 0.1  # a stream that is less likely to be anybody's ends
     unheard_s: float = 3.0  # so does one whose voice no head has reported, after this long a silence
+    alike: float = 2.0  # and one that matches another voice on the loudspeakers by this log-likelihood ratio
     double: float = 0.7  # one that is this likely to be the same person's as another gets no track
     link: float = 0.98  # and then it ends, and the two are linked
     purity: float = 0.7  # the share of an ended stream that must be one person's, or nothing is linked to it
@@ -41,14 +46,18 @@ class Thresholds(NamedTuple):
 
 
 def seat_everyone(
-    seats: Mapping[int, Seat], talkers: Sequence[Talker], beliefs: Beliefs, limits: Thresholds, slot: int
+    seats: Mapping[int, Seat], talkers: Sequence[Talker], beliefs: Beliefs, limits: Thresholds, news: TrackNews
 ) -> tuple[dict[int, Talker], list[Talker]]:
     """Who has each track, and who keeps a stream with none.
 
     The first of `seats` and of `talkers` have the first choice. A newcomer is given as a `Talker` with no stream.
     """
     speakers: dict[int, Talker] = {}
+    holders = [it for it in talkers if it.is_live and it.track in news.holders and it.track in seats]
+    taken = {it.track for it in talkers if it.is_live}
     for track, seat in seats.items():
+        if track not in taken and any(_echoes(seat, seats[it.track], beliefs.voiceprints[it]) for it in holders):
+            continue
         if seat.turn and (
             talker := _speaker(seat.turn, [it for it in talkers if it not in speakers.values()], beliefs, limits)
         ):
@@ -62,9 +71,9 @@ def seat_everyone(
             speakers[track] = talker
 
     def may_rest(talker: Talker) -> bool:
-        """With no voiceprint, nothing could ever show that it is a double, silent while its talker speaks elsewhere."""
-        is_new = talker.track in seats and SLOT_S * (slot - seats[talker.track].heard_slot) < limits.unheard_s
-        return beliefs.is_real[talker] > limits.real and (is_new or bool(beliefs.voiceprints[talker].seconds))
+        is_new = talker.track in seats and SLOT_S * (news.slot - seats[talker.track].heard_slot) < limits.unheard_s
+        is_distinct = is_new or not _may_be_a_double(talker, seats.get(talker.track), holders, beliefs, limits)
+        return beliefs.is_real[talker] > limits.real and is_distinct
 
     silent = [talker for talker in talkers if talker.is_live and may_rest(talker)]
     homes = {it: track for track, chances in beliefs.sits_at.items() for it in silent if chances[it] > 0.5}
@@ -77,23 +86,55 @@ def seat_everyone(
         for _ in speakers:  # to the seat of whoever has taken theirs
             track = speakers[track].track if track in speakers else track
         offer(talker, track)
-    return speakers, _waiting(silent, speakers.values(), beliefs, limits, slot)
+    unmixed = [it for it in silent if not _is_mixed(it, seats.get(it.track), beliefs, limits)]
+    return speakers, _waiting(unmixed, speakers.values(), beliefs, limits, news.slot)
+
+
+def _echoes(seat: Seat, holders_seat: Seat, holders_voice: Voiceprint) -> bool:
+    """Whether a filter has only picked up the loudspeakers at that seat, while the tracker hears their holder."""
+    if seat.turn is None or seat.heard_slot >= holders_seat.heard_slot:
+        return False
+    return bool(holders_voice.log_likelihood_ratio(seat.turn.voiceprint) > 0)
+
+
+def _may_be_a_double(
+    talker: Talker, seat: Seat | None, holders: Sequence[Talker], beliefs: Beliefs, limits: Thresholds
+) -> bool:
+    """Whether its stream could be silent for good while its talker speaks elsewhere, with nothing to show it.
+
+    Loudspeakers disguise a voice, and a few frames of theirs outweigh all of a short remark.
+    """
+    voice, carried_s = beliefs.voiceprints[talker], beliefs.carried_s[talker]
+    if not voice.seconds or (talker.is_drowned and carried_s < limits.link_s):
+        return True
+    return any(
+        voice.log_likelihood_ratio(beliefs.voiceprints[it]) > limits.alike
+        for it in holders
+        if beliefs.carried_s[it] > carried_s and not (seat and it.track in seat.rivals)
+    )
+
+
+def _is_mixed(talker: Talker, seat: Seat | None, beliefs: Beliefs, limits: Thresholds) -> bool:
+    """A stream with much of another voice may pass for that person's, and must not stay silent through their turns.
+
+    That voice may be ten times as loud. Only at a shared place does waiting save any words, and so justify the risk.
+    """
+    own_s, others_s = beliefs.carried_s[talker], beliefs.others_s[talker]
+    if seat and seat.is_shared:
+        return others_s >= max(limits.link_s, limits.mixed * own_s)
+    return own_s < limits.link_s or others_s >= max(limits.changeover_s, limits.unshared_mixed * own_s)
 
 
 def _waiting(
     silent: Sequence[Talker], seated: Collection[Talker], beliefs: Beliefs, limits: Thresholds, slot: int
 ) -> list[Talker]:
-    """They may not have left: the tracker hears two who are close, or in line with most nodes, as one place.
-
-    A stream with much of another voice may pass for that person's, and must not stay silent through their turns.
-    """
+    """They may not have left: the tracker hears two who are close, or in line with most nodes, as one place."""
     waiting: list[Talker] = []
     for talker in silent:
         is_expected = SLOT_S * (slot - beliefs.spoke_slots[talker]) < limits.waiting_s
         may_be_linked = beliefs.carried_s[talker] >= limits.link_s  # or it would stay a likely double for good
         is_served = _is_among(talker, [*seated, *waiting], beliefs, limits.link if may_be_linked else limits.double)
-        is_mixed = beliefs.others_s[talker] >= max(limits.link_s, limits.mixed * beliefs.carried_s[talker])
-        if is_expected and beliefs.voiceprints[talker].seconds and not (is_served or is_mixed):
+        if is_expected and beliefs.voiceprints[talker].seconds and not is_served:
             waiting.append(talker)
     return waiting
 
