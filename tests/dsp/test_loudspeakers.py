@@ -1,6 +1,7 @@
 """A mouth is found behind its loudspeakers, and a mixing desk is heard only while its holder is the one who speaks."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import numpy as np
@@ -12,6 +13,7 @@ from micmesh.dsp.mwf.estimate import Estimate
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.highpass import highpass_middle
 from micmesh.dsp.primitives.units import BLOCK
+from micmesh.dsp.tracking.loudspeakers import presenter_among
 from micmesh.dsp.tracking.precursor import EVEN_SUPPORT, MouthSearch, Precursor
 from micmesh.dsp.tracking.residual import Residual
 from micmesh.dsp.tracking.residual_reference import leads_of
@@ -102,3 +104,10 @@ def test_the_desk_is_its_holders_stream_until_somebody_else_speaks(
     assert (sent is not None) == is_sent
     *_, desks = map(highpass_middle, np.hstack([blocks[:-1], blocks[1:]]))
     assert desks is not None and (sent is None or np.array_equal(sent, desks))
+
+
+def test_a_presenter_is_still_the_only_holder_after_walking_to_another_track() -> None:
+    lectern, aisle = SimpleNamespace(serial=1, held_hearings=100), SimpleNamespace(serial=2, held_hearings=20)
+    assert presenter_among([lectern, aisle]) is None
+    assert presenter_among([lectern, aisle], left={1}) is aisle
+    assert presenter_among([lectern, aisle, SimpleNamespace(serial=3, held_hearings=20)], left={1}) is None

@@ -470,7 +470,7 @@ def test_a_moments_stranger_at_a_seat_leaves_no_stream_waiting_there(room: Room)
     [({1}, True, 1.5, False), ({1}, True, 4, True), ({1}, False, 1.5, True), ((), True, 1.5, True)],
     ids=["a remark over the loudspeakers", "a question over them", "a remark in their pause", "with none"],
 )
-def test_a_short_stream_that_began_under_the_loudspeakers_ends_and_its_talker_is_linked_later(
+def test_a_short_stream_that_began_under_the_loudspeakers_ends_and_nothing_is_linked_to_it(
     room: Room, holders: set[int], at_once: bool, seconds: float, rests: bool
 ) -> None:
     room.holders = frozenset(holders)
@@ -480,7 +480,7 @@ def test_a_short_stream_that_began_under_the_loudspeakers_ends_and_its_talker_is
     assert (3 in room.streams) == rests
     room.talk({3: CAT})
     room.talk({1: ANN})
-    assert (room.streams[3], list(room.talkers.links)) == ((THIRD, []) if rests else (THIRD + 1, [(THIRD + 1, THIRD)]))
+    assert (room.streams[3], list(room.talkers.links)) == (THIRD if rests else THIRD + 1, [])
 
 
 @pytest.mark.parametrize(("like_ann", "is_published"), [(0.9, False), (0, True)])
@@ -501,3 +501,9 @@ def test_the_lesser_of_two_streams_with_a_presenters_voice_does_not_rest(holders
     assert room.streams == {1: FIRST, 2: SECOND}
     room.talk({1: ANN})
     assert (room.streams[1], len(room.streams), room.talkers.waiting) == (FIRST, streams, {})
+
+
+def test_the_tracker_is_told_of_a_place_that_was_left_and_not_of_a_candidates(room: Room) -> None:
+    room.kin = {(3, 1): 1.5}
+    room.talk({3: ANN, 4: CAT}, 0.5, reported=False)
+    assert (room.talkers.streams, room.talkers.left()) == ({1: None, 2: SECOND, 3: FIRST, 4: None}, {1})

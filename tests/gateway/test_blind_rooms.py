@@ -44,9 +44,9 @@ def needs_sketches() -> Iterator[None]:
         sketched.setdefault(finder, {})[node] = slot
         add(finder, node, slot, sketch)
 
-    def look(finder: stubs._ScriptedFinder, until_slot: int, two_people: object = ()) -> None:
+    def look(finder: stubs._ScriptedFinder, until_slot: int, *from_identity: object) -> None:
         if sum(slot > until_slot - 8 for slot in sketched.get(finder, {}).values()) > 2:
-            refresh(finder, until_slot, two_people)
+            refresh(finder, until_slot, *from_identity)
         else:
             finder.news = TrackNews(until_slot, frozenset(finder.places))
 

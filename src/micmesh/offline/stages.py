@@ -132,7 +132,7 @@ class Stages:
         self._slot, arrangement = self._slot + 1, None
         if self._slot % REFRESH_SLOTS == 0 and self._slot >= WINDOW_SLOTS:
             self._finder.most_nodes = len(devices) - len(self.away)
-            self._finder.refresh(self._slot, self._talkers.two_people())
+            self._finder.refresh(self._slot, self._talkers.two_people(), self._talkers.left())
             self._talkers.follow(self._finder.news)
             self._finder.keep(self._talkers.seats)
             self._moved, self._is_arranged = self._moved | self._finder.news.moved, False

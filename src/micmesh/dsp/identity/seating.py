@@ -10,6 +10,7 @@ from micmesh.dsp.speaker.scoring import Voiceprint
 from micmesh.dsp.tracking.places import TrackNews
 
 _UNREPORTED_HEARINGS = 8  # after which a candidate is believed, though no head has reported on it
+_STRAY_SLOTS = 8  # for which the tracker may put an amplified voice in the wrong place
 
 
 class Thresholds(NamedTuple):
@@ -92,7 +93,8 @@ def seat_everyone(
 
 def _echoes(seat: Seat, holders_seat: Seat, holders_voice: Voiceprint) -> bool:
     """Whether a filter has only picked up the loudspeakers at that seat, while the tracker hears their holder."""
-    if seat.turn is None or seat.heard_slot >= holders_seat.heard_slot:
+    alone_slots = seat.heard_slot - holders_seat.heard_slot  # 0 if it has just heard two mouths
+    if seat.turn is None or alone_slots == 0 or alone_slots > _STRAY_SLOTS:
         return False
     return bool(holders_voice.log_likelihood_ratio(seat.turn.voiceprint) > 0)
 

@@ -103,10 +103,14 @@ def amplified_until(tracks: Iterable[Track]) -> int:
     return max((it.held_slot for it in tracks if is_a_holder(it.held_hearings, it.hearings)), default=0)
 
 
-def presenter_among(tracks: Collection[Track]) -> Track | None:
-    """Who has held the loudspeakers' microphone for some time, if nobody else has."""
+def presenter_among(tracks: Collection[Track], left: Collection[int] = ()) -> Track | None:
+    """Who has held the loudspeakers' microphone for some time, if nobody else has.
+
+    `left` are the tracks whose talkers have moved on. A presenter who walks leaves some, and they are nobody else.
+    """
     least = max(_PRESENTING, _PRESENTERS_SHARE * sum(track.held_hearings for track in tracks))
-    return next((track for track in tracks if track.held_hearings > least), None)
+    least = max(least - sum(track.held_hearings for track in tracks if track.serial in left), _HOLDING)
+    return next((track for track in tracks if track.held_hearings > least and track.serial not in left), None)
 
 
 def holder_among(tracks: Iterable[Track]) -> Track | None:

@@ -71,6 +71,7 @@ class Tracker:
         self.strays: dict[int, float] = {}  # by track: the log odds that speech at no known place was its talker's
         self.thresholds = Thresholds()
         self.two_people: Collection[frozenset[int]] = ()  # pairs of tracks whose voices differ
+        self.left: Collection[int] = ()  # tracks whose talkers have moved on
         self._new_serial = new_serial
         self._weights = weights
         self._slot = 0
@@ -87,7 +88,7 @@ class Tracker:
 
     @property
     def presenter(self) -> Track | None:
-        return presenter_among(self.tracks)
+        return presenter_among(self.tracks, self.left)
 
     @property
     def holder(self) -> int | None:

@@ -103,7 +103,7 @@ class _ScriptedFinder:
     def add(self, node: int, slot: int, sketch: bytes) -> None:
         self._nodes.add(node)
 
-    def refresh(self, until_slot: int, two_people: object = ()) -> None:
+    def refresh(self, until_slot: int, two_people: object = (), left: object = ()) -> None:
         self._refreshes += 1
         self._processor.spent_s += _REFRESH_CPU_S
         merged = {track: self._tracks[talker] for track, talker in self._twins.items() if talker in self._tracks}
