@@ -55,7 +55,7 @@ They missed 1 dB in 1,786 of 162,699 frames, against 2,121. So the 1 in 550 of t
 | Misses at 419c8d74 | 968 | 541 | 0 | 399 | 2 | 1 | 1 |
 | Misses now | 0 | 642 | 473 | 8 | 177 | 162 | 71 |
 
-Only 940008 was traced ([H103](bugs/H103-a-leavers-stream-waited-as-their-successors.md)). In 940010, two fifths fewer frames were checked.
+940008 is [H103](bugs/H103-a-leavers-stream-waited-as-their-successors.md), and the other four that miss now were [traced later](silent-doubles.md). In 940010, two fifths fewer frames were checked.
 
 ## The first step: old against new
 These are real processes on LibriSpeech, on a virtual machine of 32 AMD cores with no AVX-512, which ran nothing else. The commits took turns, three runs each.

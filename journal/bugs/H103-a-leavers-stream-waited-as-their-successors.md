@@ -24,9 +24,13 @@ Then the newcomer got a stream of their own, and the old one stayed silent throu
 The fix was made for this room, so these figures are no fair test of it. It gives a listener no more sound: a stream that would be silent now ends.
 Three more rooms with a change of seats (940003, 940007 and 940013) were played with it, and had 3, 1 and 11 misses. The rule never applied in them, so it changed nothing.
 
+Workshop 940043 had 162 misses that looked the same, and has 1 with the fix, without words. Workshop 940023 still had 68: its newcomer is so loud that 1.4 s of them, and some doubts, outweighed 13 s of the leaver.
+So where the place has not proved shared, the limits are now a twentieth and 1.2 s. That room has 21 misses ([silent-doubles.md](../silent-doubles.md)).
+
 **Open.** The newcomer's first 8 s are still in the leaver's stream, so the checker still finds no stream for the leaver, as at 419c8d74. Believing a stranger sooner, once the holder is ruled out, was not tried.
 Five of 13 runs of several rooms on a starved machine had 104 to 152 misses, nearly all by identity in the three that were read. They were not traced.
 
 **Test.** `tests/dsp/test_talkers.py::test_a_leavers_stream_ends_if_much_of_it_was_their_successors_voice`.
+The expected failure is `tests/dsp/test_talkers.py::test_a_leavers_stream_gives_way_at_their_successors_first_segment`.
 
 **Cost.** If that stream's talker comes back, they get a new stream. It is linked only if 70% of the old one was theirs. Halls in which two people share a place were not played again.

@@ -398,3 +398,9 @@ def test_a_doubt_under_loudspeakers_does_not_make_the_gateway_send_the_loud_fram
     soft = guard.decide(another_voice(0.01, 0.03), elsewhere=True)
     assert soft.samples is not None
     assert fragile_ends(soft)[1] != others_are_amplified
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H106: it passes for a talker who breaks in")
+def test_a_presenter_whom_the_filter_gives_a_little_to_a_questioner_stays_out_of_their_stream() -> None:
+    presenter = replace(another_voice(0.45, 0.35), active=0.13)
+    assert after_a_turn(others_are_amplified=True).decide(presenter).samples is None

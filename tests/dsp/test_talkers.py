@@ -507,3 +507,18 @@ def test_the_tracker_is_told_of_a_place_that_was_left_and_not_of_a_candidates(ro
     room.kin = {(3, 1): 1.5}
     room.talk({3: ANN, 4: CAT}, 0.5, reported=False)
     assert (room.talkers.streams, room.talkers.left()) == ({1: None, 2: SECOND, 3: FIRST, 4: None}, {1})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H107: loudspeakers disguise a voice")
+def test_a_presenter_who_sounds_a_little_different_at_another_place_gets_no_second_stream() -> None:
+    room = Room()
+    room.holders, room.like_ann = frozenset({1, 2}), 0.78
+    room.talk({1: ANN})
+    room.talk({2: BOB}, 3)
+    assert [*room.streams.values()] == [FIRST]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H103: one segment does not prove a stranger")
+def test_a_leavers_stream_gives_way_at_their_successors_first_segment(room: Room) -> None:
+    room.talk({1: CAT}, 0.5)
+    assert room.streams.get(1) != FIRST
