@@ -121,7 +121,7 @@ def _is_mixed(talker: Talker, seat: Seat | None, beliefs: Beliefs, limits: Thres
 
     That voice may be ten times as loud. Only at a shared place does waiting save any words, and so justify the risk.
     """
-    own_s, others_s = beliefs.carried_s[talker], beliefs.others_s[talker]
+    own_s, others_s = float(beliefs.carried_s[talker]), float(beliefs.others_s[talker])
     if seat and seat.is_shared:
         return others_s >= max(limits.link_s, limits.mixed * own_s)
     return own_s < limits.link_s or others_s >= max(limits.changeover_s, limits.unshared_mixed * own_s)
