@@ -27,6 +27,8 @@ from benchmarks.archive_year import ENVIRONMENT, MICMESH, timed
 from micmesh.archive.segment import Contents, Segment, cut
 from micmesh.archive.summary import FRAME_S, Record, Summary
 from micmesh.events import Frame, Saved, digest, plan_id_of
+from micmesh.proxy.meetings.rooms import Rooms
+from micmesh.proxy.meetings.view import SAVED
 from tests.archive.tiered import TieredServers, eventually
 from tests.ports import reserved_port
 
@@ -69,12 +71,20 @@ class Hall(Venue):
         return list(an_hour(self._recorded, start))
 
 
+def note_as_saved(folder: Path) -> None:
+    """As a gateway would have it. Otherwise no export keeps the transcript that it has made."""
+    for meeting in (room := Rooms(folder / "proxy", [], SECRET)[ROOMS[0]]):
+        room.notes.keep(meeting.id, SAVED + meeting.label)
+    room.file.save_now()
+
+
 @contextmanager
 def filled(folder: Path, recording: Path) -> Iterator[str]:
     """Gives the servers' URLs."""
     (servers := TieredServers(folder)).options[:] = "--rooms", ROOMS[0], "--store", folder / "store"
     Hall(folder, pickle.loads(recording.read_bytes())[1]).make(servers, 0, 0, 1)
     (folder / "store").mkdir()
+    note_as_saved(folder)
     with servers:
         yield ",".join(servers.urls)
 
