@@ -26,7 +26,7 @@ from micmesh.common import InputError
 from micmesh.events import Frame
 from micmesh.proxy.access import tokens
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
-from micmesh.proxy.meetings.exporting import Exporter, _chunks_of, _pack
+from micmesh.proxy.meetings.exporting import Exporter, _pack
 from micmesh.upgrade.format_2 import Listening
 from tests.archive.test_archivist import store
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
@@ -293,9 +293,5 @@ def test_long_silences_come_out_of_the_zip_file_whole(tmp_path: Path) -> None:
     files = {"a.wav": b"a" + bytes(2**21) + b"b", "b.wav": bytes(2**20)}
     for name, content in files.items():
         (folder / name).write_bytes(content)
-
-    async def sent() -> BytesIO:
-        return BytesIO(b"".join([it async for it in _chunks_of(_pack(folder.parent))]))
-
-    with ZipFile(asyncio.run(sent())) as packed:
+    with ZipFile(_pack(folder.parent)) as packed:
         assert {name: packed.read(f"meeting/取締役会/{name}") for name in files} == files

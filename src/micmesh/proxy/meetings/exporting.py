@@ -4,11 +4,11 @@ import asyncio
 import io
 import shutil
 from asyncio.subprocess import PIPE
-from collections.abc import AsyncGenerator, Callable, Sequence
-from contextlib import aclosing, suppress
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from tempfile import mkdtemp
-from typing import Any, NamedTuple
+from typing import Any
 from urllib.parse import quote
 from zipfile import ZipFile, ZipInfo
 
@@ -26,17 +26,11 @@ from micmesh.web.access import RefusalError
 
 _AT_ONCE = 4
 _NICENESS = 19
-_CHUNK_BYTES, _READ_BYTES = 2**18, 2**21
+_CHUNK_BYTES = 2**18
 _STUCK_S = 30.0
 _RECHECK_S = 0.5
 _GATES = {"on": (), "off": ("--ungated",)}
 _FILES = {"all": (), "streams": ("--streams-only",)}
-
-
-class _Part(NamedTuple):
-    path: Path
-    start: int
-    stop: int
 
 
 class Exporter:
@@ -60,21 +54,16 @@ class Exporter:
             try:
                 # Or an erased voice would stay on this disk.
                 async with vital.alongside(_keep_requiring(watch.require_allowed)):
-                    folder = await self._make(meeting, wishes, scratch)
-                    try:
-                        parts = await asyncio.to_thread(_pack, folder)
-                    except OSError as error:
-                        raise RefusalError(409, f"cannot export {meeting.title!r}: {error}") from None
+                    packed = await self._make(meeting, wishes, scratch)
                 await watch.look()
                 watch.require_allowed()
                 response = web.StreamResponse(headers={"Content-Disposition": disposition})
-                response.content_type = "application/zip"
-                response.content_length = sum(it.stop - it.start for it in parts)
+                response.content_type, response.content_length = "application/zip", packed.stat().st_size
                 response.force_close()
-                async with aclosing(_chunks_of(parts)) as chunks:
+                with packed.open("rb") as file:
                     await response.prepare(request)
                     try:
-                        async for chunk in chunks:
+                        while chunk := await asyncio.to_thread(file.read, _CHUNK_BYTES):
                             watch.require_allowed()
                             await vital.within(response.write(chunk), _STUCK_S)
                     except (TimeoutError, RefusalError):
@@ -111,7 +100,10 @@ class Exporter:
         if not folder.exists():  # one that lacks saved sound is sent all the same, and says so
             why = complaint.decode(errors="replace").strip().rpartition("\n")[2].removeprefix("micmesh: ")
             raise RefusalError(409, f"cannot export {meeting.title!r}: {why or 'its process has hung or was killed'}")
-        return folder
+        try:
+            return await asyncio.to_thread(_pack, folder)
+        except OSError as error:
+            raise RefusalError(409, f"cannot export {meeting.title!r}: {error}") from None
 
 
 def _wishes(request: web.Request) -> list[str]:
@@ -134,36 +126,24 @@ async def _keep_requiring(require_allowed: Callable[[], None]) -> None:
         await asyncio.sleep(_RECHECK_S)
 
 
-class _Skeleton(io.BufferedWriter):
-    """A ZIP file with a hole in place of each member's content."""
+class _SparseWriter(io.BufferedWriter):
+    """Leaves a hole for each whole chunk of zeros: a person's file is mostly silence."""
 
-    is_in_a_member = False
+    _ZEROS = bytes(_CHUNK_BYTES)
 
     def write(self, data: Any, /) -> int:
-        if not self.is_in_a_member:
+        if data != self._ZEROS:
             return super().write(data)
-        self.seek(len(data), io.SEEK_CUR)
-        return len(data)
+        self.seek(_CHUNK_BYTES, io.SEEK_CUR)
+        return _CHUNK_BYTES
 
 
-def _pack(folder: Path) -> list[_Part]:
-    """The parts of a ZIP file, in order. Copying an hour's members into one would write 2 GB more."""
-    skeleton, parts, sent = folder.with_suffix(".zip"), list[_Part](), 0
-    with _Skeleton(io.FileIO(skeleton, "w")) as file, ZipFile(file, "w") as archive:
+def _pack(folder: Path) -> Path:
+    packed = folder.with_suffix(".zip")
+    with _SparseWriter(io.FileIO(packed, "x")) as file, ZipFile(file, "w") as archive:
         for path in sorted(it for it in folder.rglob("*") if it.is_file()):
             entry = ZipInfo.from_file(path, path.relative_to(folder.parent))
             with path.open("rb") as source, archive.open(entry, "w") as sink:
-                parts += _Part(skeleton, sent, file.tell()), _Part(path, 0, entry.file_size)
-                file.is_in_a_member = True
-                shutil.copyfileobj(source, sink, _CHUNK_BYTES)  # for its checksum
-                file.is_in_a_member, sent = False, file.tell()
-    return [*parts, _Part(skeleton, sent, skeleton.stat().st_size)]
-
-
-async def _chunks_of(parts: Sequence[_Part]) -> AsyncGenerator[memoryview, None]:
-    for path, start, stop in parts:
-        with path.open("rb") as file:
-            for at in range(file.seek(start), stop, _READ_BYTES):
-                read = memoryview(await asyncio.to_thread(file.read, min(_READ_BYTES, stop - at)))
-                for first in range(0, len(read), _CHUNK_BYTES):
-                    yield read[first : first + _CHUNK_BYTES]
+                shutil.copyfileobj(source, sink, _CHUNK_BYTES)
+            path.unlink()
+    return packed
