@@ -5,6 +5,7 @@
 ## The problem
 A lively room took about five cores, and 1,020 nodes on 32 cores collapsed. The aim is a quarter of that. Each part has its own page, with its roofline and each change's gain:
 [the filter](fused-filter.md), [two heads](two-heads.md), [the coordinator](coordinator-cost.md), [the other nodes](node-cost.md), [the gateway and the relay](gateway-cost.md), [the proxy](copier.md) and [`separate`](separate-speed.md).
+The venues on this page ran with priorities that only root may set. [Those have since gone](venues-without-root.md), and that page says why a room still takes over a core.
 
 ## The second step: a native routine, a slower beat and priorities
 This adds [the native routine](native-routine.md), [the gateway's slower beat](gateway-cost.md), bytes for AVX2, and [shedding by load](roles.md).

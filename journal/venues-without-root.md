@@ -26,7 +26,8 @@ The two versions took turns, and the cores waited for their host for 5 to 35 s a
 | misses of 1 dB | **354, 258**, 11 | **194, 328, 247** | |
 
 Every frame was saved, and no other promise was broken. The slice gained in five pairs of six, by 0.35 dB on average, which is within the spread of the runs. Root's priorities were not run beside these.
-The larger venue's misses were not traced. Its rooms all began with one head and eight senders, and about half never had more.
+The larger venue's misses were not traced. Its rooms all began with one head and eight senders, and about half had no more at the end.
+That cut alone does not explain them. Fourteen rooms of the same names, held to it on virtual time, had 4 misses in all and gained 7.3 to 10.6 dB. So it is probably lateness that costs the misses, and about 3.5 dB.
 
 ## The lab starved its own rooms
 Three rooms on three cores all lost frames in the middle of each run, some for ten seconds. The lab was then sampling every process's memory, for which the kernel walks all their pages.
