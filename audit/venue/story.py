@@ -165,9 +165,8 @@ class Story:
             if when == "closed" and not proxy:
                 self._words = [it["text"].split()[-1] for it in transcript.body.get("details", ()) if it["text"]]
             found = {}
-            await self._until("/v1/transcripts?q=la", lambda it: it["whole"], proxy)
             for word in self._words:
-                answer = await staff.ask(f"{self._site.proxies[proxy]}/v1/transcripts?q={word}")
+                answer = await self._until(f"/v1/transcripts?q={word}", lambda it: it["whole"], proxy)
                 found[word] = bool(answer.body["meetings"]) if answer.ok and answer.body["whole"] else None
             meeting = await self._until(staff.meeting, proxy=proxy)
             stock = {"meeting": meeting.body, "transcript": transcript.body, "found": found}
