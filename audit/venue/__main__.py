@@ -25,7 +25,7 @@ def main() -> int:
     parser.add_argument("--speech", type=Path, required=True, help="speech in LibriSpeech layout")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6), help="of room and faults (default: new)")
     parser.add_argument("--out", type=Path, help="default: runs/venue-SEED; a run found there is only judged again")
-    parser.add_argument("--seconds", type=int, default=240, help="from 720 on, sound also moves to the stores")
+    parser.add_argument("--seconds", type=int, default=240, help="of the meeting")
     parser.add_argument("--calm", action="store_true", help="no faults, to see whether a breach needs one")
     kinds = parser.add_mutually_exclusive_group()
     kinds.add_argument("--phones", action="store_true", help="phones behind a bridge, in place of nodes")
