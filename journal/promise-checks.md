@@ -727,4 +727,4 @@ Each seed was written here before its run.
 | 960011 to 960019, in turn, as time allows | A venue with two proxies, captioners and a store, and later phones |
 | 960101 | The whole check, unchanged, after the last change of behaviour |
 | 960102 | Then `python -m audit --boards --heads 2 --rooms 2` |
-| 960103, 960104 | And the venue, with nodes and with phones |
+| 960103, 960104 | And the venue: with nodes after an upgrade, and with phones |

@@ -37,23 +37,26 @@ def read(at, **values):
 
 def faultless():
     frames = [frame(stream, seq) for stream in STARTS for seq in range(48)] + [frame("3-a", 0, start=35)]
+    earlier = [frame("0-a", 0, start=-9)]
     heard = {stream: "la " * 6 + f"word{start}x" for stream, start in STARTS.items()}
     lines = [{"stream": it, "start": start, "end": start + 3, "text": heard[it]} for it, start in STARTS.items()]
     lines[1] |= {"text": "mended", "heard": heard[SPARED]}
 
     def stock(when, proxy):
         gone = ERASED if when == "erased" else None
+        sound = earlier if when in ("old", "upgraded") else frames
         meeting = {"id": "m", "title": "T", "state": "closed", "retention_days": 1, "talkers": {}}
         details = [it for it in lines if it["stream"] != gone]
         return {"type": "stock", "when": when, "proxy": proxy, "missing": None} | {
             "meeting": meeting | {"erased": [[0.5, 4.6]] if gone else []},
             "transcript": {"whole": True, "details": details},
             "found": {"word1x": not gone, "mended": True},
-            "frames": [it for it in frames if it["stream"] != gone],
+            "frames": [it for it in sound if it["stream"] != gone],
             "text": " ".join(it["text"] for it in details),
         }
 
-    live = frames + [{"type": "saved"} | {name: it[name] for name in ("stream", "seq", "digest")} for it in frames]
+    live = frames + earlier
+    live += [{"type": "saved"} | {name: it[name] for name in ("stream", "seq", "digest")} for it in live]
     screen = [{"type": "captions", "reset": True, "lines": [[it["stream"], it["start"], it["text"]] for it in lines]}]
     staff = [write("state", "muted", 6), read(7, state="muted") | {"confirmed": True}, write("state", "open", 15)]
     staff += [write("title", "A", 16), write("title", "B", 20), read(21, title="A"), read(30, title="B")]
