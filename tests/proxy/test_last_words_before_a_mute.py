@@ -32,4 +32,5 @@ def test_it_stays_on_the_screens_whether_or_not_the_gateway_is_replaced(tmp_path
         board.tick(meeting)
         return board.snapshot()
 
-    assert b"for the minutes" in (venue := VirtualVenue(tmp_path)).play(story)
+    venue = VirtualVenue(tmp_path)
+    assert b"for the minutes" in venue.play(story)
