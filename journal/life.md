@@ -256,3 +256,10 @@ The run was not repeated after O365's fix. With it, 501778 passes. `test_safegua
 ## After O365
 
 The same mix, from seed 600000 in memory, and 620000 to 620029 with real servers. These seeds too were written first.
+Time allowed 595 of them, on 4c7634eb, with all 30 real ones. **Three broke.**
+
+| Seed | Breach | By |
+|---|---|---|
+| 600030, episodes and redundant | 20 frames were kept after their expiry. | As 500535 |
+| 600333, episodes and redundant | 5 frames were destroyed on a keeper. | By its steps, as 501627 |
+| 600288, redundant | 146 frames were kept after a close that was answered with 200. | [O366](bugs/O366-a-close-whose-giver-lost-its-folder.md), which is open |

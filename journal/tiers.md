@@ -72,12 +72,24 @@ From NATS, `verify` also reads and lists all three copies, where a mover checks 
 | **The floor** | **3.9** | **9.0** |
 | Measured | 23.5, 24.3, 25.2 | 31.7, 34.8 |
 
-So both aims can be had, and **both are missed**. No change was tried. `py-spy` shows where the rest goes.
+So both aims can be had, and **both are missed**. `py-spy` showed where the rest went.
 
 - An export spends about 8 s in laying frames out one by one, half of it in a stitcher that has nothing to stitch. It asks for each frame's verdict, 1.6 s, where one question for each stream and page would do.
 - `verify` checks a page's segments one by one, and then decodes the whole page again if any frame is stored twice. Here 2% of the frames are, so that is most pages, and a fifth of the time. Only those frames' segments need it.
-- Through a proxy, the whole export took 134 and 140 s, with the servers, the proxy and the client all on one core. It is 3.5 GB. The files are written and synced, copied into a ZIP file, and then read and sent in pieces of 256 kB.
-  Making them takes about 50 s, scaled from 20 minutes. A ZIP file that is sent straight from the files would need only their checksums, 0.6 s.
+
+The two changes to the reader were made, and timed only together. The export's files are the same, byte for byte.
+
+| Seconds of CPU | Before | After |
+|---|--:|--:|
+| `verify`, in alternate runs on a busier machine | 31.8, 31.3, 30.5 | 21.7, 22.8, 20.8 |
+| `verify`, in separate runs | 23.5 to 25.2 | 16.5 |
+| `export --streams-only`, in separate runs | 31.7, 34.8 | 26.5 |
+
+So `verify` runs at 158 to 173 times real time, and passed 200 only in its one quiet run. An export reached 136.
+
+**Through a proxy, the aim of a minute is not shown.** The whole export of 3.5 GB took 134 and 140 s, with the servers, the proxy and the client on one core. The guess was that copying it into a ZIP file cost the most.
+Sending that straight from its members (84c27437) gave 133 and 134 s, and was reverted. The benchmark's meeting had never been said to be saved, so each run made the transcript again, which took most of the time.
+The benchmark is mended. No run with a stored transcript has finished: one was stopped after more than 90 s, while other work crowded the machine.
 
 ## What is left
 
