@@ -63,3 +63,14 @@ With 57 slow nodes on Wi-Fi, as real processes, a member took 14.6 thousandths o
 `benchmarks/node_memory.py` gives 64,600 kB resident, against 66,800 with asyncio and TLS loaded, so **the aim of 60 MB is missed** by that measure. Of that, 35,400 is the node's own.
 Its working set is 45,800, since most pages of the libraries are used only at the start. In a run, where nodes share their libraries, the median node counts 24 MB.
 Loading the filter and the tracker only when needed gave 60,100, and would stall a slow node just as it takes over. So it was left out.
+
+**That benchmark understates a real node.** Under `micmesh host`, with PortAudio and a simulated card, a member has 69 to 72 MB resident at its start, and 76 MB after some minutes of meetings (`benchmarks/features`). These cuts were measured on the benchmark, each by itself:
+
+| Cut | Resident, kB | Of which its own | Why it was not made |
+|---|--:|--:|---|
+| Keep `hashlib` from loading the system's OpenSSL, beside the one in `cryptography` | 3,720 | 470 | It needs a private module's name, and nearly all of it is pages that other programs can share. |
+| No filter in a slow node | 1,860 | 1,200 | It is small. |
+| No coordinator either, until it stands | 4,880 | 2,730 | The stall above. |
+| `malloc_trim` | 50 | 50 | |
+
+Together they would leave a real member at 65 MB. Unmapping the libraries' pages after the start would lower the figure and free nothing, since the kernel can drop them already. So the aim stays missed.

@@ -26,9 +26,13 @@ The first row is cc0e9a8e, the others on virtual time are of about 2f1a9b1f, and
 | No wired node | 2 | -4.4, -4.0 | 0.2%, 1.6% | all | 191, 264 | 2,361, 2,443 |
 | Seed 205 as real processes | 1 | 11.9 | 0 | 0.7% | **213** | 3,617 |
 
-The paired gain is +0.3 ± 0.2 dB, and every frame was saved. The aims were 3,800 kbps, which one room missed, and 210 ms. The real run gained 2 dB less than its virtual twin. None of that was traced.
+The paired gain is +0.3 ± 0.2 dB, and every frame was saved. The aims were 3,800 kbps, which one room missed, and 210 ms. The real run gained 2 dB less than its virtual twin. That was not traced.
 Seven frames missed the 1 dB promise on boards, and ten on fast nodes. **With no fast node, eight talkers got 55 and 58 streams**, as before: only heads make voiceprints.
 Slow nodes cost real time in both kinds of run. As real processes they now pay for their driver's work too.
+
+**The peak of 3,907 kbps did not come again.** That room, seed 214, gave 3,723 at 2f1a9b1f, and at 6206a5eb 3,597, or 3,632 with recorded noises. Seeds 205 to 208 and 216 gave 3,435 to 3,539, and the other six were not run again.
+Each time, 214 peaked about 7 s in. At 2f1a9b1f five talkers are found within 4 s there. A count of every message put that second's excess over the median of 3,014 kbps at 260 of signals, 190 of copies to keepers, 100 of beacons and 80 of backfill.
+No one of them is the cause, and pacing the backfill would delay first words, so nothing was changed.
 
 **The explorer** charges slow nodes a fixed time for each step and each refresh of the tracker, so that a seed still plays one way. `explore --boards --seed 453000 --schedules 1000` broke no promise, at about f2ca8822.
 Two earlier failures changed the test and not the system. A room of five kept two microphones for three talkers, which is [O311](bugs/O311-more-talkers-than-nodes.md), so rooms now have five boards beside the wired nodes.

@@ -3,7 +3,7 @@
 At 419c8d74 a minute of 8 microphones took most of a minute. The filters were 57% of that, the speaker net 15% and the tracker 11%.
 With 40 microphones on their own clocks, resampling and alignment were a third more. The aim was a third of the time, and at worst a half, with the same quality.
 
-All times are single runs on 4 cores of a busy AMD EPYC, by `benchmarks/separate_time.py`. **An hour was not timed.**
+All times are single runs on 4 cores of a busy AMD EPYC, by `benchmarks/separate_time.py`. [An hour](../docs/reference/timings.md#separating) was timed later, on one core: it takes 0.32 of the former time.
 
 | A minute of | 419c8d74, on its one core | Now | Now, CPU time |
 |---|--:|--:|--:|
