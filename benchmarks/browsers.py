@@ -3,14 +3,16 @@
     python -m benchmarks.browsers --speech DIR --seed 1
 
 Each is fed one microphone of a simulated room, at that microphone's own rate, and joins `micmesh host` by its link.
-A ninth reads the captions. The bridge starts cold. Run it as root to give it a network of its own.
+A ninth reads the captions. The bridge starts cold. Give it five cores, and root for a network of its own.
 """
 
 import argparse
 import asyncio
 import json
+import os
 import tempfile
 import time
+from contextlib import AsyncExitStack
 from pathlib import Path
 from random import Random
 
@@ -32,6 +34,7 @@ from micmesh.node.settings import NodeSettings
 from tests.phones.browsers import Host, browsers, host
 
 _ROOM = {"nodes": 8, "talkers": 3, "size_m": [7, 5, 3], "rt60_s": 0.45, "layout": "boardroom", "restless": 0.5}
+_HOST_CORES = 2
 _HISS_S, _MEETING_S = 4, 90
 _FROZEN_AT_S, _FROZEN_S, _RELOADS_AT_S, _RELOAD_S = 30, 10, 55, 3
 _FIGURES = "gain_db delay_p50_ms delay_p99_ms late_share degraded_share streams talkers_found_share ghost_streams"
@@ -59,15 +62,21 @@ async def _meet(scenario: Scenario, scene: Scene, folder: Path, events: list[tup
 
     sounds = [_recorded(scenario, scene, node) for node in range(scene.room.nodes)]
     frozen, reloaded = Random(scenario.seed).sample(range(len(sounds)), 2)
-    async with host(folder / "disk", "--microphone=none") as room, browsers(folder) as start:
-        phones = []
+    cores = sorted(os.sched_getaffinity(0))
+    async with AsyncExitStack() as stack:
+        os.sched_setaffinity(0, cores[:_HOST_CORES])  # real phones take none of the host's time
+        room = await stack.enter_async_context(host(folder / "disk", "--microphone=none"))
+        os.sched_setaffinity(0, cores[_HOST_CORES:])
+        start, phones = await stack.enter_async_context(browsers(folder)), []
         for _ in sounds:  # one by one, so that the nodes get the microphones' numbers
             phones.append(phone := await start(await room.link("join")))
             await phone.press("Lend my microphone")
+            await room.shows("fleet", lambda it: len(it["members"]) == len(phones))
+        for phone in phones:
             await phone.shows("stopped")
             await phone.press("Stop")
         reader = (await start("http://127.0.0.1:8710/")).page
-        began_at = time.time() + 12 + _HISS_S
+        began_at = time.time() + 4 + _HISS_S
         for phone, sound in zip(phones, sounds, strict=True):
             await phone.cue(sound, began_at - _HISS_S)
             await phone.press("Lend my microphone")
