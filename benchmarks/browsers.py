@@ -9,17 +9,23 @@ A ninth reads the captions. The bridge starts cold. Give it five cores, and root
 import argparse
 import asyncio
 import json
-import os
 import tempfile
 import time
-from contextlib import AsyncExitStack
+from collections.abc import AsyncIterator
+from contextlib import AbstractContextManager, AsyncExitStack, asynccontextmanager
+from functools import partial
 from pathlib import Path
 from random import Random
+from subprocess import DEVNULL
+from typing import Any
 
+import aiohttp
 import numpy as np
 import psutil
+import soundfile
 
 from micmesh import vital
+from micmesh.children import child
 from micmesh.common import RATE_HZ
 from micmesh.events import Event, Frame
 from micmesh.lab.check.report import check_run
@@ -31,13 +37,57 @@ from micmesh.lab.runs.run_writer import RunWriter
 from micmesh.lab.scenario import Scenario, parse
 from micmesh.lab.scene import Scene
 from micmesh.node.settings import NodeSettings
-from tests.phones.browsers import Host, browsers, host
+from tests.phones.bench import eventually
+from tests.phones.browsers import ON_CUE, Host, flags_for, host, suspended
+from tests.proxy.chromium import CHROMIUM
 
 _ROOM = {"nodes": 8, "talkers": 3, "size_m": [7, 5, 3], "rt60_s": 0.45, "layout": "boardroom", "restless": 0.5}
-_HOST_CORES = 2
-_HISS_S, _MEETING_S = 4, 90
+_HISS_S, _MEETING_S = 6, 90
 _FROZEN_AT_S, _FROZEN_S, _RELOADS_AT_S, _RELOAD_S = 30, 10, 55, 3
 _FIGURES = "gain_db delay_p50_ms delay_p99_ms late_share degraded_share streams talkers_found_share ghost_streams"
+_LEND, _STOP = (f"document.querySelector('{it} button').click()" for it in ("form", "#lent"))
+_CAPTIONS = "[...document.querySelectorAll('#lines p')].map((it) => it.lastChild.textContent).join(' ')"
+
+
+class _Chromium:
+    """Driven by its own protocol. Playwright has it report every packet, which takes more time than the page does."""
+
+    def __init__(self, pid: int, socket: aiohttp.ClientWebSocketResponse, microphone: Path) -> None:
+        self._process, self._socket, self._microphone = psutil.Process(pid), socket, microphone
+
+    async def call(self, method: str, **parameters: object) -> dict:
+        await self._socket.send_json({"id": 1, "method": method, "params": parameters})
+        while "id" not in (answer := await self._socket.receive_json()):
+            pass
+        return answer.get("result", {})
+
+    async def run(self, script: str) -> Any:
+        return (await self.call("Runtime.evaluate", expression=script)).get("result", {}).get("value")
+
+    async def cue(self, sound: np.ndarray, at: float) -> None:
+        soundfile.write(self._microphone, sound, RATE_HZ, "PCM_16")
+        await self.run(f"sessionStorage.cue = {at}")
+
+    def frozen(self) -> AbstractContextManager[None]:
+        family = self._process, *self._process.children(recursive=True)
+        return suspended([it for it in family if "audio.mojom" not in " ".join(it.cmdline())])
+
+
+@asynccontextmanager
+async def _chromium(profile: Path) -> AsyncIterator[_Chromium]:
+    soundfile.write(microphone := profile.with_suffix(".wav"), [0.0], RATE_HZ, "PCM_16")
+    flags = "headless no-sandbox no-first-run no-proxy-server disable-background-networking disable-component-update"
+    flags += " disable-dev-shm-usage remote-debugging-port=0 ignore-certificate-errors use-fake-ui-for-media-stream"
+    words = [CHROMIUM, *(f"--{it}" for it in flags.split()), *flags_for(microphone), f"--user-data-dir={profile}"]
+    async with child([*words, "about:blank"], {}, 0, stdout=DEVNULL, stderr=DEVNULL) as process:
+        noted = profile / "DevToolsActivePort"
+        port, _ = await eventually(lambda: noted.exists() and noted.read_text().split())
+        async with aiohttp.ClientSession(f"http://127.0.0.1:{port}") as http:
+            tab = await (await http.put("/json/new")).json()
+            async with http.ws_connect(f"/devtools/page/{tab['id']}") as socket:
+                await (chromium := _Chromium(process.pid, socket, microphone)).call("Page.enable")
+                await chromium.call("Page.addScriptToEvaluateOnNewDocument", source=ON_CUE)
+                yield chromium
 
 
 def _recorded(scenario: Scenario, scene: Scene, node: int) -> np.ndarray:
@@ -62,42 +112,40 @@ async def _meet(scenario: Scenario, scene: Scene, folder: Path, events: list[tup
 
     sounds = [_recorded(scenario, scene, node) for node in range(scene.room.nodes)]
     frozen, reloaded = Random(scenario.seed).sample(range(len(sounds)), 2)
-    cores = sorted(os.sched_getaffinity(0))
-    async with AsyncExitStack() as stack:
-        os.sched_setaffinity(0, cores[:_HOST_CORES])  # real phones take none of the host's time
-        room = await stack.enter_async_context(host(folder / "disk", "--microphone=none"))
-        os.sched_setaffinity(0, cores[_HOST_CORES:])
-        start, phones = await stack.enter_async_context(browsers(folder)), []
-        for _ in sounds:  # one by one, so that the nodes get the microphones' numbers
-            phones.append(phone := await start(await room.link("join")))
-            await phone.press("Lend my microphone")
-            await room.shows("fleet", lambda it: len(it["members"]) == len(phones))
+    async with host(folder / "disk", "--microphone=none") as room, AsyncExitStack() as stack:
+        reader, *phones = [
+            await stack.enter_async_context(_chromium(folder / str(it))) for it in range(1 + len(sounds))
+        ]
+        for count, phone in enumerate(phones, 1):  # one by one, so that the nodes get the microphones' numbers
+            await phone.call("Page.navigate", url=await room.link("join"))
+            await eventually(partial(phone.run, "location.hash && document.readyState === 'complete'"))
+            await phone.run(_LEND)
+            await room.shows("fleet", lambda it, count=count: len(it["members"]) == count)
         for phone in phones:
-            await phone.shows("stopped")
-            await phone.press("Stop")
-        reader = (await start("http://127.0.0.1:8710/")).page
-        began_at = time.time() + 4 + _HISS_S
-        for phone, sound in zip(phones, sounds, strict=True):
-            await phone.cue(sound, began_at - _HISS_S)
-            await phone.press("Lend my microphone")
+            await eventually(partial(phone.run, "document.querySelector('main').dataset.state === 'stopped'"))
+            await phone.run(_STOP)
+        began_at = time.time() + 2 + _HISS_S
+        for index, (phone, sound) in enumerate(zip(phones, sounds, strict=True)):  # all at once, they would open late
+            await phone.cue(sound[index * RATE_HZ // 2 :], began_at - _HISS_S + index / 2)
+            await phone.run(_LEND)
         await reach(0)
         await room.ask("POST", "meetings", body={"title": "By phone", "retention_days": 1})
         async with vital.alongside(listen()):
             cpu_s = _bridge_cpu_s(room)
-            await reader.goto(await room.captions_link())
+            await reader.call("Page.navigate", url=await room.captions_link())
             await reach(_FROZEN_AT_S)
-            async with phones[frozen].frozen():
+            with phones[frozen].frozen():
                 await reach(_FROZEN_AT_S + _FROZEN_S)
             await reach(_RELOADS_AT_S)
             back_s = _RELOADS_AT_S + _RELOAD_S
             await phones[reloaded].cue(sounds[reloaded][(_HISS_S + back_s) * RATE_HZ :], began_at + back_s)
-            await phones[reloaded].page.reload()
+            await phones[reloaded].call("Page.reload")
             await reach(_MEETING_S)
             devices = (await room.ask("GET", "devices"))["devices"]
             await reach(_MEETING_S + 1)
         return {
             "began_at": began_at,
-            "caption_words": len(" ".join(await reader.locator("#lines p").all_text_contents()).split()),
+            "caption_words": len((await reader.run(_CAPTIONS)).split()),
             "bridge_cores": round((_bridge_cpu_s(room) - cpu_s) / _MEETING_S, 2),
             "frozen_and_reloaded": [frozen, reloaded],
             "devices": [f"{it['state']} {it['late_ms']}" for it in devices],
@@ -112,7 +160,7 @@ def main() -> None:
     arguments, events = parser.parse_args(), list[tuple[Event, float]]()
     scenario = parse({"seed": arguments.seed, "duration_s": _MEETING_S, "room": [{"name": "main", **_ROOM}]})
     scene = Scene.load(render(scenario, arguments.speech)["main"])
-    with tempfile.TemporaryDirectory() as scratch:
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
         run_folder.create(run := (folder := arguments.out or Path(scratch)) / "run")
         seen = asyncio.run(_meet(scenario, scene, folder, events))
         began_at = seen.pop("began_at")

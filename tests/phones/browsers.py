@@ -3,7 +3,7 @@
 import asyncio
 import os
 import re
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, contextmanager, suppress
 
 import psutil
 import soundfile
@@ -21,7 +21,7 @@ from tests.proxy.chromium import CHROMIUM
 
 _FLAGS = ["--disable-gpu", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
 # The file begins to play when the microphone is opened, so that has to be at the right moment.
-_ON_CUE = """const open = navigator.mediaDevices?.getUserMedia.bind(navigator.mediaDevices);
+ON_CUE = """const open = navigator.mediaDevices?.getUserMedia.bind(navigator.mediaDevices);
 if (open) navigator.mediaDevices.getUserMedia = async (wish) => {
   const warm = await open(wish);
   warm.getTracks()[0].stop();
@@ -101,15 +101,25 @@ class Phone:
         """All of the browser but its audio service, which stands for the hardware, and so for the passing of time."""
         listed = await (await self.chromium.new_browser_cdp_session()).send("SystemInfo.getProcessInfo")
         processes = [psutil.Process(it["id"]) for it in listed["processInfo"] if "audio" not in it["type"].lower()]
-        try:
-            for process in processes:
-                with suppress(psutil.NoSuchProcess):
-                    process.suspend()
+        with suspended(processes):
             yield
-        finally:
-            for process in processes:
-                with suppress(psutil.NoSuchProcess):
-                    process.resume()
+
+
+@contextmanager
+def suspended(processes):
+    try:
+        for process in processes:
+            with suppress(psutil.NoSuchProcess):
+                process.suspend()
+        yield
+    finally:
+        for process in processes:
+            with suppress(psutil.NoSuchProcess):
+                process.resume()
+
+
+def flags_for(microphone):
+    return [*_FLAGS, "--use-fake-device-for-media-stream", f"--use-file-for-fake-audio-capture={microphone}"]
 
 
 @asynccontextmanager
@@ -120,13 +130,13 @@ async def browsers(folder):
     async def start(link, script="", permissions=("microphone",)):
         file = folder / f"microphone-{len(started)}.wav"
         soundfile.write(file, [0.0], RATE_HZ, "PCM_16")
-        flags = [*_FLAGS, "--use-fake-device-for-media-stream", f"--use-file-for-fake-audio-capture={file}"]
+        flags = flags_for(file)
         started.append(chromium := await playwright.chromium.launch(executable_path=CHROMIUM, args=flags))
         context = await chromium.new_context(ignore_https_errors=True)
         await context.grant_permissions([*permissions])
         context.set_default_timeout(1000 * GIVE_UP_S)
         context.on("weberror", lambda it: errors.append(it.error.stack))
-        await context.add_init_script(f"{_ON_CUE};{script}")
+        await context.add_init_script(f"{ON_CUE};{script}")
         await (page := await context.new_page()).goto(link)
         return Phone(chromium, page, file)
 
