@@ -59,6 +59,12 @@ async def test_a_phone_sends_its_plain_sound_only_while_the_room_listens(tmp_pat
         await position()
         assert muted and not [each.first for each in sent if isinstance(each, wire.Sound) and each.first in muted]
 
+        await page.evaluate("(window.old = stream.getTracks()[0]).stop()")
+        if script:  # a worklet goes on with zeros
+            await page.evaluate("old.dispatchEvent(new Event('ended'))")
+        await until(page, "stream.getTracks()[0].readyState === 'live'")
+        await it.hears(token)
+
         it.status = lambda *_: Status("left_out", "It is <b>late</b>.", 400)
         await until(page, reason_has("It is <b>late</b>."))
         await look_at(page, "phone-on")

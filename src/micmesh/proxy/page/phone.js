@@ -24,6 +24,8 @@ const [main, form, meter, lent] = ["main", "form", "meter", "#lent"].map((it) =>
 let lending, sender, socket; // `lending` is an AbortController
 let peak = 0, levelAt = 0;
 
+const pause = () => new Promise((due) => setTimeout(due, RETRY_MS));
+
 function say(id, text) {
   const part = document.getElementById(id);
   if (part.textContent !== text) part.textContent = text;
@@ -101,6 +103,12 @@ function converse(Socket, token, signal) {
   });
 }
 
+// As after a telephone call. It never asks for leave again by itself.
+async function reopen(signal) {
+  const leave = await navigator.permissions?.query({ name: "microphone" }).catch(() => {});
+  if (leave?.state === "granted" && !signal.aborted) lend();
+}
+
 async function keepConnected(signal) {
   const ways = [WebSocket, PostedSocket];
   while (!signal.aborted) {
@@ -109,7 +117,8 @@ async function keepConnected(signal) {
     if (token && !(await converse(ways[0], token, signal))) ways.reverse();
     if (token && Date.now() > levelAt + RETRY_MS) why = "The microphone gives no sound. Tap this page.";
     if (!signal.aborted) show("lost", `${why} Trying again.`);
-    await new Promise((due) => setTimeout(due, RETRY_MS));
+    await pause();
+    if (token && Date.now() > levelAt + ANSWER_WITHIN_MS) await reopen(signal);
   }
 }
 
@@ -121,7 +130,10 @@ async function lend() {
     const track = await openMicrophone();
     if (signal.aborted) return track.stop();
     signal.addEventListener("abort", () => track.stop());
-    track.onended = () => stop("The microphone was taken away from this page.");
+    track.onended = async () => {
+      await pause().then(() => reopen(signal));
+      if (!signal.aborted) stop("The microphone was taken away from this page.");
+    };
     [sessionStorage.isLending, localStorage.called] = [true, form.called.value];
     show("starting");
     stayAwake(track, signal);
