@@ -59,13 +59,21 @@ The machine's other cores were busy throughout.
 | | 4801 | **-10.9** | 291 | 67% | 65% | 301 | 163, 1648, 289 |
 | D: no Playwright, all on three cores | 4801 | **0.4** | 348 | 3% | 54% | 240 | 118, 225, 344 |
 | | 4802 | **-6.4** | 640 | 14% | 98% | 206 | 0, 156, 4 |
+| E: five cores, beside a second room | 4801 | **-6.4** | 861 | 20.7% | 98.4% | 210 | 6, 641, 11 |
+|  | 4802 | **-7.6** | 1007 | 42.1% | 99.5% | 199 | 0, 456, 6 |
+|  | 4803 | **-4.7** | 1010 | 24.4% | 84.9% | 226 | 3, 351, 111 |
+|  | 4804 | **-9.7** | 1753 | 47.9% | 97.0% | 242 | 7, 762, 19 |
+|  | 4805 | **-9.4** | 1059 | 30.8% | 98.1% | 232 | 18, 1241, 25 |
+| F: five cores | 4802 | 9.7 | 201 | 0.1% | 0.6% | 268 | 0, 4, 465 |
 
 - **A's missing captions.** The ninth browser opened its link within milliseconds of the meeting. The attendees' process learns a code up to 0.5 s later, and the page takes a refusal as final.
 - **B's failure.** The room called itself starved at 27 s, and its head rested again and again until the end. What starved it was not seen. In the next run the cores were a third idle,
   and the browsers took 1.9 of them, 0.7 at a higher priority than the nodes. Without Playwright, which has each packet reported, they take 1.0.
 - **C was a wrong cure.** Opened all at once on three cores, the fake microphones began their files late: frames were dated some 50 ms out, which no sound can show, and up to four devices were left out.
-- **D** had too few cores: they were 90% full. It is the form that is kept, and has not been run on five. In its first run the frozen browser never came back, and ten further freezes
+- **D** had too few cores: they were 90% full. It is the form that is kept. In its first run the frozen browser never came back, and ten further freezes
   did not repeat that. The cause is unknown. The page now opens its microphone again if that ends or falls silent.
+- **E was spoiled by our mistake.** A host and nine browsers from D had been left running, and took 2.5 of its cores.
+- **F** is the same without them, on the room that had failed most. There was time for only one run.
 - **The breaches were not traced.** The checker compares a frame with the microphone before Chromium's resampling and the bridge's levelling, and the misses of 1 dB that we looked at were all single microphones'
   frames. That may explain many, but not those of order. Saving's promise was not checked.
 
