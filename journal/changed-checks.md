@@ -578,3 +578,19 @@ These were changed so that they cannot fail by chance:
 | The sites' history, and a venue's orders | History had 5 s to come, and is now read until it stops. A request had 5 s, and has 60. Neither time is promised, and the judges are the same. |
 | A deletion from full servers, in `test_supervisor.py` | Saving took 118.6 of its 120 s. The test's gateway had no scrubber, so its writer gave way for the whole two minutes. It now scrubs, but only once the proxy alone has erased the meeting. The limit is the same, and the test takes seconds. |
 | The printed link with TLS, in `test_guide.py` | It took the first HTTPS link, which can now be the phones'. It takes the one with a token. |
+
+## A second reading of the changes since 6206a5eb
+
+Every hunk that takes a line out of an old test or of the audit was read. None was run for this reading, and none was restored.
+
+| Change | Verdict |
+|---|---|
+| A restart while catching up | Looser in time: the first room may take 35 s, where it had 25, if the other two keep to 25. Stricter on holes. |
+| A deletion from full servers | Looser in time: erasing and saving have 120 s each, where they shared them. It no longer shows that saving resumes with no scrubber. |
+| `test_format_3.py`, and a venue's orders | They wait longer, for times that are not promised. The export's refusal is stricter. |
+| A gateway that comes back to a muted room | As strict for the sound. It may be busy at 15 s, if it was idle before and is at 16 s. |
+| The echoing room | Stricter on average, over eight rooms. No single room has a limit on its spare stream now. |
+| A leaver's stream | As strict, for a [changed rule](silent-doubles.md): 6 s of another in 48 s now ends it, and a new case waits. |
+| The attendee's page | As strict: the words "Machine captions" are demanded by another test in its file. |
+| Reboots in a jam, the explorer, dozing, O362, U11, the tracker's two codes | Stricter. |
+| The rest: paths, arguments, the clip, the correction's marker, the count of commands, the audit's wait for its proxy | As strict. |

@@ -96,7 +96,8 @@ class SlipWatch:
             for each, end in ends.items()
             if end > first + GLIMPSE
         }
-        self._weigh(paths.match(it.number, it.sound(stop - GLIMPSE, GLIMPSE), others, self._has_returned), least)
+        if others:
+            self._weigh(paths.match(it.number, it.sound(stop - GLIMPSE, GLIMPSE), others, self._has_returned), least)
 
     def _weigh(self, matches: Floats, least: int) -> None:
         likelihoods = np.ones(len(SHIFTS))

@@ -77,7 +77,7 @@ class Nodes:
         harmless = {b""}
         while True:
             with suppress(InputError, OSError):
-                keys = [gateway_key, *self._disk.glob("node-*/node.key")]
+                keys = [gateway_key, *self._disk.glob("*/node.key")]  # of cards, and of phones
                 new = {RosterFile(key).signed for key in keys} - harmless
                 own = {read_identity(key).public_key for key in keys if new}
                 for roster in filter(None, map(verified, new)):
