@@ -9,11 +9,9 @@ from micmesh.proxy.meetings.hidden import hidden_in
 from tests.proxy.recognisers import spoken
 from tests.proxy.virtual_venue import VirtualVenue
 
-X84 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X84: the new gateway dates the mute earlier")
-
 
 @pytest.mark.slow
-@pytest.mark.parametrize("is_replaced", [False, pytest.param(True, marks=X84)])
+@pytest.mark.parametrize("is_replaced", [False, True])
 def test_it_stays_on_the_screens_whether_or_not_the_gateway_is_replaced(tmp_path, is_replaced):
     async def story():
         await venue.start_the_proxy()

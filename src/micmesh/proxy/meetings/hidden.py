@@ -4,8 +4,9 @@ import math
 from typing import NamedTuple
 
 from micmesh.events import plan_id_of
-from micmesh.orders.facts import Clock, Forget
-from micmesh.orders.verdict import Cover, Piece, Take, touched_by
+from micmesh.orders.facts import Clock, Forget, Voice
+from micmesh.orders.takes import take_of
+from micmesh.orders.verdict import SLIVER_S, Cover, Piece, Take, touched_by
 from micmesh.proxy.meetings.liaison import CUT_AFTER_S
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.view import PUBLIC_FROM, MeetingView
@@ -23,9 +24,10 @@ def hidden_in(room: Room, meeting: MeetingView) -> list[Hidden]:
     """An erased talker's own words go at once, and the others' when the search has found that they overlap."""
     found, pieces = set[Hidden](), room.verdicts.pieces_of(meeting.facts)
     newest_term = max((piece.term for _, piece in pieces), default=0)
+    spoken = {take_of(it.stream) for it in meeting.facts.all(Voice)}
     for take, piece in pieces:
         for cover in (*take.erased, *piece.covers, *(it for _, it in take.held)):
-            if cover.verdict.kind != "searched" and _counts(room, take, piece, cover, newest_term):
+            if cover.verdict.kind != "searched" and _counts(room, take, piece, cover, newest_term, spoken):
                 spans = map(
                     touched_by, cover.places & [(piece.span[0], min(piece.span[1], _resumed(room, piece, cover)))]
                 )
@@ -49,13 +51,19 @@ def _outdated_until(room: Room, meeting: MeetingView) -> float:
     return math.ceil((now - retention_s) / step_s) * step_s
 
 
-def _counts(room: Room, take: Take, piece: Piece, cover: Cover, newest_term: int) -> bool:
+def _counts(room: Room, take: Take, piece: Piece, cover: Cover, newest_term: int, spoken: set[str]) -> bool:
     """A line is withdrawn for good. So a stop counts only if its gateway seems to have missed it."""
     if cover.verdict.kind != "stopped":
         return True
     is_recent = any(it.id == cover.cause and room.ledger.age_s(it) < CUT_AFTER_S for it in piece.meeting.orders)
     is_placed = cover.places.spans[0][0] > -math.inf
-    return is_placed and not is_recent and (piece.term == newest_term or bool(take.left_of(cover)))
+    may_be_unsaved = piece.term == newest_term and (take.id in spoken or not _is_only_a_margin(piece, cover))
+    return is_placed and not is_recent and (may_be_unsaved or bool(take.left_of(cover)))
+
+
+def _is_only_a_margin(piece: Piece, cover: Cover) -> bool:
+    """A new gateway places old stops too, a little less exactly, in takes of which it has made no stream."""
+    return piece.placement is not None and piece.placement.reach < cover.places.spans[0][0] + SLIVER_S
 
 
 def _resumed(room: Room, piece: Piece, cover: Cover) -> float:
