@@ -262,4 +262,4 @@ Time allowed 595 of them, on 4c7634eb, with all 30 real ones. **Three broke.**
 |---|---|---|
 | 600030, episodes and redundant | 20 frames were kept after their expiry. | As 500535 |
 | 600333, episodes and redundant | 5 frames were destroyed on a keeper. | By its steps, as 501627 |
-| 600288, redundant | 146 frames were kept after a close that was answered with 200. | [O366](bugs/O366-a-close-whose-giver-lost-its-folder.md), which is open |
+| 600288, redundant | 146 frames were kept after a close that was answered with 200. | [O366](bugs/O366-a-close-whose-giver-lost-its-folder.md), since fixed for this story |

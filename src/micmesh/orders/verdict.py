@@ -130,7 +130,7 @@ class Piece:
         if self.listen is None:
             is_lost = self._label not in (UNLABELLED, UNORDERED)
             return [self._withheld("orphaned", ALWAYS, self._label)] * is_lost
-        stops = self.meeting.enders(self.listen)
+        stops = [*self.meeting.enders(self.listen), *self._later_stops_of_its_take()]
         ends: list[tuple[Order, float]] = [(it, self._ledger.floor(it, self.term)) for it in stops]
         if self.successor and self.successor_from > -math.inf:
             ends.append((self.successor, self.successor_from))
@@ -148,6 +148,14 @@ class Piece:
         """The places in which it erases its talker. None if they are on another clock: then it can only withhold."""
         take, start, stop = forget.within or (self.take, *ALWAYS)
         return (start, stop) if self._ledger.family(term_of_take(take)) == self._ledger.family(self.term) else None
+
+    def _later_stops_of_its_take(self) -> list[Stop]:
+        """A person's stop holds for a take of its meeting, also in a part that has been given to another meeting."""
+        first = self._ledger.listens.get(label_of(self.take))
+        if first is None or first.meeting == self.meeting.id:
+            return []
+        asked = (it for it in self._ledger.meeting(first.meeting).all(Stop) if not (it.is_presumed or it.by_hours))
+        return [it for it in asked if self._ledger.floor(it, self.term) > self.span[0]]
 
     def _deleted(self, listen: Listen) -> Iterator[Cover]:
         for delete in self.meeting.all(Delete):
