@@ -30,6 +30,7 @@ Each seed is written down beforehand and played once, and every run is on this p
 | e52198d8 | [910002](#seed-910002-at-e52198d8) | 10 | 15 | 41 | 99,405 | 0 |
 | f3ed8c02 | [930001](#seed-930001-at-f3ed8c02) | 10 | 11 | 45 | 100,698 | 0 |
 | d0f3e5cf | [950001](#seed-950001-at-d0f3e5cf) | 10 | 12 | 44 | 111,057 | 0 |
+| 4a9b6ce4 | [960101](#seed-960101-at-4a9b6ce4) | 10 | 11 | 45 | 103,506 | 0 |
 
 Ten rooms show less than 55 do. A promise that broke in one or two of the 55 could well hold in ten by chance.
 
@@ -728,3 +729,60 @@ Each seed was written here before its run.
 | 960101 | The whole check, unchanged, after the last change of behaviour |
 | 960102 | Then `python -m audit --boards --heads 2 --rooms 2` |
 | 960103, 960104 | And the venue: with nodes after an upgrade, and with phones |
+
+[audit/PROMISES.md](../audit/PROMISES.md#the-venue) describes the venue, whose judges are new. They found five bugs:
+
+| Bug | What a user met |
+|---|---|
+| [X80](bugs/X80-a-repeated-correction.md) | A repeated request replaced a later, confirmed correction. |
+| [X81](bugs/X81-a-search-that-is-not-whole.md) | A search missed new lines, and called itself whole. |
+| [X82](bugs/X82-a-client-of-two-proxies-hangs.md) | A client of two proxies hung for good. |
+| [X83](bugs/X83-erased-frames-called-damaged.md) | `verify` called erased frames damaged. |
+| [X84](bugs/X84-captions-before-a-mute-leave-the-screens.md) | The last captions before a mute left the screens when the gateway restarted. |
+
+### Before the last change
+
+These had three cores, two of which other work filled, and 960002 ran beside the trial and 960011. So their rooms were starved, and say nothing of gain or lateness. **No saved frame was lost or changed, and no process crashed.**
+
+| Seed | Commit | What | Faults | Saved frames | Broken |
+|---|---|---|--:|--:|---|
+| 960001 | 69f8f4e6 | Two rooms of slow boards on Wi-Fi | 58 | 14,857 | 44 live frames that faults took, whose moments other streams have; 56 misses of 1 dB; 26 late frames with no mark; three missed plans; withheld frames; no good frame at either room's end. None was traced. |
+| 960002 | 69f8f4e6 | Sound moving to the store | 120 | 22,450 | See below. |
+| 1 | 69f8f4e6 | A trial of the venue, not written down first | 0 | 1,533 | X80 |
+| 960011 | f23e2874 | The venue, after an upgrade | 31 | 7,078 | X80 to X83. No good frame at the end, and no turn that could be judged. |
+| 960012 | f6fc71e3 | The venue, with phones, for 200 s | 27 | 5,790 | X80 and X84 |
+| 960013 | 714306e2 | The venue, for 720 s | 99 | 21,344 | X80 and X84. And a proxy, at the instant of thawing, accepted a room's link that had been revoked 10 s before. |
+| 960014 | 665ade92 | The venue, with X80 to X83 fixed | 30 | 7,110 | Nothing |
+
+**960002 ended before it had recovered.** Its gateway was away from 380 to 682 s, and came back with an empty disk; the sound stopped at 720 s. By the close it had fetched the outage only as far as 448 s, so 88 s of speech that living nodes had were in no stream.
+Faults took 84 live frames. The 1,230 behind those holes are in the archive, but got no `saved`, since a hole waits for a minute after a takeover. One stream had no `end`, and clients rightly got no code 1000.
+[460001](#seed-460001-with-sound-moving-to-the-store) looked the same. The audit's long outage grows with the run, and its calm end does not. Whether that room would have caught up was not tried.
+
+**The checks had faults of their own.** In 960001 and 960002 the visitor did not wait for its proxy to start, so no token was tried; the records were judged afterwards. It now waits.
+The trial misread guests' links. In 960011 the judge took the upgraded meeting's 530 frames for lost, though its export had them all, and took a line for lost because screens round its time.
+Its screens also used the meeting's code, which a restored proxy changes, so they saw only 36 s. Up to 960013, a search that said it was not whole counted as wrong; it is now asked again.
+
+### Seed 960101, at 4a9b6ce4
+
+It was run once, unchanged but for the visitor's wait. **45 promises held and 11 were broken. None of 103,506 saved frames was lost or changed, and no process crashed.** There were 280 faults, 200 takeovers and 103,583 live frames. The large room had the storm.
+The run had 8 of a machine's 32 cores, and the load average was 44 to 79. In samples every 10 s, others never took over 0.4 of a core there; one test shared them for 15 s while the first rooms were rendered. Six of the nine smaller rooms still reported a lack of processor time. No head rested.
+
+Each of the 11 has been broken before. The causes are read from the records, and none was replayed.
+
+| Promise | Rooms | Count | Cause |
+|---|--:|---|---|
+| P24: every live frame ends up in the archive | 6 of 10 | 53 frames, where 950001 had 25. Other streams have all their moments. | Of [X57](bugs/X57-live-frames-with-no-copy.md)'s kind. P25 excuses all. |
+| P50, P20: resuming misses nothing | 3 of 9 | One client missed two plans. Two missed 21 and 1 `saved`, of frames that they had and that the archive has. | The plans are of [C10](bugs/C10-a-plan-that-was-never-told.md)'s kind. For the rest, see below. |
+| P28: no `saved` is passed over | 2 of 10 | Those 21, and 13 cases over all readers in the room that is jammed and wiped | The 13 are probably at that room's frames of P24, and at the one above. |
+| P29: `saved` comes soon | 1 of 10 | 4 frames of that room, by up to 121 s | Not traced |
+| P43, P20: a takeover has a fault, keeps the talker and closes the earlier stream | 1 of 10 | 1 of the storm's 59 takeovers | Not traced |
+| P22: a node catches up before it votes | 1 of 10 | 1 node led with an old epoch. No client's epoch fell. | Of [A11](bugs/A11-wiped-keepers-and-booted-leaders.md)'s kind |
+| P15: a talker's streams are linked | 2 of 9 | 3 talkers | One is P13's extra stream. The others were not traced. |
+| P13: never 1 dB below the best microphone | 8 of 10 | 319 of 17,610 frames in the audits, where 950001 had 585. The storm had 80 of 2,023, the worst by 30.7 dB. | [A7](bugs/A7-the-1-db-promise-is-missed.md). 284 are muted frames of one talker's second stream, as in [X5](bugs/X5-too-many-streams-in-an-echoing-room.md). |
+| P12: a fallback is the best microphone | 3 of 9 | 9 of 394 seconds | Of [X4](bugs/X4-the-best-microphone-coordinates.md)'s kind; not traced singly |
+| P10: no frame is withheld | 10 of 10 | 416 spells, up to 64.8 s old. 10 frames had no fault. | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) |
+
+**The missed `saved`.** Both clients had just been sent a dead gateway's frames, lost the connection before those frames' `saved`, and resumed with `from=` alone. Of those they were then sent only the last frame's. No client with `saved=` missed any. No test shows this yet.
+
+The storm's room had a gain of -8.2 dB, 40% of its frames were late, and its worst second offered 4,262 kbps.
+**Broken in 950001, and held here:** P7, P40, P52 and P62. **Held in 950001, and broken here:** P22, P28 and P29.
