@@ -730,7 +730,7 @@ Each seed was written here before its run.
 | 960102 | Then `python -m audit --boards --heads 2 --rooms 2` |
 | 960103, 960104 | And the venue: with nodes after an upgrade, and with phones |
 
-[audit/PROMISES.md](../audit/PROMISES.md#the-venue) describes the venue, whose judges are new. They found five bugs:
+[audit/PROMISES.md](../audit/PROMISES.md#the-venue) describes the venue, whose judges are new. They found six bugs:
 
 | Bug | What a user met |
 |---|---|
@@ -739,6 +739,7 @@ Each seed was written here before its run.
 | [X82](bugs/X82-a-client-of-two-proxies-hangs.md) | A client of two proxies hung for good. |
 | [X83](bugs/X83-erased-frames-called-damaged.md) | `verify` called erased frames damaged. |
 | [X84](bugs/X84-captions-before-a-mute-leave-the-screens.md) | The last captions before a mute left the screens when the gateway restarted. |
+| [X85](bugs/X85-captions-shown-twice.md) | Screens showed four lines twice, after every proxy and archive server had died. |
 
 ### Before the last change
 
@@ -786,3 +787,15 @@ Each of the 11 has been broken before. The causes are read from the records, and
 
 The storm's room had a gain of -8.2 dB, 40% of its frames were late, and its worst second offered 4,262 kbps.
 **Broken in 950001, and held here:** P7, P40, P52 and P62. **Held in 950001, and broken here:** P22, P28 and P29.
+
+### The new checks, at 4a9b6ce4
+
+These three ran side by side on the same 8 cores, once each. **No saved frame was lost or changed, no live frame was missing from the archive, and no process crashed.** One room of 960102 lacked processor time.
+
+| Seed | What | Faults | Saved frames | Broken |
+|---|---|--:|--:|---|
+| 960102 | Two rooms of slow boards on Wi-Fi, with two heads | 64 | 15,421 | P4: 188 frames were called saved at one moment, on a keeper that had been rolled back 2.4 s before ([A11](bugs/A11-wiped-keepers-and-booted-leaders.md)); the archive has them. P39: one jump of 2.1 ms, not traced. P13: 20 of 4,077 frames. P10: 36 spells. |
+| 960103 | The venue, after an upgrade from 0.3.1 | 34 | 7,683 | X85 |
+| 960104 | The venue, with phones | 32 | 7,068 | Nothing |
+
+**Not covered:** a bucket as the store, splits of the venue's network, a real recogniser's words, the phones' page and C client, and phones whose clocks drift. One change to the source came after these runs: 69df1f46, which opens a phone's silent microphone again.
