@@ -38,7 +38,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--state", type=Path, required=True, metavar="DIR", help="for the meetings and the access log")
     parser.add_argument("--archive", required=True, metavar="URL,...", help="its servers, nats:// or tls://HOST:PORT")
     # It lets staff invite and manage a room's phones, which is no gain that can be measured. It is off since it needs a
-    # running bridge. `micmesh host` turns it on.
+    # running bridge. `micmesh host` turns it on. See journal/bridge.md.
     parser.add_argument("--bridge", action="append", metavar="ROOM=URL", help="its phones' bridge, as `host` runs it")
     add_recogniser(parser)
     add_server_arguments(parser)

@@ -78,6 +78,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     source.add_argument("--device", help="a sound card's place, number, or part of its name (default: the system's)")
     source.add_argument("--stdin", action="store_true", help="take the sound from standard input")
     # It only names the source of the sound, and gains nothing by itself. The bridge turns it on for each phone's node.
+    # See journal/bridge.md.
     source.add_argument("--bridged", action="store_true", help="take a phone's sound from `micmesh host`'s bridge")
     # With three fast, wired nodes, rooms of slow boards gained 13.8 dB, and without any -4 dB. It is off since a node
     # should record. Turn it on for one in a cupboard. See journal/roles.md.
