@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. Where a
 rival was built and lost, the file names the commit that still holds it. Figures belong to the commit and the rooms that
-they were measured on; the current ones are in the [README](../README.md). Each page's first line says whether it is
+they were measured on; the current ones are in [docs/figures.md](../docs/figures.md). Each page's first line says whether it is
 current, or names the page that replaced it.
 
 ## The sound, in the order of its way
@@ -34,6 +34,8 @@ current, or names the page that replaced it.
 | [danse.md](danse.md) | Nodes with several microphones fuse them by relaxed, simultaneous DANSE steps. It converges, and gains little. |
 | [danse-between-groups.md](danse-between-groups.md) | One fused signal from each other group is a setting, with its own weights. It converges, and is 1.4 dB behind using every sender. |
 | [seams.md](seams.md) | A frame with no margin waits for its microphone's next, and room time runs at the mean of the crystals. |
+| [silent-doubles.md](silent-doubles.md) | A stream that may pass for another person's ends, so that it is not silent through their turns. |
+| [bridge.md](bridge.md) | Phones are kept in step and levelled from their sound alone. Chirps would gain nothing. |
 
 ## Faults
 
@@ -101,6 +103,8 @@ current, or names the page that replaced it.
 | [pages.md](pages.md) | No redraw takes a field that is being typed in, and a node can be marked as off. |
 | [audience.md](audience.md) | 500 readers and all the outputs cost a room under a millisecond, because the heavy work is in child processes. |
 | [outside-the-lab.md](outside-the-lab.md) | A multicast socket for each topic, and a sample clock fitted to the times at which sound arrives. |
+| [venues-without-root.md](venues-without-root.md) | No program raises its priority. A room's profile is flat, so it stays just over one core. |
+| [the-whole-venue.md](the-whole-venue.md) | All 30 rooms on several machines, with the power of a proxy and of an archive server cut. |
 
 ## Measuring it
 
@@ -129,6 +133,9 @@ current, or names the page that replaced it.
 | [hostile-clients.md](hostile-clients.md) | Attendees get a process of their own, every client gets a share, and a background job that dies ends its process. |
 | [erasure.md](erasure.md) | A talker is erased by erasing their moments from every stream. That leaves 3 words of 2,231, and takes half of the others' speech. |
 | [order.md](order.md) | The rare `order_jump` was a stray anchor in the checker. One cause of `order_degraded` was the square band edges of the codec. |
+| [feature-times.md](feature-times.md) | Each feature is timed through each interface, and the process that cuts clips is kept. |
+| [quick-tests.md](quick-tests.md) | Which tests `make test` runs, and how the slow ones share the cores. |
+| [old-words.md](old-words.md) | The words of the pages up to version 0.2. |
 
 ## Replaced
 

@@ -42,3 +42,5 @@ The checker's `late_share` counts only frames in their talker's turns, and inclu
 - No second was late on every machine at once, as six were at 419c8d74. So what the rooms share is no longer the cause.
 - Two rooms lacked talkers. On machine 9, 1,180 archived frames of two rooms never got their `saved`. In the one that was examined, the gateway kept changing keepers, and `saved` came up to 90 s late. That is [O303](bugs/O303-a-starved-venue-ends-unsaved.md).
 - **The guess of seven machines was wrong.** A room took 1.27 cores, the tunnels took more, and machines that were three quarters busy were already late.
+
+That leaves the question open for machines that are not starved. The next run has nine for the rooms, chosen beforehand as those from which their hosts take least.

@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 16
+## Open: 15
 
 | Id | What happened |
 |---|---|
@@ -22,14 +22,14 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P61](P61-neighbours-behind-a-roving-microphone.md) | Neighbours who pass a roving microphone get each other's streams |
 | [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
 | [Q604](Q604-islands-found-the-same-talkers.md) | After every node reboots in a jam, some speech comes more than once |
-| [Q605](Q605-no-close-after-a-long-run-of-faults.md) | After a long run of faults, no client was told that the lab's room had closed |
-| [U11](U11-an-erasure-brings-back-a-line-that-was-taken-out.md) | An erasure brings back words that staff had taken out |
-| [O362](O362-a-mute-that-later-orders-pushed-out.md) | A cut-off proxy's mute misses another meeting, if nine more orders follow it |
+| [O366](O366-a-close-whose-giver-lost-its-folder.md) | A close misses a blindly opened meeting, if its proxy then loses its folder |
+| [X84](X84-captions-before-a-mute-leave-the-screens.md) | The last captions before a mute leave the screens when the gateway is replaced |
 
-## Partly fixed: 46
+## Partly fixed: 49
 
 | Id | What happened |
 |---|---|
+| [Q605](Q605-no-close-after-a-long-run-of-faults.md) | After a long run of faults, no client was told that the lab's room had closed |
 | [R202](R202-consecutive-files-were-laid-over-each-other.md) | `micmesh separate` laid short consecutive files over each other |
 | [O303](O303-a-starved-venue-ends-unsaved.md) | A starved venue of 1,020 nodes ended with frames unsaved |
 | [A7](A7-the-1-db-promise-is-missed.md) | The 1 dB promise is missed |
@@ -76,6 +76,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Y12](Y12-a-second-takeover-in-a-split.md) | A split made a second takeover while the archive was away |
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [H103](H103-a-leavers-stream-waited-as-their-successors.md) | A leaver's stream took their successor's first turn, and then waited in silence |
+| [H106](H106-a-remark-under-the-loudspeakers.md) | The presenter outweighed a short remark, whose stream then stayed silent |
+| [H107](H107-a-presenter-had-two-streams.md) | A presenter had two streams, each silent at times |
 
 ## Closed, not reproduced: 3
 
@@ -85,10 +87,12 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [L11](L11-breaches-that-were-not-traced.md) | Breaches with no known cause |
 | [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
 
-## Fixed: 470
+## Fixed: 481
 
 | Id | What happened |
 |---|---|
+| [U11](U11-an-erasure-brings-back-a-line-that-was-taken-out.md) | An erasure brings back words that staff had taken out |
+| [O362](O362-a-mute-that-later-orders-pushed-out.md) | A cut-off proxy's mute misses another meeting, if nine more orders follow it |
 | [Q409](Q409-sound-in-a-forgotten-bucket.md) | Sound can be left in a bucket that no erasure reaches |
 | [Q710](Q710-slow-catching-up-after-a-restart.md) | A gateway that restarted while catching up was slow to finish |
 | [Q730](Q730-a-node-crashed-in-a-full-venue.md) | A node crashed in a venue of 1,020 |
@@ -559,3 +563,12 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [U60](U60-an-upgrade-asked-a-mover-too-soon.md) | An upgrade asked a mover too soon |
 | [O361](O361-a-term-from-an-earlier-date.md) | A gateway that started with an earlier date let a deletion destroy the next meeting's sound |
 | [H104](H104-a-talker-recalled-twice-crashed-the-coordinator.md) | A talker who was recalled twice crashed the coordinator |
+| [H105](H105-a-moments-stranger-waited-for-good.md) | A presenter sounded like a stranger for 3 s, and that stream then waited in silence |
+| [O363](O363-a-line-in-memory-outlived-its-retention.md) | A line in a proxy's memory outlived the room's retention |
+| [O364](O364-a-locked-file-was-to-be-removed.md) | A file of orders that was only locked was to be removed |
+| [O365](O365-a-close-just-after-the-clocks-were-set.md) | A close just after the clocks were put back was dated ahead |
+| [Q606](Q606-a-clear-frame-waited-behind-a-newer-one.md) | A clear frame came late, because it waited behind a newer one |
+| [X80](X80-a-repeated-correction.md) | A repeated correction replaces a later one |
+| [X81](X81-a-search-that-is-not-whole.md) | A search misses new lines, and says that it is whole |
+| [X82](X82-a-client-of-two-proxies-hangs.md) | A client of several proxies hangs for good |
+| [X83](X83-erased-frames-called-damaged.md) | Erased frames from before a takeover are called damaged |
