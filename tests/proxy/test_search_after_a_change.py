@@ -37,3 +37,21 @@ def test_a_search_finds_a_correction_or_says_that_it_is_not_whole(hall, monkeypa
 
     is_found, is_whole = asyncio.run(story())
     assert is_found or not is_whole
+
+
+@pytest.mark.slow
+def test_a_search_just_after_a_correction_waits_for_the_index(hall, monkeypatch):
+    monkeypatch.setattr("micmesh.proxy.transcripts.index._CATCH_UP_S", 30)  # so that a busy machine does not matter
+
+    async def story():
+        async with hall.running(), hall.proxy() as url:
+            await hall.open(client := Client(url, SECRET))
+            await hall.say("701")
+            await hall.close(client)
+            line = (await hall.transcript(client))[0]["id"]
+            for word in ("budget", "zebra", "walnut"):
+                await client.request("PATCH", *hall.meeting, "transcript", line, body={"text": word})
+                answer = await client.request("GET", "transcripts", q=word)
+                assert answer["meetings"] and answer["whole"]
+
+    asyncio.run(story())

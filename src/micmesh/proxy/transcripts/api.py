@@ -94,7 +94,7 @@ class TranscriptApi:
         except ValueError:
             raise RefusalError(400, "give `before` as a Unix time") from None
         rooms = [it for it in self._meetings.rooms if terms and (grant is None or grant.covers(it))]
-        listed = await _or_unavailable(self._index.having(terms, rooms, before, _MEETINGS_FOUND + 1))
+        listed, is_whole = await _or_unavailable(self._index.having(terms, rooms, before, _MEETINGS_FOUND + 1))
         found = list[dict[str, object]]()
         for name, id in listed[:_MEETINGS_FOUND]:
             room, _, custodian = self._meetings.of(name)
@@ -104,7 +104,7 @@ class TranscriptApi:
                 if not is_withheld and (best := _best(lines, terms)):
                     found.append(self._meeting_api.describe(meeting) | {"lines": [*map(_listed, best)]})
         more = before if len(listed) > _MEETINGS_FOUND else None
-        return json_response({"meetings": found, "before": more, "whole": self._index.is_whole})
+        return json_response({"meetings": found, "before": more, "whole": is_whole})
 
 
 async def _or_unavailable(work: Awaitable[T], heading: str = "") -> T:

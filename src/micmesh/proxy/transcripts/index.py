@@ -9,6 +9,7 @@ import hashlib
 import logging
 import re
 import sqlite3
+import time
 import unicodedata
 from collections.abc import Iterable, Sequence
 from contextlib import closing
@@ -34,6 +35,7 @@ _HASH_BYTES = 4
 _MOST_TERMS = 64  # of a query
 _IN_A_TURN = 16  # meetings of a room
 _TURN_S, _REST_S, _AGAIN_S = 0.02, 0.5, 5.0
+_CATCH_UP_S, _LOOK_S = 2.0, 0.1  # how long a search waits for the index, and how often it looks
 
 _log = logging.getLogger(__name__)
 
@@ -72,12 +74,24 @@ class Index:
                 await asyncio.sleep(_AGAIN_S)
             await asyncio.sleep(_TURN_S if self._due or any(self._unchecked.values()) else _REST_S)
 
-    async def having(self, terms: set[str], rooms: Sequence[str], before: float, most: int) -> list[tuple[str, str]]:
-        """The rooms and ids of the latest meetings that may have all the terms. Raises InputError."""
+    async def having(
+        self, terms: set[str], rooms: Sequence[str], before: float, most: int
+    ) -> tuple[list[tuple[str, str]], bool]:
+        """The rooms and ids of the latest meetings that may have all the terms, and whether the index was whole.
+
+        It waits a little for an index that is behind, as it is for a turn after any change. Raises InputError.
+        """
         hashes = self._hashes(terms)[:_MOST_TERMS]
         tests = f"room IN ({','.join('?' * len(rooms))})" + " AND instr(terms, ?)" * len(hashes)
         query = f"SELECT room, id FROM meetings INDEXED BY by_time WHERE opened_at < ? AND {tests}"
-        return await self._execute(f"{query} ORDER BY opened_at DESC LIMIT ?", before, *rooms, *hashes, most)
+        give_up_s = time.monotonic() + _CATCH_UP_S
+        while True:
+            is_last, was_whole = time.monotonic() >= give_up_s, self.is_whole
+            if was_whole or is_last:
+                rows = await self._execute(f"{query} ORDER BY opened_at DESC LIMIT ?", before, *rooms, *hashes, most)
+                if (is_whole := was_whole and self.is_whole) or is_last:
+                    return rows, is_whole
+            await asyncio.sleep(_LOOK_S)
 
     def _is_behind(self, room: Room) -> bool:
         """Whether a closed meeting has changed since its row was checked."""
