@@ -103,6 +103,7 @@ current, or names the page that replaced it.
 | [pages.md](pages.md) | No redraw takes a field that is being typed in, and a node can be marked as off. |
 | [audience.md](audience.md) | 500 readers and all the outputs cost a room under a millisecond, because the heavy work is in child processes. |
 | [outside-the-lab.md](outside-the-lab.md) | A multicast socket for each topic, and a sample clock fitted to the times at which sound arrives. |
+| [phones.md](phones.md) | How phones join and send their sound, and every run with real browsers. |
 | [venues-without-root.md](venues-without-root.md) | No program raises its priority. A room's profile is flat, so it stays just over one core. |
 | [the-whole-venue.md](the-whole-venue.md) | All 30 rooms on several machines, with the power of a proxy and of an archive server cut. |
 

@@ -110,3 +110,10 @@ One keynote, 920025, accounts for the loss. With either design its worst talker 
 
 **One test passed by luck.** A change in the last bit of the lab's microphones gave `tests/audit/test_echoing_room.py` a fourth stream at once, with AVX-512 but not with AVX2. That is [X5](bugs/X5-too-many-streams-in-an-echoing-room.md).
 The microphones have their former rounding again, which mends nothing. The test now judges many hearings, and is [weaker on the whole mesh](changed-checks.md).
+
+## The release, 3e3b9c53
+[Its figures](../docs/figures.md) come from three rounds, taking turns with `lively` of 419c8d74. No priority was raised. The cores waited for their host for 1,233, 33 and 2,941 s in the new commit's rounds, and under 3 s in the old one's.
+`venue-1800` missed its limits in the quiet round too, which [two half venues](venues-without-root.md) had mostly met. So one proxy and recorder for 30 rooms may need the priority that they have lost. That was not traced.
+In the third round it had 38,669 `saved_never_said`: archived frames whose `saved` had not come by the run's end.
+
+The release's day was played once, in three parts. Its worst rooms were not traced: 900241 (563 misses), 900266 (463), 900240 (351), 900217 (129), 900207 (99) and 900231 (75). 419c8d74 was not played on those seeds.

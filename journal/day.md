@@ -160,3 +160,28 @@ talkers' images 28%. So neither was tuned. The costliest rooms start first, so t
 
 Each room has a process and a result file of its own. A room that runs out of memory then takes no other with it, and
 resuming and joining need no bookkeeping. Rendered rooms are deleted by default: a real day would keep 30 to 100 GB.
+
+## The figures of 0.3
+
+| A real day | **gain**, dB | worst room | word errors: best microphone → stream | muted between turns | in captions | frames over 1 dB worse |
+|---|--:|--:|--:|--:|--:|--:|
+| keynote | **6.7** | -3.8 | 37% → 49% | 44% | 25% | 38 of 30,875 |
+| panel | **7.1** | 4.3 | 35% → 34% | 28% | 23% | 51 of 32,674 |
+| board | **7.9** | 2.8 | 37% → 25% | 22% | 17% | 204 of 35,811 |
+| workshop | **9.0** | 5.6 | 47% → 27% | 26% | 19% | 108 of 81,848 |
+| reception | **10.3** | 8.1 | 60% → 26% | 25% | 20% | 50 of 163,783 |
+| all | **9.0** | -3.8 | 42% → 29% | 26% | 20% | 451 of 344,991 |
+
+Medians over rooms, on virtual time, at 0e2a5134 ([the last fixes](fixes.md#the-release-of-03) came after it), one run each, with seeds (900100 to 900199) and voices that nothing was tuned on. **It is cleaner
+than the best microphone in 99 rooms, but in keynotes only the captions have fewer word errors.** A stream's word errors count
+every word that leaks into it from another talker; the mix and exports mute it between turns. Captions use [the clear signal](../docs/reference/live-api.md#the-clear-signal), and search four beams where the other columns search one.
+
+A *tidy* day has still mouths, ideal microphones and no other sound. These figures are of version 0.3 (6650279b), on the same seeds, played once. Both days were judged by its checker, and that of 0.3.1 [can count more misses](bugs/N291-two-judges-of-whose-a-stream-is.md).
+
+| A tidy day | **gain**, dB | worst room | word errors: best microphone → stream | in captions | frames over 1 dB worse |
+|---|--:|--:|--:|--:|--:|
+| keynote | **6.5** | 0.4 | 15% → 20% | 9% | 58 of 29,595 |
+| panel | **9.4** | 3.0 | 19% → 14% | 9% | 133 of 32,948 |
+| board | **12.0** | 9.6 | 30% → 19% | 12% | 11 of 36,853 |
+| workshop | **11.8** | 8.1 | 42% → 18% | 14% | 35 of 83,431 |
+| reception | **13.3** | 11.9 | 66% → 19% | 16% | 20 of 165,924 |

@@ -44,3 +44,17 @@ The checker's `late_share` counts only frames in their talker's turns, and inclu
 - **The guess of seven machines was wrong.** A room took 1.27 cores, the tunnels took more, and machines that were three quarters busy were already late.
 
 That leaves the question open for machines that are not starved. The next run has nine for the rooms, chosen beforehand as those from which their hosts take least.
+
+## Nine machines, at 3e3b9c53
+These machines also had AVX-512, and the round trip was 4 ms or more. **The venue gained 8.3 dB, with 1.95% late and 281 ms at 99%.** All 400,554 frames were saved, and nothing crashed.
+It missed 1 dB in 56 of 87,691 frames, and broke `order_emitted_at` 7 times. Frames came again within 1.4 s of the proxy's cut. A room took 1.31 cores.
+
+| Machine | 12 | 13 | 6 | 8 | 7 | 11 | 10 | 4 | 9 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Rooms | 3 | 3 | 3 | 3 | 3 | 4 | 4 | 3 | 4 |
+| Busy, % | 48 | 47 | 46 | 57 | 48 | 63 | 68 | 45 | 67 |
+| Taken by its host, mean % | 5 | 7 | 4 | 5 | 2 | 3 | 5 | 13 | 13 |
+| Gain, dB | 10.7 | 10.0 | 10.2 | 10.2 | 8.8 | 8.5 | 6.9 | 8.8 | 0.2 |
+| Otherwise late, % | 0.03 | 0.09 | 0.10 | 0.15 | 0.34 | 0.39 | 0.67 | 2.0 | 5.7 |
+
+**Apart from the resuming, 1.2% of frames were late, so the 0.2% is missed.** Four machines met it. Choosing by 8 s of load did not work: every host took 1% or less then, and more in the run.

@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 15
+## Open: 14
 
 | Id | What happened |
 |---|---|
@@ -22,13 +22,13 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P61](P61-neighbours-behind-a-roving-microphone.md) | Neighbours who pass a roving microphone get each other's streams |
 | [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
 | [Q604](Q604-islands-found-the-same-talkers.md) | After every node reboots in a jam, some speech comes more than once |
-| [O366](O366-a-close-whose-giver-lost-its-folder.md) | A close misses a blindly opened meeting, if its proxy then loses its folder |
-| [X84](X84-captions-before-a-mute-leave-the-screens.md) | The last captions before a mute leave the screens when the gateway is replaced |
+| [X85](X85-captions-shown-twice.md) | Screens show a phrase twice after every proxy and archive server has died |
 
-## Partly fixed: 49
+## Partly fixed: 50
 
 | Id | What happened |
 |---|---|
+| [O366](O366-a-close-whose-giver-lost-its-folder.md) | A close misses a blindly opened meeting, if its proxy then loses its folder |
 | [Q605](Q605-no-close-after-a-long-run-of-faults.md) | After a long run of faults, no client was told that the lab's room had closed |
 | [R202](R202-consecutive-files-were-laid-over-each-other.md) | `micmesh separate` laid short consecutive files over each other |
 | [O303](O303-a-starved-venue-ends-unsaved.md) | A starved venue of 1,020 nodes ended with frames unsaved |
@@ -87,10 +87,11 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [L11](L11-breaches-that-were-not-traced.md) | Breaches with no known cause |
 | [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
 
-## Fixed: 481
+## Fixed: 484
 
 | Id | What happened |
 |---|---|
+| [X84](X84-captions-before-a-mute-leave-the-screens.md) | The last captions before a mute leave the screens when the gateway is replaced |
 | [U11](U11-an-erasure-brings-back-a-line-that-was-taken-out.md) | An erasure brings back words that staff had taken out |
 | [O362](O362-a-mute-that-later-orders-pushed-out.md) | A cut-off proxy's mute misses another meeting, if nine more orders follow it |
 | [Q409](Q409-sound-in-a-forgotten-bucket.md) | Sound can be left in a bucket that no erasure reaches |
@@ -572,3 +573,5 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [X81](X81-a-search-that-is-not-whole.md) | A search misses new lines, and says that it is whole |
 | [X82](X82-a-client-of-two-proxies-hangs.md) | A client of several proxies hangs for good |
 | [X83](X83-erased-frames-called-damaged.md) | Erased frames from before a takeover are called damaged |
+| [U70](U70-a-phone-sent-the-room-onto-the-network.md) | A phone sent the whole room onto the network |
+| [U71](U71-a-slip-with-no-witness.md) | A suspected slip with no witness raised an error |
