@@ -110,7 +110,7 @@ def test_a_transcript_hears_one_talkers_phrases_side_by_side_and_gives_all_of_th
 
 def test_a_meetings_language_and_spellings_reach_its_lines():
     passes = Passes(reader("d"), lambda it: Reading(evenly_timed(split_words("Frau Okafur!"), 0, 1), it.languages[0]))
-    passes = replace(passes, is_common=lambda it: it == "frau")
+    passes = replace(passes, is_common=lambda it: it == "frau", judge=lambda *_: lambda _: 0.0)
     given = played(frames_of("1", counting(5)), passes, vocabulary=lambda: Vocabulary(("de",), ("Okafor",)))
     assert [(it.text, it.language) for _, it in given if it.final] == [("Frau Okafor!", "de")]
 

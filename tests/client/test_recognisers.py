@@ -170,7 +170,8 @@ def test_only_speech_gets_past_the_voice_detector():
 def test_near_misses_are_respelt_from_the_word_list(heard, written):
     common = {"ask", "please", "mic", "mesh", "will", "do", "in", "may", "an", "the", "offer"}.__contains__
     listed = "Okafor", "micmesh", "Will", "São Paulo", "Кузнецова", "सीता", "मीनाक्षी", " ", "?"
-    assert "".join(it.text for it in respelt(evenly_timed(split_words(heard), 0, 1), listed, common)) == f" {written}"
+    words = respelt(evenly_timed(split_words(heard), 0, 1), listed, common, lambda _: 0.0)  # all sound alike
+    assert "".join(it.text for it in words) == f" {written}"
 
 
 def test_a_script_without_spaces_has_a_word_for_each_character():

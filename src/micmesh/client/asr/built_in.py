@@ -34,7 +34,9 @@ def built_in(name: str) -> Passes:
     english, is_server = Recogniser.for_captions(), name.startswith(("http://", "https://"))
     passes = partial(Passes, has_speech=_has_speech, voiceprint=_voiceprint)
     if name == "moonshine":
-        return passes(english.read, english.read, is_common=english.is_common, is_multilingual=False)
+        return passes(
+            english.read, english.read, is_common=english.is_common, judge=english.judge, is_multilingual=False
+        )
     quick, notice = None, ""
     best = load_whisper(name) if name and not is_server else None  # what was asked for by name must be had
     try:
@@ -49,13 +51,12 @@ def built_in(name: str) -> Passes:
     def draft(request: Request) -> Reading:
         return (quick if quick and request.languages != ("en",) else english).read(request)
 
+    local = best or quick or english
+    passes = partial(passes, draft, is_common=local.is_common, judge=local.judge)
     if is_server:
         server = Server(name, quick)
-        return passes(
-            draft, server.read, is_common=(quick or english).is_common, trouble=lambda: server.notice or notice
-        )
-    final, is_multilingual = best or english, best is not None and best.is_multilingual
-    return passes(draft, final.read, is_common=final.is_common, trouble=lambda: notice, is_multilingual=is_multilingual)
+        return passes(server.read, trouble=lambda: server.notice or notice)
+    return passes(local.read, trouble=lambda: notice, is_multilingual=best is not None and best.is_multilingual)
 
 
 def load_whisper(name: str) -> Whisper:

@@ -42,6 +42,7 @@ class NoAnswerError(Exception):
 
 
 Engine: TypeAlias = Callable[[Request], Reading]  # called from several threads at once
+Judge: TypeAlias = Callable[[str], float]  # the log of a text's chance, given the sound of one phrase
 
 
 def split_words(text: str) -> list[str]:
@@ -71,7 +72,7 @@ def shared_start(one: Sequence[object], other: Sequence[object]) -> int:
 
 
 def before_a_loop(tokens: Sequence[Hashable], *, has_ended: bool = True) -> int:
-    """How many tokens come before a decoder began to repeat itself. A person who does goes on to something new."""
+    """How many tokens come before a decoder may have begun to repeat itself. Only the sound can tell if it did."""
     for end in range(_SHORT_RUN, len(tokens) + 1):
         if has_ended and not set(tokens[end:]) <= set(tokens[:end]):
             continue

@@ -4,6 +4,7 @@ The weights come with the `moonshine-voice` package. Its own API starts dozens o
 """
 
 import math
+from collections.abc import Iterator
 from importlib.metadata import distribution
 from pathlib import Path
 from typing import NamedTuple, Self
@@ -12,14 +13,16 @@ import numpy as np
 import onnxruntime
 from scipy.special import log_softmax
 
-from micmesh.client.asr.engine import Reading, Request, before_a_loop, evenly_timed, levelled, split_words
+from micmesh.client.asr.engine import Judge, Reading, Request, before_a_loop, evenly_timed, levelled, split_words
 from micmesh.common import RATE_HZ, InputError, Samples
 
 _START, _END = 1, 2
 _HEADS, _HEAD_WIDTH = 8, 36
 _MOST_TOKENS_A_SECOND = 6.5  # the authors' limit, which ends a decoder that has fallen into a loop
 _SHORTEST = RATE_HZ // 2
+_LONGEST_PIECE = 24  # bytes
 _SHORTEST_LOOP = 12  # triples of tokens
+_LEAST_SCORE_OF_REPEATS = -0.35  # spoken ones score above -0.25, and those of babble below -0.5
 _BEAM_DEPTH = 4.0  # a reading whose score is this far behind the best is dropped
 
 
@@ -51,6 +54,7 @@ class Recogniser:
         self._decoder = onnxruntime.InferenceSession(folder / "decoder_model_merged.ort", options)
         self._cache_names = [entry.name for entry in self._decoder.get_inputs() if entry.name.startswith("past_")]
         self._pieces = _read_pieces((folder / "tokenizer.bin").read_bytes())
+        self._ids = {piece: token for token, piece in enumerate(self._pieces)}
 
     @classmethod
     def for_captions(cls) -> Self:
@@ -66,34 +70,58 @@ class Recogniser:
         if "en" not in request.languages:
             return Reading()
         tokens = self._tokens(request.samples, 1 if request.is_draft else self._beams, request.prefix)
-        tokens = tokens[: before_a_loop(tokens)]
         return Reading(evenly_timed(split_words(self._text(tokens)), 0, request.seconds), "en", tuple(tokens))
 
     def is_common(self, word: str) -> bool:
-        return f"\u2581{word}".encode() in self._pieces
+        return f"\u2581{word}".encode() in self._ids
+
+    def judge(self, request: Request, language: str) -> Judge:
+        """It knows nothing of other languages, so it finds all their texts impossible."""
+        state = self._first_state(request.samples) | {"use_cache_branch": np.array([False])}
+
+        def log_chance(text: str) -> float:
+            tokens = [_START, *self._longest_pieces(text), _END]
+            logits = self._decoder.run(None, state | {"input_ids": np.array([tokens[:-1]])})[0][0]
+            return float(log_softmax(logits, axis=1)[np.arange(len(logits)), tokens[1:]].sum())
+
+        return log_chance if language == "en" else lambda _: -math.inf
+
+    def _longest_pieces(self, text: str) -> Iterator[int]:
+        """Its tokens, with no letter that the model lacks."""
+        rest = text.replace(" ", "\u2581").encode()
+        while rest:
+            length = next((it for it in range(_LONGEST_PIECE, 0, -1) if rest[:it] in self._ids), 0)
+            if length:
+                yield self._ids[rest[:length]]
+            rest = rest[max(length, 1) :]
+
+    def _first_state(self, samples: Samples) -> dict[str, np.ndarray]:
+        """The encoded sound, and the decoder's empty caches."""
+        audio = np.pad(levelled(samples), (0, max(0, _SHORTEST - len(samples))))
+        mask = np.ones((1, len(audio)), np.int64)
+        (encoded,) = self._encoder.run(None, {"input_values": audio[None], "attention_mask": mask})
+        caches = dict.fromkeys(self._cache_names, np.zeros((1, _HEADS, 0, _HEAD_WIDTH), np.float32))
+        return {"encoder_hidden_states": encoded, "encoder_attention_mask": mask, **caches}
 
     def _tokens(self, samples: Samples, beams: int, prefix: tuple[int, ...] = ()) -> list[int]:
         if not samples.any():
             return []
-        audio = np.pad(levelled(samples), (0, max(0, _SHORTEST - len(samples))))
-        mask = np.ones((1, len(audio)), np.int64)
-        (encoded,) = self._encoder.run(None, {"input_values": audio[None], "attention_mask": mask})
-        most_steps = max(2, math.ceil(_MOST_TOKENS_A_SECOND * len(audio) / RATE_HZ) + 2 - len(prefix))
-        score, tokens, _ = self._search(encoded, mask, most_steps, beams, prefix)
-        if score / (len(tokens) - 1) < self._least_score or (self._drops_loops and _is_a_loop(tokens)):
+        most_steps = max(2, math.ceil(_MOST_TOKENS_A_SECOND * max(len(samples), _SHORTEST) / RATE_HZ) + 2 - len(prefix))
+        score, tokens, _ = self._search(self._first_state(samples), most_steps, beams, prefix)
+        least_score = _LEAST_SCORE_OF_REPEATS if self._drops_loops and _is_a_loop(tokens) else self._least_score
+        if score / (len(tokens) - 1) < least_score:
             return []
-        return [token for token in tokens if token > _END]
+        may_loop = self._drops_loops and tokens[-1] != _END  # repeats that end by themselves were spoken
+        tokens = [token for token in tokens if token > _END]
+        return tokens[: before_a_loop(tokens)] if may_loop else tokens
 
     def _text(self, tokens: list[int]) -> str:
         text = b"".join(self._pieces[token] for token in tokens).decode(errors="ignore")
         return " ".join(text.replace("\u2581", " ").split())
 
-    def _search(
-        self, encoded: np.ndarray, mask: np.ndarray, most_steps: int, beams: int, prefix: tuple[int, ...]
-    ) -> _Reading:
+    def _search(self, state: dict[str, np.ndarray], most_steps: int, beams: int, prefix: tuple[int, ...]) -> _Reading:
         """Beam search. Of the readings that end, the one whose tokens are likeliest on average wins."""
-        caches = dict.fromkeys(self._cache_names, np.zeros((1, _HEADS, 0, _HEAD_WIDTH), np.float32))
-        state: dict[str, np.ndarray] = {"encoder_hidden_states": encoded, "encoder_attention_mask": mask, **caches}
+        caches = self._cache_names
         readings, ended = [_Reading(0.0, [_START, *prefix], 0)], list[_Reading]()
         for step in range(most_steps):
             newest = np.array([reading.tokens[-1:] if step else reading.tokens for reading in readings])
@@ -123,7 +151,7 @@ class Recogniser:
 
 
 def _is_a_loop(tokens: list[int]) -> bool:
-    """The model reads babble as a few words over and over, and is sure of them. Most triples are then repeats."""
+    """The model reads babble as a few words over and over. Most triples are then repeats."""
     triples = list(zip(tokens, tokens[1:], tokens[2:], strict=False))
     return len(triples) >= _SHORTEST_LOOP and 2 * len(set(triples)) < len(triples)
 

@@ -1,10 +1,12 @@
 """What reads a phrase: a voice detector, a quick engine for drafts, a better one for the final text, and its voice."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cache, partial
 from typing import NamedTuple, Self, TypeAlias
 
-from micmesh.client.asr.engine import Engine, NoAnswerError, Reading, Request, evenly_timed, split_words
+from micmesh.client.asr.engine import Engine, Judge, NoAnswerError, Reading, Request, evenly_timed, split_words
 from micmesh.client.asr.spelling import respelt
 from micmesh.common import Floats, Samples
 
@@ -15,6 +17,7 @@ class Heard(NamedTuple):
     reading: Reading = Reading()
     is_draft: bool = False  # it only adds to the words that are shown
     voiceprint: Floats | None = None
+    is_provisional: bool = False  # the sound has yet to be read properly, whether or not this has words
 
 
 @dataclass(frozen=True)
@@ -25,6 +28,7 @@ class Passes:
     final: Engine
     has_speech: Callable[[Samples], bool] = lambda _: True
     is_common: Callable[[str], bool] = lambda _: True  # of a word in lower case
+    judge: Callable[[Request, str], Judge] = lambda *_: lambda _: -math.inf  # for a phrase, in a language
     voiceprint: Callable[[Samples], Floats | None] = lambda _: None
     trouble: Callable[[], str] = str
     is_multilingual: bool = True  # of the final pass
@@ -47,8 +51,8 @@ class Passes:
         return self.trouble()
 
     def knows(self, languages: tuple[str, ...]) -> bool:
-        """Any of them. Otherwise sound that gave no words has yet to be read."""
-        return self.is_multilingual or "en" in languages
+        """All of them."""
+        return self.is_multilingual or {*languages} == {"en"}
 
     def hear(self, request: Request, listed: tuple[str, ...] = (), *, is_whole: bool = True) -> Heard:
         """A draft of a whole phrase is its last reading, as when the final pass is behind."""
@@ -60,6 +64,8 @@ class Passes:
             reading = self.draft(request := request._replace(is_draft=True))
         if not is_whole:
             return Heard(reading, True)
-        reading = reading._replace(words=respelt(reading.words, listed, self.is_common))
+        judge = cache(partial(self.judge, request, reading.language))  # few phrases need one
+        reading = reading._replace(words=respelt(reading.words, listed, self.is_common, lambda it: judge()(it)))
         voiceprint = self.voiceprint(request.samples) if reading.words else None
-        return Heard(reading, request.is_draft and self.draft is not self.final, voiceprint)
+        is_draft = request.is_draft and self.draft is not self.final
+        return Heard(reading, is_draft, voiceprint, is_draft or not self.knows(request.languages))

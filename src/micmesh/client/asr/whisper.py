@@ -1,12 +1,14 @@
 """Whisper (Radford et al. 2022, arXiv:2212.04356) on CTranslate2, with 8-bit weights and one core for each phrase.
 
 The encoder gets the phrase and a little silence, and not the 30 s that it was trained on. That is five times cheaper,
-but the decoder then sometimes repeats itself, so its reading is cut there. See journal/recogniser.md.
+but the decoder then sometimes repeats itself, as people do too. So a final reading with repeats is made again with more
+silence, until the repeats go or are borne out. See journal/recogniser.md.
 """
 
 import math
 from itertools import accumulate
 from pathlib import Path
+from typing import NamedTuple
 
 import ctranslate2
 import numpy as np
@@ -14,13 +16,13 @@ import tokenizers
 from faster_whisper.feature_extractor import FeatureExtractor
 from faster_whisper.tokenizer import Tokenizer
 
-from micmesh.client.asr.engine import Reading, Request, bare, before_a_loop, evenly_timed, levelled, split_words
+from micmesh.client.asr.engine import Judge, Reading, Request, bare, before_a_loop, evenly_timed, levelled, split_words
 from micmesh.client.lines import Word
 from micmesh.common import RATE_HZ
 
 _THREADS = 8  # they share the weights, but each keeps up to 70 MB
-_SILENCE_S = 2.0
 _LONGEST_WINDOW_S = 30.0
+_SILENCES_S = 2.0, 8.0, _LONGEST_WINDOW_S
 _STEPS_A_SECOND = 50  # of the encoder
 _MOST_TOKENS = 224  # that the decoder gives
 _MOST_TOKENS_A_SECOND = {"en": 7} | dict.fromkeys(("de", "es", "fr", "it", "nl", "pt", "ru"), 10)  # ends a loop
@@ -31,6 +33,12 @@ _LEAST_SCORE = -1.2  # the mean log chance of a reading's tokens
 _SAME_LANGUAGE_LOG_ODDS = 2.0  # that a talker goes on in their last language
 _SLOWEST_LETTER_S = 0.12  # or else a word would take up the silence before it
 _TELLING_S = 3.0  # a shorter phrase says less about its language
+
+
+class _Decoded(NamedTuple):
+    tokens: list[int]
+    unrepeated: list[int]  # those before what may be a loop
+    has_ended: bool  # by itself
 
 
 class Whisper:
@@ -49,7 +57,14 @@ class Whisper:
             return Reading()
         encoded = self.encode(request)
         tokenizer = self._tokenizer(language := self.language_of(encoded, request))
-        tokens = self._decode(encoded, tokenizer, request)
+        decoded = self._decode(encoded, tokenizer, request)
+        for silence_s in () if request.is_draft else _SILENCES_S[1:]:
+            if decoded.unrepeated == decoded.tokens:
+                break
+            earlier, decoded = decoded, self._decode(encoded := self.encode(request, silence_s), tokenizer, request)
+            if decoded.has_ended and decoded.tokens == earlier.tokens:
+                break
+        tokens = decoded.tokens if decoded.has_ended and not request.is_draft else decoded.unrepeated
         words = split_words(tokenizer.decode(tokens).replace("\ufffd", "").rstrip(_OPENING_MARKS))
         if request.is_draft:
             return Reading(evenly_timed(words, 0, request.seconds), language, tuple(tokens))
@@ -58,8 +73,17 @@ class Whisper:
     def is_common(self, word: str) -> bool:
         return len(self._pieces.encode(f" {word}", add_special_tokens=False)) == 1
 
-    def encode(self, request: Request) -> ctranslate2.StorageView:
-        window_s = min(request.seconds + _SILENCE_S, _LONGEST_WINDOW_S)
+    def judge(self, request: Request, language: str) -> Judge:
+        encoded, tokenizer = self.encode(request), self._tokenizer(language)
+
+        def log_chance(text: str) -> float:
+            found = self._align(encoded, tokenizer, tokenizer.encode(text)[:_MOST_TOKENS], request.seconds)
+            return float(np.log(np.array(found.text_token_probs) + 1e-30).sum())
+
+        return log_chance
+
+    def encode(self, request: Request, silence_s: float = _SILENCES_S[0]) -> ctranslate2.StorageView:
+        window_s = min(request.seconds + silence_s, _LONGEST_WINDOW_S)
         window = np.zeros(math.ceil(window_s * _STEPS_A_SECOND) * RATE_HZ // _STEPS_A_SECOND, np.float32)
         window[: len(request.samples)] = levelled(request.samples)
         features = np.ascontiguousarray(self._log_mel(window, padding=0)[None])
@@ -88,8 +112,7 @@ class Whisper:
         firsts = [0, *accumulate(map(len, tokens))]
         if not 0 < firsts[-1] <= _MOST_TOKENS:
             return evenly_timed(words, 0, seconds)
-        steps = max(20, int(2 * _STEPS_A_SECOND * seconds))  # of the spectrogram
-        (found,) = self._model.align(encoded, tokenizer.sot_sequence, [[it for its in tokens for it in its]], steps)
+        found = self._align(encoded, tokenizer, [it for its in tokens for it in its], seconds)
         rows, columns = np.array(found.alignments).T
         starts = np.append(columns / _STEPS_A_SECOND, seconds)[np.searchsorted(rows, np.arange(firsts[-1] + 1))]
         times, timed = np.minimum(starts, seconds).tolist(), []
@@ -99,11 +122,16 @@ class Whisper:
             timed.append(Word(max(times[first], end - _SLOWEST_LETTER_S * (len(word) + 2)), end, word))
         return tuple(timed)
 
+    def _align(
+        self, encoded: ctranslate2.StorageView, tokenizer: Tokenizer, tokens: list[int], seconds: float
+    ) -> "ctranslate2.models.WhisperAlignmentResult":
+        steps = max(20, int(2 * _STEPS_A_SECOND * seconds))  # of the spectrogram
+        return self._model.align(encoded, tokenizer.sot_sequence, [tokens], steps)[0]
+
     def _tokenizer(self, language: str) -> Tokenizer:
         return Tokenizer(self._pieces, self._model.is_multilingual, "transcribe", language)
 
-    def _decode(self, encoded: ctranslate2.StorageView, tokenizer: Tokenizer, request: Request) -> list[int]:
-        """The tokens before any loop."""
+    def _decode(self, encoded: ctranslate2.StorageView, tokenizer: Tokenizer, request: Request) -> _Decoded:
         pace = _MOST_TOKENS_A_SECOND.get(tokenizer.language_code, _MOST_FOREIGN_TOKENS_A_SECOND)
         most = min(_MOST_TOKENS, round(pace * (request.seconds + 1)))
         earlier = [tokenizer.sot_prev, *tokenizer.encode(_EARLIER)] if tokenizer.language_code == "en" else []
@@ -119,8 +147,8 @@ class Whisper:
         spelt = [(at, letters) for at, it in enumerate(tokens) if (letters := self._letters(it))]
         kept = before_a_loop([letters for _, letters in spelt], has_ended=len(tokens) < most)
         if not spelt or (result.scores[0] < _LEAST_SCORE and not request.prefix):
-            return []
-        return tokens[: spelt[kept][0]] if kept < len(spelt) else tokens
+            return _Decoded([], [], True)
+        return _Decoded(tokens, tokens[: spelt[kept][0]] if kept < len(spelt) else tokens, len(tokens) < most)
 
     def _letters(self, token: int) -> str:
         """So that a loop is seen whatever its case and punctuation. A part of a character stands for itself."""
