@@ -5,6 +5,8 @@ from collections.abc import Sequence
 
 import pytest
 
+from micmesh.client.asr.engine import NoAnswerError, Reading
+from micmesh.client.asr.passes import Passes
 from micmesh.common import RATE_HZ, Samples
 from micmesh.proxy import programs
 from micmesh.proxy.captions import captioning
@@ -30,6 +32,16 @@ def script_captions(
     script = _SCRIPT.format(captions=list(captions), every_s=every_s)
     monkeypatch.setattr(programs, "MICMESH", [sys.executable, "-c", script])
     monkeypatch.setattr(captioning, "TICK_S", 0.05)
+
+
+class Away:
+    """As a server that does not answer, in a language that has no drafts."""
+
+    def __init__(self) -> None:
+        self.transcribe = Passes(lambda _: Reading(), self._fail)
+
+    def _fail(self, _):
+        raise NoAnswerError
 
 
 class Stopwatch:

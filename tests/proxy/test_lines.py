@@ -12,8 +12,9 @@ from micmesh.events import Frame
 from micmesh.orders.verdict import FRAME_S
 from micmesh.proxy.captions.board import CaptionBoard
 from micmesh.proxy.transcripts.index import terms_of
-from micmesh.proxy.transcripts.lines import Correction, Script, is_served, read_of
+from micmesh.proxy.transcripts.lines import Correction, is_served, read_of
 from micmesh.proxy.transcripts.run import Run
+from micmesh.proxy.transcripts.script import Script
 from tests.proxy.earlier import view_of
 from tests.proxy.virtual_venue import VirtualVenue
 

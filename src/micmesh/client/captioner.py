@@ -186,6 +186,7 @@ class Captioner:
 
     def _final(self, task: Task, heard: Heard, words: Sequence[Word]) -> list[Caption | Renaming]:
         blank, talker, language = task.blank, self.talkers.of(task.blank.stream), heard.reading.language
+        blank = replace(blank, provisional=heard.is_provisional)
         if heard.is_draft:
             task.line.draft.grow(words, blank.end)
             words = task.line.draft.words

@@ -38,6 +38,7 @@ class Caption:
     language: str = ""
     words: tuple[Word, ...] = ()  # of a final line
     voice: str = ""  # another stream, if the line sounds like that one's talker
+    provisional: bool = False  # of a final line: the final recogniser has not read it, or lacks one of its languages
 
     @property
     def speaker(self) -> str:

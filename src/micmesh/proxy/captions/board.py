@@ -4,7 +4,7 @@ import hashlib
 import math
 import secrets
 from collections import defaultdict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from itertools import islice
 from typing import Any
@@ -14,7 +14,7 @@ import msgspec
 from micmesh.events import plan_id_of
 from micmesh.orders.spans import Moments
 from micmesh.proxy.meetings.hidden import Hidden
-from micmesh.proxy.meetings.view import MeetingView
+from micmesh.proxy.meetings.view import TEXT, MeetingView
 from micmesh.proxy.transcripts.lines import Line
 
 TICK_S = 0.5
@@ -64,6 +64,8 @@ class CaptionBoard:
         self._revised: list[tuple[Line, Line]] = []  # as each was sent, and as it is now
         self._recalled: list[Line] = []
         self._corrected: dict[str, Line] = {}  # by id
+        self._changes: list[str] = []  # the meeting's notes of corrections, which may be of older lines than it has
+        self._has_withdrawn = False  # a line that readers have, for a correction of another reading
         self._meeting_id: str | None = None
         self._redaction = Redaction(())
         self._redacted_for: object = None  # until the first tick
@@ -88,7 +90,7 @@ class CaptionBoard:
         if caption.final:
             self._unsent.pop(caption.stream, None)
             recent = (*islice(reversed(self._lines), _HISTORY_LINES), *self._finished) if caption.sources else ()
-            is_shown = any(it.text and it.end > caption.start and it.repeats(caption) for it in recent)
+            is_shown = _has_a_reading([*(it for it in recent if it.text), *self._corrected.values()], caption)
             self._finished.append(replace(caption, text="" if is_shown else caption.text, words=()))
         else:
             self._unsent[caption.stream] = caption if caption.sure else replace(caption, text="")
@@ -96,16 +98,15 @@ class CaptionBoard:
         self._on_news()
 
     def revise(self, line: Line, *, is_correction: bool = False) -> None:
-        """Replaces the finished line that has its id. What staff have corrected stands against the recogniser."""
+        """Replaces the finished line that has its id. A correction replaces any reading of its sound, and stands."""
         if line.id in self._corrected and (line == self._corrected[line.id] or not is_correction):
             return
         if is_correction:
             self._corrected[line.id] = line
+            self._withdraw_other_readings(line)
         self._recalled = [line if it.id == line.id else it for it in self._recalled]
         self._finished = [line if it.id == line.id and it.text else it for it in self._finished]
         for place in [place for place, it in enumerate(self._lines) if it.id == line.id]:
-            if is_correction and _on_the_wire(line) != _on_the_wire(self._lines[place]):
-                self._edition = secrets.token_hex(8)  # or a phone that is away would keep the old words
             self._revised.append((self._lines[place], line))
             self._lines[place] = line
         self._on_news()
@@ -117,7 +118,9 @@ class CaptionBoard:
     def snapshot(self) -> bytes:
         lines = [_on_the_wire(it) for it in islice(reversed(self._lines), _HISTORY_LINES) if it.text][::-1]
         drafts = {stream: (0, draft.text) for stream, draft in self._drafts.items()}
-        state = {"edition": self._edition, **self._header, "lines": lines, "drafts": drafts}
+        # So that a phone that was away drops the old words, whichever proxy it comes back to.
+        corrected = self._changes, sorted((id, _on_the_wire(it)) for id, it in self._corrected.items())
+        state = {"edition": _digest((self._edition, corrected)), **self._header, "lines": lines, "drafts": drafts}
         return msgspec.json.encode({"reset": True, **state})
 
     def tick(
@@ -135,10 +138,11 @@ class CaptionBoard:
         """
         if not is_early:
             self._count_a_tick()
+        self._changes = sorted(text for key, text in meeting.notes.items() if key.startswith(TEXT)) if meeting else []
         has_learnt, self._was_unsure = self._was_unsure and not self.is_unsure, self.is_unsure
         if is_reset := self._must_withdraw(meeting) or (has_learnt and len(self._lines) <= _HISTORY_LINES):
             erased = self._meeting_id, self._redaction.spans_before(math.inf)  # so that a restart leaves it the same
-            edition = hashlib.sha256(msgspec.json.encode(erased)).hexdigest()[:16]
+            edition = _digest(erased)
             self._edition = secrets.token_hex(8) if self.is_unsure or edition == self._edition else edition
 
         def belongs(caption: Line) -> bool:
@@ -152,6 +156,7 @@ class CaptionBoard:
         self._unsent = {it.stream: it for it in self._unsent.values() if belongs(it) and not self._redaction.hides(it)}
         message = self._header_changes(meeting, has_failed, is_confirmed, languages)
         is_reset |= self._take_the_recalled([it for it in self._recalled if belongs(it)], finished)
+        is_reset, self._has_withdrawn = is_reset or self._has_withdrawn, False
         revised, self._revised = [it for it in self._revised if not self._redaction.hides(it[1])], []
         is_reset |= any(new.text and not old.text for old, new in revised)  # readers have dropped that line
         revised += [(replace(it, voice=""), it) for it in finished if it.voice and it.text]
@@ -173,11 +178,23 @@ class CaptionBoard:
         self._ticks, self._credit_bytes = self._ticks + 1, min(self._credit_bytes, 0) + _BYTES_A_TICK
         self._drafted_at = {it: at for it, at in self._drafted_at.items() if self._ticks < at + _DRAFT_TICKS}
         for stream in self._drafts.keys() - self._drafted_at.keys():
-            self._finished.append(replace(self._drafts[stream], final=True))
+            draft = self._drafts[stream]  # after a takeover, its line may have come under another id of the stream
+            its_talkers = (it for it in self._lines if it.stream != stream and _is_one_talkers(it, draft))
+            has_a_line = any(it.start < draft.end and draft.start < it.end for it in its_talkers)
+            self._finished.append(replace(draft, final=True, text="" if has_a_line else draft.text))
+
+    def _withdraw_other_readings(self, line: Line) -> None:
+        if not _has_a_reading([*self._lines, *self._finished, *self._recalled], line):
+            return
+        self._lines = deque((it for it in self._lines if not it.repeats(line)), _KEPT_LINES)
+        self._finished = [replace(it, text="") if it.repeats(line) else it for it in self._finished]
+        self._recalled = [it for it in self._recalled if it.id != line.id and not it.repeats(line)] + [line]
+        self._has_withdrawn = True
 
     def _take_the_recalled(self, recalled: list[Line], finished: list[Line]) -> bool:
         known, self._recalled = {it.id for it in (*self._lines, *finished)} if recalled else (), []
-        if new := [it for it in recalled if it.id not in known and not self._redaction.hides(it)]:
+        new = [it for it in recalled if it.id not in known and not self._redaction.hides(it)]
+        if new := [it for it in new if not _has_a_reading([*self._lines, *(it for it in finished if it.text)], it)]:
             self._lines = deque(sorted([*new, *self._lines], key=lambda it: it.start), _KEPT_LINES)
         return bool(new)
 
@@ -225,6 +242,19 @@ class CaptionBoard:
                 edits[draft.stream], self._drafts[draft.stream] = (kept, draft.text[kept:]), draft
                 self._credit_bytes -= len(msgspec.json.encode({draft.stream: edits[draft.stream]}))
         return edits
+
+
+def _has_a_reading(lines: Iterable[Line], line: Line) -> bool:
+    """Whether one of them is another run's reading of its sound."""
+    return any(it.end > line.start and it.start < line.end and it.repeats(line) for it in lines)
+
+
+def _is_one_talkers(one: Line, other: Line) -> bool:
+    return plan_id_of(one.stream) == plan_id_of(other.stream)
+
+
+def _digest(it: object) -> str:
+    return hashlib.sha256(msgspec.json.encode(it)).hexdigest()[:16]
 
 
 def _on_the_wire(caption: Line) -> tuple[object, ...]:

@@ -31,7 +31,8 @@ from micmesh.proxy.captions.peers import Notice, Peers, Rank
 from micmesh.proxy.meetings.venue import Parts
 from micmesh.proxy.meetings.view import MeetingView
 from micmesh.proxy.transcripts.library import stamp_of
-from micmesh.proxy.transcripts.lines import Line, Script, read_by
+from micmesh.proxy.transcripts.lines import Line, read_by
+from micmesh.proxy.transcripts.script import Script
 from micmesh.proxy.transcripts.whole import stored_script
 
 _BEAT_S = 0.5
@@ -217,10 +218,9 @@ class LiveCaptions:
     async def _recall(self) -> None:
         """Gives readers the lines from before this proxy joined in, and then whatever is corrected at any proxy."""
         stamp, script = await self._stored()
-        if marked := script.marked:  # or a recogniser would read what staff took out to the room
-            self._means.marks.note(self._room.name, self.meeting.id, marked)
+        if any((shown := script.shown).values()):
+            self._means.marks.note(self._room.name, self.meeting.id, shown)
         if script.heard:
-            self._means.marks.note(self._room.name, self.meeting.id, script.read)
             self._board.recall(script.lines)
             self._revisions = {id: it.revision for id, it in script.heard.items()} | self._revisions
         while True:

@@ -17,7 +17,7 @@ from micmesh.client.lines import ENGLISH_ONLY, Vocabulary
 from micmesh.client.live import UnreachableError
 from micmesh.events import Event, Frame
 from micmesh.proxy.captions.jobs import JOB, TROUBLE, Job
-from micmesh.proxy.transcripts.lines import Line, Read
+from micmesh.proxy.transcripts.lines import ANYBODYS, Line, Read
 from micmesh.proxy.transcripts.run import Run
 
 LONGEST_BREAK_S = 30.0  # that is caught up on. A gateway needs the archive for much more, and that may be away too.
@@ -39,7 +39,8 @@ class Sequel(NamedTuple):
     @property
     def skipped(self) -> Read:
         """Also what a talker said before the first run began. That is for the transcript, and not for the screens."""
-        return {key: [*((start - BACK_S, start) for start, _ in its[:1]), *its] for key, its in self.read.items()}
+        talkers = {key: its for key, its in self.read.items() if its and key != ANYBODYS}
+        return {**self.read, **{key: [(its[0][0] - BACK_S, its[0][0]), *its] for key, its in talkers.items()}}
 
 
 def work(follow: Callable[..., AsyncIterator[Event]], name: str | None, threads: int, vocabulary: Vocabulary) -> None:
@@ -55,8 +56,7 @@ def work(follow: Callable[..., AsyncIterator[Event]], name: str | None, threads:
         print(msgspec.json.encode(line).decode(), flush=True)
 
     def beat() -> None:
-        knows_all = all(passes.knows((it,)) for it in job.vocabulary.languages)
-        notice = passes.notice or ("" if knows_all else ENGLISH_ONLY)
+        notice = passes.notice or ("" if passes.knows(job.vocabulary.languages) else ENGLISH_ONLY)
         print(TROUBLE.decode(), *notice.split(), end="\n\n", flush=True)
 
     vital.start_thread("loading", keep_saying_so)
@@ -101,9 +101,7 @@ async def caption_the_present(
         nonlocal told_at_s
         if time.monotonic() > told_at_s + _SILENCES_EVERY_S:
             told_at_s = time.monotonic()
-            silences = run.silences(until)
-            if Passes.of(recogniser).knows(vocabulary().languages):
-                show_all(silences)
+            show_all(run.silences(until))
 
     async with vital.alongside(keep_beating()):
         events = _until_a_break(sequel.events, _PAST_AWAITED_S) if sequel else _until_a_break(follow())

@@ -14,7 +14,8 @@ from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import REQUEST, folded
 from micmesh.proxy.transcripts.index import Index, terms_of
 from micmesh.proxy.transcripts.library import Library
-from micmesh.proxy.transcripts.lines import Correction, Line, Script
+from micmesh.proxy.transcripts.lines import Correction, Line
+from micmesh.proxy.transcripts.script import Script
 from micmesh.web.access import RefusalError
 from micmesh.web.server import json_response, read_json
 

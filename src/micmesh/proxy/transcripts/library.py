@@ -21,7 +21,8 @@ from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import TEXT, MeetingView
-from micmesh.proxy.transcripts.lines import Correction, Line, Script, is_served
+from micmesh.proxy.transcripts.lines import Correction, Line, is_served
+from micmesh.proxy.transcripts.script import Script
 from micmesh.proxy.transcripts.whole import extents_of, owed_in, stored_script
 from micmesh.web.access import RefusalError
 
@@ -124,14 +125,13 @@ class Library:
 
     async def correct(self, meeting: MeetingView, corrections: Sequence[Correction]) -> Script:
         """Of one line. Returns once they are stored. Raises InputError, and RefusalError."""
-        if (id := corrections[0].line) not in (kept := await self.read(meeting)).script.heard:
-            kept = await self.read(meeting, afresh=True)
+        id, kept = corrections[0].line, await self.read(meeting, afresh=True)
         script, room = kept.script, self._room(meeting)
         if (line := script.heard.get(id)) is None or not line.stream:
             raise RefusalError(404, f"the transcript has no line {id[:40]!r}; an erasure may have taken it")
-        versions = (max(script.version_of(f"{id}/{it.field}") + 1, int(1000 * time.time())) for it in corrections)
+        version = max(script.version + 1, int(1000 * time.time()))  # above every confirmed one, whatever the clocks
         texts = [script.text_of(id)]
-        for correction, version in zip(corrections, versions, strict=True):
+        for correction in (it._replace(is_sure=line.sure) for it in corrections):
             texts += correction.packed(version, line.sources), correction.marker(version, line.sources)
         if not may_be_stored(texts[0], room.verdicts):
             raise InputError("that line's sound is not in the archive")
@@ -149,7 +149,7 @@ class Library:
         """Makes all the sound owed again, but for that of corrected lines. Raises InputError, and RefusalError."""
         if (it := await self.read(meeting, afresh=True)).is_growing or meeting.state != "closed":
             raise RefusalError(409, "wait until the meeting has ended, and its transcript is whole")
-        texts = [Correction(line.id, "again", None).packed(0, line.sources) for line in it.script.standing]
+        texts = [Correction(line.id, "again", None).packed(0, line.sources) for line in it.script.replaceable]
         try:
             await self._archive.add_texts(meeting.room, texts)
         finally:
@@ -184,8 +184,10 @@ class Library:
             nonlocal stores
             it.made += texts
             it.script.add(texts)
+            # Every attempt would add its own provisional lines, for as long as the final recogniser is away.
+            final = [text for text in texts if (line := it.script.heard.get(text.key)) and not line.provisional]
             try:
-                stores = stores and await self._archive.add_texts(meeting.room, texts)
+                stores = stores and await self._archive.add_texts(meeting.room, final)
             except InputError:  # they are made again when they are next needed
                 stores = False
 

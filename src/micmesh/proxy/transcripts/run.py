@@ -13,7 +13,7 @@ from micmesh.client.lines import Caption, Renaming
 from micmesh.events import Frame, plan_id_of
 from micmesh.orders.spans import Moments
 from micmesh.orders.verdict import FRAME_S
-from micmesh.proxy.transcripts.lines import Line, Read, read_of
+from micmesh.proxy.transcripts.lines import ANYBODYS, Line, Read, read_of
 
 _RENAMED_AMONG = 5000  # of the last lines
 
@@ -25,6 +25,7 @@ class Run:
         self._ids = (f"{run}-{number}" for number in count(1))
         self._read = read
         self._read_of: dict[str, Moments] = {}  # by stream
+        self._anybodys = Moments(read.get(ANYBODYS, ()))
         self._skipped: set[tuple[int, float]] = set()  # frames by plan id and place, which stitching does not change
         self._unsettled = defaultdict[str, list[float]](list)  # by stream, in order: the other frames' places
         self._worded: set[tuple[str, float]] = set()  # those of them that a line has
@@ -34,23 +35,27 @@ class Run:
         """Each one as it was published, before the recogniser gets it."""
         if frame.stream not in self._read_of:
             self._read_of[frame.stream] = read_of(frame.stream, self._read)
-        if frame.captured_at in self._read_of[frame.stream]:
+        is_read = frame.captured_at in self._read_of[frame.stream]
+        if is_read or (frame.is_anybodys and frame.captured_at in self._anybodys):  # the latter go into a silence
             self._skipped.add((plan_id_of(frame.stream), frame.captured_at))
-        else:
+        if not is_read:
             insort(self._unsettled[frame.stream], frame.captured_at)
 
     def is_read(self, frame: Frame) -> bool:
         return (plan_id_of(frame.stream), frame.captured_at) in self._skipped
 
     def line_of(self, caption: Caption) -> Line:
-        if not (caption.final and caption.text):
+        if not (caption.final and (caption.text or caption.provisional)):
             return Line(**vars(caption))
         sources = list[Source]()
         for stream, places in self._unsettled.items():
             if plan_id_of(stream) == plan_id_of(caption.stream):
                 its = places[bisect_right(places, caption.start - FRAME_S) : bisect_left(places, caption.end)]
+                its = [at for at in its if (plan_id_of(stream), at) not in self._skipped]
                 self._worded.update((stream, at) for at in its)
                 sources += _sources(stream, its)
+        if not caption.text:  # its frames are in no line and no silence, and so are still owed
+            return Line(**vars(caption))
         line = self._lines[caption.id] = replace(Line(**vars(caption)), id=next(self._ids), sources=tuple(sources))
         if len(self._lines) > _RENAMED_AMONG:
             del self._lines[next(iter(self._lines))]

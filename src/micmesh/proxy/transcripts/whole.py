@@ -18,8 +18,9 @@ from micmesh.events import Event, Frame
 from micmesh.orders.facts import Voice
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.verdict import FRAME_S, TOUCH_S, Verdicts
-from micmesh.proxy.transcripts.lines import Line, Read, Script, is_served, read_of
+from micmesh.proxy.transcripts.lines import Line, Read, is_served, read_of
 from micmesh.proxy.transcripts.run import Run
+from micmesh.proxy.transcripts.script import Script
 from micmesh.stitching import Stitcher
 
 _AROUND_S = 2.0  # of sound that is owed, so that its copies in other streams are known
@@ -40,16 +41,19 @@ async def whole_transcript(
     """Corrected, and in order. If it `keeps` its new lines, the span must cut no phrase. Raises InputError."""
     script, owed, own = Script(), Moments([(span.start, span.stop)]), Missing()
     if isinstance(store, Servers):
-        script = await stored_script(
-            store, room, span, verdicts := await store.orders(room), store.meeting, is_timed=True
-        )
+        verdicts = await store.orders(room)
+        try:
+            script = await stored_script(store, room, span, verdicts, store.meeting, is_timed=True)
+        except InputError as error:  # a new reading would lack the corrections, so only the sound is given
+            missing.unread = str(error)
+            return []
         owed = owed_in(span, await extents_of(store, room, span), script.read, verdicts, store.meeting)
     async for lines in recognised(store, room, span, owed, script.read, recogniser, vocabulary, own):
-        script.add(texts := [it.packed() for it in lines])
+        script.add(it.packed() for it in lines)
         if keeps and isinstance(store, Servers):
             keeps = False
             with suppress(InputError):  # they are made again when they are next needed
-                keeps = await store.add_texts(room, texts)
+                keeps = await store.add_texts(room, [it.packed() for it in lines if not it.provisional])
     missing.unread = own.unread  # the caller counts the gaps as it reads the sound
     return [cut for it in script.lines if (cut := it.within(span.start, span.stop)).text]
 
@@ -131,6 +135,7 @@ async def recognised(
                 lines, given_at_s = [], time.monotonic()
     hear(stitcher.flush())
     transcript.close()
+    missing.unread = transcript.unread
     lines += (new for it in transcript.lines for new in run.renamed(Renaming(it.id, it.voice)))
     yield [it for it in lines if it.sources] + run.silences(math.inf)
 
