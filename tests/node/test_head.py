@@ -160,10 +160,28 @@ def test_a_waiting_stream_is_silent_unless_it_is_doubted_and_then_is_its_microph
         while (now_s := head.step(now_s)) < math.inf:
             pass
     frames = [it for _, it in link.said() if isinstance(it, Frame) and it.stream == 200 and 60 < it.slot < 70]
-    assert [(it.nodes, it.borrowed, it.active_percent) for it in frames] == [((NODES - 1,), (), 0)] * 9
+    active_percent = 50 if doubts else 0  # so that the gate lets it pass
+    assert [(it.nodes, it.borrowed, it.active_percent) for it in frames] == [((NODES - 1,), (), active_percent)] * 9
+    assert {it for stream, slot, it in head.take_activity() if stream == 200 and 60 < slot < 70} == {active_percent}
     expected = frames_of(mics[NODES - 1])[61:70]
     errors = np.array([codec.decode(it.coded) for it in frames]) - expected * bool(doubts)
     assert np.square(errors).sum() < 0.02 * np.square(expected).sum()
+
+
+@pytest.mark.parametrize("lost", [{0}, {*range(3, NODES)}], ids=["the reference", "most others"])
+def test_a_head_logs_no_activity_while_it_does_not_hear_the_room(lost: set[int]) -> None:
+    link, mics = BareLink(1), room(TALKERS, NODES).mics
+    plans = PlanFollower(link)
+    plans.adopt(Plan(1, 0, 1, (Group(100, 0, tuple(range(NODES)), head=1),)))
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(), codec.NoiseFloor())
+    for slot in range(20):
+        now_s = (slot + 1) * SLOT_S + 0.01
+        for node in {*range(NODES)} - {1} - (lost if slot > 10 else set()):
+            head.receive(Heard(node, Signal(slot, codec.encode(mics[node, slot], 2e-4)), now_s))
+        head.hear(slot, mics[1:2, slot])
+        while (now_s := head.step(now_s)) < math.inf:
+            pass
+    assert max(slot for _, slot, _ in head.take_activity()) in (9, 10)  # a frame spans two blocks
 
 
 @pytest.mark.parametrize(("doubts", "is_moving"), [((), False), (((100, 1),), False), (((100, 0),), True)])

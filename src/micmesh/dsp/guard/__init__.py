@@ -43,6 +43,11 @@ class Guard:
     def knows_the_floor(self) -> bool:
         return self._blocks >= _FLOOR_FOUND_BLOCKS
 
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether, in the last frame, what the filter took for other sound may have been the talker."""
+        return self._policy.is_in_doubt
+
     def note_loudspeakers(self, others_are_amplified: bool) -> None:
         """Says whether anybody but this stream's talker speaks through loudspeakers."""
         self._policy.others_are_amplified = others_are_amplified

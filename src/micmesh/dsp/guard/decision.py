@@ -22,6 +22,10 @@ class GuardDecision:
     noise_power: float = math.inf  # of all at the reference but the talker; infinite if nothing is promised
     substitute: int | None = None  # a node whose own signal is to be sent in the block's place, degraded
 
+    @property
+    def is_silent(self) -> bool:
+        return self.samples is None and self.substitute is None
+
 
 def fragile_ends(decision: GuardDecision) -> tuple[bool, bool]:
     """Whether its start and its end are far above the noise. A filtered frame has a margin, and so bears more."""

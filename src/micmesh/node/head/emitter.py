@@ -8,7 +8,7 @@ from micmesh.dsp import codec
 from micmesh.dsp.guard import PLAIN_STEP_PER_FLOOR, Guard
 from micmesh.dsp.guard.decision import GuardDecision, fragile_ends, is_faint
 from micmesh.dsp.identity.doubts import NO_TRACK
-from micmesh.dsp.mwf.estimate import Estimate
+from micmesh.dsp.mwf.estimate import UNJUDGED, Estimate
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.node.head.assignment import Assignment
 from micmesh.node.head.jitter_buffer import JitterBuffer
@@ -104,13 +104,16 @@ class Emitter:
             if plan.inseparable and not group.is_candidate:  # the stream is everybody's
                 active = max(self._separator.speaking_chance(it.track) for it in plan.groups if it.nodes)
                 estimate = replace(estimate, outlook=None, active=active)
-            if emits and not (group.is_candidate or on_probation):
+            guard, decision = self._guards[group.track], self._decide(group, slot, estimate)
+            if guard.is_in_doubt and not (decision and decision.is_silent):  # the filter cannot judge another place
+                estimate = replace(estimate, active=max(estimate.active, UNJUDGED))
+            is_published = not (on_probation or group.is_candidate)
+            if emits and is_published and self._has_heard_the_room(group, estimates[group.track]):
                 self.judged.append((group.stream, slot, round(100 * estimate.active)))
-            if (decision := self._decide(group, slot, estimate)) is None:  # the gateway will send a degraded frame
+            if decision is None:  # the gateway will send a degraded frame
                 continue
             emits |= partner is not None and (is_alone or self._wanted_slots.get(group.stream) == slot)
-            is_published = not (on_probation or group.is_candidate)
-            judged = _Judged(plan, group, slot, estimate, decision, self._guards[group.track])
+            judged = _Judged(plan, group, slot, estimate, decision, guard)
             if is_published and emits:
                 self._send(judged)
             elif is_published and partner is not None:
@@ -208,14 +211,22 @@ class Emitter:
                 self._separator.forget(track)
                 self._guards.pop(track, None)
 
+    @property
+    def _all_send(self) -> bool:
+        return BITRATE_PROFILES[self._plans.congestion_level].depth is None
+
+    def _has_heard_the_room(self, group: Group, estimate: Estimate) -> bool:
+        """Without the reference, or most other signals, a low `active` does not show that the talker is silent."""
+        lacks_most = self._all_send and estimate.missing_channels > len(estimate.channels)
+        return estimate.reference is not None and (group.is_waiting or bool(estimate.outlook)) and not lacks_most
+
     def _is_too_thin(self, group: Group, estimate: Estimate) -> bool:
         """Burst loss has left an acting head with few of this talker's nodes, and the guard might miss the risk.
 
         One of a pair leaves it to the guard: one spell would make all its streams plain, which costs over 1 dB.
         """
-        all_send = BITRATE_PROFILES[self._plans.congestion_level].depth is None
         is_thin = estimate.missing_channels > max(len(self._assignment.nodes) / 3, 2)
-        return all_send and group.reference != self._link.me and is_thin and not self._jitter_buffer.serves_all
+        return self._all_send and group.reference != self._link.me and is_thin and not self._jitter_buffer.serves_all
 
     def _may_be_elsewhere(self, group: Group) -> bool:
         """Doubts go with the newest plan, which may already have sent the stream to another track."""
