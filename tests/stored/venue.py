@@ -134,6 +134,38 @@ class Venue(ExitStack):
         self.callback(player.join)
         self.callback(player.kill)
 
+    def start_the_room(self, gateway):
+        """With the proxy, and with its nodes, which are approved if they are new."""
+
+        def have_joined():
+            fleet = self.ask("GET", FLEET)
+            if waiting := [{key: it[key] for key in ("name", "public_key")} for it in fleet["waiting"]]:
+                self.ask("POST", FLEET, {"nodes": waiting})
+            return self.living_nodes() == NODES[ASPEN]
+
+        self.start_a_gateway(ASPEN, gateway)
+        self.start_the_proxy()
+        self.start_the_nodes(ASPEN)
+        until("the nodes", have_joined)
+        time.sleep(8)
+
+    def close_a_meeting(self, path):
+        """Returns once its sound is saved."""
+        self.ask("POST", f"{path}/close")
+        until("saving", lambda: not ((it := self.ask("GET", f"rooms/{ASPEN}/status"))["streams"] or it["unsaved_s"]))
+        time.sleep(2)
+
+    def transcript(self, path):
+        return until(
+            "a whole transcript", lambda: (it := self.ask("GET", f"{path}/transcript?details"))["whole"] and it
+        )
+
+    def correct(self, path):
+        """Changes a meeting's first line, and takes out its second."""
+        first, second, *_ = self.transcript(path)["details"]
+        self.ask("PATCH", f"{path}/transcript/{first['id']}", {"text": "We thank Siobhán."})
+        self.ask("PATCH", f"{path}/transcript/{second['id']}", {"text": ""})
+
     def speak(self, talker, seconds, then_s=1.0):
         """Returns from when to when."""
         began_at, self._talker.value = time.time(), talker
