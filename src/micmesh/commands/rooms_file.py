@@ -4,9 +4,17 @@ import logging
 import re
 from pathlib import Path
 
+from micmesh.archive.nats_replica import escaped
 from micmesh.common import InputError
 
+_LONGEST_NAME = 229  # a file's name has up to 255 bytes, and a server adds 26
+
 _log = logging.getLogger(__name__)
+
+
+def is_too_long(room: str) -> bool:
+    """For the files that the archive's servers and the proxy name after it."""
+    return len(escaped(room)) > _LONGEST_NAME
 
 
 def read_rooms(path: Path) -> dict[str, str]:
@@ -23,6 +31,8 @@ def read_rooms(path: Path) -> dict[str, str]:
         if room in rooms or not re.fullmatch(r"[\w-]*", room) or (has_url and not (room and url)):
             form = "as ROOM or ROOM=URL, in UTF-8; a name has only letters, digits, - and _"
             raise InputError(f"line {number} of {path} must name one more room, {form}")
+        if is_too_long(room):
+            raise InputError(f"the name in line {number} of {path} is too long")
         rooms.update({room: url} if room else {})
     if not rooms:
         raise InputError(f"{path} names no room")

@@ -16,6 +16,7 @@ from nats.js import JetStreamContext
 from nats.js.errors import NotFoundError
 
 from micmesh import durable
+from micmesh.archive.accounts import streams_folder
 from micmesh.archive.nats_replica import TIMEOUT_S, NatsReplica
 from micmesh.archive.replica import Handle
 from micmesh.archive.segment import Label
@@ -30,8 +31,8 @@ class NatsFiles(NatsReplica):
     def __init__(self, url: str, room: str, token: str | None, folder: Path, tls: ssl.SSLContext | None = None) -> None:
         """`folder` is the server's."""
         super().__init__(url, room, token, tls=tls)
-        account, stream = f"room-{room}" if token else "$G", self._stream("segments")
-        self._messages = folder / "jetstream" / account / "streams" / stream / "msgs"
+        stream = self._stream("segments")
+        self._messages = streams_folder(folder, room, token) / stream / "msgs"
         self._begun = folder / f"{stream}.emptying"  # has the numbers of the files that may be partly emptied
         self._firsts: dict[tuple[str, int], int] = {}  # by a file's name and the time of its last write
         self._subscribed: object = None  # the connection

@@ -3,61 +3,77 @@
 import asyncio
 import hashlib
 import os
+import re
+from contextlib import suppress
 from pathlib import Path
 
 from micmesh import durable
+from micmesh.archive.tiers.identity import KnownStore
 from micmesh.archive.tiers.objects import Keys
 from micmesh.archive.tiers.store import Bucket, Folder, Store, StoreError
 from micmesh.common import InputError
 
 _KEY_BYTES = 32
+_OWN, _PLACE, _MOUNT, _ID = "store", "store.place", "store.mount", "store.id"  # in the server's folder
 
 
 def open_store(folder: Path, given: str | None, token: str | None) -> Store:
     """The one that is given, or else the last that was, or else one in the server's own folder."""
-    own, memory, mount = folder / "store", folder / "store.place", folder / "store.mount"
+    memory = folder / _PLACE
     last = os.fsdecode(memory.read_bytes()).strip() if memory.exists() else ""
-    if not (place := (given or "").strip() or last):
-        own.mkdir(mode=0o700, parents=True, exist_ok=True)
-        return Folder(own)
-    bucket = None
-    if "://" in place:
+    if "://" in (place := (given or "").strip() or last):
         if not token:
             raise InputError("the store's key is made from the archive's token, so set MICMESH_ARCHIVE_TOKEN")
-        bucket = Bucket(place)
-    else:
-        place = str(Path(place).expanduser().resolve())
-    if place != last:
-        if not bucket and not Path(place).is_dir():
-            raise InputError(f"there is no folder {place}; make it, or mount its disk")
-        old = Path(last) if last and "://" not in last else own
-        if any(old.glob("*/[0-9]*/*")) and (bucket or not old.samefile(place)):
-            raise InputError(f"{old} has sound, which no erasure would reach; move all that is in it to {place} first")
-        if "://" in last:
-            _require_empty(last, place, memory)
-        folder.mkdir(parents=True, exist_ok=True)
-        mount.unlink(missing_ok=True)
-        if not bucket and Path(place).is_mount():  # without its disk, it would look like an empty store
-            mount.touch()
+        Bucket(place)  # refuses a bad address
+    elif place and (place := str(Path(place).expanduser().resolve())) != last and not Path(place).is_dir():
+        raise InputError(f"there is no folder {place}; make it, or mount its disk")
+    if not memory.exists():
+        for name in _MOUNT, _ID:
+            (folder / name).unlink(missing_ok=True)
+    if not last:
+        (folder / _OWN).mkdir(mode=0o700, parents=True, exist_ok=True)
+    if place not in (last, str(Path(last or folder / _OWN).resolve())):
+        asyncio.run(_leave(folder, last, place))
+    if place != last or not memory.exists():
         durable.replace_file(memory, os.fsencode(place))
-    return bucket or Folder(Path(place), is_mount=mount.exists())
+    if place and Path(place).is_mount():  # a store that is still empty has no id
+        (folder / _MOUNT).touch()
+    return _opened(folder, place, is_mount=(folder / _MOUNT).exists())
 
 
-def _require_empty(url: str, successor: str, memory: Path) -> None:
-    async def has_sound(bucket: Bucket) -> bool:
-        for room in await bucket.names(""):
-            for day in filter(str.isdecimal, await bucket.names(room)):
-                if await bucket.names(f"{room}/{day}"):  # some services list a folder that has been emptied
-                    return True
-        return False
+def _opened(folder: Path, place: str, *, is_mount: bool = False) -> KnownStore:
+    path = Path(place) if place else folder / _OWN
+    complaint = (
+        f"{place or path} lacks the file id_... of this server's store: mount its disk, or put back all that it held. "
+        f"If it is gone for good, remove {folder / _PLACE}, and restart the server"
+    )
+    return KnownStore(Bucket(place) if "://" in place else Folder(path, is_mount=is_mount), folder / _ID, complaint)
 
-    way_out = f"If it is gone for good, or this is only its new address, remove {memory}"
+
+async def _leave(folder: Path, last: str, place: str) -> None:
+    """The last place must be empty. And one of the two must have the store's id, or its sound may be in a third."""
+    way_out = f"If it is gone for good, or this is only its new address, remove {folder / _PLACE}"
+    has_id, has_moved = (folder / _ID).exists(), False
+    with suppress(StoreError):
+        has_moved = has_id and await _opened(folder, place).is_here()
     try:
-        is_empty = not asyncio.run(has_sound(Bucket(url)))
+        old = _opened(folder, last, is_mount=(folder / _MOUNT).exists())
+        is_used = await _is_used(old if has_id and not has_moved else old.unchecked)
     except (InputError, StoreError) as error:
         raise InputError(f"the last store may have sound, which no erasure would reach ({error}). {way_out}") from None
-    if not is_empty:
-        raise InputError(f"{url} has sound, which no erasure would reach; move it all to {successor} first. {way_out}")
+    if is_used:
+        remedy = f"move all that is in it to {place} first" + f". {way_out}" * bool(last)
+        raise InputError(f"{last or folder / _OWN} has sound, which no erasure would reach; {remedy}")
+    for name in (_MOUNT,) if has_moved else (_MOUNT, _ID):
+        (folder / name).unlink(missing_ok=True)
+
+
+async def _is_used(store: Store) -> bool:
+    for room in (it for it in await store.names("") if re.fullmatch(r"([A-Za-z0-9]|_[0-9a-f]+_)+", it)):
+        for day in filter(str.isdecimal, await store.names(room)):
+            if await store.names(f"{room}/{day}"):  # an emptied folder may still be listed
+                return True
+    return False
 
 
 def open_keys(folder: Path, token: str | None) -> Keys:

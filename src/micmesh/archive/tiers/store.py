@@ -4,9 +4,9 @@ import asyncio
 import errno
 import os
 import shutil
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, contextmanager, suppress
 from datetime import timedelta
 from pathlib import Path
 from typing import Protocol, TypeVar
@@ -21,6 +21,7 @@ _TIMEOUT_S = 10.0
 _WHOLE_TIMEOUT_S = 120.0  # for all of an object
 _LEFT_FREE_BYTES = 64 << 20  # NATS may be on the same disk
 _SECRETS = "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"
+_SETTINGS = *_SECRETS, "AWS_SESSION_TOKEN", "AWS_REGION", "AWS_DEFAULT_REGION"
 
 
 class StoreError(Exception):
@@ -103,9 +104,9 @@ class Folder:
 
     async def _if_there(self, work: Callable[[], T], timeout_s: float = _TIMEOUT_S) -> T | None:
         def attempt() -> T | None:
-            with suppress(FileNotFoundError):
+            with suppress(FileNotFoundError, NotADirectoryError):
                 return work()
-            self._root.stat()
+            os.scandir(self._root).close()
             return None
 
         return await self._run(attempt, timeout_s)
@@ -118,6 +119,16 @@ class Folder:
 
         async with _failing(self._root, timeout_s):
             return await asyncio.get_running_loop().run_in_executor(self._threads, if_mounted)
+
+
+@contextmanager
+def _without_other_settings() -> Iterator[None]:
+    """obstore reads every AWS_ variable, and some of them, such as AWS_ENDPOINT_URL_S3, overrule its arguments."""
+    hidden = {it: os.environ.pop(it) for it in [*os.environ] if it.upper().startswith("AWS_") and it not in _SETTINGS}
+    try:
+        yield
+    finally:
+        os.environ.update(hidden)
 
 
 class Bucket:
@@ -137,15 +148,16 @@ class Bucket:
             if not all(map(os.environ.get, _SECRETS)):
                 raise InputError(f"set {' and '.join(_SECRETS)} for the store {url}")
             self._url, self._error = url, BaseError
-            self._bucket = S3Store(
-                bucket,
-                prefix=prefix or None,
-                endpoint=f"{parts.scheme}://{parts.netloc}",
-                access_key_id=os.environ[_SECRETS[0]].strip(),
-                secret_access_key=os.environ[_SECRETS[1]].strip(),
-                client_options={"allow_http": True, "timeout": timedelta(seconds=_WHOLE_TIMEOUT_S)},
-                retry_config={"max_retries": 2},
-            )
+            with _without_other_settings():
+                self._bucket = S3Store(
+                    bucket,
+                    prefix=prefix or None,
+                    endpoint=f"{parts.scheme}://{parts.netloc}",
+                    access_key_id=os.environ[_SECRETS[0]].strip(),
+                    secret_access_key=os.environ[_SECRETS[1]].strip(),
+                    client_options={"allow_http": True, "timeout": timedelta(seconds=_WHOLE_TIMEOUT_S)},
+                    retry_config={"max_retries": 2},
+                )
         except (ValueError, BaseError):
             raise InputError("write --store as a folder, or as https://HOST[:PORT]/BUCKET[/PREFIX]") from None
 
