@@ -82,7 +82,7 @@ async def _watch_movers(archive: RoomArchive, alarms: Alarms, days: set[int]) ->
         for server, reply in replies.items():
             days.update(reply.flawed_days)
             if reply.flawed_days:
-                text = f"the store of {archive.replicas[server].name} has lost or damaged sound; run `archive verify`"
+                text = f"the store of {archive.replicas[server].name} has a lost or bad object; run `archive verify`"
                 alarms.report(Alarm.ARCHIVE_DAMAGED, text, union.unix_s(), _ROT_SHOWN_S)
 
 

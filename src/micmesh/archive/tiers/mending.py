@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Iterable, Mapping
 from dataclasses import dataclass, field
 
 from micmesh.archive import texts
-from micmesh.archive.segment import LAST_PAGE, Label
+from micmesh.archive.segment import LAST_PAGE, PAGE_S, Label
 from micmesh.archive.tiers.objects import CHUNK_BYTES
 from micmesh.archive.tiers.requests import Add, Block, Check, Entry, Merge, Reply, Request, Survey, Sweep, has_moved
 from micmesh.archive.tiers.slots import (
@@ -19,6 +19,7 @@ from micmesh.archive.tiers.slots import (
     time_of,
     time_of_day,
 )
+from micmesh.archive.tiers.texts import LONGEST_S, hour_of
 from micmesh.archive.union import ArchiveUnreachableError, Union, by_name
 from micmesh.orders.spans import Moments
 
@@ -31,6 +32,8 @@ class Tally:
     lacking: set[tuple[str, bytes]] = field(default_factory=set)  # servers, and segments with no good copy there
     lost: int = 0  # segments with no good copy anywhere
     flaws: set[tuple[str, str]] = field(default_factory=set)  # servers, and what is wrong with an object of theirs
+    lacked_texts: set[tuple[str, str]] = field(default_factory=set)  # servers, and the keys of texts that others have
+    lost_hours: set[int] = field(default_factory=set)  # whose corrections no server can give
 
 
 async def sweeping(union: Union, time: Moments, servers: set[int]) -> AsyncIterator[None]:
@@ -71,6 +74,7 @@ async def scrub_day(
     deep: bool,
     repair: bool,
     pages: tuple[int, int] = (0, LAST_PAGE),
+    gives_up: bool = False,
 ) -> None:
     """`deep` reads every object. Otherwise their names are believed. Raises ArchiveUnreachableError."""
     if not (servers := union.with_movers(among)):
@@ -94,12 +98,31 @@ async def scrub_day(
         is_odd = len({frozenset(it.digests) for it in held.values()}) > 1 or not known & time_of(pages_of(block))
         if (is_odd and block in moved) or any(it.flaws for it in held.values()):
             await _mend(union, block, held, erasures, findings, repair)
+    digests = [it.hours for it in replies.values()]
+    for hour in sorted(set[int]().union(*digests)) if deep else texts.uneven(digests):
+        if hour_of(pages[0] * PAGE_S - LONGEST_S) <= hour <= hour_of(pages[1] * PAGE_S):
+            await _scrub_hour(union, [*replies], hour, findings, repair, gives_up)
     if repair:
-        digests = [it.text_digests for it in replies.values()]
-        for hour in sorted({hour for one in digests for other in digests for hour, _ in one - other}):
-            await texts.read(union, hour)
         await _ask_all(union, [*replies], survey)
     if failed := {*servers} - replies.keys():
+        raise ArchiveUnreachableError(union.movers.explain(failed))
+
+
+async def _scrub_hour(
+    union: Union, servers: list[int], hour: int, findings: Tally, repair: bool, gives_up: bool
+) -> None:
+    await union.look_if_due()
+    reading = await texts.examine(union, servers, hour)
+    for server, held in reading.held.items():
+        name = union.replicas[server].name
+        findings.flaws |= {(name, flaw) for flaw in held.flaws}
+        findings.lacked_texts |= {(name, it.key) for it in reading.lacked[server]}
+        if any(it.is_gone(union.verdicts) and not it.is_wordless for it in held.texts):
+            findings.flaws.add((name, f"text_{hour}_* still has erased words"))
+    if reading.is_lost:
+        findings.lost_hours.add(hour)
+    done = await texts.mend(union, reading, gives_up=gives_up) if repair else {*reading.held}
+    if failed := {*servers} - done:
         raise ArchiveUnreachableError(union.movers.explain(failed))
 
 

@@ -11,13 +11,14 @@ from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
-from typing import NamedTuple, Protocol, TypeVar
+from typing import NamedTuple, Protocol
 
 import msgspec
 
 from micmesh.archive.replica import FORMAT, Handle, Replica
 from micmesh.archive.segment import PAGE_S, Label, Segment
-from micmesh.archive.tiers import requests
+from micmesh.archive.tiers import notes, requests
+from micmesh.archive.tiers.notes import RefusedError, sure, taken
 from micmesh.archive.tiers.objects import Name
 from micmesh.archive.tiers.requests import UNKNOWN, Block, Entry, Reply, Request, read_catalogue
 from micmesh.archive.tiers.room_store import Day, Offer, RoomStore
@@ -34,12 +35,11 @@ from micmesh.archive.tiers.slots import (
     time_of_day,
 )
 from micmesh.archive.tiers.store import StoreError
+from micmesh.archive.tiers.text_catalogue import CataloguedTexts
+from micmesh.archive.tiers.texts import day_of_hour
 from micmesh.archive.writer import RECENT_PAGES
 from micmesh.common import MALFORMED
 
-T = TypeVar("T")
-
-NATS_IS_SILENT = "NATS does not answer its mover"
 _FILES_A_STEP = 8
 _MOST_ADDED_BYTES = 256 << 20
 _TRIES_AT_THE_STATE = 3  # which a gateway changes too
@@ -72,10 +72,6 @@ class Files(Protocol):
         """Removes its messages up to that one, without overwriting them."""
 
 
-class _RefusedError(StoreError):
-    """NATS answers, but takes no writes."""
-
-
 class Mover:
     """Coroutines raise StoreError. Run one at a time, but for `answer` to one of `requests.READS`."""
 
@@ -83,6 +79,7 @@ class Mover:
         """The newest `kept_pages` stay in NATS, so that a gateway starts and saves without the store."""
         self.problem = ""  # why its own work last failed, for `Status`
         self._replica, self._files, self._store, self._kept_pages = replica, files, store, kept_pages
+        self._texts = CataloguedTexts(replica, store.texts)
         self._copied: set[tuple[int, int]] = set()  # files, by number and size
         self._added: list[Segment] = []
         self._flawed_days: set[int] = set()
@@ -107,12 +104,13 @@ class Mover:
                 return Reply(bodies=await store.bodies(name, position))
             case requests.Status():
                 days = self._flawed_days.union(it.slot.day for it in store.damaged)
+                days.update(map(day_of_hour, self._texts.flawed_hours))
                 return Reply(problem=self.problem, flawed_days=sorted(days))
             case requests.Sweep(erasures, every_day):
                 await self._sweep(Erasures(erasures), every_day)
             case requests.Survey(day, erasures):
                 blocks = await self._survey(listed := await store.day(day), erasures)
-                return Reply(blocks=blocks, text_digests={(it.hour, it.digest) for it in listed.texts})
+                return Reply(blocks=blocks, hours=await self._texts.survey(day, listed.texts))
             case requests.Check(block):
                 await store.check(it for it in (await store.day(day_of(block))).names if it.slot.block == block)
             case requests.Add(segments):
@@ -123,16 +121,17 @@ class Mover:
             case requests.Move():
                 return Reply(left_bytes=await self.move(0, 0))
             case requests.ReadTexts(hour):
-                return Reply(texts=await store.texts.read(hour))
-            case requests.AddTexts(hour, texts):
+                held = await self._texts.read(hour)
+                return Reply(texts=held.texts, hour=msgspec.structs.replace(held, texts=[]))
+            case requests.AddTexts(hour, texts, settled):
                 await self._declare_the_store()
-                await store.texts.add(hour, texts)
+                await self._texts.add(hour, texts, settled)
         return None
 
     async def move(self, copy_after_s: float, leave_after_s: float) -> int:
         """Empties a few of the files that are old enough, or else copies a few. Returns how many bytes are left."""
         self._store.forget_listings()
-        with suppress(_RefusedError):
+        with suppress(RefusedError):
             await self._rewrite([it for it in await self._files.files() if it.is_begun], Erasures())
         await self._start()
         files = await self._files.files()
@@ -142,7 +141,7 @@ class Mover:
         for first in range(0, len(leaving), _FILES_A_STEP):
             if await self._evict(leaving[first : first + _FILES_A_STEP]):
                 return sum(it.size_bytes for it in {*due, *leaving}.difference(leaving[: first + _FILES_A_STEP]))
-        held = [_sure(await self._files.labels_in(it)) for it in due[:_FILES_A_STEP]]
+        held = [sure(await self._files.labels_in(it)) for it in due[:_FILES_A_STEP]]
         for block in sorted({slot.block for its in held for slot in _by_slot(its)}):
             await self._declare_the_store()
             await self._copy(block, {}, believes=True)
@@ -152,26 +151,29 @@ class Mover:
     async def tend(self, checked: int | None = None) -> None:
         """Sweeps and surveys the next day in turn. Any number as `checked` picks an object, which is read whole."""
         await self._start()
-        self._untended = self._untended or sorted(await self._store.days() | _sure(await self._replica.days()))
+        self._untended = self._untended or sorted(await self._store.days() | sure(await self._replica.days()))
         if self._untended:
             day = await self._sweep_day(self._untended.pop(), Erasures())
             if checked is not None and day.names:
                 await self._store.check([day.names[checked % len(day.names)]])
+            if checked is not None and day.texts:
+                await self._texts.read(day.texts[checked % len(day.texts)].hour)
 
     async def _start(self) -> None:
         """A server that has lost its disk finds again what its store has."""
-        if (boot := _sure(await self._replica.look()).boot) != self._started_for:
+        if (boot := sure(await self._replica.look()).boot) != self._started_for:
             days, self._copied = await self._store.days(), set()
-            due = sorted({*sorted(days)[-_NEWEST_DAYS:], *(days - _sure(await self._replica.days()))})
-            await self._store.try_each(partial(self._sweep_day, day, Erasures()) for day in due)
+            due = {*sorted(days)[-_NEWEST_DAYS:], *(days - sure(await self._replica.days()))}
+            due.update([it for it in sorted(days - due) if not await self._texts.is_catalogued(it)])
+            await self._store.try_each(partial(self._sweep_day, day, Erasures()) for day in sorted(due))
             self._started_for = boot
 
     async def _newest_pages(self, count: int) -> list[int]:
         pages = list[int]()
-        for day in sorted(_sure(await self._replica.days()), reverse=True):
+        for day in sorted(sure(await self._replica.days()), reverse=True):
             if len(pages) >= count:
                 break
-            pages += sorted(_sure(await self._replica.pages(day)), reverse=True)
+            pages += sorted(sure(await self._replica.pages(day)), reverse=True)
         return pages[:count]
 
     async def _without_the_newest(self, files: list[File]) -> list[File]:
@@ -179,13 +181,13 @@ class Mover:
         return [it for it in files if not _has_any(it, kept)]
 
     async def _labels(self, pages: Iterable[int]) -> dict[Handle, Label | None]:
-        return {handle: it for page in pages for handle, it in _sure(await self._replica.labels(page)).items()}
+        return {handle: it for page in pages for handle, it in sure(await self._replica.labels(page)).items()}
 
     async def _labels_of(self, block: int) -> dict[Handle, Label | None]:
-        return await self._labels(sorted(_sure(await self._replica.pages(day_of(block))).keys() & pages_of(block)))
+        return await self._labels(sorted(sure(await self._replica.pages(day_of(block))).keys() & pages_of(block)))
 
     async def _fetch(self, handle: Handle, label: Label) -> Segment | None:
-        return await _if_intact(Segment(label, _sure(await self._replica.get(handle))))
+        return await _if_intact(Segment(label, sure(await self._replica.get(handle))))
 
     async def _closed(self, files: list[File]) -> list[File]:
         if all(it.stop is not None for it in files):
@@ -197,11 +199,11 @@ class Mover:
     async def _declare_the_store(self) -> None:
         """An older version would neither read it nor erase it."""
         for _ in range(_TRIES_AT_THE_STATE):
-            view = _sure(await self._replica.look())
+            view = sure(await self._replica.look())
             state = msgspec.structs.replace(view.state, format=FORMAT, has_store=True)
             if state == view.state or await self._replica.put_state(view, state):
                 return
-        _taken(False)
+        taken(False)
 
     async def _copy(
         self, block: int, held: Mapping[Handle, Label | None], added: Sequence[Segment] = (), *, believes: bool = False
@@ -217,7 +219,7 @@ class Mover:
 
     async def _evict(self, files: list[File]) -> bool:
         """Returns whether they had anything."""
-        listed = {file: _sure(await self._files.labels_in(file)) for file in await self._closed(files)}
+        listed = {file: sure(await self._files.labels_in(file)) for file in await self._closed(files)}
         every, kept = {handle: it for held in listed.values() for handle, it in held.items()}, dict[Slot, Name | None]()
         for file, held in listed.items():
             entries = list[Entry]()
@@ -227,11 +229,11 @@ class Mover:
                 if name := kept[slot]:
                     entries.append(Entry(slot, mask_of(it.page for it in labels.values()), name.counts))
             for handle in held:  # a full server takes not even a note, until a few segments have made room
-                with suppress(_RefusedError):
+                with suppress(RefusedError):
                     await self._enter(entries)
-                    _taken(await self._files.empty(file, max(held)))
+                    taken(await self._files.empty(file, max(held)))
                     break
-                _taken(await self._replica.remove(handle))
+                taken(await self._replica.remove(handle))
             else:
                 await self._enter(entries)
         return bool(every)
@@ -247,7 +249,7 @@ class Mover:
 
     async def _enter(self, entries: Sequence[Entry]) -> None:
         for day in sorted({it.slot.day for it in entries}):
-            old = _sure(await read_catalogue(self._replica, day))
+            old = sure(await read_catalogue(self._replica, day))
             await self._write_catalogue(day, old, [*old, *(it for it in entries if it.slot.day == day)])
 
     async def _write_catalogue(self, day: int, old: list[Entry], entries: Iterable[Entry]) -> None:
@@ -258,13 +260,13 @@ class Mover:
         if [*new.values()] != old:
             await self._declare_the_store()
             self._store.forget_listings()
-            _taken(await replica.put_note(f"moved.{day}", msgspec.msgpack.encode([*new.values()])))
-        if new and day not in _sure(await replica.days()):
-            _taken(await replica.put_note(f"days.{day}", b""))
+            taken(await replica.put_note(f"moved.{day}", msgspec.msgpack.encode([*new.values()])))
+        if new:
+            await notes.note_the_day(replica, day)
 
     async def _catalogue(self, day: Day) -> list[Entry]:
         """It loses what is gone, and gains the pages of which the store has more than NATS."""
-        old, hot = _sure(await read_catalogue(self._replica, day.number)), _sure(await self._replica.pages(day.number))
+        old, hot = sure(await read_catalogue(self._replica, day.number)), sure(await self._replica.pages(day.number))
         entries = [it for it in old if it.slot.tag != UNKNOWN and not day.is_gone(it.slot, it.mask)]
         hot = {} if any(it.slot.tag == UNKNOWN for it in old) else hot
         stored = Counter[int]()
@@ -274,7 +276,7 @@ class Mover:
             if mask := mask_of(it for it in pages_of(name.slot.block, name.mask) if stored[it] > hot.get(it, 0)):
                 entries.append(Entry(name.slot, mask, name.counts))
         entries = [it._replace(counts=day.erasures.owed(it.slot, it.counts)) for it in entries]
-        with suppress(_RefusedError):
+        with suppress(RefusedError):
             await self._write_catalogue(day.number, old, entries)
         self._store.forget_listings()
         return entries
@@ -298,7 +300,7 @@ class Mover:
         return dict(blocks)
 
     async def _sweep(self, erasures: Erasures, days: Iterable[int]) -> None:
-        with suppress(_RefusedError):  # whoever sweeps goes through the pages next, and a full server allows that
+        with suppress(RefusedError):  # whoever sweeps goes through the pages next, and a full server allows that
             await self._sweep_nats(erasures)
         time, unswept = erasures.time, list[Name]()
 
@@ -306,7 +308,7 @@ class Mover:
             day = await self._sweep_day(number, erasures.within(time_of_day(number)))
             unswept.extend(it for it in day.names if it in self._store.damaged and day.is_unswept(it))
 
-        due = [it for it in sorted(_sure(await self._replica.days()).union(days)) if time & time_of_day(it)]
+        due = [it for it in sorted(sure(await self._replica.days()).union(days)) if time & time_of_day(it)]
         await self._store.try_each([self._start, *(partial(sweep, it) for it in due)])
         if unswept := [it for it in unswept if erasures.in_slot(it.slot)]:
             path = self._store.path(unswept[0])
@@ -315,21 +317,19 @@ class Mover:
 
     async def _sweep_day(self, number: int, erasures: Erasures) -> Day:
         """NATS has a note of the day's erasures too, so either tier may be rolled back."""
-        noted, packed = Erasures(), _sure(await self._replica.get_note(f"erased.{number}"))
-        with suppress(zlib.error, *MALFORMED):  # zlib is for its checksum
-            noted = Erasures(msgspec.msgpack.decode(zlib.decompress(packed), type=list[Erasure]))
+        noted = Erasures(notes.unpacked(sure(await self._replica.get_note(f"erased.{number}")), list[Erasure]) or ())
         day = await self._store.sweep(number, noted | erasures)
         if day.erasures.digest != noted.digest:
-            packed = zlib.compress(msgspec.msgpack.encode([*day.erasures]))
-            _sure(await self._replica.put_note(f"erased.{number}", packed))
+            sure(await self._replica.put_note(f"erased.{number}", notes.packed([*day.erasures])))
         await self._survey(day)
+        await self._texts.survey(number, day.texts)
         return day
 
     async def _sweep_nats(self, erasures: Erasures) -> None:
         """NATS writes a whole file for each message that it overwrites. This writes each file's other segments once."""
         time, blocks = erasures.time, set[int]()
-        for day in _sure(await self._replica.days()):
-            pages = _sure(await self._replica.pages(day)) if time & time_of_day(day) else {}
+        for day in sure(await self._replica.days()):
+            pages = sure(await self._replica.pages(day)) if time & time_of_day(day) else {}
             blocks.update(it // PAGES_A_BLOCK for it in pages if time.overlap(it * PAGE_S, (it + 1) * PAGE_S))
         newest = await self._newest_pages(2 * bool(blocks))  # they have the room's summary
         touched, dropped = set[Handle](), set[Handle]()
@@ -352,11 +352,11 @@ class Mover:
 
     async def _rewrite(self, files: list[File], erasures: Erasures, dropped: Iterable[Handle] = ()) -> None:
         for file in await self._closed(files):
-            for handle, label in (held := _sure(await self._files.labels_in(file))).items():
+            for handle, label in (held := sure(await self._files.labels_in(file))).items():
                 if label and handle not in dropped and (segment := await self._fetch(handle, label)):
-                    _taken(await self._replica.put(segment.erased(erasures)))
+                    taken(await self._replica.put(segment.erased(erasures)))
             if held:
-                _taken(await self._files.empty(file, max(held)))
+                taken(await self._files.empty(file, max(held)))
 
 
 def _by_slot(held: Mapping[Handle, Label | None]) -> dict[Slot, dict[Handle, Label]]:
@@ -373,14 +373,3 @@ def _has_any(file: File, handles: Iterable[Handle]) -> bool:
 
 async def _if_intact(segment: Segment) -> Segment | None:
     return segment if segment.is_intact else None
-
-
-def _sure(answer: T | None) -> T:
-    if answer is None:
-        raise StoreError(NATS_IS_SILENT)
-    return answer
-
-
-def _taken(answer: bool | None) -> None:
-    if not _sure(answer):
-        raise _RefusedError("NATS refuses its mover's writes; its disk may be full")

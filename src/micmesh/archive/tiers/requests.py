@@ -8,6 +8,7 @@ from msgspec import Struct
 from micmesh.archive.replica import Replica
 from micmesh.archive.segment import PAGES_A_DAY, Label
 from micmesh.archive.tiers.slots import PAGES_A_BLOCK, Erasure, Slot, counts_of, pages_of
+from micmesh.archive.tiers.text_catalogue import Hour
 from micmesh.archive.tiers.texts import Text
 from micmesh.common import MALFORMED
 
@@ -105,6 +106,7 @@ class ReadTexts(_Request, frozen=True):
 class AddTexts(_Request, frozen=True):
     hour: int
     texts: list[Text]
+    settled: Hour | None = None  # see `CataloguedTexts.add`
 
 
 Request: TypeAlias = Labels | Bodies | Status | Sweep | Survey | Check | Add | Merge | Move | ReadTexts | AddTexts
@@ -128,4 +130,5 @@ class Reply(Struct, omit_defaults=True):
     flawed_days: list[int] = []
     left_bytes: int = 0  # that are yet to move
     texts: list[Text] = []
-    text_digests: set[tuple[int, str]] = set()  # of a survey: each object's, with its hour
+    hour: Hour = msgspec.field(default_factory=Hour)  # all but those `texts`
+    hours: dict[int, str] = {}  # see `CataloguedTexts.survey`

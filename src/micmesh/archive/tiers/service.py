@@ -19,8 +19,9 @@ from nats.aio.msg import Msg
 
 from micmesh import vital
 from micmesh.archive.nats_replica import NatsReplica, escaped, rooms_of
-from micmesh.archive.tiers.mover import NATS_IS_SILENT, File, Mover
+from micmesh.archive.tiers.mover import File, Mover
 from micmesh.archive.tiers.nats_files import NatsFiles
+from micmesh.archive.tiers.notes import NATS_IS_SILENT
 from micmesh.archive.tiers.objects import Keys
 from micmesh.archive.tiers.requests import READS, Reply, Request, Sweep
 from micmesh.archive.tiers.room_store import RoomStore
@@ -116,6 +117,7 @@ class _Room:
 
         async def step() -> Reply:
             nonlocal tend_at_s
+            service.files[self._room] = await self._nats.files()
             left_bytes = await mover.move(*service.ages_s())
             if time.monotonic() >= tend_at_s:
                 await mover.tend(None if next(tends) % _TENDS_A_CHECK else random.getrandbits(32))
@@ -125,7 +127,6 @@ class _Room:
         while True:
             while await self._nats.look() is None:  # it is starting, or has yet to be upgraded
                 await asyncio.sleep(_DIAL_EVERY_S)
-            service.files[self._room] = await self._nats.files()
             async with service.turns, self._lock:
                 reply = await self._guarded(step())
             if reply.problem and not mover.problem:

@@ -5,7 +5,6 @@ it, and the mover need not know what it says. Texts merge by union. An object is
 that is not gone, so movers share a store with no lock.
 """
 
-import logging
 import os
 import re
 import zlib
@@ -29,8 +28,6 @@ _HOURS_A_DAY = round(PAGES_A_DAY * PAGE_S / HOUR_S)
 _NAME = re.compile(r"text_([0-9]+)_([a-f0-9]+)_([a-f0-9]+)_([a-f0-9]+)_([a-f0-9]+)")
 _TRIES = 8  # at an hour that other movers are changing too
 
-_log = logging.getLogger(__name__)
-
 
 class Source(NamedTuple):
     """Some frames in a row, by the `captured_at` of the first and of the last."""
@@ -52,6 +49,11 @@ class Text(Struct, frozen=True, array_like=True, order=True, omit_defaults=True)
     @property
     def hour(self) -> int:
         return hour_of(min(it.first for it in self.sources))
+
+    @property
+    def is_correction(self) -> bool:
+        """A person's work, under its line's key, a slash and more. Any other text can be made again from the sound."""
+        return "/" in self.key
 
     def is_gone(self, by: Verdicts | Erasures) -> bool:
         if not self.is_wordless:
@@ -82,6 +84,28 @@ class Listing(Protocol):
     def erasures(self) -> Erasures: ...
 
 
+class Held(NamedTuple):
+    """What a store has of an hour."""
+
+    objects: dict[TextName, list[Text]]  # one that is damaged has no texts
+    erasures: Erasures
+
+    @property
+    def texts(self) -> list[Text]:
+        return _left(self.objects.values(), self.erasures)
+
+
+def day_of_hour(hour: int) -> int:
+    return hour // _HOURS_A_DAY
+
+
+def digest_of_texts(texts: list[Text]) -> str:
+    return digest_of(msgspec.msgpack.encode(texts))
+
+
+NO_TEXTS = digest_of_texts([])
+
+
 def hour_of(at: float) -> int:
     return int(max(at, 0) // HOUR_S)
 
@@ -98,12 +122,11 @@ class TextStore:
         self._store, self._folder, self._keys, self._list_day = store, folder, keys, list_day
 
     async def read(self, hour: int) -> list[Text]:
-        held, erasures = await self._read(hour)
-        return _left(held.values(), erasures)
+        return (await self.held(hour)).texts
 
-    async def add(self, hour: int, texts: Sequence[Text] = ()) -> None:
+    async def add(self, hour: int, texts: Sequence[Text] = (), *, drops_the_damaged: bool = False) -> None:
         """Makes one object of all that the hour has or is given, less what is gone."""
-        held, erasures = await self._read(hour)
+        held, erasures = await self.held(hour)
         reach = _time_of(hour)  # of its erasures
         if not all(at in reach for it in texts for _, *ends in it.sources for at in ends):
             raise StoreError("a text is not of the hour for which it was given")
@@ -113,11 +136,15 @@ class TextStore:
         if [it._replace(nonce=new.nonce) for it in held] == [new] and all(held.values()):
             return
         if left:
-            path = self._path(new)
+            path = self.path(new)
             await self._store.put(path, self._keys.seal(zlib.compress(packed, 1), path), erases=not texts)
-        for name, its in held.items():  # one that is damaged stays until it is replaced, or may have erased words
-            if its or name.digest == new.digest or name.erased != new.erased:
-                await self._store.delete(self._path(name))
+            if (sealed := await self._store.get(path)) is not None and not self._open(new, sealed):
+                await self._store.delete(path)
+                raise StoreError(f"the store has damaged {path} as it was written")
+        known = {new.digest, *(name.digest for name, its in held.items() if its)}
+        for name in held:  # one that is damaged stays until it is replaced, or may have erased words
+            if drops_the_damaged or name.digest in known or name.erased != new.erased:
+                await self._store.delete(self.path(name))
         if (await self._list(hour))[1].digest != new.erased:  # another mover has swept meanwhile
             await self.add(hour)
 
@@ -134,24 +161,27 @@ class TextStore:
         later = day if (hour + 1) % _HOURS_A_DAY else await self._list_day(hour // _HOURS_A_DAY + 1)
         return [it for it in day.texts if it.hour == hour], (day.erasures | later.erasures).within(_time_of(hour))
 
-    async def _read(self, hour: int) -> tuple[dict[TextName, list[Text]], Erasures]:
+    async def held(self, hour: int) -> Held:
         for _ in range(_TRIES):
             names, erasures = await self._list(hour)
-            sealed = {it: await self._store.get(self._path(it)) for it in names}
+            sealed = {it: await self._store.get(self.path(it)) for it in names}
             if None not in sealed.values():
-                return {name: self._open(name, it or b"") for name, it in sealed.items()}, erasures
+                return Held({name: self._open(name, it or b"") for name, it in sealed.items()}, erasures)
         raise StoreError("the store lists an object that it does not give")
 
     def _open(self, name: TextName, sealed: bytes) -> list[Text]:
         """It is empty if it is damaged."""
         if name.key not in self._keys:
-            raise StoreError(f"the store's {self._path(name)} was written with another archive token")
-        if (packed := self._keys.open(name.key, sealed, self._path(name))) is None:
-            _log.error("the store's %s is damaged", self._path(name))
+            raise StoreError(f"the store's {self.path(name)} was written with another archive token")
+        if (packed := self._keys.open(name.key, sealed, self.path(name))) is None:
             return []
         return msgspec.msgpack.decode(zlib.decompress(msgspec.msgpack.decode(packed)), type=list[Text])
 
-    def _path(self, name: TextName) -> str:
+    def pattern(self, hour: int) -> str:
+        """Of the paths of its objects."""
+        return f"{self._folder}/{day_of_hour(hour)}/text_{hour}_*"
+
+    def path(self, name: TextName) -> str:
         return f"{self._folder}/{name.hour // _HOURS_A_DAY}/text_{'_'.join(map(str, name))}"
 
 
