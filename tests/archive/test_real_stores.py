@@ -114,7 +114,7 @@ def test_servers_share_a_bucket_and_save_while_it_is_away(tmp_path, capsys):
         with weed.running():
             await_the_move(servers)
             assert seqs_read(servers) == [*segments]
-            assert eventually(lambda: len(weed.bucket.list("fir").collect()) == 4), "one object for each old block"
+            assert eventually(lambda: len(weed.objects()) == 4 + 1), "one object for each old block, and one of orders"
         record(servers.urls, "8-1-x", BEGINS_AT + 1200, 10)
         assert archive_command("export", servers, *span(1190, 1210), "--out", tmp_path / "new") == 0
         assert archive_command("export", servers, *span(0, 10), "--out", tmp_path / "old") == 2

@@ -154,6 +154,22 @@ def test_an_object_with_a_damaged_index_is_replaced_and_erased_though_whole_page
         await scrub.sweep(venue._union())
 
 
+def test_a_sweep_that_failed_is_not_called_done_because_more_has_gone_meanwhile():
+    @play
+    async def _(venue):
+        await venue.record()
+        union, spans = venue._union(), [(_frame(TAKES[0], it).captured_at, 2e9) for it in (10, 20)]
+
+        async def fail_as_more_goes(_):
+            union.orders.ledger.add(Erase(WHOLE_ROOM, TAKES[0], (spans[0],)))
+            raise StoreError("the store is away")
+
+        for store in venue.stores:
+            store.names = fail_as_more_goes
+        with pytest.raises(ArchiveUnreachableError, match="away"):
+            await delete(union, Erase(WHOLE_ROOM, TAKES[0], (spans[1],)))
+
+
 def test_an_object_that_no_server_can_replace_is_kept():
     @play
     async def _(venue):

@@ -97,6 +97,10 @@ class Venue(ExitStack):
         line = [sys.executable, "-m", "micmesh", *map(str, words)]
         return subprocess.run(line, env=self._environment, capture_output=True, text=True, cwd=self.folder)
 
+    def change_secrets(self, **secrets):
+        """For the processes that start from now on."""
+        self._environment |= secrets
+
     def kill(self, *names):
         for process in [self.processes.pop(name) for name in names]:
             with suppress(ProcessLookupError):
@@ -104,10 +108,13 @@ class Venue(ExitStack):
             process.wait()
             process.stdin.close()
 
-    def start_the_archive(self):
+    def start_the_archive(self, *options):
+        """Those of its servers that do not run."""
         servers, rooms = self.archive.replace("nats://", ""), f"{ASPEN},{BIRCH}"
         for index, name in enumerate(SERVERS):
-            self._launch(name, "archive-server", index, "--servers", servers, "--rooms", rooms, "--disk", ".")
+            if name not in self.processes:
+                words = "--servers", servers, "--rooms", rooms, "--disk", ".", *options
+                self._launch(name, "archive-server", index, *words)
         for name in SERVERS:
             until(name, lambda name=name: not socket.create_connection(("127.0.0.1", self.ports[name])).close())
 
@@ -181,9 +188,10 @@ class Venue(ExitStack):
     def url(self, name):
         return f"http://127.0.0.1:{self.ports[name]}"
 
-    def call(self, method, path, body=None, token=SECRET, at="proxy"):
+    def call(self, method, path, body=None, token=None, at="proxy"):
         """The status, and the answer, which is parsed if it is JSON."""
         data = None if body is None else json.dumps(body).encode()
+        token = self._environment["MICMESH_TOKEN"] if token is None else token
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         request = Request(f"{self.url(at)}/v1/{path}", data, headers, method=method)
         try:

@@ -29,7 +29,7 @@ _AGED_IF_DUE = 32  # parts. After a start all are due, and to write each one's a
 _WORTH_A_BATCH = 32  # parts
 _LAST_ORDERS = 16
 _LAG_S, _LAG_SHARE = 5.0, 0.1  # by which the ages on a server may be behind, since it counts no time itself
-_UNFILED = Filed(digest=Meeting("", ()).digest)  # a part with no facts need not be stored
+UNFILED = Filed(digest=Meeting("", ()).digest)  # a part with no facts need not be stored
 
 
 @dataclass
@@ -116,12 +116,12 @@ class StoredOrders:
             if not await self._fetch(replica, copy):
                 return None
             filed = copy.index.get(part, Filed())
-            new = Filed(filed.sequence, self._digest(part), self._age_s(part), swept or filed.swept)
+            new = Filed(filed.sequence, digest_of_part(self.ledger, part), self._age_s(part), swept or filed.swept)
             is_behind = new.age_s > filed.age_s * (1 + _LAG_SHARE) + _LAG_S
             is_relabelled = part in self.ledger.changed and (is_behind or new.swept != filed.swept)
             if not (self._lacks(copy, part) or is_relabelled):
                 return True
-            packed, version = msgspec.msgpack.encode(self._export(part)), self.ledger.version
+            packed, version = msgspec.msgpack.encode(part_of(self.ledger, part)), self.ledger.version
             if (sequence := await replica.put_orders(copy.boot, part, new, packed)) is None:
                 return None
             if sequence:
@@ -138,7 +138,7 @@ class StoredOrders:
         if (found := await replica.list_orders(copy.boot, copy.listed)) is None:
             return False
         in_order = sorted(found.items(), key=itemgetter(1))
-        new = {sys.intern(id): it for id, it in in_order if it.sequence > copy.index.get(id, _UNFILED).sequence}
+        new = {sys.intern(id): it for id, it in in_order if it.sequence > copy.index.get(id, UNFILED).sequence}
         copy.index |= new
         copy.due |= _parts_of(it.removesuffix(TEXT) for it in new)
         copy.unread.update(new)
@@ -167,8 +167,10 @@ class StoredOrders:
         return True
 
     def _has_news(self, filed: Filed, part: str) -> bool:
-        is_unknown = part.removesuffix(TEXT) not in self.ledger.changed and filed.digest != _UNFILED.digest
-        return is_unknown or filed.digest != self._digest(part) or 1 < filed.age_s > self._age_s(part) + 1
+        is_unknown = part.removesuffix(TEXT) not in self.ledger.changed and filed.digest != UNFILED.digest
+        return (
+            is_unknown or filed.digest != digest_of_part(self.ledger, part) or 1 < filed.age_s > self._age_s(part) + 1
+        )
 
     def _copy(self, replica: Replica, view: View) -> _Copy:
         copy = self._copies.get(replica.name)
@@ -181,16 +183,7 @@ class StoredOrders:
 
     def _lacks(self, copy: _Copy, part: str) -> bool:
         is_known = part.removesuffix(TEXT) in self.ledger.changed
-        return is_known and copy.index.get(part, _UNFILED).digest != self._digest(part)
-
-    def _digest(self, part: str) -> bytes:
-        return self.ledger.meeting(part.removesuffix(TEXT)).digests[part.endswith(TEXT)]
-
-    def _export(self, part: str) -> Document:
-        whole = self.ledger.export(part.removesuffix(TEXT))
-        if part.endswith(TEXT):
-            return Document(whole.meeting, tuple(filter(is_text, whole.facts)))
-        return Document(part, tuple(filterfalse(is_text, whole.facts)), whole.ages)
+        return is_known and copy.index.get(part, UNFILED).digest != digest_of_part(self.ledger, part)
 
     def _age_s(self, id: str) -> float:
         """Of its newest order, or else of its newest fact that has one."""
@@ -214,6 +207,17 @@ class StoredOrders:
         for take, piece in self.verdicts.pieces_of(meeting) if meeting.is_deleted else ():
             found += [(take.id, "", it.places.spans) for it in piece.covers if it.verdict.is_gone]
         return [(take, only, Moments(spans) & self.verdicts.take(take).extent) for take, only, spans in found]
+
+
+def digest_of_part(ledger: Ledger, part: str) -> bytes:
+    return ledger.meeting(part.removesuffix(TEXT)).digests[part.endswith(TEXT)]
+
+
+def part_of(ledger: Ledger, part: str) -> Document:
+    whole = ledger.export(part.removesuffix(TEXT))
+    if part.endswith(TEXT):
+        return Document(whole.meeting, tuple(filter(is_text, whole.facts)))
+    return Document(part, tuple(filterfalse(is_text, whole.facts)), whole.ages)
 
 
 def _parts_of(documents: Iterable[str]) -> dict[str, None]:

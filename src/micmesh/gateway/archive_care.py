@@ -62,13 +62,20 @@ async def _mend_stores(archive: RoomArchive, alarms: Alarms, days: set[int]) -> 
             await asyncio.sleep(1)
             for day in sorted(days, reverse=True):
                 if union.steady_s() > mended_at_s.get(day, -math.inf) + _MEND_AGAIN_AFTER_S:
-                    try:
-                        with suppress(ArchiveUnreachableError):
-                            await scrub_day(union, union.views, day, Tally(), deep=False, repair=True)
-                    except Exception:
-                        _log.exception("the scrub of the stores failed")
+                    if not await _put_right(archive, day):
+                        mended_at_s[day] = union.steady_s()
                     days.discard(day)
-                    mended_at_s[day] = union.steady_s()
+
+
+async def _put_right(archive: RoomArchive, day: int) -> bool:
+    """Whether that day's stores lacked only what they have now been given."""
+    try:
+        with suppress(ArchiveUnreachableError):
+            await scrub_day(archive.union, archive.union.views, day, found := Tally(), deep=False, repair=True)
+            return not (found.lost or found.flaws)
+    except Exception:
+        _log.exception("the scrub of the stores failed")
+    return False
 
 
 async def _watch_movers(archive: RoomArchive, alarms: Alarms, days: set[int]) -> None:

@@ -7,7 +7,20 @@ from dataclasses import dataclass, field
 from micmesh.archive import texts
 from micmesh.archive.segment import LAST_PAGE, PAGE_S, Label
 from micmesh.archive.tiers.objects import CHUNK_BYTES
-from micmesh.archive.tiers.requests import Add, Block, Check, Entry, Merge, Reply, Request, Survey, Sweep, has_moved
+from micmesh.archive.tiers.requests import (
+    Add,
+    Block,
+    Check,
+    CheckOrders,
+    Entry,
+    KeepOrders,
+    Merge,
+    Reply,
+    Request,
+    Survey,
+    Sweep,
+    has_moved,
+)
 from micmesh.archive.tiers.slots import (
     PAGES_A_BLOCK,
     SOUNDLESS,
@@ -106,6 +119,14 @@ async def scrub_day(
         await _ask_all(union, [*replies], survey)
     if failed := {*servers} - replies.keys():
         raise ArchiveUnreachableError(union.movers.explain(failed))
+
+
+async def scrub_orders(union: Union, among: Iterable[int], findings: Tally, *, repair: bool) -> None:
+    """Of the stores' copies. Those in NATS are mended at each look. Raises ArchiveUnreachableError."""
+    replies = await _ask_all(union, union.with_movers(among), CheckOrders())
+    findings.flaws |= {(union.replicas[server].name, flaw) for server, it in replies.items() for flaw in it.flaws}
+    if repair:
+        await _ask_all(union, [*replies], KeepOrders())
 
 
 async def _scrub_hour(

@@ -1,4 +1,4 @@
-"""A mover keeps one room of one server in two tiers. It knows no other server, and reads no orders.
+"""A mover keeps one room of one server in two tiers. It knows no other server, and acts on no orders by itself.
 
 NATS leaves the bytes of a purged message in its file, so sound leaves NATS a whole file at a time. Before a file is
 emptied, each segment in it is gone, or has been put into NATS again, or has been read back from the store and entered
@@ -79,7 +79,7 @@ class Mover:
         """The newest `kept_pages` stay in NATS, so that a gateway starts and saves without the store."""
         self.problem = ""  # why its own work last failed, for `Status`
         self._replica, self._files, self._store, self._kept_pages = replica, files, store, kept_pages
-        self._texts = CataloguedTexts(replica, store.texts)
+        self._texts, self._orders = CataloguedTexts(replica, store.texts), store.orders_of(replica)
         self._copied: set[tuple[int, int]] = set()  # files, by number and size
         self._added: list[Segment] = []
         self._flawed_days: set[int] = set()
@@ -89,13 +89,13 @@ class Mover:
     async def answer(self, request: Request) -> Reply:
         """Does not raise StoreError."""
         try:
-            return await self._answer(request) or Reply()
+            return await (self._read if isinstance(request, requests.READS) else self._carry_out)(request) or Reply()
         except StoreError as error:
             return Reply(problem=str(error))
         except (zlib.error, *MALFORMED) as error:  # a stolen gateway can write anything to its own room
             return Reply(problem=f"the archive holds something that is malformed ({error})")
 
-    async def _answer(self, request: Request) -> Reply | None:
+    async def _read(self, request: Request) -> Reply | None:
         store = self._store
         match request:
             case requests.Labels(page):
@@ -106,27 +106,42 @@ class Mover:
                 days = self._flawed_days.union(it.slot.day for it in store.damaged)
                 days.update(map(day_of_hour, self._texts.flawed_hours))
                 return Reply(problem=self.problem, flawed_days=sorted(days))
+            case requests.Check(block):
+                await store.check(it for it in (await store.day(day_of(block))).names if it.slot.block == block)
+            case requests.ReadTexts(hour):
+                held = await self._texts.read(hour)
+                return Reply(texts=held.texts, hour=msgspec.structs.replace(held, texts=[]))
+        return None
+
+    async def _carry_out(self, request: Request) -> Reply | None:
+        match request:
             case requests.Sweep(erasures, every_day):
                 await self._sweep(Erasures(erasures), every_day)
             case requests.Survey(day, erasures):
-                blocks = await self._survey(listed := await store.day(day), erasures)
+                blocks = await self._survey(listed := await self._store.day(day), erasures)
                 return Reply(blocks=blocks, hours=await self._texts.survey(day, listed.texts))
-            case requests.Check(block):
-                await store.check(it for it in (await store.day(day_of(block))).names if it.slot.block == block)
             case requests.Add(segments):
                 self._added = self._added if sum(len(it.body) for it in self._added) < _MOST_ADDED_BYTES else []
                 self._added += (Segment(*it) for it in segments)
             case requests.Merge(block, is_whole):
                 await self._merge_added(block, is_whole)
             case requests.Move():
+                await self.keep_orders()
                 return Reply(left_bytes=await self.move(0, 0))
-            case requests.ReadTexts(hour):
-                held = await self._texts.read(hour)
-                return Reply(texts=held.texts, hour=msgspec.structs.replace(held, texts=[]))
             case requests.AddTexts(hour, texts, settled):
                 await self._declare_the_store()
                 await self._texts.add(hour, texts, settled)
+            case requests.KeepOrders():
+                await self.keep_orders(afresh=True)
+            case requests.CheckOrders():
+                return Reply(flaws=await self._orders.check())
         return None
+
+    async def keep_orders(self, *, afresh: bool = False, checked: int | None = None) -> None:
+        """See `OrderCopies`."""
+        if checked is not None:
+            await self._orders.check(checked)
+        await self._orders.keep(self._declare_the_store, afresh=afresh)
 
     async def move(self, copy_after_s: float, leave_after_s: float) -> int:
         """Empties a few of the files that are old enough, or else copies a few. Returns how many bytes are left."""

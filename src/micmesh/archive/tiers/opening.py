@@ -10,6 +10,7 @@ from pathlib import Path
 from micmesh import durable
 from micmesh.archive.tiers.identity import KnownStore
 from micmesh.archive.tiers.objects import Keys
+from micmesh.archive.tiers.order_copies import ORDERS
 from micmesh.archive.tiers.store import Bucket, Folder, Store, StoreError
 from micmesh.common import InputError
 
@@ -70,7 +71,7 @@ async def _leave(folder: Path, last: str, place: str) -> None:
 
 async def _is_used(store: Store) -> bool:
     for room in (it for it in await store.names("") if re.fullmatch(r"([A-Za-z0-9]|_[0-9a-f]+_)+", it)):
-        for day in filter(str.isdecimal, await store.names(room)):
+        for day in (it for it in await store.names(room) if it.isdecimal() or it == ORDERS):
             if await store.names(f"{room}/{day}"):  # an emptied folder may still be listed
                 return True
     return False

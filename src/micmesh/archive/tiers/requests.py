@@ -109,7 +109,16 @@ class AddTexts(_Request, frozen=True):
     settled: Hour | None = None  # see `CataloguedTexts.add`
 
 
-Request: TypeAlias = Labels | Bodies | Status | Sweep | Survey | Check | Add | Merge | Move | ReadTexts | AddTexts
+class KeepOrders(_Request, frozen=True):
+    """Merges the orders in NATS with their copies in the store."""
+
+
+class CheckOrders(_Request, frozen=True):
+    """Reads those copies whole."""
+
+
+_OfSound: TypeAlias = Labels | Bodies | Check | Add | Merge
+Request: TypeAlias = Status | Sweep | Survey | Move | _OfSound | ReadTexts | AddTexts | KeepOrders | CheckOrders
 READS = Labels, Bodies, Status, Check, ReadTexts  # these change nothing, and so need not wait their turn
 
 
@@ -128,6 +137,7 @@ class Reply(Struct, omit_defaults=True):
     bodies: dict[int, bytes] = {}  # by position
     blocks: dict[int, Block] = {}
     flawed_days: list[int] = []
+    flaws: list[str] = []  # of the orders' copies
     left_bytes: int = 0  # that are yet to move
     texts: list[Text] = []
     hour: Hour = msgspec.field(default_factory=Hour)  # all but those `texts`

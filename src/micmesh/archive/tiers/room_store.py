@@ -17,6 +17,7 @@ import msgspec
 from micmesh.archive.segment import PAGES_A_DAY, Label, Segment
 from micmesh.archive.tiers import objects
 from micmesh.archive.tiers.objects import Chunk, Keys, Name
+from micmesh.archive.tiers.order_copies import OrderCopies
 from micmesh.archive.tiers.slots import PAGES_A_BLOCK, SOUNDLESS, Erasure, Erasures, Slot, greatest, mask_of
 from micmesh.archive.tiers.store import Store, StoreError
 from micmesh.archive.tiers.texts import TextName, TextStore
@@ -68,6 +69,7 @@ class RoomStore:
         self._indexes: dict[Name, list[Chunk]] = {}
         self._listed: dict[int, Day] = {}  # for readers
         self.texts = TextStore(store, folder, keys, self.day)
+        self.orders_of = partial(OrderCopies, store=store, folder=folder, keys=keys)
 
     async def days(self) -> set[int]:
         return {int(it) for it in await self._store.names(self._folder) if it.isdecimal()}

@@ -118,11 +118,18 @@ class _Room:
         async def step() -> Reply:
             nonlocal tend_at_s
             service.files[self._room] = await self._nats.files()
+            is_due = time.monotonic() >= tend_at_s
+            checked = random.getrandbits(32) if is_due and not next(tends) % _TENDS_A_CHECK else None
+            kept = await self._guarded(keep_orders(is_due, checked))  # moving may be what makes room for them
             left_bytes = await mover.move(*service.ages_s())
-            if time.monotonic() >= tend_at_s:
-                await mover.tend(None if next(tends) % _TENDS_A_CHECK else random.getrandbits(32))
+            if is_due:
+                await mover.tend(checked)
                 tend_at_s = time.monotonic() + _TEND_EVERY_S * rest_s / _MOVE_EVERY_S
-            return Reply(left_bytes=left_bytes)
+            return Reply(problem=kept.problem, left_bytes=left_bytes)
+
+        async def keep_orders(afresh: bool, checked: int | None) -> Reply:
+            await mover.keep_orders(afresh=afresh, checked=checked)
+            return Reply()
 
         while True:
             while await self._nats.look() is None:  # it is starting, or has yet to be upgraded

@@ -1,0 +1,49 @@
+"""The store has a copy of the orders, which follows NATS and refills it."""
+
+import msgspec
+
+from micmesh.archive import scrub
+from micmesh.orders.facts import Note
+from micmesh.orders.ledger import Document
+from tests.archive.erasures import publish, retention
+from tests.archive.memory_store import KEYS
+from tests.archive.test_store_mishaps import play
+
+
+def stored_facts(store):
+    opened = (KEYS.open(KEYS.current, data, path) for path, data in store.objects.items() if "/orders/" in path)
+    return [fact for it in opened for fact in msgspec.msgpack.decode(it, type=Document).facts]
+
+
+def test_either_tier_may_be_old_or_empty_and_a_replaced_note_leaves_the_store():
+    old, new = (Note("0a1b2c3d", "title", version, b"sealed %d" % version) for version in (1, 2))
+
+    @play
+    async def _(venue):
+        store, mover = venue.stores[0], venue.movers[0]
+        await publish(venue._union(), old, kept := retention(1, 99.0))
+        await mover.keep_orders()
+        backup = dict(store.objects)
+        await publish(venue._union(), new)
+        await mover.keep_orders()
+        assert {*stored_facts(store)} == {new, kept}
+        store.objects |= backup
+        for server in venue.archive.servers:
+            server.lose_power("empty")
+        await mover.keep_orders()
+        await (union := venue._union()).look()
+        assert union.verdicts.retention_s == 99 and [*union.orders.ledger.meeting(new.meeting).facts] == [new]
+        assert len(stored_facts(store)) == 2
+
+
+def test_a_damaged_or_lost_copy_is_found_and_mended():
+    @play
+    async def _(venue):
+        await publish(venue._union(), kept := retention(1, 99.0))
+        await scrub.scrub(venue._union(), repair=True)
+        venue.stores[0].objects.clear()
+        venue.stores[1].objects = {path: data[:-1] for path, data in venue.stores[1].objects.items()}
+        assert len((await scrub.scrub(venue._union(), repair=False)).flaws) == 2
+        await scrub.scrub(venue._union(), repair=True)
+        assert not (await scrub.scrub(venue._union(), repair=False)).flaws
+        assert [stored_facts(it) for it in venue.stores] == [[kept]] * 3
