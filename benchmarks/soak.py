@@ -43,8 +43,9 @@ _LATE_FAULTS = ["kill alder gateway", "kill alder door", "kill alder outputs"]
 
 
 class Soak:
-    def __init__(self, folder: Path, link: URL) -> None:
-        self._folder, self._link, self._owner = folder, link, signed_in(link)
+    def __init__(self, folder: Path, link: URL, certificate: str) -> None:
+        self._folder, self._link, self._owner = folder, link, signed_in(link, certificate)
+        self._certificate = aiohttp.Fingerprint(bytes.fromhex(certificate))
         self._began_at = self._degraded_at = self._plain_at = time.time()
         self._next_seq: dict[str, int] = {}
         self.counts = Counter[str]()
@@ -141,7 +142,7 @@ class Soak:
 
     async def _hear(self) -> None:
         url = self._link.with_path("/v1/rooms/main/outputs/mix.ogg").with_query(self._link.fragment)
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout()) as desk, desk.get(url) as response:
+        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout()) as desk, desk.get(url, ssl=self._certificate) as response:
             async for piece in response.content.iter_any():
                 self.counts["Ogg bytes"] += len(piece)
 
@@ -175,7 +176,8 @@ def main() -> None:
         stack.enter_context(playing(scenario, scene, alder.cards + birch.cards))
         alder.type("micmesh host")
         birch.type(f"micmesh host --join --trust {alder.prints('--trust (.*)')}")
-        soak = Soak(folder, URL(alder.prints("(http://.*)")))
+        certificate = alder.prints("SHA-256 is (.*)")
+        soak = Soak(folder, URL(alder.prints("(https://.*#token=.*)")), certificate)
         asyncio.run(soak.run(arguments.minutes))
     print("Megabytes and open files, as medians of each ten minutes:")
     for name, samples in sorted(soak.samples.items()):

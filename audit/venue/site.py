@@ -12,6 +12,7 @@ import psutil
 
 from audit.system import _MICMESH, _free_port
 from audit.venue.log import Log
+from micmesh.devices.keys import fingerprint_of
 
 ROOM = "aspen"
 _RECOGNISER = "--recogniser", "audit.venue.recogniser:Tracer"
@@ -87,13 +88,16 @@ class Site:
         own = dict(line.split("=", 1) for line in said.splitlines() if line.startswith("MICMESH"))
         radio, archive = ("--interface", "lo"), ("--archive", self.archive)
         (self.disks / "gateway").mkdir(exist_ok=True)
+        trust = "--trust", fingerprint_of(self.disks / "gateway" / "key")
         words: list[object] = ["--key", self.disks / "gateway" / "key", "--port", _port(self._gateway)]
         self.start("gateway", "gateway", ROOM, *archive, *radio, *words, stdin=subprocess.DEVNULL, **own)
         for n, pipe in enumerate(pipes):
-            self.start(name := f"node-{n}", "node", name, "--stdin", "--disk", self.disks / name, *radio, stdin=pipe)
+            self.start(
+                name := f"node-{n}", "node", name, "--stdin", "--disk", self.disks / name, *radio, *trust, stdin=pipe
+            )
         if not pipes:
             (self.disks / "bridge").mkdir()
-            words = ["--gateway", self._gateway, "--disk", self.disks / "bridge", *radio]
+            words = ["--gateway", self._gateway, "--disk", self.disks / "bridge", *radio, *trust]
             words += ["--port", self.device_port, "--operator-port", self._bridge_port]
             self.start("bridge", "bridge", ROOM, *words, stdin=subprocess.DEVNULL, **own)
         for n in range(2 if self.micmesh == _MICMESH else 1):

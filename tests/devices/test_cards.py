@@ -169,7 +169,7 @@ def test_a_node_runs_on_a_card_without_16_khz_until_that_is_unplugged(
     cards: Cards, tmp_path: Path, options: list[str]
 ) -> None:
     cards.plug_in(0, "2", model=Model(44_100, drift_ppm=80))
-    words = "-m", "micmesh", "node", "--disk", tmp_path / "node", "--interface=lo", *options
+    words = "-m", "micmesh", "node", "--disk", tmp_path / "node", "--interface=lo", f"--trust={0:016}", *options
     with loopback(), start(cards, *words) as node:
         try:
             assert any(b"announcing" in line for line in node.stderr)

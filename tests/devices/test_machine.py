@@ -57,7 +57,7 @@ def test_a_node_turns_power_saving_off_on_its_own_interface_alone(
         for name, metric in (("wlan0", 100), ("wlan1", 600)):
             (tmp_path / name).write_text("on")
             hosts.ip(f"link set {name} up", f"route add default dev {name} metric {metric}")
-        words = [*MICMESH, "node", "--stdin", "--disk", tmp_path / "node", *options]
+        words = [*MICMESH, "node", "--stdin", "--disk", tmp_path / "node", f"--trust={0:016}", *options]
         with subprocess.Popen(words, stdin=subprocess.PIPE) as node:
             try:
                 wait_until(lambda: (tmp_path / own).read_text() == "off")

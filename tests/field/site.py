@@ -21,7 +21,7 @@ from micmesh.archive.servers import gateway_token
 from micmesh.archive.stores import Servers
 from micmesh.client import Client
 from micmesh.common import InputError, room_secret
-from micmesh.devices.keys import read_identity
+from micmesh.devices.keys import fingerprint_of, read_identity
 from micmesh.events import Event, Frame, from_message
 from tests.field.judge import Order, Record
 from tests.field.machines import MORTAL, Machines, address
@@ -243,7 +243,8 @@ class Site(Machines):
         if machine == "door":
             gateways = ",".join(f"{self._web}://{host(it)}:8700" for it in self.gateways)
             return ["door", f"{ROOM}={gateways}", "--state", disk, "--host", "0.0.0.0", *archive], secrets
-        return ["node", machine, "--stdin", "--disk", disk, "--interface", "eth0"], {}
+        trust = "--trust", fingerprint_of(self.folder / "g0.key")
+        return ["node", machine, "--stdin", "--disk", disk, "--interface", "eth0", *trust], {}
 
     def _certify(self) -> list[object]:
         """The certificate is trusted beside the system's usual authorities."""

@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 
 from micmesh.common import RATE_HZ, Samples, to_pcm16
+from micmesh.devices.keys import fingerprint_of
 from micmesh.lab.emulation.clocks import Clock
 from micmesh.lab.emulation.microphone import LabMicrophone
 from micmesh.lab.scenario import Scenario
@@ -59,6 +60,7 @@ class Venue(ExitStack):
         self._folder = folder
         self._gateway = ["--key", folder / "key", "--port", ports[0]]
         self._servers = [f"127.0.0.1:{port}" for port in ports[1:]]
+        self._trust = ["--trust", fingerprint_of(folder / "key")]
         self._radio = ["--interface", "lo"]
         self.url = f"http://127.0.0.1:{ports[0]}"
         self.archive = ",".join(f"nats://{server}" for server in self._servers)
@@ -76,13 +78,16 @@ class Venue(ExitStack):
         self._launch("gateway", words)
         for n in range(room.nodes):
             words = ["node", f"node-{n}", "--stdin", "--disk", self._folder / f"node-{n}", *self._radio, *node_options]
-            self._launch(f"node-{n}", words)
+            self._launch(f"node-{n}", [*words, *self._trust])
         self.started_at = time.time()
         pipes = [self.processes[f"node-{n}"].stdin for n in range(room.nodes)]
         self.enter_context(playing(scenario, scene, [pipe.fileno() for pipe in pipes if pipe], delivery))
 
     def lend_a_processor(self) -> None:
-        self._launch("lender", ["node", "lender", "--no-microphone", "--disk", self._folder / "lender", *self._radio])
+        self._launch(
+            "lender",
+            ["node", "lender", "--no-microphone", "--disk", self._folder / "lender", *self._radio, *self._trust],
+        )
 
     def open_meeting(self) -> None:
         """As the proxy would, it repeats the order every second."""

@@ -25,7 +25,9 @@ from urllib.request import ProxyHandler, Request, build_opener
 import soundfile
 
 from micmesh.client import Client
+from micmesh.devices.keys import read_identity
 from micmesh.events import Frame, Saved
+from micmesh.protocol.security.identity import fingerprint
 from tests.ports import reserved_port
 from tests.stored import sound
 
@@ -132,9 +134,11 @@ class Venue(ExitStack):
         until("the proxy to reach a gateway", lambda: self.ask("GET", FLEET))
 
     def start_the_nodes(self, room):
-        images = sound.voices()
+        images, key = sound.voices(), self.folder / GATEWAYS[room][0] / f"{room}.key"
+        until("the gateway's key", key.exists)
+        trust = "--trust", fingerprint(read_identity(key).public_key)
         for name in NODES[room]:
-            self._launch(name, "node", name, "--stdin", "--disk", name, *self._radio(room))
+            self._launch(name, "node", name, "--stdin", "--disk", name, *self._radio(room), *trust)
         pipes = [self.processes[name].stdin.fileno() for name in NODES[room]]
         player = multiprocessing.get_context("fork").Process(target=sound.play, args=(images, pipes, self._talker))
         player.start()

@@ -42,10 +42,11 @@ class Lobby:
         return registrar
 
     def node(
-        self, name: str, signed: bytes = b"", identity: Identity | None = None, trust: str | None = None
+        self, name: str, signed: bytes = b"", identity: Identity | None = None, trust: str | None = "aspen"
     ) -> Enrolment:
         identity = identity or Identity(name.encode())
-        node = Enrolment(identity, name, "1.0", signed, self._random, lambda: self.beeps.append(name), trust)
+        expected = trust and name_of(trust)
+        node = Enrolment(identity, name, "1.0", signed, self._random, lambda: self.beeps.append(name), expected)
         self.stations[name] = node
         return node
 
@@ -84,12 +85,25 @@ def test_new_nodes_wait_until_they_are_approved_and_report_their_batteries() -> 
     aspen, birch, nodes = venue.gateway("aspen"), venue.gateway("birch"), [venue.node(f"n{n:02}") for n in range(25)]
     nodes[0].battery_percent = 40
     venue.run(3)
-    assert len(birch.waiting(venue.now_s)) == 25 and not any(node.seat for node in nodes)
+    assert len(aspen.waiting(venue.now_s)) == 25 and not any(node.seat for node in nodes)
+    assert birch.waiting(venue.now_s) == []
     venue.approve_all(aspen)
     assert [node.seat and node.seat[0] for node in nodes] == list(range(25))
     assert aspen.reports[name_of("n00")].battery_percent == 40
     venue.run(6)
-    assert birch.waiting(venue.now_s) == []
+    assert aspen.waiting(venue.now_s) == birch.waiting(venue.now_s) == []
+
+
+def test_a_new_node_joins_only_the_room_that_its_owner_has_named() -> None:
+    venue = Lobby()
+    with pytest.raises(InputError, match="give --trust"):
+        venue.node("one", trust=None)
+    neighbour, node = venue.gateway("birch"), venue.node("one")
+    neighbour.approve([(Identity(b"one").public_key, "one")], venue.now_s)
+    venue.run(9)
+    assert room_of(node) is None
+    venue.approve_all(venue.gateway("aspen"))
+    assert room_of(node) == "aspen"
 
 
 def test_a_node_is_moved_though_it_is_off_at_the_time_and_no_other_room_can_take_it() -> None:

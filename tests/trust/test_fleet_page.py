@@ -92,7 +92,9 @@ class Site:
     async def node(self, name: str) -> None:
         """Its time runs five times as fast. `table-2` is never heard by its room."""
         radio = SharedRadio(self.sent)
-        node = Enrolment(Identity(name.encode()), name, "0.3.0", b"", Random(name), lambda: self.beeps.append(name))
+        node = Enrolment(
+            Identity(name.encode()), name, "0.3.0", b"", Random(name), lambda: self.beeps.append(name), name_of("aspen")
+        )
         node.battery_percent = BATTERIES[name]
         while True:
             for send in node.step(5 * time.monotonic(), radio.receive()):
@@ -111,6 +113,7 @@ async def visit(page: Page, url: str, site: Site) -> None:
     await page.set_viewport_size({"width": 390, "height": 844})
     await page.goto(f"{url}/fleet")
     await until(page, "document.querySelectorAll('#waiting li').length === 3")
+    assert await texts(page, "#trust code") == [f"--trust {name_of('aspen')}"]
     await enter(page, "#waiting input", " ".join(map(name_of, BATTERIES)))
     await until(page, "document.querySelector('#members h2').textContent === 'In aspen: 2 of 3 heard'")
     await until(page, "document.querySelector('#members').textContent.includes('battery 9% · version 0.3.0')")

@@ -1,12 +1,12 @@
 """Runs one microphone node, on a sound card or on live PCM (16 kHz, 16-bit little-endian) from standard input.
 
-A new node makes its own key, announces itself by UDP multicast, and waits to be approved into a room on the page.
+A new node makes its own key, announces itself by UDP multicast, and waits to be approved by the room of --trust.
 It drops all sound until a meeting is open, and exits when its sound ends. docs/manual/venue.md is the guide.
 
 examples:
-  micmesh node --disk /var/lib/micmesh --interface wlan0
-  arecord -t raw -f S16_LE -r 16000 -F 8000 | micmesh node table-7 --disk node7 --stdin
-  micmesh node rack-1 --disk /var/lib/micmesh --no-microphone
+  micmesh node --disk /var/lib/micmesh --interface wlan0 --trust FINGERPRINT
+  arecord -t raw -f S16_LE -r 16000 -F 8000 | micmesh node table-7 --disk node7 --stdin --trust FINGERPRINT
+  micmesh node rack-1 --disk /var/lib/micmesh --no-microphone --trust FINGERPRINT
 """
 
 import argparse
@@ -98,9 +98,9 @@ def run(arguments: argparse.Namespace) -> int:
     lobby = stations.open_radio(arguments, LOBBY, lambda _: 0.0)
     disk, key = _open_disk(arguments.disk), arguments.key or arguments.disk / "node.key"
     identity, roster_file = read_identity(key), RosterFile(key)
-    _lock(arguments.disk)
     identify = _Identifier(arguments.identify).start
     enrolment = Enrolment(identity, name, __version__, roster_file.signed, SystemRandom(), identify, trusted)
+    _lock(arguments.disk)
     is_piped = arguments.stdin or arguments.bridged
     if not is_piped:
         silence_libraries()

@@ -86,10 +86,7 @@ def log_note(note: Note) -> None:
 
 
 def add_trust_argument(parser: argparse.ArgumentParser) -> None:
-    # It keeps a stranger's gateway from enrolling a new node, which is no gain that can be measured. It is off since
-    # the fingerprint must be copied by hand. Give it on any network that others can join. See
-    # journal/bugs/L6-strangers-at-enrolment-and-ports.md.
-    parser.add_argument("--trust", metavar="FINGERPRINT", help="let only this gateway enrol a node that is new")
+    parser.add_argument("--trust", metavar="FINGERPRINT", help="of the room's gateway; a node that is new needs it")
 
 
 def trusted_gateway(arguments: argparse.Namespace) -> str | None:

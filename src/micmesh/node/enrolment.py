@@ -1,7 +1,7 @@
 """A node's side of enrolment: it announces itself, and takes rosters. This runs beside the node, off the signal path.
 
-A new node trusts the first gateway that lists it, unless it was told which to expect. From then on it trusts only that
-one, even once revoked, until that gateway names another.
+A new node trusts only the gateway that its owner has named. It stays with that one, even once revoked, until that
+gateway names another.
 """
 
 import math
@@ -11,6 +11,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from micmesh.common import InputError
 from micmesh.protocol.security import lobby
 from micmesh.protocol.security.identity import Identity, fingerprint
 from micmesh.protocol.security.keyring import Keyring
@@ -33,8 +34,9 @@ class Enrolment:
         signed_roster: bytes,
         random: Random,
         identify: Callable[[], None],
-        expected_gateway: str | None = None,
+        expected_gateway: str | None,
     ) -> None:
+        """Raises InputError if it has neither a roster nor the fingerprint of a gateway to expect."""
         self.signed_roster = signed_roster  # for its host to keep
         self.seat: tuple[int, Keyring] | None = None  # its number and keys, while it is in a room
         self.battery_percent: int | None = None
@@ -45,6 +47,10 @@ class Enrolment:
         self._identify = identify
         self._expected_gateway = expected_gateway
         self._roster = verified(signed_roster)
+        if not self._gateway:
+            raise InputError(
+                "this node is new; give --trust with the fingerprint that the page Nodes shows for its room"
+            )
         self._reassembler = lobby.Reassembler()
         self._challenges = deque[int](maxlen=4)
         self._parts: list[RosterPart] = []  # still to be sent
@@ -102,7 +108,7 @@ class Enrolment:
     def _take_part(self, part: RosterPart, now_s: float) -> None:
         if part in self._parts:
             self._parts.remove(part)
-        is_trusted = self._trusted in (None, part.gateway) and self._gateway in (None, fingerprint(part.gateway))
+        is_trusted = self._trusted in (None, part.gateway) and self._gateway == fingerprint(part.gateway)
         if not (is_trusted and part.serial > self._serial and part.is_genuine()):
             return
         self._hello_at_s = min(self._hello_at_s, now_s + _EAGER_S)  # asks again, in case a part is lost

@@ -1,12 +1,14 @@
 """The endpoints for links that last: a room's own, which follow its meetings, and a guest's to one meeting."""
 
 import time
+from collections.abc import Callable
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 from msgspec import Meta, Struct
 from msgspec.structs import replace
+from yarl import URL
 
 from micmesh.common import printable
 from micmesh.orders.facts import ROOM
@@ -34,10 +36,15 @@ class _Guest(Struct, forbid_unknown_fields=True):
 
 class LinkApi:
     def __init__(
-        self, meetings: Meetings, meeting_api: MeetingApi, book: TokenBook, secret: str | None, attendee_port: int
+        self,
+        meetings: Meetings,
+        meeting_api: MeetingApi,
+        book: TokenBook,
+        secret: str | None,
+        attendee_site: Callable[[URL], URL],
     ) -> None:
         self._meetings, self._meeting_api, self._book = meetings, meeting_api, book
-        self._secret, self._attendee_port = secret, attendee_port
+        self._secret, self._attendee_site = secret, attendee_site
 
     def routes(self) -> list[web.RouteDef]:
         links, guests = "/v1/rooms/{room}/links", "/v1/rooms/{room}/meetings/{meeting}/guests"
@@ -62,7 +69,7 @@ class LinkApi:
                 room.make_link(kind)
             await liaison.tell_all()
             await saving(room.file.save())
-        site = origin_of(request).with_port(self._attendee_port)
+        site = self._attendee_site(origin_of(request))
         links = {
             kind: link_and_qr(site / LINK_KINDS[kind], room=room.name, token=code) for kind, code in room.links.items()
         }

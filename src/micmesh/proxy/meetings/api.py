@@ -3,10 +3,12 @@
 import asyncio
 import textwrap
 import time
+from collections.abc import Callable
 from typing import Annotated
 
 from aiohttp import web
 from msgspec import Meta, Struct
+from yarl import URL
 
 from micmesh.common import IDEMPOTENCY_KEY, TRY_NUMBER, InputError, printable
 from micmesh.orders.facts import Stop
@@ -38,9 +40,9 @@ class _Verdict(Struct, forbid_unknown_fields=True):
 
 
 class MeetingApi:
-    def __init__(self, meetings: Meetings, attendee_port: int) -> None:
+    def __init__(self, meetings: Meetings, attendee_site: Callable[[URL], URL]) -> None:
         self._meetings = meetings
-        self._attendee_port = attendee_port
+        self._attendee_site = attendee_site
 
     def routes(self) -> list[web.RouteDef]:
         meeting = "/v1/rooms/{room}/meetings/{meeting}"
@@ -300,7 +302,7 @@ class MeetingApi:
         if (request.method == "POST" and REQUEST + key not in meeting.notes) or meeting.code is None:
             (room := self._meetings.of(meeting.room).room).replace_code(meeting.id, key)
             await self.pass_on(meeting := room.fresh(meeting))
-        site, code = origin_of(request).with_port(self._attendee_port), "-".join(textwrap.wrap(meeting.code or "", 3))
+        site, code = self._attendee_site(origin_of(request)), "-".join(textwrap.wrap(meeting.code or "", 3))
         link = link_and_qr(site / "captions", room=meeting.room, token=code)
         return json_response({**link, "site": str(site), "code": code})
 

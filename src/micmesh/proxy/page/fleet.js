@@ -100,6 +100,8 @@ function show(latest) {
   taken.hidden = !fleet.taken.length;
   say(taken, `A gateway that is not this venue's has taken ${fleet.taken.map((node) => node.name).join(", ")}, and may be
     listening. Switch each off, delete its key and roster, and start it with --trust ${fleet.fingerprint}.`);
+  say(document.querySelector("#trust code"), `--trust ${fleet.fingerprint}`);
+  document.querySelector("#trust").hidden = false;
   hideUnlessInUse(waiting, !fleet.waiting.length);
   showNodes(waiting, fleet.waiting);
   members.hidden = false;
