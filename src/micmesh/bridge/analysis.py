@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from micmesh.bridge.levels import LevelFollower
-from micmesh.bridge.offsets import OffsetFinder
+from micmesh.bridge.offsets import CLEAR, OffsetFinder
 from micmesh.bridge.rates import SEGMENT, RateFollower
 from micmesh.dsp.primitives.units import Floats, Samples
 from micmesh.dsp.sync.pairs import Pair
@@ -16,6 +16,8 @@ _TAPER = np.hanning(SEGMENT).astype(np.float32) ** 0.25
 _FADE = np.hanning(129).astype(np.float32) / 64
 _GROSS = 256  # samples. A step upsets the filter and the tracker more than a smaller error of offset does.
 _PATIENCE = 4  # segments, after which devices that share no sound with the rest are dated by their arrivals
+_CHANCE = 18  # the clearest match of two rooms' sounds was 15, and the least clear within one room 28
+_LIVELY_DB = 6.0  # from a segment's quiet moments to its loud ones. A steady noise has less, and speech more
 
 
 @dataclass(frozen=True)
@@ -38,6 +40,7 @@ class Findings:
     ppm: dict[int, float] = field(default_factory=dict)
     gains_db: dict[int, Floats] = field(default_factory=dict)
     suppressions_db: dict[int, float] = field(default_factory=dict)
+    are_elsewhere: dict[int, bool] = field(default_factory=dict)  # of the devices for which this segment shows it
 
 
 def _faded(sound: Samples) -> Samples:
@@ -45,6 +48,17 @@ def _faded(sound: Samples) -> Samples:
     if not (missing := np.isnan(sound)).any():
         return sound
     return np.asarray(np.nan_to_num(sound) * (1 - 2 * np.convolve(missing, _FADE, "same")).clip(0) ** 2, np.float32)
+
+
+def _whereabouts(heard: dict[int, Heard], clarities: dict[int, float]) -> dict[int, bool]:
+    """A device is elsewhere if it has lively sound of its own, and two others or more have heard none of that."""
+    found = {it: False for it, clarity in clarities.items() if clarity > CLEAR}
+    whole = [it for it in clarities if heard[it].is_placed and not np.isnan(heard[it].sound).any()]
+    for it in (it for it in whole if len(whole) > 2 and clarities[it] < _CHANCE):
+        quiet, loud = np.quantile(np.square(heard[it].sound).reshape(-1, 512).mean(axis=1), [0.05, 0.8])
+        if loud > quiet * 10 ** (_LIVELY_DB / 10):
+            found[it] = True
+    return found
 
 
 class Analyst:
@@ -63,7 +77,7 @@ class Analyst:
         self._waited.update(sounds.keys())
         spectra = dict(zip(sounds, whitened(np.array([*sounds.values()]) * _TAPER), strict=True))
         placed = {it for it in sounds if heard[it].is_placed}
-        self._offsets.push(spectra)
+        findings.are_elsewhere = _whereabouts(heard, self._offsets.push(spectra))
         if pairs := self._offsets.pairs(sounds):
             self._rates.push(number, sounds, {it: heard[it].shift for it in sounds}, pairs)
             lags = self._slips.push({it: spectra[it] for it in placed}, pairs, number)

@@ -41,6 +41,7 @@ _TOO_LATE = (
 )
 _SUPPRESSES = "It suppresses noise, which spoils the separation. Turn off voice isolation or noise reduction."
 _MISNUMBERED = "Its sound is damaged or wrongly numbered, or does not come at the rate that it named."
+_ELSEWHERE = "It hears something that no other device hears. Lay it on the table in the room."
 _UNHEARD = "It has not yet heard the same sound as the other devices."
 
 
@@ -85,11 +86,14 @@ class Bridge:
         """Takes a packet of up to a second, numbered at the device's rate. Returns sound for that device's node."""
         if not (it := self._devices.get(device)):
             return []
-        end = it.tape.end
+        end, it.is_held_up = it.tape.end, it.delays.may_be_held_up and self._is_the_network_slow(now_s)
         it.hear(first, samples, now_s)
         if it.tape.end == end or not it.is_placed:
             return []
-        self._watches[it].look(self._paths, self._by_number, now_s)
+        if it.is_held_up:  # its times of arrival tell nothing of slips
+            self._watches[it].start_again()
+        else:
+            self._watches[it].look(self._paths, self._by_number, now_s)
         if (lesson := math.floor((now_s - self.wait_s) * RATE_HZ / LESSON) - 1) >= self._next_lesson:
             self._next_lesson = lesson + 1
             self._learn_the_paths(lesson * LESSON, now_s)
@@ -105,7 +109,8 @@ class Bridge:
             return Status("finding", _UNHEARD)
         if it.is_used:
             return Status("in_step", "", late_ms)
-        return Status("left_out", _TOO_LATE if it.is_too_late else _SUPPRESSES, late_ms)
+        reason = _ELSEWHERE if it.is_elsewhere else _TOO_LATE if it.is_too_late else _SUPPRESSES
+        return Status("left_out", reason, late_ms)
 
     def levelling(self, device: str) -> Samples:
         """The taps of the filter that a device's sound now goes through."""
@@ -133,6 +138,10 @@ class Bridge:
                 self._correct(it, findings, now_s)
             it.is_unsteady = it.upsets > (_STEADY_UPSETS if it.is_unsteady else _UNSTEADY_UPSETS)
         if placed := [it for it in sounding if it.is_placed]:
+            if len(placed) > 1 and all(it.is_unsteady for it in placed):  # yet their sound agrees
+                for it in placed:
+                    it.is_unsteady = False
+            self._find_the_absent(placed, findings.are_elsewhere)
             self._keep_the_date([it for it in placed if not it.is_unsteady], are_new=len(placed) >= 2 * were_placed)
             _leave_out(placed, findings.suppressions_db)
             needed_s = max([0.0, *(it.delays.usual.most_s for it in placed if it.is_used)]) + _WAIT_MARGIN_S
@@ -144,6 +153,19 @@ class Bridge:
                 self._learn_the_paths(date, now_s)
         for it in sounding:
             it.set_rate(findings.ppm.get(it.number, 0.0) + self._common_ppm)
+
+    def _is_the_network_slow(self, now_s: float) -> bool:
+        """Devices that fail to count a pause do so one at a time."""
+        placed = [it for it in self._sounding(now_s) if it.is_placed]
+        return sum(it.delays.may_be_held_up for it in placed) > max(len(placed) / 2, 1)
+
+    def _find_the_absent(self, placed: list[Device], are_elsewhere: Mapping[int, bool]) -> None:
+        """The room is where most devices are."""
+        for it in placed:
+            if it.is_elsewhere:  # so that it does not give that sound when it returns
+                it.given_until = max(it.given_until, self._next_segment * SEGMENT)
+            others_elsewhere = sum(each.is_elsewhere for each in placed if each is not it)
+            it.is_elsewhere = are_elsewhere.get(it.number, it.is_elsewhere) and others_elsewhere + 1 < len(placed) / 2
 
     def _learn_the_paths(self, date: int, now_s: float) -> None:
         self._paths.learn({it.number: it.sound(date, LESSON) for it in self._sounding(now_s) if it.is_sure})

@@ -19,6 +19,7 @@ _JUDGED_SEGMENTS = 5
 _LEAST_RISE_S = 0.008
 _NEARLY_ALL = 0.98
 _BEHIND_S, _BEHIND_FOR_S = 0.15, 1.5
+_MOST_HELD_UP_S, _HELD_UP_FOR_S = 2.0, 120.0
 
 
 class Delay(NamedTuple):
@@ -38,6 +39,7 @@ class Delays:
         self._recent_s = deque[float](maxlen=_KEPT_PACKETS)
         self._chances = np.ones(len(_EDGES_MS) - 1)
         self._behind_since_s, self._noted_s = math.inf, -math.inf
+        self._excused_s = -math.inf
 
     @property
     def is_behind(self) -> bool:
@@ -45,8 +47,18 @@ class Delays:
         return self._behind_since_s < math.inf
 
     @property
+    def may_be_held_up(self) -> bool:
+        """It is behind by no more than a slow network accounts for, and for no longer."""
+        is_near = self.latest.least_s < self.usual.least_s + _MOST_HELD_UP_S
+        return self.is_behind and is_near and self._noted_s < self._behind_since_s + _HELD_UP_FOR_S
+
+    @property
     def stays_behind(self) -> bool:
-        return self._noted_s > self._behind_since_s + _BEHIND_FOR_S
+        return self._noted_s > max(self._behind_since_s, self._excused_s) + _BEHIND_FOR_S
+
+    def excuse(self) -> None:
+        """The network is to blame so far."""
+        self._excused_s = self._noted_s
 
     def note(self, delay: Delay, now_s: float) -> None:
         if delay.least_s < self.usual.least_s + _BEHIND_S:

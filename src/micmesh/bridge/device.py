@@ -31,7 +31,8 @@ class Device:
         self.breaks = 0  # see `Heard`
         self.upsets, self._upset_s = 0.0, -math.inf  # how often it has lately been found far out of step
         self.heard_s = self.sounded_s = -math.inf  # when its last packet came, and the last that was of any use
-        self.is_too_late = self.suppresses_noise = self.is_unsteady = False
+        self.is_too_late = self.suppresses_noise = self.is_unsteady = self.is_elsewhere = False
+        self.is_held_up = False  # most devices are behind at once, so it is the network, and their dates stand
         self.step = 1.0  # of position, for each of date
         self.gains_db: Floats = np.zeros(BANDS)
         self.taps = taps_for(self.gains_db)
@@ -54,7 +55,9 @@ class Device:
 
     @property
     def is_used(self) -> bool:
-        return self.is_placed and not (self.is_too_late or self.suppresses_noise or self.is_unsteady)
+        return self.is_placed and not (
+            self.is_too_late or self.suppresses_noise or self.is_unsteady or self.is_elsewhere
+        )
 
     @property
     def is_sure(self) -> bool:
@@ -89,6 +92,8 @@ class Device:
             self.delays.start_again()
         delay = Delay(*(now_s - self.date(it) / RATE_HZ for it in (self.tape.end, start - REACH)))
         self.delays.note(delay, now_s)
+        if self.is_held_up:
+            self.delays.excuse()
         early_s = _EARLY_S if self.is_placed else _EARLY_WHILE_UNPLACED_S
         if delay.least_s < self.delays.usual.least_s - early_s or self.delays.stays_behind:
             if self.is_placed or self.delays.stays_behind or start > 2 * RATE_HZ:  # or its first packets were held up
@@ -155,7 +160,7 @@ class Device:
         """What is new for its node. Sound that is in doubt waits, and is given late if it proves right."""
         if self.doubted:
             return [Dated(self.given_until, np.zeros(0, np.float32), wait_s)]
-        if not self.is_used or self.delays.is_behind:
+        if not self.is_used or (self.delays.is_behind and not (self.is_held_up and self.delays.may_be_held_up)):
             return []
         first = max(self.given_until, math.ceil(self.date(max(self.tape.end - KEPT, 0))))
         if (stop := self.heard_until) <= first:

@@ -17,7 +17,7 @@ _POINTS = 8192  # of a correlation (GCC-PHAT, by its envelope, so that polarity 
 _STRIDE = 2 * SEGMENT // _POINTS  # samples
 _REACH = 1800  # points either way: 450 ms
 _NEAR = 600
-_CLEAR = 25  # times the mean power near the peak; chance gives about 9
+CLEAR = 25  # times the mean power near the peak; chance gives about 9
 _TRAVEL = 55  # samples, for each factor of e in the power of its peaks
 _KEPT_DELAYS = 40
 _LONGEST_PATH = 640  # samples, or 14 m
@@ -30,20 +30,26 @@ class OffsetFinder:
         self._delays: dict[Pair, deque[float]] = {}
         self._likeness: dict[Pair, float] = {}
 
-    def push(self, spectra: Mapping[int, Spectra]) -> None:
-        """A device that agrees less with the rest is further from the talker, so that much of its delay is travel."""
-        delays, further = {}, dict.fromkeys(spectra, 0.0)
+    def push(self, spectra: Mapping[int, Spectra]) -> dict[int, float]:
+        """Returns each device's clearest match with another, to be held against `CLEAR`.
+
+        A device that agrees less with the rest is further from the talker, so that much of its delay is travel.
+        """
+        delays, further, clarities = {}, dict.fromkeys(spectra, 0.0), dict.fromkeys(spectra, 0.0)
         for a, b in combinations(sorted(spectra), 2):
             paths = fft.ifft(spectra[b] * spectra[a].conj(), _POINTS)
             power = np.abs(np.concatenate([paths[-_REACH:], paths[:_REACH]])) ** 2
             height = float(power[best := int(power.argmax())])
+            clarity = height / (float(power[max(best - _NEAR, 0) : best + _NEAR].mean()) + 1e-30)
             for device in a, b:
+                clarities[device] = max(clarities[device], clarity)
                 further[device] -= _TRAVEL * math.log(height + 1e-9) / max(len(spectra) - 2, 2)
-            if height > _CLEAR * power[max(best - _NEAR, 0) : best + _NEAR].mean():
+            if clarity > CLEAR:
                 self._likeness[a, b] = self._likeness.get((a, b), 0) * (1 - 1 / _KEPT_DELAYS) + height
                 delays[a, b] = _STRIDE * (best - _REACH)
         for (a, b), delay in delays.items():
             self._delays.setdefault((a, b), deque(maxlen=_KEPT_DELAYS)).append(delay - further[b] + further[a])
+        return clarities
 
     def pairs(self, devices: Collection[int]) -> list[Pair]:
         """Those that hear most alike, which are the ones worth following."""
