@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: install lint test demo audit audit-random audit-aimed audit-calm audit-full audit-stories
+.PHONY: install lint test demo audit audit-random audit-aimed audit-each audit-calm audit-full audit-stories
 
 install: .venv/installed
 
@@ -30,13 +30,16 @@ judged = $(BIN)/python -m $(2) --speech $(speech) --seed $(SEED) --out runs/$(1)
 	$(BIN)/python -m audit.strict runs/$(1)-$(SEED) && exit $$status
 
 audit: install
-	$(MAKE) --keep-going --jobs 1 SPEECH=$(speech) SEED=$(SEED) audit-random audit-aimed audit-calm audit-full audit-stories
+	$(MAKE) --keep-going --jobs 1 SPEECH=$(speech) SEED=$(SEED) audit-random audit-aimed audit-each audit-calm audit-full audit-stories
 
 audit-random: install
 	$(call judged,audit,audit)
 
 audit-aimed: install
 	$(call judged,aimed,audit --aimed)
+
+audit-each: install
+	$(call judged,each,audit --heads each)
 
 audit-calm: install
 	$(call judged,calm,audit.full_room scenarios/lively.toml)

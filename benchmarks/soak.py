@@ -142,7 +142,10 @@ class Soak:
 
     async def _hear(self) -> None:
         url = self._link.with_path("/v1/rooms/main/outputs/mix.ogg").with_query(self._link.fragment)
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout()) as desk, desk.get(url, ssl=self._certificate) as response:
+        async with (
+            aiohttp.ClientSession(timeout=aiohttp.ClientTimeout()) as desk,
+            desk.get(url, ssl=self._certificate) as response,
+        ):
             async for piece in response.content.iter_any():
                 self.counts["Ogg bytes"] += len(piece)
 

@@ -166,7 +166,7 @@ class Story:
                 self._words = [it["text"].split()[-1] for it in transcript.body.get("details", ()) if it["text"]]
             found = {}
             for word in self._words:
-                answer = await self._until(f"/v1/transcripts?q={word}", lambda it: it["whole"], proxy)
+                answer = await self._until(f"/v1/transcripts?q={word}", proxy=proxy)
                 found[word] = bool(answer.body["meetings"]) if answer.ok and answer.body["whole"] else None
             meeting = await self._until(staff.meeting, proxy=proxy)
             stock = {"meeting": meeting.body, "transcript": transcript.body, "found": found}

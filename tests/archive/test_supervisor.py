@@ -143,8 +143,8 @@ def test_a_meeting_can_be_deleted_from_full_servers_while_a_gateway_waits_to_tak
             async with asyncio.timeout(120):  # the proxy must erase it with no help from the gateway
                 while any(isinstance(it, Frame) and it.stream != "9" for it in await stored(small.urls)):
                     await asyncio.sleep(0.5)
-            async with vital.alongside(keep_scrubbing(Scrubber(gateway.union, gateway.writer))):
-                await asyncio.wait_for(saving, 120)
+                async with vital.alongside(keep_scrubbing(Scrubber(gateway.union, gateway.writer))):
+                    await saving
             async with asyncio.timeout(120):
                 while (tmp_path / "meetings/b0a2d.json").exists():
                     await asyncio.sleep(0.1)

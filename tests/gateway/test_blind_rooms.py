@@ -66,9 +66,9 @@ def test_speech_is_not_lost_if_every_node_reboots_in_a_jam() -> None:
 
 @pytest.mark.slow
 def test_in_twenty_such_rooms_no_talker_is_lost_and_many_have_no_speech_twice() -> None:
-    """One room in five has some twice (Q604). The limit leaves room for any luck."""
+    """One room in five has some twice (Q604)."""
     rooms = [copies_through_a_reboot_in_a_jam(seed) for seed in range(1, 21)]
-    assert min(map(min, rooms)) >= 1 and rooms.count([1, 1]) >= 9, rooms
+    assert min(map(min, rooms)) >= 1 and rooms.count([1, 1]) >= 13, rooms
 
 
 @pytest.mark.slow

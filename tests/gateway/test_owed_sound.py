@@ -69,25 +69,16 @@ def holes_s(times_s: list[float]) -> list[tuple[float, float]]:
 
 
 @pytest.mark.slow
-def test_a_restart_while_catching_up_forgets_no_sound() -> None:
-    """Catching up takes 18 to 22 s, by the luck of the radio. So the limit is on the median of three rooms."""
-    assert np.median([overtime_s_after_a_restart(seed, allowed_s=25) for seed in (1, 2, 3)]) == 0
-
-
-def overtime_s_after_a_restart(seed: int, allowed_s: int) -> int:
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_a_restart_while_catching_up_forgets_no_sound(seed: int) -> None:
     with patch.object(breaks, "_MOST_FRAMES_BEHIND", 1000), StubbedRoom(nodes=10, talkers=8, seed=seed) as room:
         room.run(4)
         room.strike(do="partition", target="gateway", for_s=35)
         room.run(36)
         room.strike(do="kill", target="gateway", for_s=1)
-        room.run(allowed_s)
-        overtime_s = 0
-        while any(it.stop_slot is not None for it in leader_of(room)._streams.playouts):
-            assert overtime_s < 10, "it has caught up"
-            overtime_s += 1
-            room.run(1)
+        room.run(25)
+        assert all(it.stop_slot is None for it in leader_of(room)._streams.playouts), "it has caught up"
         assert not any(map(holes_s, times_by_talker(room)))
-        return overtime_s
 
 
 @pytest.mark.slow
