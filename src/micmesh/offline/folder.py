@@ -3,7 +3,7 @@
 import os
 import re
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from difflib import SequenceMatcher
 from pathlib import Path
@@ -14,6 +14,7 @@ from micmesh.offline.alignment import Advance
 from micmesh.offline.assembly import Clip, assemble, programme_of
 from micmesh.offline.files import Stream, decode, files_in
 from micmesh.offline.programme import Programme
+from micmesh.offline.rates import sped_up, wrong_rates
 from micmesh.offline.recording import MOST_RECORDINGS, Recording
 from micmesh.offline.redundancy import among_channels
 from micmesh.offline.takes import Piece, Take, is_steady
@@ -62,6 +63,9 @@ class Folder:
             self.tracks += [Track(name, name, left_out=problem)] if problem else _tracks(file, name, self._scratch)
             advance(1 / len(found))
         self._leave_out_the_redundant()
+        self._make_takes()
+
+    def _make_takes(self) -> None:
         by_stream = defaultdict[Stream | None, dict[int, Track]](dict)
         for track in self._usable():
             by_stream[track.stream][track.channel] = track
@@ -74,7 +78,11 @@ class Folder:
 
     def edit(self, advance: Advance) -> Programme:
         self._require(len(self._usable()) >= 2)
-        pieces = self._with_devices(self._end_to_end(timelines([*self._tracks_of])))
+        found = timelines([*self._tracks_of])
+        if ratios := wrong_rates(found):
+            self._put_right(ratios)
+            found = timelines([*self._tracks_of])
+        pieces = self._with_devices(self._end_to_end(found))
         if (count := len({(it.device, channel) for it in pieces for channel in it.take.tracks})) > MOST_RECORDINGS:
             raise InputError(f"{printable(self._source)} holds {count} microphones; give up to {MOST_RECORDINGS}")
         pieces.sort(key=lambda piece: (*_worth(self._first_track(piece.take)), piece.first))
@@ -92,6 +100,13 @@ class Folder:
         programme = programme_of(self.clips, alignment)
         self._require((programme.attendance >= 2).sum() >= _LEAST_SHARED_S)
         return programme
+
+    def _put_right(self, ratios: Mapping[Take, float]) -> None:
+        for take, ratio in ratios.items():
+            for channel, track in self._tracks_of[take].items():
+                track.recording = sped_up(take.tracks[channel], ratio, self._scratch.tape())
+                track.remarks.append(f"its sound matches the others' only at {ratio:.3f} times its stated rate")
+        self._make_takes()
 
     def _require(self, is_enough: bool) -> None:
         if not is_enough:

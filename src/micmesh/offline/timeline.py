@@ -77,6 +77,10 @@ def timelines(takes: Sequence[Take]) -> list[list[Piece]]:
     return found
 
 
+def matches(take: Take, timeline: Sequence[Piece]) -> bool:
+    return _Timeline([*timeline]).add(take)
+
+
 class _Timeline:
     def __init__(self, pieces: list[Piece]) -> None:
         self.pieces = pieces

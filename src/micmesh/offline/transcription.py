@@ -10,6 +10,7 @@ from micmesh.archive.deliverable.subtitles import as_text, utterances_of
 from micmesh.archive.deliverable.texts import write_texts
 from micmesh.client.lines import Vocabulary
 from micmesh.client.transcript import Transcript
+from micmesh.common import InputError
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.events import Frame
 
@@ -30,6 +31,8 @@ class Transcription:
         utterances = utterances_of(self._transcript.lines, 0, "Talker {}".format)
         (folder / "transcript.txt").write_text(as_text(utterances), "utf-8")
         write_texts(folder, title, ["Times count from the start of the talkers' files."], utterances)
+        if self._transcript.unread:
+            raise InputError(f"the talkers' files are whole, but the transcript lacks words: {self._transcript.unread}")
 
 
 def _frames(stream: str, path: Path) -> Iterator[Frame]:
