@@ -32,6 +32,7 @@ _SHORTEST_VOICE_S = 0.4
 def built_in(name: str) -> Passes:
     """`name` is "moonshine", a server's address, a Whisper model for the final pass, or empty for the default."""
     english, is_server = Recogniser.for_captions(), name.startswith(("http://", "https://"))
+    trained_net()  # now, since threads that read its file at once can crash the parser of Python 3.11
     passes = partial(Passes, has_speech=_has_speech, voiceprint=_voiceprint)
     if name == "moonshine":
         return passes(

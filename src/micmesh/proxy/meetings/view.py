@@ -16,6 +16,10 @@ from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import label_of, term_of_take
 from micmesh.orders.talkers import Talker, talkers_of
 
+# Accents, and the vowel marks of Hebrew and Arabic; then letters that Unicode does not decompose. As in page/search.js.
+_ACCENTS = re.compile("[\u0300-\u036f\u0591-\u05bd\u05bf\u05c1\u05c2\u05c7\u0640\u064b-\u065f\u0670]")
+_PLAIN_LETTERS = str.maketrans(dict(zip("łøđħŧ\u0131ðæœ", [*"lodhtid", "ae", "oe"], strict=True)))
+
 DAY_S = 86_400
 # The keys of a meeting's notes. A plan id, a label or a token's id follows the slash.
 TITLE, CODE, CHANNEL, SAVED, CONFIRMED, FIRST_USE = "title", "code", "channel/", "saved/", "confirmed/", "used/"
@@ -149,4 +153,5 @@ class MeetingView:
 
 def folded(text: str) -> str:
     """With no capitals and no accents, as the pages search too."""
-    return re.sub("[\u0300-\u036f]", "", unicodedata.normalize("NFKD", text.casefold()))
+    text = re.sub("[™℠]", " ", text)  # which would become letters of the word before
+    return _ACCENTS.sub("", unicodedata.normalize("NFKD", text).casefold()).translate(_PLAIN_LETTERS)

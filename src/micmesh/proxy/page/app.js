@@ -18,7 +18,7 @@ function route() {
   routed = location.hash;
   view?.close();
   main.replaceChildren();
-  const [, kind, name] = location.hash.split("/").map(decodeURIComponent);
+  const [, kind, name] = location.hash.split("/").map((part) => new URLSearchParams(`=${part.replace(/[+&]/g, encodeURIComponent)}`).get(""));
   const only = !kind && venue.rooms.length === 1 ? venue.rooms[0].room : undefined;
   const room = venue.rooms.find((status) => status.room === (name ?? only))?.room;
   if (name && !room) notify(`There is no room called ${name}.`);

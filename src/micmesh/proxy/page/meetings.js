@@ -60,6 +60,7 @@ async function refresh(words) {
 }
 
 await enter();
+on(said.querySelector("button"), () => searchTranscripts(search.value));
 search.oninput = () => refresh(search.value);
 addEventListener("pageshow", ({ persisted }) => persisted && refresh(search.value)); // by the Back button
 refresh(search.value);

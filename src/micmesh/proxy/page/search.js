@@ -2,9 +2,11 @@
 
 import { element } from "./parts.js";
 
-const folded = (text) => text.toUpperCase().toLowerCase().normalize("NFKD").replace(/[\u0300-\u036f]/g, "").replaceAll("ς", "σ").replaceAll("’", "'");
+const ACCENTS = /[\u0300-\u036f\u0591-\u05bd\u05bf\u05c1\u05c2\u05c7\u0640\u064b-\u065f\u0670]/g;
+const PLAIN = { ł: "l", ø: "o", đ: "d", ħ: "h", ŧ: "t", ð: "d", æ: "ae", œ: "oe", ς: "σ", "’": "'" };
+const folded = (text) => text.normalize("NFKD").toUpperCase().toLowerCase().replace(ACCENTS, "").replace(/[^ -~]/g, (it) => PLAIN[it] ?? it);
 
-export const wordsOf = (query) => folded(query).split(/\s+/).filter(Boolean);
+export const wordsOf = (query) => folded(query).split(/[\s"“”„«»]+/).filter(Boolean);
 
 export const hasAll = (text, words) => words.every((word) => folded(text).includes(word));
 

@@ -31,6 +31,7 @@ CREATE TABLE IF NOT EXISTS meetings (room TEXT, id TEXT, stamp TEXT, opened_at R
 CREATE UNIQUE INDEX IF NOT EXISTS by_id ON meetings (room, id, stamp);
 CREATE INDEX IF NOT EXISTS by_time ON meetings (opened_at)"""
 _UNSPACED = re.compile("([\u0e00-\u109f\u1780-\u17ff\u3040-\u9fff\U00020000-\U0003ffff]+)")  # Thai to Han
+_FOLDING = b"2"  # a version of `folded`, since rows that another made have other terms
 _HASH_BYTES = 4
 _MOST_TERMS = 64  # of a query
 _IN_A_TURN = 16  # meetings of a room
@@ -130,7 +131,9 @@ class Index:
 
     def _stamp(self, room: Room, meeting: MeetingView) -> str:
         """With another secret, every row is made anew."""
-        return (stamp := stamp_of(room, meeting)) and hashlib.blake2b(stamp.encode(), key=self._key).hexdigest()[:16]
+        return (stamp := stamp_of(room, meeting)) and hashlib.blake2b(
+            _FOLDING + stamp.encode(), key=self._key
+        ).hexdigest()[:16]
 
     def _hashes(self, terms: Iterable[str]) -> list[bytes]:
         return sorted(hashlib.blake2b(it.encode(), key=self._key, digest_size=_HASH_BYTES).digest() for it in terms)
