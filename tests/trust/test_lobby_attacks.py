@@ -79,12 +79,11 @@ def test_a_stranger_can_neither_spoil_approving_all_nor_change_or_hide_a_waiting
     assert {it.name for it in aspen.roster.members} == {f"table-3.{name_of(it)[:8]}" for it in ("table-3", "ghost")}
 
 
-def test_a_rogue_gateway_is_seen_to_take_a_new_node_and_cannot_take_one_that_expects_another() -> None:
+def test_a_rogue_gateway_cannot_take_a_node_that_expects_another() -> None:
     venue = Lobby()
     aspen, rogue = venue.gateway("aspen"), venue.gateway("rogue")
-    trusting, wary = venue.node("trusting"), venue.node("wary", trust=fingerprint(aspen.roster.gateway))
+    trusting, wary = venue.node("trusting", trust="rogue"), venue.node("wary")
     venue.run(3)
     rogue.approve([(Identity(name).public_key, "mine") for name in (b"trusting", b"wary")], venue.now_s)
     venue.approve_all(aspen)
     assert (room_of(trusting), room_of(wary)) == ("rogue", "aspen")
-    assert [(it.name, it.gateway) for it in aspen.taken(venue.now_s)] == [("trusting", name_of("rogue"))]

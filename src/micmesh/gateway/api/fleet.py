@@ -121,12 +121,9 @@ class FleetApi:
             _describe(it.public_key, it.name, None, True, {fingerprint(it.public_key): it})
             for it in registrar.waiting(now)
         ]
-        taken = [{"name": it.name, "gateway": it.gateway} for it in registrar.taken(now)]
         key = registrar.roster.gateway
         room = {"room": registrar.roster.room, "public_key": key, "fingerprint": fingerprint(key)}
-        return json_response(
-            room | {"enrols": bool(self._lobby), "members": members, "waiting": waiting, "taken": taken}
-        )
+        return json_response(room | {"enrols": bool(self._lobby), "members": members, "waiting": waiting})
 
     async def _approve(self, request: web.Request) -> web.StreamResponse:
         nodes = [(it.public_key, it.name) for it in (await read_json(request, _Approval)).nodes]

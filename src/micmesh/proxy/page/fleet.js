@@ -8,7 +8,7 @@ import { fromTemplate, notify, say } from "./parts.js";
 
 const POLL_MS = 2000;
 
-const [chooser, taken, waiting, members] = ["room", "taken", "waiting", "members"].map((id) => document.getElementById(id));
+const [chooser, waiting, members] = ["room", "waiting", "members"].map((id) => document.getElementById(id));
 const pathOf = (room, ...rest) => ["rooms", room, "fleet", ...rest].map((part) => escaped`${part}`).join("/");
 const rooms = (await enter()).rooms.map((status) => status.room).sort();
 let fleet;
@@ -97,9 +97,6 @@ const showNodes = (card, nodes) =>
 function show(latest) {
   fleet = latest;
   const heard = fleet.members.filter((node) => node.alive).length;
-  taken.hidden = !fleet.taken.length;
-  say(taken, `A gateway that is not this venue's has taken ${fleet.taken.map((node) => node.name).join(", ")}, and may be
-    listening. Switch each off, delete its key and roster, and start it with --trust ${fleet.fingerprint}.`);
   say(document.querySelector("#trust code"), `--trust ${fleet.fingerprint}`);
   document.querySelector("#trust").hidden = false;
   hideUnlessInUse(waiting, !fleet.waiting.length);

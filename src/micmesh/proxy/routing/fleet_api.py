@@ -1,8 +1,5 @@
 """The technician's requests about a room's nodes. Its gateway keeps the roster, so the proxy passes them on."""
 
-import asyncio
-from typing import Any
-
 import msgspec
 from aiohttp import web
 
@@ -17,7 +14,6 @@ from micmesh.web.server import json_response
 class FleetRelay:
     def __init__(self, gateways: Gateways) -> None:
         self._gateways = gateways
-        self._fingerprints: dict[str, str] = {}  # of each room's gateway
 
     def routes(self) -> list[web.RouteDef]:
         fleet = "/v1/rooms/{room}/fleet"
@@ -33,23 +29,13 @@ class FleetRelay:
         return web.Response(status=status, body=body, content_type="application/json")
 
     async def _list(self, request: web.Request) -> web.StreamResponse:
-        """A node that another of this venue's rooms has taken is no news. One that a stranger has taken is."""
         status, body = await self._gateways.relay("GET", room := request.match_info["room"], ["fleet"], b"")
         if status != 200:
             return web.Response(status=status, body=body, content_type="application/json")
         try:
-            self._fingerprints[room] = (fleet := msgspec.json.decode(body))["fingerprint"]
+            fleet = msgspec.json.decode(body)
             for node in (*fleet["members"], *fleet["waiting"]):  # a person checks this before another room gets the key
                 node["fingerprint"] = fingerprint(msgspec.convert(node["public_key"], bytes))
         except (*MALFORMED, KeyError, TypeError):
             raise RefusalError(503, f"the gateway of room {room!r} gives no proper list of its nodes") from None
-        if any(node["gateway"] not in self._fingerprints.values() for node in fleet["taken"]):
-            await asyncio.gather(
-                *(self._learn_fingerprint(it) for it in self._gateways if it not in self._fingerprints)
-            )
-        taken = [node for node in fleet["taken"] if node["gateway"] not in self._fingerprints.values()]
-        return json_response(fleet | {"taken": taken})
-
-    async def _learn_fingerprint(self, room: str) -> None:
-        if fleet := await self._gateways.ask("GET", room, "fleet", dict[str, Any]):
-            self._fingerprints[room] = fleet["fingerprint"]
+        return json_response(fleet)
