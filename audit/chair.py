@@ -42,6 +42,11 @@ class Chair:
         self._meeting: dict[str, Any] = {"talkers": {}}
 
     async def give(self, order: Order) -> None:
+        """As a person would, it tries again for as long as the proxy answers that it has done nothing."""
+        while not await self._try(order):
+            await asyncio.sleep(0.5)
+
+    async def _try(self, order: Order) -> bool:
         talkers = self._meeting["talkers"]
         talker = max(talkers, key=int, default="1")  # the newest: an older talker may have no stream left
         method, path, body = {
@@ -53,7 +58,10 @@ class Chair:
         line = {"type": order.do, "talker": talker, "path": path, "sent_at": now(), "streams": streams}
         named = {"streams": ",".join(streams)} if order.do == "erase" else {}
         async with self._session.request(method, self._url + path, json=body, params=named) as answer:
+            if answer.status == 503 and not (await answer.json()).get("stands"):
+                return False
             self._note(line | {"status": answer.status, "answer": await answer.json()})
+        return True
 
     async def look(self) -> None:
         try:

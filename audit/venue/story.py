@@ -122,6 +122,7 @@ class Story:
         site, staff = self._site, self._staff
         await self._until("/v1/captioners", lambda it: len(it["captioners"]) == 2, proxy=1)
         await self._open("The audit")
+        await staff.change("PATCH", staff.meeting, {"poster": True})
         poster = await staff.change("PUT", f"{IN_ROOM}/links/poster")  # a restored proxy changes the meeting's own code
         code = poster.body["links"]["poster"]["url"].rpartition("token=")[2]
         self._clients += [

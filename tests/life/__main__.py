@@ -4,6 +4,7 @@ python -m tests.life 0 1000            seeds 0 to 999, with the archive's server
 python -m tests.life 0 30 --real       with real servers
 python -m tests.life 0 30 --redundant  with two proxies, a standby and splits
 python -m tests.life 0 30 --episodes   with faults that are drawn to meet the orders
+python -m tests.life 0 30 --answers    with the real client, judged by what it was told
 python -m tests.life 17                one story, step by step
 """
 
@@ -19,6 +20,7 @@ from contextlib import nullcontext
 from functools import partial
 
 import micmesh.commands  # noqa: F401  # before numpy, which would spin a BLAS thread on every core
+from tests.life.answers import Answers
 from tests.life.episodes import Episodes
 from tests.life.safeguards import REMOVALS
 from tests.life.story import Outcome, Story, play
@@ -31,7 +33,7 @@ def _outcome(asked: argparse.Namespace, seed: int) -> Outcome:
     signal.alarm(_HANGS_AFTER_S[asked.real])
     try:
         with REMOVALS[asked.without].applied() if asked.without else nullcontext():
-            story = Episodes if asked.episodes else Story
+            story = Answers if asked.answers else Episodes if asked.episodes else Story
             return play(seed, is_real=asked.real, is_redundant=asked.redundant, story=story)
     except (Exception, KeyboardInterrupt):
         return Outcome(seed, breach=f"crashed\n{traceback.format_exc()}")
@@ -48,6 +50,7 @@ def main() -> int:
     parser.add_argument("--real", action="store_true")
     parser.add_argument("--redundant", action="store_true")
     parser.add_argument("--episodes", action="store_true")
+    parser.add_argument("--answers", action="store_true")
     parser.add_argument("--without", choices=REMOVALS, metavar="RULE", help="of safeguards.py")
     arguments, totals = parser.parse_args(), Counter[str]()
     seeds = range(arguments.first, arguments.stop or arguments.first + 1)

@@ -121,6 +121,11 @@ class Ledger:
         term.open_s, term.has_ended = at_s, False
         return self.note(order)
 
+    def take_back(self, order: Order) -> None:
+        """It was refused, so it covers nothing, now or later."""
+        self.orders.remove(order)
+        self._listens[:] = (it for it in self._listens if it is not order)
+
     def reach_the_nodes(self) -> None:
         """They have been given a new order to listen."""
         for order in self._listens[-1:]:

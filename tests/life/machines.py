@@ -1,6 +1,7 @@
 """Machines on virtual time, each with a date of its own, and HTTP between them with no socket."""
 
 import asyncio
+import json
 import re
 import selectors
 import threading
@@ -9,7 +10,6 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from contextvars import ContextVar, copy_context
 from dataclasses import dataclass
-from types import MappingProxyType, SimpleNamespace
 from typing import Any, TypeVar
 from unittest.mock import patch
 
@@ -86,12 +86,31 @@ async def end(task: asyncio.Task[Any] | None) -> None:
             await task
 
 
+class Attempt:
+    """The admission's note of a request, by which it is allowed everything."""
+
+    grant = None
+
+    def __init__(self, on_bound: Callable[[str], object] | None) -> None:
+        """`on_bound` is given the meeting's id, at the moment at which the proxy takes the order or refuses it."""
+        self._on_bound = on_bound
+
+    def bind(self, id: str) -> None:
+        on_bound, self._on_bound = self._on_bound, None
+        if on_bound:
+            on_bound(id)
+
+    def require_current(self) -> None:
+        """It has no token that could lapse."""
+
+
 @dataclass
 class Request:
     rel_url: URL
     match_info: Mapping[str, str]
     body: bytes
-    headers = MappingProxyType({})
+    attempt: Any
+    headers: Mapping[str, str]
 
     @property
     def query(self) -> Mapping[str, str]:
@@ -100,9 +119,8 @@ class Request:
     async def read(self) -> bytes:
         return self.body
 
-    def __getitem__(self, _: object) -> SimpleNamespace:
-        """The admission's note of the request, by which it is allowed everything."""
-        return SimpleNamespace(grant=None)
+    def __getitem__(self, _: object) -> Any:
+        return self.attempt
 
 
 class Api:
@@ -111,11 +129,13 @@ class Api:
             (it.method, re.compile(re.sub(r"{(\w+)}", r"(?P<\1>[^/]+)", it.path)), it.handler) for it in routes
         ]
 
-    async def ask(self, method: str, url: URL, body: bytes | None) -> tuple[int, bytes]:
+    async def ask(
+        self, method: str, url: URL, body: bytes | None, attempt: Any = None, **headers: str
+    ) -> tuple[int, bytes]:
         matches = ((path.fullmatch(url.path), handler) for its, path, handler in self._routes if its == method)
         found, handler = next((found, handler) for found, handler in matches if found)
         try:
-            answer = await handler(Request(url, found.groupdict(), body or b""))
+            answer = await handler(Request(url, found.groupdict(), body or b"", attempt or Attempt(None), headers))
         except RefusalError as refusal:
-            return refusal.status, str(refusal).encode()
+            return refusal.status, json.dumps(refusal.body).encode()
         return answer.status, answer.body

@@ -4,6 +4,7 @@ import asyncio
 import json
 import math
 import shutil
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -27,7 +28,7 @@ from micmesh.proxy.routing.gateways import Gateways
 from micmesh.web.access import RefusalError
 from tests.life.disks import Key
 from tests.life.ledger import TOLD_WITHIN_S, Ledger, Order
-from tests.life.machines import HERE, ROOM, Api, end, on
+from tests.life.machines import HERE, ROOM, Api, Attempt, end, on
 from tests.life.rivals import LedgerOfRivals
 from tests.life.room import Room
 
@@ -141,15 +142,19 @@ class Proxy:
         for path, content in backup.files.items():
             path.write_bytes(content)
 
-    async def ask(self, method: str, path: str, body: object = None) -> tuple[int, Any]:
-        """The status, and the JSON or the reason for refusing."""
+    async def ask(
+        self, method: str, path: str, body: object = None, on_bound: Callable[[str], object] | None = None
+    ) -> tuple[int, Any]:
+        """The status, and the JSON. See `Attempt` for `on_bound`."""
         await on(self.name, self.meetings.await_first_reading())
         self._note_what_it_holds()
-        status, answer = await on(self.name, self._api.ask(method, URL(path), json.dumps(body).encode()))
-        return status, json.loads(answer) if status < 300 else answer.decode()
+        status, answer = await on(
+            self.name, self._api.ask(method, URL(path), json.dumps(body).encode(), Attempt(on_bound))
+        )
+        return status, json.loads(answer)
 
     async def catch_up(self) -> None:
-        """Most orders begin with this, which can take a second. The oracle must know when each takes effect."""
+        """So that the operator sees what the proxy will go by."""
         await on(self.name, self.meetings.of(ROOM).liaison.catch_up())
 
     @property

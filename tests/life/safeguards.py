@@ -99,8 +99,11 @@ def _vouch_at_once(liaison: Any, _: object) -> str:
     return live.label if (live := liaison.room.ledger.live) else ""
 
 
-def _expire_anywhere(giver: Giver, follow: Any = Giver.follow_the_ages, **_: object) -> Any:
-    return follow(giver, deletes=True)
+def _expire_anywhere(giver: Giver, follow: Any = Giver.follow_the_ages) -> Any:
+    closes, expired = follow(giver)
+    for id in expired:
+        giver.delete(giver._ledger.meeting(id), "expired")
+    return closes, []
 
 
 class _Briefed(Recorder):
@@ -122,7 +125,7 @@ REMOVALS = {
         "archive.expiry.Expiry.remove", partialmethod(Expiry.remove, is_ordered=True)
     ),
     "dates withhold": Removal("orders.verdict.Verdicts.of", _with_no_date),
-    "meetings close and expire": Removal("orders.giver.Giver.follow_the_ages", _always([])),
+    "meetings close and expire": Removal("orders.giver.Giver.follow_the_ages", _always(([], []))),
     "a stop withholds from its floor": Removal("orders.verdict.Piece._withheld", _unless("stopped")),
     "a stop destroys only from its ceiling": Removal("orders.recorder.Recorder._ceiling", _cut_at_the_floor),
     "a stop destroys only until the next order": Removal("orders.recorder.Recorder._write_take", _erase_to_the_end),

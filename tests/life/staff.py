@@ -15,14 +15,13 @@ from tests.life.ledger import TOLD_WITHIN_S, Order
 from tests.life.machines import DAY_S, HOUR_S, ROOM
 from tests.life.venue import Venue
 
+IN_DOUBT = 1503  # as a status: 503, for an erasure that is done but for what a person must decide
 _PEOPLE = "Ada", "Ben", "Cy"
 _RETENTIONS_S = 20, 90, HOUR_S / 2, DAY_S / 2, 30 * DAY_S, 30 * DAY_S, 3650 * DAY_S
 _KEPT_S = 60, 60, DAY_S / 2, 30 * DAY_S, 3650 * DAY_S  # by the room
 _LENGTHS_S = 40, HOUR_S / 2, 12 * HOUR_S, 12 * HOUR_S
 _MEETINGS = f"/v1/rooms/{ROOM}/meetings"
 _RUNS_FOR_S = 300  # a retention under this passes while the proxy runs on after the story
-_NOTED = 200, 201, 202, 503
-_POLL_S = 0.002
 
 
 class Operator:
@@ -125,19 +124,22 @@ class Operator:
         now = self.listed.get(meeting["id"])
         return now is not None and all(now[it] == meeting[it] for it in ("state", "talkers"))
 
-    async def _order(self, what: str, method: str, path: str, body: object = None) -> int:
+    async def _order(
+        self, what: str, method: str, path: str, body: object = None, note: Callable[[str], Order | None] | None = None
+    ) -> int:
+        """`note` tells the oracle of it, as the proxy comes to act. If the answer is a refusal, that is taken back."""
         self._tell(what)
-        status, answer = await self._venue.proxy.ask(method, f"{_MEETINGS}{path}", body)
-        self.status = status
-        self._tell(f"      {status} {answer if status >= 300 else ''}")
-        return status
-
-    async def _destroy(self, order: Order, method: str, path: str, body: object = None) -> None:
-        """A refusal with 409 says that some of it is only withheld."""
-        status = await self._order(order.what, method, path, body)
-        order.is_done = order.is_entombed = status < 300
-        if status not in (*_NOTED, 409):
-            self._ledger.orders.remove(order)
+        noted = list[Order | None]()
+        on_bound = note and (lambda id: noted.append(note(id)))
+        self.status, answer = await self._venue.proxy.ask(method, f"{_MEETINGS}{path}", body, on_bound)
+        self.status = IN_DOUBT if "some is only withheld" in answer.get("error", "") else self.status
+        self._tell(f"      {self.status} {answer if self.status >= 300 else ''}")
+        for order in filter(None, noted):
+            if self.status >= 300 and not answer.get("stands"):
+                self._ledger.take_back(order)
+            elif not order.listens_for:
+                order.is_done = order.is_entombed = self.status < 300
+        return self.status
 
     def chat(self) -> None:
         """People talk whether or not the room should listen, and also while the next order or fault comes."""
@@ -167,19 +169,17 @@ class Operator:
 
     async def open(self, retention_s: float, for_s: float) -> str | None:
         """Returns the meeting's id, unless it is refused."""
-        await self._venue.proxy.catch_up()
-        at_s, title, meeting = self._now_s, f"Meeting {len(self._ledger.terms)}", None
-        body = {"title": title, "retention_days": retention_s / DAY_S, "hours": for_s / HOUR_S}
-        opening = asyncio.create_task(self._order(f"open for {for_s} s, to keep {retention_s} s", "POST", "", body))
-        while not meeting and not opening.done():  # the room may listen before the answer has come
-            await asyncio.sleep(_POLL_S)
-            await self.look()
-            meeting = next((id for id, it in self.listed.items() if it["title"] == title), None)
-        if meeting:
-            self._ledger.open(meeting, at_s, retention_s, for_s)
+        title, opened = f"Meeting {len(self._ledger.terms)}", list[str]()
+
+        def note(meeting: str) -> Order:
+            opened.append(meeting)
             self._tell(f"      it is {meeting}")
-        await opening
-        return meeting
+            return self._ledger.open(meeting, self._now_s, retention_s, for_s)
+
+        body = {"title": title, "retention_days": retention_s / DAY_S, "hours": for_s / HOUR_S}
+        await self._order(f"open for {for_s} s, to keep {retention_s} s", "POST", "", body, note)
+        await self.look()
+        return next(iter(opened), None)
 
     async def mute(self, meeting: Any) -> None:
         await self._stop(meeting, "mute")
@@ -190,8 +190,8 @@ class Operator:
 
     async def unmute(self, meeting: Any) -> None:
         if await self._is_unchanged(meeting):
-            self._ledger.listen(meeting["id"], self._now_s)
-            await self._order(f"unmute {meeting['id']}", "POST", f"/{meeting['id']}/unmute")
+            what, path = f"unmute {meeting['id']}", f"/{meeting['id']}/unmute"
+            await self._order(what, "POST", path, note=lambda id: self._ledger.listen(id, self._now_s))
 
     async def _stop(self, meeting: Any, action: str) -> None:
         order = self._ledger.stop(f"{action} {meeting['id']} at {self._now_s:.2f}")
@@ -220,9 +220,10 @@ class Operator:
         talker = meeting["talkers"][number]
         person = self._people[plan_id_of(talker["streams"][0])]
         plans = self._with_the_merged({it for it in _plans(talker) if self._people[it] == person}) & _plans(talker)
-        order = self._ledger.erase(f"erase talker {number} of {meeting['id']}: {plans}", meeting["id"], plans)
+        what = f"erase talker {number} of {meeting['id']}: {plans}"
         streams = ",".join(it for it in talker["streams"] if plan_id_of(it) in plans)
-        await self._destroy(order, "DELETE", f"/{meeting['id']}/talkers/{number}?streams={streams}")
+        path = f"/{meeting['id']}/talkers/{number}?streams={streams}"
+        await self._order(what, "DELETE", path, note=lambda id: self._ledger.erase(what, id, plans))
 
     def _with_the_merged(self, plans: set[int]) -> set[int]:
         for merged in self._merged * len(self._merged):
@@ -232,8 +233,8 @@ class Operator:
     async def delete(self, meeting: Any) -> None:
         if not await self._is_unchanged(meeting):
             return
-        order = self._ledger.delete(f"delete {meeting['id']}", meeting["id"])
-        await self._destroy(order, "DELETE", f"/{meeting['id']}")
+        what = f"delete {meeting['id']}"
+        await self._order(what, "DELETE", f"/{meeting['id']}", note=partial(self._ledger.delete, what))
 
     async def settle(self, meeting: Any) -> None:
         if not await self._is_unchanged(meeting):
@@ -245,9 +246,8 @@ class Operator:
                 continue  # an earlier verdict has changed it
             erases, order = self._judge(id, doubted) if doubted else (self._judge_the_expiry(id), None)
             what = f"settle {id} with {'--erase' if erases else '--keep'}: {why}"
-            status = await self._order(what, "POST", path, {"erase": erases, "doubts": [doubt] * bool(doubt)})
-            if order:
-                order.is_done = order.is_entombed = status < 300
+            verdict = {"erase": erases, "doubts": [doubt] * bool(doubt)}
+            await self._order(what, "POST", path, verdict, lambda _, order=order: order and self._ledger.note(order))
 
     def _judge(self, meeting: str, doubt: Doubt) -> tuple[bool, Order | None]:
         """Sound goes if orders cover all of it. A verdict on a voice is an order of its own, and may go either way."""
@@ -257,9 +257,10 @@ class Operator:
         erases = self._random.random() < 0.3 if is_of_a_voice else not ledger.uncovered(heard)
         ledger.spared.update(() if erases or is_of_a_voice else heard)
         plans = self._with_the_merged({*map(plan_id_of, doubt.streams)})
-        return erases, ledger.erase(
-            f"a verdict on {doubt}", meeting, plans, heard
-        ) if erases and is_of_a_voice else None
+        if not (erases and is_of_a_voice):
+            return erases, None
+        ledger.take_back(order := ledger.erase(f"a verdict on {doubt}", meeting, plans, heard))  # until it is taken
+        return erases, order
 
     def _judge_the_expiry(self, meeting: str) -> bool:
         term = self._ledger.terms[meeting]

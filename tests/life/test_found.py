@@ -8,9 +8,11 @@ from micmesh.events import plan_id_of
 from tests.life.machines import DAY_S, EVERY, HOUR_S, ROOM, YEAR_S
 from tests.life.proxy import LOST
 from tests.life.script import ARCHIVE, GATEWAYS, Script, scripted, scripted_with_two_proxies
+from tests.proxy.knowledge import blindly
 
 
 @pytest.mark.parametrize("deleted", ["the blind meeting", "the earlier one", "the earlier one, once settled"])
+@blindly
 @scripted
 async def test_a_meeting_that_is_held_blindly_does_not_become_the_one_that_the_room_listened_for(
     it: Script, deleted: str
@@ -32,6 +34,7 @@ async def test_a_meeting_that_is_held_blindly_does_not_become_the_one_that_the_r
         assert it.is_whole(blind) and it.is_gone(own)
 
 
+@blindly
 @scripted
 async def test_a_close_from_an_old_folder_still_counts_after_the_next_opening(it: Script) -> None:
     first, backup = await it.open(), await it.back_up()
@@ -155,6 +158,7 @@ async def test_a_meeting_that_one_wrong_clock_closed_is_in_doubt_when_it_has_exp
     assert meeting in it.troubles and await it.is_withheld(said) == knows_the_servers_date
 
 
+@blindly
 @scripted
 async def test_kept_sound_of_the_next_meeting_does_not_go_with_the_one_that_a_late_gateway_took_it_for(
     it: Script,
@@ -191,6 +195,7 @@ async def test_an_erased_voice_goes_from_the_other_side_of_a_split_though_its_ow
     assert both.isdisjoint(await it.venue.read_archive())
 
 
+@blindly
 @scripted
 async def test_a_gateway_that_missed_a_close_is_told_before_it_serves_a_client_of_the_next_meeting(it: Script) -> None:
     await it.open()
@@ -206,6 +211,7 @@ async def test_a_gateway_that_missed_a_close_is_told_before_it_serves_a_client_o
 @pytest.mark.parametrize("mute_age_s", [0, 30])
 @pytest.mark.parametrize("then", ["it goes on", "the earlier one is deleted", "that is settled and deleted"])
 @pytest.mark.parametrize("gateway", ["dead", "cut off"])
+@blindly
 @scripted
 async def test_a_missed_mute_takes_nothing_of_a_meeting_that_was_then_opened_blindly(
     it: Script, gateway: str, then: str, mute_age_s: float
@@ -243,6 +249,7 @@ async def test_a_missed_mute_takes_nothing_of_a_meeting_that_was_then_opened_bli
 
 @pytest.mark.parametrize("opens", [True, False])
 @pytest.mark.parametrize("gateway", ["dead", "wiped", "cut off"])
+@blindly
 @scripted
 async def test_a_missed_mute_that_is_learnt_from_the_archive_erases_only_once_a_proxy_has_spoken(
     it: Script, gateway: str, opens: bool
@@ -298,6 +305,7 @@ async def test_sound_that_every_clock_dated_too_early_is_served_for_the_rooms_wh
     assert said <= await it.venue.read_archive()
 
 
+@blindly
 @scripted
 async def test_a_talkers_erasure_spares_what_they_said_in_the_next_meeting_though_a_person_kept_that(
     it: Script,

@@ -2,12 +2,13 @@
 
 import pytest
 
+from tests.life.answers import Answers
 from tests.life.story import play
 
 _WITH_EACH_VENUE = pytest.mark.parametrize("is_redundant", [False, True], ids=["one proxy", "two proxies"])
 
 
-def _require_no_breach(seed: int, **kind: bool) -> None:
+def _require_no_breach(seed: int, **kind: object) -> None:
     outcome = play(seed, **kind)
     assert not outcome.breach, "\n".join(outcome.told)
 
@@ -29,6 +30,12 @@ def test_a_story_with_two_proxies_a_standby_and_splits_keeps_every_promise(seed:
 def test_more_stories_keep_every_promise(first: int, is_redundant: bool) -> None:
     for seed in range(first, first + 10):
         _require_no_breach(seed, is_redundant=is_redundant)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(24))
+def test_nothing_happens_against_what_a_client_was_told(seed: int) -> None:
+    _require_no_breach(seed, is_redundant=True, story=Answers)
 
 
 @pytest.mark.slow

@@ -7,6 +7,8 @@ import pytest
 from tests.life.machines import DAY_S, end
 from tests.life.proxy import LOST
 from tests.life.script import ARCHIVE, GATEWAYS, Script, scripted
+from tests.life.staff import IN_DOUBT
+from tests.proxy.knowledge import blindly
 
 _MINUTE_DAYS = 60 / DAY_S
 
@@ -40,13 +42,14 @@ async def test_a_closed_meeting_that_went_on_from_a_backup_is_deleted_with_that_
     await it.restart({"it restarts": None, "it is restored again": while_muted}.get(then, once_closed))
     assert not it.listens
     status = await it.order("delete")
-    assert (status == 200 and it.is_gone(said)) or (status == 409 and await it.is_withheld(said))
+    assert (status == 200 and it.is_gone(said)) or (status == IN_DOUBT and await it.is_withheld(said))
     await it.order("settle")
     assert it.is_gone(said)
 
 
 @pytest.mark.parametrize("knows", ["the gateway", "the gateway's disk", "the archive", "the archive, later"])
 @pytest.mark.parametrize("order", ["open", "unmute"])
+@blindly
 @scripted
 async def test_a_backup_of_an_order_that_no_gateway_had_answered_does_not_undo_the_close(
     it: Script, order: str, knows: str
@@ -125,6 +128,7 @@ async def test_what_was_missed_of_a_close_is_erased_though_the_proxy_restarts_in
 @pytest.mark.parametrize("folder", ["in use", "kept", "from the mute", "from before", "lost"])
 @pytest.mark.parametrize("then", ["nothing", "unmute", "close", "close and open"])
 @pytest.mark.parametrize("gateway", ["lives", "dies"])
+@blindly
 @scripted
 async def test_a_missed_mute_is_never_read_whatever_becomes_of_the_folder(
     it: Script, folder: str, then: str, gateway: str
@@ -150,6 +154,7 @@ async def test_a_missed_mute_is_never_read_whatever_becomes_of_the_folder(
 
 
 @pytest.mark.parametrize("opens_the_next", [False, True])
+@blindly
 @scripted
 async def test_a_missed_close_is_withheld_though_the_old_folder_took_the_room_for_muted(
     it: Script, opens_the_next: bool
@@ -195,6 +200,7 @@ async def test_no_deletion_is_called_done_while_a_silent_gateway_has_more_sound(
     assert it.is_gone(unsaved) and not it.troubles
 
 
+@blindly
 @scripted
 async def test_a_new_gateway_serves_no_deleted_sound_that_the_archive_has_yet_to_get(it: Script) -> None:
     await it.open()
@@ -212,6 +218,7 @@ async def test_a_new_gateway_serves_no_deleted_sound_that_the_archive_has_yet_to
 
 
 @pytest.mark.parametrize("order", ["delete", "erase"])
+@blindly
 @scripted
 async def test_a_gateway_has_been_told_of_an_erasure_by_the_time_that_it_is_answered(it: Script, order: str) -> None:
     """Even of one that must wait for the archive."""
@@ -237,6 +244,7 @@ async def test_a_proxy_that_stops_in_the_middle_of_an_erasure_finishes_it_later(
 
 
 @pytest.mark.parametrize("then", ["the archive is back", "the folder is lost"])
+@blindly
 @scripted
 async def test_while_an_erasure_waits_no_client_hears_the_talker_in_anothers_stream(it: Script, then: str) -> None:
     await it.open()
@@ -344,6 +352,7 @@ async def test_a_muted_meeting_does_not_expire_because_a_folder_lacked_it(it: Sc
 
 
 @pytest.mark.parametrize("is_late", ["the gateway", "the gateway, with no disk", "the gateway, after a deletion"])
+@blindly
 @scripted
 async def test_a_meeting_that_is_opened_before_the_room_is_on_is_deleted_with_no_doubt(
     it: Script, is_late: str

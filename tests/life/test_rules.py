@@ -7,6 +7,8 @@ import pytest
 from tests.life.disks import Key
 from tests.life.machines import DAY_S, EVERY, HOUR_S, YEAR_S
 from tests.life.script import ARCHIVE, GATEWAYS, Script, scripted
+from tests.life.staff import IN_DOUBT
+from tests.proxy.knowledge import blindly
 
 
 async def _miss_a_close_and_an_opening(it: Script, *, gateway_dies: bool) -> tuple[str, set[Key], set[Key], set[Key]]:
@@ -22,6 +24,7 @@ async def _miss_a_close_and_an_opening(it: Script, *, gateway_dies: bool) -> tup
     return first, own, between, later
 
 
+@blindly
 @scripted
 async def test_a_gateway_that_missed_a_close_and_an_opening_gives_each_meeting_its_own_sound(it: Script) -> None:
     first, own, between, later = await _miss_a_close_and_an_opening(it, gateway_dies=False)
@@ -32,15 +35,17 @@ async def test_a_gateway_that_missed_a_close_and_an_opening_gives_each_meeting_i
 
 
 @pytest.mark.parametrize("is_settled_first", [False, True])
+@blindly
 @scripted
 async def test_if_that_gateway_dies_a_deletion_only_withholds_what_followed_the_close(
     it: Script, is_settled_first: bool
 ) -> None:
     first, own, _, later = await _miss_a_close_and_an_opening(it, gateway_dies=True)
     await (it.order("settle", first) if is_settled_first else asyncio.sleep(0))
-    assert await it.order("delete", first) == 409 and it.is_gone(own) and await it.is_withheld(later)
+    assert await it.order("delete", first) == IN_DOUBT and it.is_gone(own) and await it.is_withheld(later)
 
 
+@blindly
 @scripted
 async def test_a_talker_who_speaks_after_their_erasure_is_kept_though_no_gateway_placed_the_order(it: Script) -> None:
     await it.open()
@@ -61,9 +66,10 @@ async def test_a_stream_that_only_the_mesh_took_for_an_erased_talkers_is_withhel
     meeting, adas = await it.open(), await it.say("Ada")
     bens = await it.say("Ben", taken_for=min(adas)[0])
     assert len(it.operator.listed[meeting]["talkers"]) == 1
-    assert await it.order("erase") == 409 and it.is_gone(adas) and await it.is_withheld(bens)
+    assert await it.order("erase") == IN_DOUBT and it.is_gone(adas) and await it.is_withheld(bens)
 
 
+@blindly
 @scripted
 async def test_a_gateway_that_has_missed_an_erasure_is_told_before_it_serves_a_client(it: Script) -> None:
     _, said = await it.hold()
@@ -74,6 +80,7 @@ async def test_a_gateway_that_has_missed_an_erasure_is_told_before_it_serves_a_c
 
 
 @pytest.mark.parametrize("ahead_s", [0, DAY_S])
+@blindly
 @scripted
 async def test_nobody_gets_what_a_dead_gateway_recorded_after_a_close(it: Script, ahead_s: float) -> None:
     it.faults.misdate("proxy", ahead_s)
@@ -101,6 +108,7 @@ async def test_no_retention_destroys_anything_when_every_clock_leaps(it: Script)
     assert await it.is_withheld(said)
 
 
+@blindly
 @scripted
 async def test_a_gateway_that_finds_a_mute_in_the_archive_spares_what_followed_an_unmute(it: Script) -> None:
     """The unmute has reached nobody yet."""
@@ -118,6 +126,7 @@ async def test_a_gateway_that_finds_a_mute_in_the_archive_spares_what_followed_a
     assert it.is_gone(muted) and await it.is_served(wanted)
 
 
+@blindly
 @scripted
 async def test_a_meeting_does_not_expire_at_a_gateway_that_may_have_missed_the_next_opening(it: Script) -> None:
     await it.open(days=10 / DAY_S, hours=30 / HOUR_S)

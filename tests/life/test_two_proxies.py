@@ -7,6 +7,7 @@ import pytest
 from tests.life.disks import Key
 from tests.life.proxy import LOST
 from tests.life.script import ARCHIVE, GATEWAYS, Script, scripted_with_two_proxies
+from tests.proxy.knowledge import blindly
 
 
 async def _replace_in_a_meeting(it: Script, hours: float = 12) -> tuple[str, set[Key], set[Key]]:
@@ -67,6 +68,7 @@ async def test_a_deletion_at_a_replaced_proxy_takes_only_its_own_meeting(
     assert it.is_gone(own) and await it.is_served(other)
 
 
+@blindly
 @scripted_with_two_proxies
 async def test_any_number_of_mutes_at_a_replaced_proxy_leaves_the_later_meeting_whole(it: Script) -> None:
     first, own, other = await _replace_in_a_meeting(it)

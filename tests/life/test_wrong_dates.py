@@ -9,6 +9,8 @@ from tests.life.disks import Key
 from tests.life.machines import DAY_S, EVERY, HOUR_S, YEAR_S
 from tests.life.proxy import LOST
 from tests.life.script import ARCHIVE, GATEWAYS, Script, scripted
+from tests.life.staff import IN_DOUBT
+from tests.proxy.knowledge import blindly
 
 _MINUTE_DAYS = 60 / DAY_S
 
@@ -115,6 +117,7 @@ async def test_all_of_a_missed_mute_is_in_doubt_if_the_gateway_dies_and_the_cloc
 
 @pytest.mark.parametrize("step_s", [0, 8, DAY_S])
 @pytest.mark.parametrize("then", ["it expires", "the proxy restarts", "it is deleted before the gateway answers"])
+@blindly
 @scripted
 async def test_a_meeting_takes_none_of_the_last_ones_sound_that_an_unseen_step_has_dated_into_it(
     it: Script, step_s: float, then: str
@@ -136,7 +139,7 @@ async def test_a_meeting_takes_none_of_the_last_ones_sound_that_an_unseen_step_h
     await it.order("close")
     await it.wait(20)
     assert it.is_whole(said) and it.meeting not in it.operator.listed
-    assert (await it.order("delete", first), it.is_gone(said)) in [(200, True), (409, False)]
+    assert (await it.order("delete", first), it.is_gone(said)) in [(200, True), (IN_DOUBT, False)]
 
 
 @pytest.mark.parametrize("step_s", [0, DAY_S])
@@ -152,9 +155,10 @@ async def test_a_deletion_is_not_called_done_while_the_gateway_whose_clock_has_s
         await it.order("close")
         await (it.restart() if proxy_restarts else asyncio.sleep(0))
         status = await it.order("delete")
-        assert status in (409, 503) or (status == 200 and it.is_gone(said))
+        assert status in (IN_DOUBT, 503) or (status == 200 and it.is_gone(said))
 
 
+@blindly
 @scripted
 async def test_a_meeting_that_was_opened_under_a_wrong_date_with_no_gateway_is_exported_whole(it: Script) -> None:
     it.faults.misdate("proxy", -DAY_S)
@@ -206,6 +210,7 @@ async def test_a_meeting_that_nobody_closed_is_withheld_once_its_hours_and_reten
     assert await it.is_withheld(said) and meeting in it.troubles and not it.listens
 
 
+@blindly
 @scripted
 async def test_a_forgotten_meeting_expires_though_the_next_was_opened_blindly_and_the_date_then_leapt(
     it: Script,
@@ -257,6 +262,7 @@ async def test_a_deletion_spares_a_meeting_that_is_dated_in_the_time_that_the_cl
 
 
 @pytest.mark.parametrize("deleted", ["the first", "the next"])
+@blindly
 @scripted
 async def test_a_gateway_that_starts_with_an_earlier_date_does_not_reorder_two_meetings(
     it: Script, deleted: str

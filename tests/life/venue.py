@@ -5,7 +5,6 @@ import asyncio
 import io
 import math
 import time
-import zlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, redirect_stderr, redirect_stdout
 from functools import partial
@@ -96,10 +95,9 @@ class Venue:
     async def read_archive(self) -> set[Key]:
         return await read_archive(self._urls, self.ledger, spans.Span(-math.inf, math.inf))
 
-    def _stamp(self, path: Path) -> list[bytes]:
-        """In place of its inode and its time of change, which no seed decides."""
-        restores = next(it.restores for it in self.proxies if it.name in path.parts)
-        return [b"%d" % restores, b"%d" % zlib.crc32(path.read_bytes())]
+    def _stamp(self, path: Path) -> bytes:
+        """In place of its inode, which no seed decides."""
+        return b"%d" % next(it.restores for it in self.proxies if it.name in path.parts)
 
     async def _write(self, work: Callable[[], None]) -> None:
         work()

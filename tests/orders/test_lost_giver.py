@@ -1,7 +1,5 @@
 """A person closes a meeting in a split room, at a proxy that is lost before it hears of the next meeting."""
 
-import pytest
-
 from tests.orders.holders import World
 
 
@@ -34,6 +32,5 @@ def test_its_close_holds_for_sound_that_is_later_given_to_the_next_meeting():
     assert _play(standby_has_the_opening=False) == ({"served"}, {"stopped"})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O366: only its giver carries a stop to another meeting")
 def test_its_close_holds_for_the_next_meetings_own_take():
     assert _play(standby_has_the_opening=True) == ({"served"}, {"stopped"})

@@ -149,15 +149,17 @@ def test_erasing_a_talker_withholds_the_past_and_not_what_is_said_next():
 def test_hours_and_retention_go_by_counted_time_and_dates_only_withhold():
     world, proxy, gateway = listening(retention_s=100, for_s=10)
     frames = gateway.record(9)
-    assert not proxy.giver.follow_the_ages(deletes=True)
+    assert proxy.giver.follow_the_ages() == ([], [])
     world.now += 2
-    assert proxy.giver.follow_the_ages(deletes=True) and proxy.meeting.state == "closed"
+    assert proxy.giver.follow_the_ages() == (proxy.meeting.closes, []) and proxy.meeting.state == "closed"
     proxy.date_error_s = YEAR_S
     world.now += 98
-    assert not proxy.giver.follow_the_ages(deletes=True)
+    assert proxy.giver.follow_the_ages() == ([], [])
     assert proxy.verdicts.of(*frames[0], proxy.date()).kind == "overdue"
     world.now += 2
-    assert proxy.giver.follow_the_ages(deletes=True) and proxy.verdicts.of(*frames[0]) == ("gone", "expired")
+    assert proxy.giver.follow_the_ages() == ([], [proxy.meeting.id])
+    proxy.giver.delete(proxy.meeting, "expired")
+    assert proxy.verdicts.of(*frames[0]) == ("gone", "expired")
 
 
 def test_a_rooms_retention_takes_only_what_is_older_by_counted_time():

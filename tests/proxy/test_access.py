@@ -21,6 +21,7 @@ from micmesh.web.connections import Seats
 from tests.cable import cable
 from tests.gateway.scripted_room import ScriptedRoom, free_access, meeting, proxy, until_connected, venue
 from tests.proxy.earlier import Meeting, kept_on_disk
+from tests.proxy.knowledge import with_an_archive
 from tests.proxy.recognisers import script_captions
 
 SECRET = "twenty characters or more"
@@ -180,6 +181,7 @@ def test_an_audio_token_gets_no_past_meeting_that_the_proxys_folder_lacks(folder
 
 
 @pytest.mark.slow
+@with_an_archive
 def test_a_connection_ends_with_its_token_or_its_meeting(monkeypatch: pytest.MonkeyPatch) -> None:
     script_captions(monkeypatch, [])
 

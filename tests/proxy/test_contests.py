@@ -5,12 +5,14 @@ import shutil
 
 import pytest
 
+from tests.proxy.knowledge import blindly
 from tests.proxy.two_proxies import SecondProxy, labelled, listens
 from tests.proxy.virtual_venue import VirtualVenue
 
 
 @pytest.mark.parametrize("order", ["mute", "close"])
 @pytest.mark.parametrize("stale", ["open", "unmute"])
+@blindly
 def test_a_stop_just_after_a_stale_order_has_turned_up(tmp_path, stale, order):
     """The proxy that opened the running meeting has restarted, so it cannot show its order to be the younger."""
     venue = VirtualVenue(tmp_path)
@@ -43,6 +45,7 @@ def test_a_stop_just_after_a_stale_order_has_turned_up(tmp_path, stale, order):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("before", ["opens", "restarts"])
+@blindly
 def test_a_cut_off_proxys_stop_ends_a_meeting_that_it_knew_nothing_of(tmp_path, before):
     """It has itself been asked to open one, or it restarts before it is back."""
     venue = VirtualVenue(tmp_path)
@@ -126,6 +129,7 @@ def test_a_mute_of_last_week_withholds_nothing_of_a_meeting_that_is_over(tmp_pat
     assert venue.play(story) == set()
 
 
+@blindly
 def test_the_later_of_two_held_up_orders_stands(tmp_path):
     """One cut-off proxy is asked to open a meeting, and another is later asked to mute. The first is back first."""
     venue = VirtualVenue(tmp_path)
@@ -150,6 +154,7 @@ def test_the_later_of_two_held_up_orders_stands(tmp_path):
     assert not venue.play(story)
 
 
+@blindly
 def test_a_mute_in_a_contest_at_the_proxy_that_was_away(tmp_path):
     """It has the archive again, and so knows of both meetings, but has yet to reach the gateway."""
     venue = VirtualVenue(tmp_path)

@@ -17,6 +17,7 @@ from micmesh.proxy.meetings.archivist_api import ArchivistApi
 from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import ScriptedRoom, free_access, meeting, proxy, until_connected, venue
 from tests.gateway.test_live_api import UPGRADE
+from tests.proxy.knowledge import with_an_archive
 from tests.proxy.test_access import SECRET
 from tests.proxy.test_hostile_clients import proxy_process
 
@@ -83,6 +84,7 @@ def test_sound_is_copied_while_the_proxys_loop_stands_still(has_tls, tmp_path):
 
 
 @pytest.mark.slow
+@with_an_archive
 def test_a_revoked_listener_is_cut_off_though_the_copier_hangs(monkeypatch):
     async def story():
         async with venue(room := ScriptedRoom(), SECRET) as access, aiohttp.ClientSession(access.url) as session:
@@ -130,6 +132,7 @@ def test_the_copier_of_a_proxy_that_hangs_lets_its_listeners_go(tmp_path):
 
 
 @pytest.mark.slow
+@with_an_archive
 def test_history_a_long_answer_and_a_link_are_right_with_tls_on_both_sides(tmp_path, monkeypatch):
     async def clip(*_):
         return aiohttp.web.Response(body=sound)

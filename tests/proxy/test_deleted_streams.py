@@ -33,7 +33,7 @@ def test_the_others_sound_beside_an_erased_talkers_deleted_stream_is_in_doubt(
         await venue.archive.delete(ROOM, 0, math.inf, venue.id_of("701"))
         venue.gateway_answers = True
         if deleted == "before the order":
-            assert await venue.erase(meeting, "701") == 409
+            assert venue.left_a_doubt(await venue.erase(meeting, "701"))
         await asyncio.sleep(3)
         assert venue.whole == {"700", "702", "703"} and venue.withheld - {"701"} == {"702"}
         with pytest.raises(RefusalError, match="may have an erased talker's voice"):

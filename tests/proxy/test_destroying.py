@@ -8,15 +8,16 @@ from unittest.mock import AsyncMock, patch
 
 import pytest
 
-from micmesh.archive.moments import Speech
 from micmesh.events import Frame
 from micmesh.lab.emulation.memory_archive import MemoryServers
 from micmesh.orders.facts import Erase
 from micmesh.orders.takes import UNORDERED
 from micmesh.protocol.plan import GATEWAY_ID, next_serial
+from micmesh.proxy.meetings.archive_reader import Found
 from micmesh.upgrade.format_2 import Erasure
 from micmesh.web.access import RefusalError
 from tests.proxy.earlier import Meeting, kept_on_disk
+from tests.proxy.knowledge import blindly
 from tests.proxy.virtual_venue import DAY_S, HOUR_S, ROOM, YEAR_S, VirtualVenue
 
 MINUTES_10 = 600 / DAY_S  # as a retention
@@ -210,6 +211,7 @@ def test_a_gateway_that_has_lost_its_date_does_not_move_a_guessed_mute_back_over
     venue.play(story)
 
 
+@blindly
 def test_a_meeting_that_a_backup_dates_by_a_guess_is_not_called_deleted_while_sound_of_it_is_left(
     venue: VirtualVenue,
 ) -> None:
@@ -305,6 +307,7 @@ def test_what_one_restore_has_told_the_gateway_and_the_archive_does_not_vouch_fo
     venue.play(story)
 
 
+@blindly
 def test_a_later_meetings_talker_is_not_erased_from_a_restored_one(venue: VirtualVenue) -> None:
     async def story() -> None:
         monday, backup = await back_up_monday(venue, "open")
@@ -644,6 +647,7 @@ def test_a_meeting_whose_nodes_listen_from_their_boot_has_the_time_of_its_openin
     venue.play(story)
 
 
+@blindly
 def test_an_erasure_that_is_held_up_raises_an_alarm(venue: VirtualVenue) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
@@ -787,7 +791,7 @@ def test_of_streams_that_the_mesh_has_joined_only_those_go_that_a_person_names(v
             venue.link(stream, "701")
         await venue.speak()
         await venue.change(meeting, "1", name="Ada")
-        assert await venue.erase(meeting, "1", named) == 409
+        assert venue.left_a_doubt(await venue.erase(meeting, "1", named))
         await asyncio.sleep(3)
         assert venue.on_disk == {*streams} - {*named.split(",")} <= venue.withheld
         *hers, bobs = venue.doubts(meeting)
@@ -812,8 +816,9 @@ def test_an_order_that_is_given_again_destroys_no_joined_stream_that_it_does_not
         await venue.speak("702")
         venue.link("702", "701")
         await venue.speak()
-        assert await venue.erase(meeting, "1") == 409
-        assert await venue.erase(meeting, "1", named) == 409
+        assert venue.left_a_doubt(await venue.erase(meeting, "1"))
+        status = await venue.erase(meeting, "1", named)
+        assert status == 409 if named else venue.left_a_doubt(status)
         await asyncio.sleep(3)
         assert venue.on_disk == {"701", "702"} <= venue.withheld and len(venue.doubts(meeting)) == 2
         await venue.erase(meeting, "1", "701")
@@ -1108,7 +1113,7 @@ def test_a_restore_gives_an_erased_talker_neither_their_name_nor_the_stream_that
         await venue.change(board, "701", name="Ada")
         backup = venue.back_up()
         assert venue.names(board)["702"] == "Ada"
-        assert await venue.erase(board, "701") == 409
+        assert venue.left_a_doubt(await venue.erase(board, "701"))
         await asyncio.sleep(3)
         await venue.switch_off_for(10)
         venue.gateway_answers = gateway_answers
@@ -1176,7 +1181,7 @@ def test_a_gateway_knows_every_moment_of_an_erasure_before_its_search_is_over(ve
         began_at = venue.clock("gateway")
         await venue.speak("701", "702")
         moments = [(began_at + it / 50, began_at + it / 50 + 0.01) for it in range(150)]
-        with patch.object(venue.custodian._reader, "speech", AsyncMock(return_value=Speech([], moments, 1, 1))):
+        with patch.object(venue.custodian._reader, "speech", AsyncMock(return_value=Found([], moments, 1, 1))):
             await venue.erase(meeting, "1")
         await asyncio.sleep(2)
         verdicts = [venue.room.orders.verdicts.of(venue.id_of("702"), start) for start, _ in moments]

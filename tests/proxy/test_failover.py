@@ -21,6 +21,7 @@ from tests.cable import cable
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
 from tests.ports import listening, reserved_port
 from tests.proxy.chromium import browser, needs_chromium, until
+from tests.proxy.knowledge import with_an_archive
 from tests.proxy.losing_a_proxy import lose_a_proxy
 from tests.proxy.recognisers import script_captions
 from tests.proxy.test_pages_under_faults import LINES, STATE, talk
@@ -127,6 +128,7 @@ def test_an_unmute_that_a_hung_proxy_reads_at_last_does_not_undo_a_later_mute():
 
 
 @pytest.mark.slow
+@with_an_archive
 def test_each_kind_of_order_acts_once_though_both_proxies_get_it():
     async def story():
         async with two_proxies() as site:
@@ -245,6 +247,7 @@ def test_only_the_venues_own_pages_may_read_a_proxys_answers():
 @pytest.mark.slow
 @needs_chromium
 @pytest.mark.parametrize("fault", ["cut", "freeze"])
+@with_an_archive
 def test_open_pages_move_on_to_the_other_proxy(fault, monkeypatch):
     async def story():
         async with two_proxies() as site, browser() as page:

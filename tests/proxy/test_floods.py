@@ -37,6 +37,7 @@ from micmesh.web.connections import file_limit
 from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
 from tests.ports import reserved_port
+from tests.proxy.knowledge import with_an_archive
 from tests.proxy.test_access import SECRET, token
 
 DEEP_PATH = b"GET " + b"/a" * 16_000 + b" HTTP/1.1\r\nHost: x\r\n\r\n"
@@ -342,6 +343,7 @@ def test_the_copiers_own_process_greets_an_operator_before_most_of_a_volley_and_
     assert asyncio.run(asyncio.wait_for(story(), 90)) < 200, "greetings that were answered first"
 
 
+@with_an_archive
 def test_pings_do_not_keep_a_line_open_once_its_token_is_revoked() -> None:
     async def story() -> None:
         operator = token("operate")
@@ -386,6 +388,7 @@ def test_a_line_confirms_no_mute_that_an_unmute_has_overtaken() -> None:
 
 
 @pytest.mark.slow
+@with_an_archive
 def test_a_line_that_is_held_mutes_nothing_once_its_token_is_revoked() -> None:
     async def story() -> None:
         operator = token("operate")

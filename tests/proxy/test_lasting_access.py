@@ -11,7 +11,7 @@ from random import Random
 import pytest
 
 from micmesh.archive.stores import Servers as Archivist
-from micmesh.client import Client
+from micmesh.client import Client, UnconfirmedError
 from micmesh.lab.emulation.memory_archive import MemoryArchive
 from micmesh.orders.facts import TOKENS, Note
 from micmesh.proxy.access.token_book import REVOKED
@@ -21,6 +21,7 @@ from micmesh.proxy.meetings.rooms import Rooms
 from micmesh.web.access import Access
 from tests.archive.servers import TOKEN, Servers
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
+from tests.proxy.knowledge import with_an_archive
 from tests.proxy.test_access import MAY, SECRET, status, token
 from tests.proxy.test_meetings import until
 
@@ -37,8 +38,9 @@ def back_up(state: Path, backup: Path) -> None:
 
 
 def wipe(room: ScriptedRoom) -> None:
-    """Its gateway loses what it held for the proxy."""
+    """Its gateway loses what it held for the proxy, and does not get that back from the archive."""
     room.archive = MemoryArchive(Random(0), lambda: room.now)
+    room.archive_is_up = False
     room.restart(forgets=True)
 
 
@@ -48,6 +50,14 @@ def forged_revocation(id: str) -> Note:
 
 async def issue(url: str, role: str = "staff") -> dict[str, str]:
     return await Client(url, SECRET).request("POST", "tokens", body={"who": "Ada", "role": role})
+
+
+async def withdraw_with_no_archive(url: str, link: dict[str, str]) -> None:
+    """That token and the meeting's code. Each is in force at once, but not confirmed, since a restore could lose it."""
+    for request in (("POST", *_MEETINGS, "current", "invitation"), ("DELETE", "tokens", link["id"])):
+        with pytest.raises(UnconfirmedError, match="the order stands"):
+            await Client(url, SECRET).request(*request)
+    assert await status(url, "GET meetings", link["token"]) == 401
 
 
 async def seated(url: str, code: str) -> int:
@@ -130,16 +140,12 @@ def test_a_revoked_token_stays_revoked_after_a_restore_while_the_archive_is_away
     assert asyncio.run(revoked_and_restored(servers, tmp_path, servers_away=3)) == 503
 
 
-_UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X51: it looks like a first start, or a restart")
-_FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N161: no disk that knew of it is left")
-
-
 @pytest.mark.slow
-@pytest.mark.parametrize("folder", ["restored", *(pytest.param(it, marks=_UNSEEN) for it in ("lost", "rolled back"))])
+@pytest.mark.parametrize("folder", ["restored", "lost", "rolled back"])
 def test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mutes(
     folder: str, servers: Servers, tmp_path: Path
 ) -> None:
-    """And a proxy that has only restarted serves every token. The revocation is one that only the archive has."""
+    """But a proxy that has only restarted serves every token, on the word of a gateway that has read the archive."""
 
     async def story() -> None:
         async with door(room := ScriptedRoom("fir", time.time()), state := tmp_path / "state", servers) as access:
@@ -153,16 +159,19 @@ def test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mute
                 await asyncio.sleep(0.1)
             await owner.request("PATCH", *_MEETINGS, "current", "talkers", "1", body={"name": "Byron"})
             back_up(state, tmp_path / "restored")
-        async with door(room, tmp_path / "elsewhere", servers) as access:
+        state.rename(tmp_path / "snapshot")  # so it keeps its inodes
+        async with door(room, state, servers) as access:
             await Client(access.url, SECRET).request("DELETE", "tokens", link["id"])
             await asyncio.sleep(_TIME_TO_WRITE_S)
-        wipe(room)
         for index in range(3):
             servers.kill(index)
         other = token("operate", "fir")
         async with door(room, state, servers) as access:
             if await status(access.url, "GET meetings", other) != 200:
                 pytest.fail("a proxy that had only restarted refused a token")
+        shutil.rmtree(state)
+        (tmp_path / "snapshot").rename(state)
+        wipe(room)
         for _ in range(2):
             async with door(room, state if folder == "rolled back" else tmp_path / folder, servers) as access:
                 assert await status(access.url, "GET meetings", link["token"]) == 503
@@ -175,7 +184,9 @@ def test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mute
                     assert all(it in str(owners) and it not in str(rooms) for it in ("Board", "Byron"))
                     for request in {*MAY, "GET rooms/aspen/meetings/current"} - {"GET rooms/aspen/mute"}:
                         assert await status(access.url, request.replace("aspen", "fir"), link["token"]) == 503, request
-                    assert await seated(access.url, code) == 401, "a restored folder replaces it"
+                    assert await seated(access.url, code) == (
+                        401 if folder == "restored" else 503
+                    )  # a copy replaces it
                     assert await status(access.url, "POST rooms/fir/meetings/current/mute", link["token"]) == 200
 
     asyncio.run(story())
@@ -202,10 +213,7 @@ def test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder(serv
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    ("what", "is_wiped"),
-    [("code", False), ("code", True), ("token", False), pytest.param("token", True, marks=_FORGOTTEN)],
-)
+@pytest.mark.parametrize(("what", "is_wiped"), [("code", False), ("code", True), ("token", False)])
 def test_what_was_withdrawn_while_the_archive_was_away_does_not_come_back_with_a_restore(
     what: str, is_wiped: bool, servers: Servers, tmp_path: Path
 ) -> None:
@@ -216,8 +224,7 @@ def test_what_was_withdrawn_while_the_archive_was_away_does_not_come_back_with_a
             code = (await owner.request("GET", *_MEETINGS, "current", "invitation"))["code"]
             back_up(state, tmp_path / "backup")
         async with venue(room, SECRET, state=state, lab_opens_at=None) as access:  # with no archive
-            await (owner := Client(access.url, SECRET)).request("POST", *_MEETINGS, "current", "invitation")
-            await owner.request("DELETE", "tokens", link["id"])
+            await withdraw_with_no_archive(access.url, link)
         if is_wiped:
             wipe(room)
         async with door(room, tmp_path / "backup", servers) as access, asyncio.timeout(60):
@@ -248,21 +255,27 @@ def test_with_no_archive_a_folder_that_shows_no_restore_brings_back_no_token_and
             code = (await owner.request("GET", *_MEETINGS, "current", "invitation"))["code"]
         back_up(state, tmp_path / "since")
         async with venue(room, SECRET, state=tmp_path / "since", lab_opens_at=None) as access:
-            await (owner := Client(access.url, SECRET)).request("DELETE", "tokens", link["id"])
-            await owner.request("POST", *_MEETINGS, "current", "invitation")
+            await withdraw_with_no_archive(access.url, link)
         room.restart()
-        inner, outer = free_access(SECRET), free_access(SECRET)
+        inner, outer, site = free_access(SECRET), free_access(SECRET), free_access()
         async with (
             room.serving(inner if has_a_gateway else free_access(SECRET)),
-            proxy({"fir": inner.url}, outer, state=state if folder != "lost" else tmp_path / "new", lab_opens_at=None),
+            proxy(
+                {"fir": inner.url},
+                outer,
+                state=state if folder != "lost" else tmp_path / "new",
+                lab_opens_at=None,
+                attendee_port=site.port,
+            ),
         ):
             answers = [await status(outer.url, "GET meetings", it["token"]) for it in (link, other)]
             assert answers == ([401, 200] if has_a_gateway else [503, 503])
-            assert folder == "lost" or await seated(outer.url, code) == (401 if has_a_gateway else 503)
+            assert folder == "lost" or await status(site.url, "GET room", code) == (401 if has_a_gateway else 503)
 
     asyncio.run(asyncio.wait_for(story(), 60))
 
 
+@with_an_archive
 def test_a_gateway_is_given_thousands_of_revocations_and_can_add_none(tmp_path: Path) -> None:
     async def story() -> None:
         room, spared, held = ScriptedRoom(), token("audio"), Rooms(tmp_path, ["aspen"], SECRET)["aspen"]

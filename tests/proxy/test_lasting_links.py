@@ -16,6 +16,7 @@ from micmesh.common import InputError
 from micmesh.proxy.access import tokens
 from tests.gateway.scripted_room import live_room, venue
 from tests.proxy.chromium import answer, browser, enter, look_at, needs_chromium, shoot
+from tests.proxy.knowledge import with_an_archive
 from tests.proxy.recognisers import script_captions
 from tests.proxy.talking_venue import SECRET, eventually, hall, servers
 from tests.proxy.two_proxies import SecondProxy
@@ -45,6 +46,42 @@ async def until_status(link, status):
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("end", ["is revoked", "has its maker revoked", "expires"])
+@with_an_archive
+def test_a_rooms_link_ends_with_the_token_that_made_it(end):
+    async def story():
+        async with venue(live_room(), SECRET) as access:
+            owner = Client(access.url, SECRET)
+            deputy = await owner.request("POST", "tokens", body={"who": "Ada", "role": "owner"})
+            wish = {"who": "Ben", "role": "operate", "days": 15 / 86_400 if end == "expires" else 1}
+            maker = await Client(access.url, deputy["token"]).request("POST", "tokens", body=wish)
+            path = "rooms", "aspen", "links", "screen"
+            link = (await Client(access.url, maker["token"]).request("PUT", *path))["links"]["screen"]["url"]
+            await until_status(link, 101)
+            if end != "expires":
+                await owner.request("DELETE", "tokens", (maker if end == "is revoked" else deputy)["id"])
+            await until_status(link, 401)
+            await until_status((await owner.request("PUT", *path))["links"]["screen"]["url"], 101)
+            assert await status_of(link) == 401
+
+    asyncio.run(story())
+
+
+@with_an_archive
+def test_a_revocation_that_comes_again_spares_the_rooms_next_link():
+    async def story():
+        async with venue(live_room(), SECRET) as access, aiohttp.ClientSession(raise_for_status=True) as session:
+            url, answers = f"{access.url}/v1/rooms/aspen/links/poster", []
+            for method, key in ("PUT", "a"), ("DELETE", "b"), ("PUT", "c"), ("DELETE", "b"):
+                headers = {"Authorization": f"Bearer {SECRET}", "Idempotency-Key": key}
+                answers.append((await (await session.request(method, url, headers=headers)).json())["links"])
+            assert not answers[1] and answers[0] != answers[2] == answers[3]
+
+    asyncio.run(story())
+
+
+@pytest.mark.slow
+@with_an_archive
 def test_a_rooms_link_outlasts_meetings_and_proxies_shows_no_private_one_and_is_revoked_alone():
     async def story():
         async with venue(room := live_room(), SECRET, lab_opens_at=None) as access:
@@ -60,6 +97,9 @@ def test_a_rooms_link_outlasts_meetings_and_proxies_shows_no_private_one_and_is_
             await until_status(poster, 409)
             await until_status((await owner.request("GET", *MEETINGS, "current", "invitation"))["url"], 101)
             await owner.request("PATCH", *MEETINGS, "current", body={"private": False})
+            await until_status(screen, 101)
+            assert await status_of(poster) == 409
+            await owner.request("PATCH", *MEETINGS, "current", body={"poster": True})
             await until_status(poster, 101)
             await owner.request("DELETE", "rooms", "aspen", "links", "poster")
             await until_status(poster, 401)
@@ -69,6 +109,7 @@ def test_a_rooms_link_outlasts_meetings_and_proxies_shows_no_private_one_and_is_
 
 
 @pytest.mark.slow
+@with_an_archive
 def test_a_guest_may_read_their_own_meeting_and_nothing_else():
     async def story():
         async with venue(live_room(), SECRET, lab_opens_at=None) as access:
@@ -128,6 +169,7 @@ def test_a_setting_that_cannot_be_is_refused(tmp_path, change):
 
 @pytest.mark.slow
 @needs_chromium
+@with_an_archive
 def test_a_screen_and_an_overlay_follow_the_rooms_meetings_until_they_are_revoked(monkeypatch):
     said = [f"This is line number {n} of the meeting, and it is a long one. {WORDS}" for n in range(9)]
     monkeypatch.setattr("micmesh.proxy.captions.live._RESTART_AFTER_S", 0.2)
@@ -152,7 +194,7 @@ def test_a_screen_and_an_overlay_follow_the_rooms_meetings_until_they_are_revoke
             for title in ("The first", TITLE):
                 await expect(tabs["screen"].locator("header")).to_contain_text("No meeting is open")
                 monkeypatch.setattr("micmesh.proxy.programs.MICMESH", ["true"])
-                await owner.request("POST", *MEETINGS, body={"title": title, "retention_days": 1})
+                await owner.request("POST", *MEETINGS, body={"title": title, "retention_days": 1, "poster": True})
                 room.now = time.time() + 0.2
                 room.begin(stream := room.id_for("701"))
                 script_captions(monkeypatch, [(stream, it, True) for it in said], every_s=0.2)
@@ -176,6 +218,7 @@ def test_a_screen_and_an_overlay_follow_the_rooms_meetings_until_they_are_revoke
 
 @pytest.mark.slow
 @needs_chromium
+@with_an_archive
 def test_a_revised_line_is_replaced_on_phones_and_screens_and_a_meeting_that_turns_private_leaves_them(
     monkeypatch, tmp_path
 ):
@@ -191,6 +234,7 @@ time.sleep(600)"""
 
     async def story():
         async with venue(live_room(), SECRET) as access, browser() as page:
+            await Client(access.url, SECRET).request("PATCH", *MEETINGS, "current", body={"poster": True})
             tabs = {kind: await page.context.new_page() for kind in ("screen", "poster")}
             for kind, tab in tabs.items():
                 links = (await Client(access.url, SECRET).request("PUT", "rooms", "aspen", "links", kind))["links"]

@@ -24,6 +24,7 @@ from micmesh.web.status import Telling
 from tests.cable import Cable, cable
 from tests.gateway.scripted_room import ScriptedRoom, free_access, live_room, proxy, venue
 from tests.gateway.staff import ScriptedStaff
+from tests.proxy.knowledge import blindly
 from tests.proxy.test_meetings import CURRENT, Archive, archive, opening, say, until
 
 __all__ = ["archive"]
@@ -57,6 +58,7 @@ async def unheard_order(client: Client, order: str) -> None:
 
 @pytest.mark.slow
 @pytest.mark.parametrize("orders", ["mute", "close", "mute unmute"])
+@blindly
 def test_a_missed_mute_is_not_replayed_when_the_gateway_is_back(archive: Archive, orders: str) -> None:
     async def story() -> set[str]:
         async with meeting_behind_a_cable(room := live_room()) as (client, link):
@@ -74,6 +76,7 @@ def test_a_missed_mute_is_not_replayed_when_the_gateway_is_back(archive: Archive
 
 
 @pytest.mark.slow
+@blindly
 def test_a_missed_mute_that_is_over_is_not_replayed_by_a_gateway_that_reaches_no_archive(
     archive: Archive,
 ) -> None:
@@ -184,7 +187,7 @@ def test_what_is_saved_while_a_mute_is_on_its_way_is_erased_however_short_that_i
         async with meeting_behind_a_cable(room := live_room()) as (client, link):
             link.freeze()
             muting = asyncio.create_task(client.request("POST", *CURRENT, "mute"))
-            while (await client.request("GET", *CURRENT))["state"] != "muted":
+            while (await client.request("GET", "meetings"))["meetings"][0]["state"] != "muted":
                 await asyncio.sleep(0.01)
             after = await say(room, "702")
             link.mend()
@@ -208,6 +211,7 @@ def test_a_mute_is_confirmed_through_the_standby_when_the_leader_does_not_answer
     asyncio.run(story())
 
 
+@blindly
 def test_a_mute_that_reaches_no_gateway_is_left_in_the_archive_and_so_is_the_unmute(archive: Archive) -> None:
     async def story() -> None:
         async with meeting_behind_a_cable(room := live_room()) as (client, link):

@@ -2,7 +2,7 @@
 
 import asyncio
 from pathlib import Path
-from unittest.mock import Mock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
@@ -12,6 +12,7 @@ from micmesh.protocol.messages.listening import MOST_SPANS
 from micmesh.proxy.captions.board import CaptionBoard
 from micmesh.proxy.meetings.hidden import hidden_in
 from micmesh.proxy.routing.gateways import Gateways
+from tests.proxy.knowledge import blindly
 from tests.proxy.recognisers import spoken
 from tests.proxy.virtual_venue import ROOM, VirtualVenue
 
@@ -39,6 +40,7 @@ async def say_a_word(venue: VirtualVenue, stream: str) -> None:
 
 
 @pytest.mark.parametrize("after_s", [0, 0.3, 0.6])
+@blindly
 def test_a_mute_that_ends_before_the_gateway_is_found_silent_is_erased(venue: VirtualVenue, after_s: float) -> None:
     async def story() -> None:
         await begin(venue)
@@ -198,6 +200,7 @@ def test_no_caption_of_a_missed_mute_is_shown_while_the_archive_is_away(venue: V
     assert b"for the minutes" in shown and b"between ourselves" not in shown
 
 
+@patch("micmesh.proxy.meetings.holders.catch_up", AsyncMock())  # the gateway became slow just after that
 def test_a_mute_that_comes_just_after_its_end_hides_later_speech_only_for_seconds(venue: VirtualVenue) -> None:
     async def story() -> set[str]:
         await venue.start_the_proxy()
@@ -228,6 +231,7 @@ def test_an_unmute_that_has_had_to_wait_does_not_undo_a_later_mute(venue: Virtua
     venue.play(story)
 
 
+@blindly
 def test_a_mute_that_a_gateway_reads_in_the_archive_destroys_nothing_after_an_unmute_that_is_not_there(
     venue: VirtualVenue,
 ) -> None:

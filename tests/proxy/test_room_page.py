@@ -9,6 +9,7 @@ from playwright.async_api import expect
 
 from micmesh.proxy import programs
 from tests.proxy.chromium import answer, enter, look_at, needs_chromium, texts, until
+from tests.proxy.knowledge import with_an_archive
 from tests.proxy.recognisers import script_captions
 from tests.proxy.test_attendee import CURRENT
 from tests.proxy.test_pages_under_faults import LINES, SHOWN, STATE, Site, site
@@ -193,6 +194,7 @@ def test_a_status_from_before_an_unmute_does_not_say_muted_after_it() -> None:
 
 
 @pytest.mark.slow
+@with_an_archive
 def test_an_open_qr_code_follows_a_colleagues_new_one_and_goes_with_its_meeting() -> None:
     async def story() -> None:
         async with site() as it:
@@ -209,6 +211,7 @@ def test_an_open_qr_code_follows_a_colleagues_new_one_and_goes_with_its_meeting(
 
 
 @pytest.mark.slow
+@with_an_archive
 def test_a_phone_takes_a_new_code_and_keeps_its_lines(monkeypatch: pytest.MonkeyPatch) -> None:
     """It has more than the 200 lines that a new reader is sent."""
     script_captions(monkeypatch, [("1", f"line {n}", True) for n in range(230)])

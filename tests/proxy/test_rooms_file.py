@@ -4,9 +4,10 @@ import asyncio
 from contextlib import suppress
 
 import aiohttp
+import pytest
 
 from micmesh.children import child
-from micmesh.client import Client
+from micmesh.client import Client, UnconfirmedError
 from micmesh.common import InputError
 from micmesh.orders.facts import TOKENS
 from micmesh.proxy.programs import MICMESH
@@ -33,7 +34,8 @@ def test_rooms_come_and_go_and_a_listener_of_another_stays_connected(tmp_path):
             aiohttp.ClientSession(outer.url) as session,
         ):
             await until_it_serves("aspen")
-            await owner.request("DELETE", "tokens", "a" * 12)
+            with pytest.raises(UnconfirmedError, match="the order stands"):  # there is no archive
+                await owner.request("DELETE", "tokens", "a" * 12)
             listener = await session.ws_connect("/v1/rooms/aspen/live", params={"token": SECRET})
             await until_connected(aspen)
             await until_it_serves("aspen", "birch")

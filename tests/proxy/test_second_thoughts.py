@@ -26,6 +26,7 @@ from micmesh.proxy.transcripts.lines import Line
 from micmesh.proxy.transcripts.whole import whole_transcript
 from tests.gateway.scripted_room import live_room, venue
 from tests.proxy.chromium import browser, needs_chromium
+from tests.proxy.knowledge import with_an_archive
 from tests.proxy.talking_venue import RECOGNISER, SECRET, Screen, eventually, hall, servers
 from tests.proxy.test_transcripts import CORRECTED, HEARD, found
 
@@ -49,7 +50,7 @@ async def first_message(screen):
 def test_what_was_said_in_private_stays_off_the_rooms_links_once_the_meeting_is_public(hall):
     async def story():
         async with hall.running(), hall.proxy() as url:
-            await hall.open(client := Client(url, SECRET), private=True)
+            await hall.open(client := Client(url, SECRET), private=True, poster=True)
             page = URL((await client.request("PUT", "rooms", hall.name, "links", "poster"))["links"]["poster"]["url"])
             feed = page.with_path(f"/v1/rooms/{hall.name}/captions").with_query(page.fragment)
             async with vital.alongside((staff := Screen(hall.name, url)).follow()):
@@ -104,6 +105,7 @@ def test_a_phone_that_missed_a_correction_drops_its_lines_and_one_that_dropped_a
 
 
 @needs_chromium
+@with_an_archive
 def test_a_phone_that_comes_back_has_a_line_once_though_its_talker_has_changed():
     def feed(socket):
         for lines in [["1", 5, "Hello"]], [["2", 5, "Hello"], ["2", 9, "Goodbye"]]:
@@ -111,6 +113,9 @@ def test_a_phone_that_comes_back_has_a_line_once_though_its_talker_has_changed()
 
     async def story():
         async with venue(live_room(), SECRET) as access, browser() as page:
+            await Client(access.url, SECRET).request(
+                "PATCH", "rooms", "aspen", "meetings", "current", body={"poster": True}
+            )
             links = (await Client(access.url, SECRET).request("PUT", "rooms", "aspen", "links", "poster"))["links"]
             await page.route_web_socket(re.compile("/captions"), feed)
             await page.goto(links["poster"]["url"])

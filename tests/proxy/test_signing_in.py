@@ -8,6 +8,7 @@ from playwright.async_api import expect
 from micmesh.client import Client
 from tests.gateway.scripted_room import ScriptedRoom, venue
 from tests.proxy.chromium import answer, browser, enter, look_at, needs_chromium
+from tests.proxy.knowledge import with_an_archive
 from tests.proxy.recognisers import script_captions
 from tests.proxy.test_access import SECRET, token
 
@@ -53,6 +54,7 @@ def test_a_token_that_was_cut_short_is_refused_and_a_good_link_then_works(how: s
 
 @pytest.mark.slow
 @pytest.mark.parametrize("how", ["made on the page", "for every room", "by its token"])
+@with_an_archive
 def test_a_link_for_a_display_shows_captions_until_it_is_revoked(how: str, monkeypatch: pytest.MonkeyPatch) -> None:
     script_captions(monkeypatch, [("1", "good morning", True)])
 
@@ -102,6 +104,7 @@ def test_an_owner_is_warned_before_revoking_their_own_link() -> None:
 
 @pytest.mark.slow
 @pytest.mark.parametrize("path", ["meetings", "transcript#room=aspen&id=latest"])
+@with_an_archive
 def test_a_revoked_colleagues_open_page_loses_its_titles(path: str) -> None:
     async def story() -> None:
         async with venue(ScriptedRoom(), SECRET) as access, browser() as page:

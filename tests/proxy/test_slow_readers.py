@@ -17,6 +17,7 @@ from micmesh.events import Frame, from_message
 from micmesh.proxy.meetings.archivist_api import ArchivistApi
 from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected
+from tests.proxy.knowledge import blindly
 
 _ROOM = "/v1/rooms/aspen"
 _REQUEST = (
@@ -48,6 +49,7 @@ def _read(reader: socket.socket, most_bytes: int) -> int:
 
 @pytest.mark.slow
 @pytest.mark.parametrize("has_tls", [False, True])
+@blindly
 def test_an_erasure_takes_back_a_slow_readers_backlog_and_leaves_a_live_listener_alone(
     tmp_path: Path, has_tls: bool
 ) -> None:
@@ -83,6 +85,7 @@ def test_an_erasure_takes_back_a_slow_readers_backlog_and_leaves_a_live_listener
     uvloop.run(story())
 
 
+@blindly
 def test_an_erasure_takes_back_a_clip_that_is_being_downloaded(monkeypatch: pytest.MonkeyPatch) -> None:
     async def clip(*_: object) -> web.Response:
         return web.Response(body=bytes(1_900_000), content_type="audio/wav")

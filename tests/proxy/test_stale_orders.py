@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from tests.proxy.knowledge import blindly
 from tests.proxy.two_proxies import SecondProxy, labelled, listens
 from tests.proxy.virtual_venue import VirtualVenue
 
@@ -26,6 +27,7 @@ async def ever_listens(venue, seconds):
 
 
 @pytest.mark.slow
+@blindly
 def test_a_mute_stands_against_an_earlier_unmute_that_was_held_up(venue):
     async def story():
         await venue.start_the_proxy()
@@ -47,6 +49,7 @@ def test_a_mute_stands_against_an_earlier_unmute_that_was_held_up(venue):
 @pytest.mark.slow
 @pytest.mark.parametrize("label", LABELS)
 @pytest.mark.parametrize("restarts", [False, True])
+@blindly
 def test_a_close_stands_against_an_earlier_opening_that_was_held_up(venue, restarts, label):
     """Staff get 503 from one proxy, and hold their meeting through the other."""
 
@@ -72,6 +75,7 @@ def test_a_close_stands_against_an_earlier_opening_that_was_held_up(venue, resta
 
 @pytest.mark.slow
 @pytest.mark.parametrize("label", LABELS)
+@blindly
 def test_a_meeting_goes_on_when_an_earlier_opening_turns_up(venue, label):
     async def story():
         await venue.start_the_proxy()
@@ -132,6 +136,7 @@ def test_a_mute_at_a_proxy_that_knows_only_the_last_meeting(venue, old):
 
 
 @pytest.mark.parametrize("order", ["open", "unmute"])
+@blindly
 def test_deleting_a_stale_orders_meeting_spares_the_one_that_was_held(venue, order):
     """The first proxy loses the gateway in mid-meeting, and has it again when the meeting has been closed."""
 

@@ -27,6 +27,7 @@ from micmesh.web.status import ListeningReport
 from tests.archive.servers import write_all
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
 from tests.gateway.staff import SimulatedStaff
+from tests.proxy.knowledge import blindly
 from tests.proxy.virtual_venue import VirtualVenue
 
 LATEST = "rooms", "aspen", "meetings", "latest"
@@ -124,6 +125,7 @@ def test_a_gateway_says_that_it_owes_a_closed_meetings_sound_until_that_is_saved
 
 
 @pytest.mark.parametrize("orders", [("mute", "unmute"), ("close", "open")])
+@blindly
 def test_talkers_of_an_outage_belong_to_their_meeting_though_the_room_has_stopped_and_gone_on(
     tmp_path: Path, orders: tuple[str, str]
 ) -> None:

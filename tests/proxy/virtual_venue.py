@@ -182,7 +182,7 @@ class VirtualVenue:
         try:
             self.answer = json.loads(await _call(self.api.routes(), method, path, body, **names))
         except RefusalError as refusal:
-            self.answer = {"error": str(refusal)}
+            self.answer = refusal.body
             return refusal.status
         return 200
 
@@ -204,6 +204,10 @@ class VirtualVenue:
         """All of its doubts, unless some are named."""
         named = self.doubts(meeting) if doubts is None else doubts
         return await self.order("POST", "/settle", {"erase": erase, "doubts": named}, meeting=meeting)
+
+    def left_a_doubt(self, status: int) -> bool:
+        """Whether the last answer says that its erasure stands, and that some sound waits for a person."""
+        return status == 503 and self.answer.get("stands") and "some is only withheld" in self.answer["error"]
 
     def doubts(self, meeting: str) -> list[str]:
         return list(self.custodian.doubts.get(meeting, ()))

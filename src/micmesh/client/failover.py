@@ -37,6 +37,14 @@ class UnavailableError(InputError):
     """A refusal with 503. Another proxy may reach what this one cannot."""
 
 
+class UnconfirmedError(InputError):
+    """An order that has been carried out, or may yet be. After any other error, nothing was done."""
+
+    def __init__(self, message: str, *, stands: bool) -> None:
+        super().__init__(message)
+        self.stands = stands  # a proxy has said that it keeps the order. Otherwise one did not answer.
+
+
 class Server(NamedTuple):
     url: URL
     address: str | None = None  # one of those that the URL's host has; by default, any

@@ -85,7 +85,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             add_deliverable(sub)
         add_client_arguments(sub)
     meeting_text.add_arguments(actions.choices)
-    heard = "if the mesh has joined their streams by voice: those that you have heard to be theirs"
+    heard = (
+        "those that you have heard to be theirs; it destroys no other, and needs this after a mute or a link by voice"
+    )
     actions.choices["erase"].add_argument("--streams", default="", metavar="ID,...", help=heard)
     (settle := actions.choices["settle"]).add_argument("--id", required=True, help="of the meeting")
     settle.add_argument("--doubt", action="append", default=[], metavar="ID", help="as `show` lists it; may repeat")
@@ -194,7 +196,7 @@ async def _what_would_go(
     )
     listed = (it for number, it in meeting["talkers"].items() if talker[1] in (number, *it["streams"]))
     guessed = next((",".join(it["streams"]) for it in listed if it.get("is_guessed")), None)
-    care = f" (their streams {guessed} were joined by voice, so those not named with --streams are only withheld)"
+    care = f" (their streams {guessed} were joined by a guess, so those not named with --streams are only withheld)"
     return (
         f"{theirs} from {title!r} for good, and with it {others}, who spoke at the same moments{care * bool(guessed)}"
     )

@@ -57,10 +57,14 @@ def _add_settings(parser: argparse.ArgumentParser, *, are_needed: bool) -> None:
     # It keeps a meeting off the room's screen, overlay and printed code. It is off since those are made to follow every
     # meeting. Turn it on for a confidential one. See journal/transcripts.md.
     add("--private", action=argparse.BooleanOptionalAction, help="the room's lasting links do not show it")
+    # It lets attendees read by the room's printed code. It is off since whoever has scanned that at any earlier meeting
+    # can then read too. Turn it on for a public one. See journal/bugs/WK28-the-poster-shows-the-next-meeting.md.
+    add("--poster", action=argparse.BooleanOptionalAction, help="whoever has the code of the room's poster can read it")
 
 
 def settings_from(arguments: argparse.Namespace) -> dict[str, object]:
     settings = {"title": arguments.title, "retention_days": arguments.retain_days, "private": arguments.private}
+    settings["poster"] = arguments.poster
     if arguments.languages is not None:
         settings["languages"] = re.split(r"[,;\s]+", arguments.languages)
     if arguments.words:
@@ -115,13 +119,17 @@ async def _correct(
     return True
 
 
-async def _share(client: Client, path: tuple[str, ...], _: dict[str, Any], given: argparse.Namespace, /) -> bool:
+async def _share(client: Client, path: tuple[str, ...], meeting: dict[str, Any], given: argparse.Namespace, /) -> bool:
     if given.revoke is not None:
         await client.request("DELETE", *path, "guests", given.revoke)
     if given.who is not None:
-        guests = [await client.request("POST", *path, "guests", body={"who": given.who, "days": given.days})]
+        wish = {"who": given.who, "days": given.days}  # for a change, the proxy is stricter about what `latest` means
+        guests = [await client.request("POST", *path[:-1], given.id, "guests", body=wish)]
+        if guests[0]["meeting"] != meeting["id"]:
+            meeting = await client.request("GET", *path[:-1], guests[0]["meeting"])
     else:
         guests = (await client.request("GET", *path, "guests"))["guests"]
+    print(summary_of(meeting), file=sys.stderr)
     for it in guests:
         until = time.strftime("until %Y-%m-%d %H:%M", time.localtime(it["expires_at"]))
         print(it["id"], it["who"], until, it["url"], sep="\t")
@@ -135,6 +143,9 @@ async def _link(client: Client, arguments: argparse.Namespace) -> None:
         if arguments.kind == "poster":
             segno.make_qr(link["url"]).terminal(compact=True)
         print(link["url"])
+        if link["expires_at"]:
+            until = time.strftime("%Y-%m-%d %H:%M", time.localtime(link["expires_at"]))
+            print(f"It ends with the token of {link['made_by']}, by {until}.", file=sys.stderr)
     else:
         print(f"The link for the {arguments.kind} is revoked.")
 

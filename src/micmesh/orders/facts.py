@@ -89,7 +89,11 @@ class Forget(_Order, frozen=True, tag=3):
 
     plans: tuple[Count, ...]  # the plan ids of their streams
     moment_of: Name = ""  # an earlier `Forget`, if it reaches only as far as that
-    within: Within | None = None  # if it settles a doubt
+    within: Within | None = None  # a doubt's span; or `FIRST` to `LAST`, for only the takes with that take's label
+
+    @property
+    def is_a_verdict(self) -> bool:
+        return self.within is not None and self.within[1:] != (FIRST, LAST)
 
 
 class Delete(_Order, frozen=True, tag=4):

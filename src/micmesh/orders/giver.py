@@ -1,7 +1,8 @@
 """Gives orders, and places them. A giver lasts as long as its process, so it alone knows its orders' exact ages.
 
-A proxy may be behind when a person gives it an order. One rule settles what then crosses: the order overrules all that
-surely came before it. If anything else turns up, it switches nothing on, and the room goes on as it was.
+A proxy may be behind when a person gives it a stop, and in a split room also when they give it a start. One rule
+settles what then crosses: the order overrules all that surely came before it. If anything else turns up, it switches
+nothing on, and the room goes on as it was.
 """
 
 import math
@@ -9,7 +10,8 @@ import secrets
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
-from heapq import nlargest
+from heapq import nlargest, nsmallest
+from itertools import product
 from typing import TypeVar
 
 import numpy as np
@@ -31,7 +33,8 @@ from micmesh.orders.facts import (
 )
 from micmesh.orders.ledger import DRIFT, Ledger
 from micmesh.orders.meeting import Meeting
-from micmesh.orders.verdict import Verdicts
+from micmesh.orders.takes import term_of_take
+from micmesh.orders.verdict import FRAME_S, Verdicts
 
 T = TypeVar("T", bound=Order)
 W = TypeVar("W", Listen, Stop)
@@ -61,6 +64,7 @@ class Giver:
         self._clocks: dict[str, Sequence[Clock]] = {}  # likewise: those on which it last placed them all
         self._wishes = list[Listen | Stop]()  # all of a person's orders, oldest first
         self._heard: list[Listen] = []  # of others' orders, those that it has learnt of lately
+        self._heard_stops: list[Stop] = []  # likewise, the youngest that a person has asked for
         self._heard_at_version = ledger.version
         self._to_listen: Listen | None = None  # the very last, while it may have to be given again
         self._overruled: set[tuple[Listen | Stop, Listen]] = set()  # each wish, with what it has stopped
@@ -134,25 +138,31 @@ class Giver:
                 self._place(order, self._ledger.meeting(id).all(Clock))
         self._placed_at_version = self._ledger.version
 
-    def follow_the_ages(self, *, deletes: bool = False) -> list[Stop | Delete]:
-        """Closes the meetings whose hours have passed, and `deletes` those whose retention has. Returns those orders.
-
-        Only a proxy that has just read the archive may delete. Any other holder may lack the next meeting's opening.
-        """
-        ledger, given = self._ledger, list[Stop | Delete]()
+    def follow_the_ages(self) -> tuple[list[Stop], list[str]]:
+        """Closes the meetings whose hours have passed. Returns those orders, and some meetings that are to expire."""
+        ledger, closes, expired = self._ledger, list[Stop](), list[str]()
         self._ageing |= dict.fromkeys(ledger.changed_since(self._aged_at_version))
         self._aged_at_version = ledger.version
         for id in dict.fromkeys([*[it.meeting for it in ledger.ranked[-1:]], *list(self._ageing)[:_IN_A_TURN]]):
             self._ageing.pop(id, None)
             if (meeting := ledger.meeting(id)).listens and not meeting.is_deleted:
                 self._ageing[id] = None
-                given += self._due(meeting) if deletes or meeting.state != "closed" else ()
-        return given
+                closes += self._close_if_due(meeting) if meeting.state != "closed" else ()
+                expired += [id] * self.has_expired(meeting)
+        return closes, expired
+
+    def has_expired(self, meeting: Meeting) -> bool:
+        """For all that this holder knows. Another may have a longer retention, or the next meeting's opening."""
+        has_passed = partial(self._ledger.has_passed, meeting.retention_s)
+        return not meeting.is_deleted and all(any(map(has_passed, meeting.closes_of(it))) for it in meeting.listens)
 
     def reconcile(self, *, with_a_gateway: bool = True) -> None:
         """Call it when the ledger is in step with another holder's, which may have had orders that this one lacked."""
         ledger = self._ledger
         self._review(with_a_gateway)
+        self._carry_others_stops()
+        if with_a_gateway:
+            self._go_on_after_a_late_stop()
         if self._to_listen:
             self._insist_or_yield(self._to_listen)
         if not self._wait_out_a_contest():
@@ -168,21 +178,40 @@ class Giver:
             if meeting.state == "closed":
                 self._unreconciled.discard(meeting.id)
 
-    def _due(self, meeting: Meeting) -> list[Stop | Delete]:
-        age_s = self._ledger.age_s
-        if meeting.state != "closed":
-            over_s = max(
-                (age_s(it) * (1 - DRIFT) - it.for_s for it in meeting.listens if it.for_s is not None),
-                default=-math.inf,
+    def _close_if_due(self, meeting: Meeting) -> list[Stop]:
+        lengths = [(it, it.for_s) for it in meeting.listens if it.for_s is not None]
+        over_s = max((self._ledger.age_s(it) * (1 - DRIFT) - for_s for it, for_s in lengths), default=-math.inf)
+        if over_s < 0:
+            return []
+        date = max(it.date + for_s for it, for_s in lengths)
+        return [self._give(Stop(*self._head(meeting.id, date), True, by_hours=True), over_s)]
+
+    def _go_on_after_a_late_stop(self) -> None:
+        """Every stop is obeyed at once. If a person has since asked the room to listen, that is ordered again."""
+        ledger, latest = self._ledger, self._ledger.latest
+        if latest and not ledger.is_contested and (meeting := ledger.meeting(latest.meeting)).state == "muted":
+            is_the_last_word = not meeting.stops_against(latest) and all(
+                ledger.age_s(it) > ledger.age_s(latest) for it in self._heard_stops if it.meeting != meeting.id
             )
-            if over_s < 0:
-                return []
-            date = max(it.date + it.for_s for it in meeting.listens if it.for_s is not None)
-            return [self._give(Stop(*self._head(meeting.id, date), True, by_hours=True), over_s)]
-        has_passed = partial(self._ledger.has_passed, meeting.retention_s)
-        if all(any(map(has_passed, meeting.closes_of(it))) for it in meeting.listens):
-            return [self.delete(meeting, "expired")]
-        return []
+            if is_the_last_word and self._sealed(latest) == latest:
+                self._listen_again(meeting)
+
+    def _carry_others_stops(self) -> None:
+        """A person's stop is for whichever meeting was listening then, also if its giver is gone."""
+        ledger = self._ledger
+        for stop, id in product(reversed(self._heard_stops), self._last_meetings()):
+            meeting = ledger.meeting(id)
+            older = (it for it in reversed(meeting.listens) if ledger.age_s(it) > ledger.age_s(stop))
+            if id != stop.meeting and (listen := next(older, None)) and self._was_listening(listen, stop):
+                self._carry(stop, listen)
+
+    def _was_listening(self, listen: Listen, stop: Stop) -> bool:
+        """By one gateway's clock, that order had begun before the stop, and nothing else had ended it."""
+        ledger, meeting = self._ledger, self._ledger.meeting(listen.meeting)
+        placed = [(it, term_of_take(it.take)) for it in meeting.placements(listen)]
+        terms = (term for it, term in placed if it.start < ledger.floor(stop, term) < it.stop)
+        stops = meeting.stops_against(listen)
+        return any(all(ledger.floor(it, term) > ledger.floor(stop, term) + FRAME_S for it in stops) for term in terms)
 
     def _wish(self, order: W) -> W:
         self._wishes.append(order)
@@ -203,8 +232,10 @@ class Giver:
         The archive's count of an age may be behind, so that goes on at least until a gateway has given its own.
         """
         ledger, wishes = self._ledger, self._wishes
-        news = reversed(ledger.learnt_since(self._heard_at_version))
-        self._heard += (it for it in news if isinstance(it, Listen) and not self.has_given(it))
+        news = [it for it in reversed(ledger.learnt_since(self._heard_at_version)) if not self.has_given(it)]
+        self._heard += (it for it in news if isinstance(it, Listen))
+        asked = (it for it in news if isinstance(it, Stop) and not (it.is_presumed or it.by_hours))
+        self._heard_stops = nsmallest(_WISHES, [*self._heard_stops, *asked], key=ledger.age_s)
         self._heard_at_version = ledger.version
         missed = {place: list[str]() for place in range(len(wishes))[-_WISHES - 1 :]}  # meetings
         for listen in self._heard:
@@ -225,16 +256,21 @@ class Giver:
         reviewed = dict.fromkeys([*self._last_meetings(), *missed, *turned_up])
         for meeting in (ledger.meeting(it) for it in reviewed if it != wish.meeting):
             listen = next((it for it in reversed(meeting.listens) if self._overrules(wish, it)), None)
-            if listen is None or (wish, listen) in self._overruled or self._had_ended(listen, wish):
-                continue
-            self._overruled.add((wish, listen))
-            id, name, number, _, date = self._head(meeting.id, wish.date)
-            stop = Stop(id, name, number, Meeting(id, [listen]).seen, date, closes=False, is_presumed=True)
-            if self.has_given(wish):
-                self._give(stop, ledger.age_s(wish))
-            else:  # its age has lost the time of a restart, so no floor can be worked out any more
-                floors = ledger.meeting(wish.meeting).floors(wish).items()
-                ledger.add(stop, *(Floor(id, stop.id, *it) for it in floors), age_s=ledger.age_s(wish))
+            if listen and not self._had_ended(listen, wish):
+                self._carry(wish, listen)
+
+    def _carry(self, wish: Listen | Stop, listen: Listen) -> None:
+        """Stops that order of another meeting, as of the wish's moment."""
+        if (wish, listen) in self._overruled:
+            return
+        self._overruled.add((wish, listen))
+        ledger, (id, name, number, _, date) = self._ledger, self._head(listen.meeting, wish.date)
+        stop = Stop(id, name, number, Meeting(id, [listen]).seen, date, closes=False, is_presumed=True)
+        if self.has_given(wish):
+            self._give(stop, ledger.age_s(wish))
+        else:  # its age has lost the time of a restart, so no floor can be worked out any more
+            floors = ledger.meeting(wish.meeting).floors(wish).items()
+            ledger.add(stop, *(Floor(id, stop.id, *it) for it in floors), age_s=ledger.age_s(wish))
 
     def _had_ended(self, listen: Listen, wish: Listen | Stop) -> bool:
         """Ages lose the time for which everybody was off. So dates may speak for a span that was duly ended."""

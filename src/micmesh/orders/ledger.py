@@ -32,6 +32,7 @@ from micmesh.orders.facts import (
     Stop,
     Voice,
     as_it_travels,
+    is_text,
 )
 from micmesh.orders.meeting import NAME, Meeting
 from micmesh.orders.spans import Moment
@@ -270,6 +271,7 @@ def _rank(listen: Listen) -> tuple[int, str]:
 
 
 def _is_erased(key: str, meeting: Meeting) -> bool:
+    key = key.partition("@")[0]  # what follows names the secret under which it is sealed
     plan = key.removeprefix(NAME).partition("/")[0]
     current = meeting.name_key(int(plan)) if plan.isascii() and plan.isdecimal() else key
     return (len(key), key) < (len(current), current)
@@ -282,7 +284,7 @@ def _not_worth_keeping(meeting: Meeting) -> set[Fact]:
         dropped.update(sorted(meeting.all(Voice), key=lambda it: (it.began_at, it.stream))[MOST_VOICES:])
         dropped.update(sorted(meeting.all(Link), key=lambda it: (-it.merge, it.plan, it.into))[MOST_VOICES:])
     if meeting.is_deleted:
-        dropped.update(meeting.all(Voice), meeting.all(Link), meeting.all(Note))
+        dropped.update(meeting.all(Voice), meeting.all(Link), filter(is_text, meeting.all(Note)))
     for horizon in meeting.all(Horizon):
         dropped.update(it for it in meeting.where(Mark, "take", horizon.take) if it.until <= horizon.until)
     return dropped

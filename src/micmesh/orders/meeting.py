@@ -30,6 +30,7 @@ from micmesh.orders.facts import (
 F = TypeVar("F", bound=Fact)
 
 NAME = "name/"
+REQUEST = "request/"  # and the key of one that has been carried out. For a start or a stop, `/` and its id follow.
 BY_DATE = "date"  # as the cause of a `Release`: the meeting's dates were wrong, and count from its span's
 _FEW = 6
 
@@ -159,6 +160,40 @@ class Meeting:
     def enders(self, listen: Listen) -> list[Stop]:
         """The stops that it has not seen, but for those that are known to come after another such."""
         return self._history.enders(listen)
+
+    def stops_against(self, listen: Listen) -> list[Stop]:
+        """Those that withhold its sound. A stop that was held up on its way ends it too, but withholds none."""
+        if not any(self.precedes(it, listen) for it in self.enders(listen)):
+            return self.enders(listen)
+        return [it for it in self.all(Stop) if not (listen.has_seen(it) or self.precedes(it, listen))]
+
+    def precedes(self, stop: Stop, listen: Listen) -> bool:
+        """The two have crossed, but a person surely asked for that listening after they had asked for the stop."""
+        if stop.has_seen(listen):
+            return False
+        floors = self.floors(stop)  # one that is above its ceiling shows that a clock has stood still
+        latest = {term: max(at, floors.get(term, at)) for term, at in self.ceilings(stop).items()}
+        asked = (it for it in self.listens if it.id in self.request_keys and (it == listen or listen.has_seen(it)))
+        is_later = (at > latest.get(term, math.inf) for it in asked for term, at in self.floors(it).items())
+        return any(map(listen.has_seen, self.repeats(stop))) or any(is_later)
+
+    def repeats(self, stop: Stop) -> list[Stop]:
+        """The stops that other proxies have given for the same request. They are all one order."""
+        key = self.request_keys.get(stop.id)
+        return [it for it in self._stops_by_key[key] if it != stop] if key else []
+
+    @cached_property
+    def request_keys(self) -> dict[str, str]:
+        """By the id of each start and stop that a person has asked for. A key is empty if the client sent none."""
+        named = (it.key.split("/") for it in self.all(Note) if it.key.startswith(REQUEST))
+        return {it[2]: it[1] for it in named if len(it) == 3}
+
+    @cached_property
+    def _stops_by_key(self) -> dict[str, list[Stop]]:
+        found = defaultdict[str, list[Stop]](list)
+        for stop in self.all(Stop):
+            found[self.request_keys.get(stop.id, "")].append(stop)
+        return found
 
     def placements(self, listen: Listen) -> Sequence[Placement]:
         return self.where(Placement, "listen", listen.label)

@@ -18,6 +18,7 @@ from micmesh.orders.facts import (
     Ceiling,
     Clock,
     Erase,
+    Floor,
     Forget,
     Link,
     Listen,
@@ -180,16 +181,23 @@ class Recorder:
 
     def _cut(self, listen: Listen, now: float) -> float:
         """Where its sound ends. All that follows is surely against a stop, or is from after the gateway knew."""
-        cuts = [self._cut_by(it, listen, now) for it in self._ledger.meeting(listen.meeting).enders(listen)]
+        cuts = [self._cut_by(it, listen, now) for it in self._stops_of(listen)]
         if not cuts and self._ledger.meeting(listen.meeting).state == "closed":
             cuts = [self._learnt_at.setdefault(listen.meeting, now)]
         cut = min(cuts, default=math.inf)
         earlier = self._inherited(listen, cut)
         return min(cut, earlier.stop) if earlier and earlier.stop < LAST else cut
 
+    def _stops_of(self, listen: Listen) -> list[Stop]:
+        meeting = self._ledger.meeting(listen.meeting)
+        return [*dict.fromkeys([*meeting.enders(listen), *meeting.stops_against(listen)])]
+
     def _cut_by(self, stop: Stop, listen: Listen, now: float) -> float:
         ceiling, floor = self._ceiling(stop, now), self._ledger.floor(stop, self._term)
-        if stop.is_presumed or not stop.has_seen(listen):
+        if not stop.has_seen(listen) and ceiling < self._ceiling(listen, now):  # for `Meeting.precedes`
+            began = Floor(listen.meeting, listen.id, self._term, bounded(self._ledger.floor(listen, self._term)))
+            self._ledger.add(began, Ceiling(stop.meeting, stop.id, self._term, max(ceiling, self._true_from)))
+        if not self._is_meant_for(stop, listen):
             return self._learnt_at[stop.id]
         if floor > ceiling + SLIVER_S and self._reach.get(listen.label, -math.inf) > ceiling > self._true_from:
             take, spans = take_for(self._term, listen.label), ((ceiling, floor),)
@@ -200,7 +208,16 @@ class Recorder:
         elif is_crossed or self._was_missed(stop, listen):  # the room may have been told to listen again at once
             ceiling = self._erased_from.get(stop.id, math.inf)
         cut = max(ceiling, floor, self._true_from)
-        return min(max(cut, self._attended_until(listen, cut)), self._learnt_at[stop.id])
+        if not self._ledger.meeting(stop.meeting).repeats(stop):  # otherwise the other proxy has had the same order
+            cut = max(cut, self._attended_until(listen, cut))
+        return min(cut, self._learnt_at[stop.id])
+
+    def _is_meant_for(self, stop: Stop, listen: Listen) -> bool:
+        """It surely came after that order, and nobody presumed it."""
+        if stop.is_presumed or stop.has_seen(listen):
+            return not stop.is_presumed
+        is_later = self._ledger.floor(stop, self._term) > self._ceilings.get(listen.id, math.inf)
+        return is_later and any(it.has_seen(listen) for it in self._ledger.meeting(stop.meeting).repeats(stop))
 
     def _was_missed(self, stop: Stop, listen: Listen) -> bool:
         """It came late while no proxy was in touch, and no other gateway has had the nodes erase for it."""
@@ -260,8 +277,7 @@ class Recorder:
 
         If a stop's floor is above its ceiling, either may be the wrong one.
         """
-        stops = self._ledger.meeting(span.listen.meeting).enders(span.listen)
-        sure = (it for it in stops if not it.is_presumed and it.has_seen(span.listen))
+        sure = (it for it in self._stops_of(span.listen) if self._is_meant_for(it, span.listen))
         bounds = ((self._ledger.floor(it, self._term), self._ceilings[it.id]) for it in sure)
         return any(floor - SLIVER_S < ceiling <= span.stop + _CLOSE_S for floor, ceiling in bounds)
 

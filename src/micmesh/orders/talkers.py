@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from micmesh.events import plan_id_of
 from micmesh.orders.facts import Forget, Link, Suspect, Voice
 from micmesh.orders.meeting import Meeting
+from micmesh.orders.takes import label_of, take_of
 
 
 @dataclass
@@ -18,7 +19,14 @@ class Talker:
     streams: list[str] = field(default_factory=list)  # in the order of their first frames
     name: str = ""
     erased_by: Forget | None = None  # the last
-    is_guessed: bool = False  # the mesh has joined some of the streams by their voice alone, which can be wrong
+    is_guessed: bool = (
+        False  # the mesh has joined some of the streams by the voice or across a mute, which can be wrong
+    )
+
+
+def run_of(stream: str) -> tuple[int, str]:
+    """Streams of one run only go on from each other, as at a takeover. During a mute, people may change seats."""
+    return plan_id_of(stream), label_of(take_of(stream))
 
 
 def number_for(meeting: Meeting, stream: str) -> int:
@@ -61,7 +69,10 @@ def talkers_of(meeting: Meeting, names: Mapping[int, str]) -> dict[int, Talker]:
         of[plan_id_of(voice.stream)].streams.append(voice.stream)
     talkers, merges = {it.number: it for it in of.values()}, [it for it in meeting.all(Link) if it.merge]
     for talker in talkers.values():
-        talker.is_guessed = not (talker.erased_by or linked({talker.plans[0]}, merges) >= {*talker.plans})
+        is_vouched = linked({talker.plans[0]}, merges) >= {*talker.plans}
+        talker.is_guessed = not (
+            talker.erased_by or (is_vouched and len({*map(run_of, talker.streams)}) == len(talker.plans))
+        )
     return dict(sorted(talkers.items()))
 
 

@@ -94,6 +94,10 @@ class Piece:
         return next((it for it in self.meeting.where(Placement, "listen", self._label) if it.take == self.take), None)
 
     @cached_property
+    def stops(self) -> list[Stop]:
+        return self.meeting.stops_against(self.listen) if self.listen else []
+
+    @cached_property
     def successor(self) -> Listen | None:
         """The next meeting's order, into which the take may have run on, unless its gateway has said where it ends."""
         has_ended = self.placement is not None and self.placement.stop < LAST
@@ -113,15 +117,14 @@ class Piece:
     @cached_property
     def anothers_from(self) -> float:
         """Later sound follows a stop, and may be another meeting's. That stays so if a person keeps it."""
-        stops = self.meeting.enders(self.listen) if self.listen else []
-        return max(min((self._ledger.floor(it, self.term) for it in stops), default=math.inf), self.next_meeting_from)
+        floors = (self._ledger.floor(it, self.term) for it in self.stops)
+        return max(min(floors, default=math.inf), self.next_meeting_from)
 
     @cached_property
     def _crossed_from(self) -> float:
         """A meeting whose rank does not tell when it was opened may have followed any stop that had not seen it."""
         others = [it for it in self._ledger.crossed if it.meeting != self.meeting.id]
-        stops = self.meeting.enders(self.listen) if self.listen else []
-        floors = (self._ledger.floor(it, self.term) for it in stops if not all(map(it.has_seen, others)))
+        floors = (self._ledger.floor(it, self.term) for it in self.stops if not all(map(it.has_seen, others)))
         return min(floors, default=math.inf)
 
     @cached_property
@@ -130,7 +133,7 @@ class Piece:
         if self.listen is None:
             is_lost = self._label not in (UNLABELLED, UNORDERED)
             return [self._withheld("orphaned", ALWAYS, self._label)] * is_lost
-        stops = [*self.meeting.enders(self.listen), *self._later_stops_of_its_take()]
+        stops = [*self.stops, *self._later_stops_of_its_take()]
         ends: list[tuple[Order, float]] = [(it, self._ledger.floor(it, self.term)) for it in stops]
         if self.successor and self.successor_from > -math.inf:
             ends.append((self.successor, self.successor_from))
@@ -147,6 +150,8 @@ class Piece:
     def named_by(self, forget: Forget) -> Moment | None:
         """The places in which it erases its talker. None if they are on another clock: then it can only withhold."""
         take, start, stop = forget.within or (self.take, *ALWAYS)
+        if not forget.is_a_verdict:
+            return ALWAYS if label_of(take) == label_of(self.take) else (0.0, 0.0)
         return (start, stop) if self._ledger.family(term_of_take(take)) == self._ledger.family(self.term) else None
 
     def _later_stops_of_its_take(self) -> list[Stop]:
@@ -170,8 +175,7 @@ class Piece:
         until = min(map(floor, asked or closes), default=-math.inf)
         if self.successor and (floor(self.successor) > -math.inf or not asked):
             until = min(until, floor(self.successor))
-        enders = self.meeting.enders(self.listen) if self.listen else []
-        mutes, presumed = [it for it in enders if not it.is_presumed], [it for it in enders if it.is_presumed]
+        mutes, presumed = [it for it in self.stops if not it.is_presumed], [it for it in self.stops if it.is_presumed]
         until = max(until, min(map(floor, mutes), default=until))
         until = min(until, self._crossed_from, *map(floor, presumed))  # the room may have listened for another since
         is_a_sliver = mutes and self.placement and until < self.placement.stop < until + SLIVER_S

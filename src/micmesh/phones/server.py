@@ -24,7 +24,7 @@ from micmesh.web.access import Access, RefusalError
 from micmesh.web.chatter import Chatter
 from micmesh.web.connections import Acceptor, Connection, Head, Seats, guarded
 from micmesh.web.idempotency import RecentKeys
-from micmesh.web.server import bind, http_protocol, json_response, read_json
+from micmesh.web.server import admit_all, bind, http_protocol, json_response, read_json
 from micmesh.web.turns import Ticket, Turns
 
 _MOST_STRANGERS = 256
@@ -68,7 +68,7 @@ async def serving(
 ) -> AsyncIterator[None]:
     async with AsyncExitStack() as stack:
         enter = stack.enter_async_context
-        public = await enter(http_protocol(DeviceApi(table, room).routes(), devices, admit=lambda _: None))
+        public = await enter(http_protocol(DeviceApi(table, room).routes(), devices, admit=admit_all))
         listener = stack.enter_context(bind(devices))
         try:
             stack.enter_context(closing(Port(table, (devices.host, devices.port))))

@@ -24,6 +24,15 @@ class RefusalError(Exception):
     def __init__(self, status: int, message: str) -> None:
         super().__init__(message)
         self.status = status
+        self.body: dict[str, object] = {"error": message}
+
+
+class UnfinishedError(RefusalError):
+    """An order that is kept, and will be carried out. Every other refusal means that nothing was done."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(503, message)
+        self.body["stands"] = True
 
 
 class DropError(Exception):

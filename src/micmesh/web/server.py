@@ -4,9 +4,10 @@ import asyncio
 import logging
 import os
 import socket
-from collections.abc import AsyncIterator, Callable, Collection, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Iterator
 from contextlib import asynccontextmanager, contextmanager
 from dataclasses import replace
+from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -71,11 +72,19 @@ def limit_buffers(transport: asyncio.BaseTransport) -> None:
         transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, option, _BUFFER_BYTES)
 
 
+async def admit_all(_: web.Request) -> None:
+    """For a server whose handlers each check a code of their own."""
+
+
+async def _admit_by_token(access: Access, request: web.Request) -> None:
+    access.admit(request.headers, request.query, request.match_info.get("room", ""))
+
+
 @asynccontextmanager
 async def http_protocol(
     routes: Iterable[web.AbstractRouteDef],
     access: Access,
-    admit: Callable[[web.Request], None] | None = None,
+    admit: Callable[[web.Request], Awaitable[None]] | None = None,
     answered: Callable[[web.Request, int], None] = lambda *_: None,
     most_body_bytes: int = MAX_BODY_BYTES,
     origins: Collection[str] = (),
@@ -85,7 +94,7 @@ async def http_protocol(
     `answered` is given each request with its status, as the answer begins or the client hangs up.
     Pages from the `origins` may read its answers (CORS). They need a token like anybody else.
     """
-    admit = admit or (lambda request: access.admit(request.headers, request.query, request.match_info.get("room", "")))
+    admit = admit or partial(_admit_by_token, access)
 
     @web.middleware
     async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -96,10 +105,10 @@ async def http_protocol(
             if request.path.startswith(("/v1/", "/metrics")):
                 async with asyncio.timeout(_BODY_WITHIN_S):  # first, or a request could be held past its revocation
                     await request.read()
-                admit(request)
+                await admit(request)
             response = await handler(request)
         except RefusalError as refusal:
-            response = json_response({"error": str(refusal)}, refusal.status)
+            response = json_response(refusal.body, refusal.status)
         except web.HTTPClientError as error:
             error.__traceback__ = None  # it is in a cycle with the request, and a flood's cycles stall the collector
             response = json_response({"error": f"{error.reason}; see docs/reference/http-api.md"}, error.status)

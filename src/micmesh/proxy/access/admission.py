@@ -1,11 +1,13 @@
 """Who may do what, what the access log calls it, and the limits on each client."""
 
+import asyncio
 import hmac
 import math
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass
+from itertools import count
 
 from aiohttp import web
 
@@ -76,10 +78,9 @@ _RULES: dict[str, tuple[tuple[AnyRole, ...], str | None]] = {
 # Each of these shows a token its own room.
 _LISTS = ("GET /v1/rooms", "GET /v1/meetings", "GET /v1/transcripts", "GET /v1/captioners/jobs")
 _MUTES = ("GET /v1/rooms", f"GET {_ROOM}/mute", f"POST {_MEETING}/mute")  # the first gives a page its button
-_UNCHECKED = (
-    "the proxy's folder may have been restored, and the archive or a gateway has yet to say whether your token "
-    "was revoked; try again, or ask for a new one"
-)
+_ON_OLD_KNOWLEDGE = (*_MUTES, f"POST {_MEETING}/close", "GET /metrics")
+_UNCHECKED = "nothing was done: the archive or a gateway has yet to say whether your token was revoked; try again"
+_CHECKED_WITHIN_S, _POLL_S = 1.0, 0.025
 _OWNER = "owner"  # whoever holds the venue's secret, or is on this machine if there is none
 _FREE_GUESSES = 10
 _CATCHING_UP_S = 3600.0  # after a close, for a listener that had fallen behind
@@ -101,13 +102,35 @@ class Attempt:
     is_identified: bool = False
     grant: Grant | None = None  # once identified, None is the owner, who may do everything
     is_logged: bool = False
+    admission: "Admission | None" = None  # once it is admitted
+    number: int = 0  # of a change, in the access log's drafts
 
     @property
     def rule(self) -> tuple[tuple[AnyRole, ...], str | None]:
         return _RULES.get(self.route, (("operate",), None if self.route.startswith("GET ") else "operate"))
 
+    def bind(self, meeting: str) -> None:
+        """Has the access log name the meeting that is really acted on."""
+        is_news, self.meeting = self.meeting != meeting, meeting
+        if is_news and self.admission and self.number:
+            self.admission.draft(self)
+
+    def require_current(self) -> None:
+        """Raises RefusalError if its grant has lapsed since it was admitted."""
+        if self.admission:
+            self.admission.require_current(self.grant)
+
 
 ATTEMPT = web.RequestKey[Attempt]("attempt")
+
+
+def _line_of(attempt: Attempt, status: int) -> tuple[str, str, dict[str, object]]:
+    grant = attempt.grant
+    details: dict[str, object] = {"status": status, **({"role": grant.role, "token": grant.id} if grant else {})}
+    details |= {"room": attempt.room and attempt.room[:64], "meeting": attempt.meeting and attempt.meeting[:32]}
+    details |= {"address": attempt.connection.address, "path": attempt.path[:200]}
+    details |= {"resumes": True} if "from" in attempt.query else {}
+    return grant.who if grant else _OWNER if attempt.is_identified else "unknown", attempt.rule[1] or "look", details
 
 
 class _GuessLimiter:
@@ -144,6 +167,7 @@ class Admission:
         self._revoked = revoked
         self.may_be_revoked = may_be_revoked
         self._seats = seats
+        self._numbers = count(1)
         self._guesses = _GuessLimiter()
         self._first_used: dict[tuple[str, str], float] = {}  # by token and room, also from before its latest meeting
 
@@ -153,7 +177,7 @@ class Admission:
         meeting = find(attempt.room or "") if attempt.meeting in (None, "current", "latest") else None
         return meeting.id if meeting else attempt.meeting
 
-    def admit(self, attempt: Attempt) -> None:
+    async def admit(self, attempt: Attempt) -> None:
         """Raises RefusalError unless it may be served. Either way, `answered` must follow."""
         named, attempt.meeting = attempt.meeting, self.meeting_of(attempt)
         attempt.grant, attempt.is_identified = (grant := self._identify(attempt)), True
@@ -167,12 +191,31 @@ class Admission:
                 raise RefusalError(403, f"your link is only for meeting {grant.meeting}")
             if attempt.route not in _LISTS and not grant.covers(attempt.room or EVERY_ROOM):
                 raise RefusalError(403, f"your token is only for room {grant.room!r}")
-            if attempt.route not in _MUTES and self.may_be_revoked(grant):
-                raise RefusalError(503, _UNCHECKED)
+            if attempt.route not in _ON_OLD_KNOWLEDGE:
+                await self._require_checked(grant)
             most = _CONNECTIONS_A_TOKEN * (2 if attempt.route in _MUTES else 1)  # so that no other use keeps a mute out
             if attempt.route.startswith("GET ") and self._seats.held_by(client) >= most:
                 raise RefusalError(429, f"your token has {most} connections to this room already")
         attempt.connection.take_seat(self._seats, client)
+        attempt.admission = self
+        if not attempt.route.startswith("GET ") and attempt.rule[1] not in (None, "listen"):
+            attempt.number = next(self._numbers)
+            self.draft(attempt)
+            if attempt.rule[1] not in ("mute", "unmute", "close"):  # these must keep their sequence
+                await self._log.sync()
+
+    def draft(self, attempt: Attempt) -> None:
+        """Its line in the access log, in case the proxy dies before it has answered."""
+        who, did, details = _line_of(attempt, HUNG_UP)
+        self._log.draft(attempt.number, who, did, **details)
+
+    async def _require_checked(self, grant: Grant) -> None:
+        give_up_at_s = time.monotonic() + _CHECKED_WITHIN_S
+        while self.may_be_revoked(grant):
+            if time.monotonic() > give_up_at_s:
+                raise RefusalError(503, _UNCHECKED)
+            await asyncio.sleep(_POLL_S)
+        self.require_current(grant)
 
     def answered(self, attempt: Attempt, status: int) -> None:
         """Logs it, once. Only a change that was allowed always gets a line of its own."""
@@ -180,30 +223,26 @@ class Admission:
         if attempt.is_logged or not (action or is_refused):
             return
         attempt.is_logged, address = True, attempt.connection.address
-        who = grant.who if grant else _OWNER if attempt.is_identified else "unknown"
-        did = action or "look"
-        details: dict[str, object] = {"status": status, **({"role": grant.role, "token": grant.id} if grant else {})}
-        details |= {"room": attempt.room and attempt.room[:64], "meeting": attempt.meeting and attempt.meeting[:32]}
-        details |= {"address": address, "path": attempt.path[:200]}
-        details |= {"resumes": True} if "from" in attempt.query else {}
+        who, did, details = _line_of(attempt, status)
         if not attempt.is_identified:
             self._log.write_or_count(hash(address) % _KINDS_OF_STRANGER, who, did, **details)
         elif 400 <= status < HUNG_UP:
+            self._log.withdraw(attempt.number)
             self._log.write_or_count((grant and grant.id, action, status), who, did, **details)
         elif attempt.route.startswith("GET ") or action == "listen":
             kind = grant and grant.id, action, status, attempt.room, attempt.meeting
             self._log.write_or_count(kind, who, did, **details)
         else:
-            self._log.write(who, did, **details)
+            self._log.write(who, did, attempt.number, **details)
 
-    def admit_request(self, request: web.Request) -> None:
+    async def admit_request(self, request: web.Request) -> None:
         """For the proxy's own endpoints, which find the result at `request[ATTEMPT]`."""
         if (resource := request.match_info.route.resource) is not None:  # otherwise it is about to get a 404 or 405
             route = f"{request.method.replace('HEAD', 'GET')} {resource.canonical}"
             room, meeting = request.match_info.get("room"), request.match_info.get("meeting")
             connection = connection_of(request)
             request[ATTEMPT] = Attempt(route, request.path, room, connection, request.headers, request.query, meeting)
-            self.admit(request[ATTEMPT])
+            await self.admit(request[ATTEMPT])
 
     def answered_request(self, request: web.Request, status: int) -> None:
         if ATTEMPT in request:

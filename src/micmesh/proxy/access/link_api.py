@@ -14,10 +14,11 @@ from micmesh.common import printable
 from micmesh.orders.facts import ROOM
 from micmesh.proxy.access import tokens
 from micmesh.proxy.access.admission import ATTEMPT
-from micmesh.proxy.access.token_api import NO_SECRET, saving
+from micmesh.proxy.access.token_api import NO_SECRET
 from micmesh.proxy.access.token_book import TokenBook
 from micmesh.proxy.access.tokens import Grant
-from micmesh.proxy.meetings.api import MeetingApi
+from micmesh.proxy.meetings.api import MeetingApi, request_key
+from micmesh.proxy.meetings.holders import Need, pass_on
 from micmesh.proxy.meetings.room import LINK_KINDS
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import DAY_S, LINK, MeetingView
@@ -58,49 +59,64 @@ class LinkApi:
         ]
 
     async def _room_links(self, request: web.Request) -> web.StreamResponse:
-        room, liaison, _ = self._meetings.of(request.match_info["room"])
-        if kind := request.match_info.get("kind"):
-            if kind not in LINK_KINDS:
-                raise RefusalError(404, f"a room's links are {', '.join(LINK_KINDS)}")
-            await liaison.catch_up()
-            if request.method == "DELETE":
-                room.notes.write(ROOM, LINK + kind, "", above=int(time.time()))  # also one that it has yet to hear of
-            elif kind not in room.links:
-                room.make_link(kind)
-            await liaison.tell_all()
-            await saving(room.file.save())
+        room = (parts := self._meetings.of(request.match_info["room"])).room
+        kind, key = request.match_info.get("kind"), request_key(request, request.method)
+        if kind and kind not in LINK_KINDS:
+            raise RefusalError(404, f"a room's links are {', '.join(LINK_KINDS)}")
+        if request.method != "DELETE" and not room.has_done(key):
+            await self._meeting_api.catch_up(request, Need.ARCHIVE if kind else Need.ANY)
+        if kind:
+            if request.method == "DELETE" and not room.has_done(key):
+                await parts.liaison.catch_up()  # another proxy may have carried it out
+            if not room.has_done(key):
+                room.note_request(ROOM, key)
+                if request.method == "DELETE":
+                    room.notes.write(ROOM, LINK + kind, "", hides=True)
+                elif kind not in room.links(self._book):
+                    room.make_link(kind, request[ATTEMPT].grant)
+            await pass_on(parts, ROOM, Need.ARCHIVE)
         site = self._attendee_site(origin_of(request))
         links = {
-            kind: link_and_qr(site / LINK_KINDS[kind], room=room.name, token=code) for kind, code in room.links.items()
+            kind: link_and_qr(site / LINK_KINDS[kind], room=room.name, token=code)
+            | {"made_by": maker and maker.who, "expires_at": maker and maker.expires_at}
+            for kind, (code, maker) in room.links(self._book).items()
         }
         return json_response({"links": links})
 
     async def _list_guests(self, request: web.Request) -> web.StreamResponse:
-        guests = self._guests(self._meeting_api.find(request))
-        return json_response({"guests": [self._described(request, it) for it in guests.values()]})
+        return self._listed(request, await self._meeting_api.find_afresh(request))
 
     async def _add_guest(self, request: web.Request) -> web.StreamResponse:
         if not self._secret:
             raise RefusalError(409, NO_SECRET)
         if not printable((wish := await read_json(request, _Guest)).who):
             raise RefusalError(400, "the name has nothing that can be shown")
-        meeting, maker = await self._meeting_api.find_afresh(request), request[ATTEMPT].grant
-        if meeting.facts.is_deleted or len(guests := self._guests(meeting)) >= _MOST_GUESTS:
-            raise RefusalError(409, f"the meeting is deleted, or has {_MOST_GUESTS} links already")
+        (meeting, is_done), maker = await self._meeting_api.bind(request, Need.ARCHIVE, wish), request[ATTEMPT].grant
+        room = self._meetings.of(meeting.room).room
         grant = tokens.new_grant(wish.who, "guest", meeting.room, wish.days * DAY_S, maker)
         grant = replace(grant, meeting=meeting.id, id=key_of(request, maker, meeting.id, wish)[:12] or grant.id)
-        grant = guests.get(grant.id, grant)
-        self._meetings.of(meeting.room).room.notes.write(
-            meeting.id, LINK + grant.id, msgspec.json.encode(grant).decode()
-        )
-        await self._meeting_api.pass_on(meeting)
-        return json_response(self._described(request, grant), 201)
+        if is_done and (noted := meeting.notes.get(LINK + grant.id)):
+            grant = msgspec.json.decode(noted, type=Grant)
+        elif meeting.facts.is_deleted or len(self._guests(meeting)) >= _MOST_GUESTS:
+            raise RefusalError(409, f"the meeting is deleted, or has {_MOST_GUESTS} links already")
+        else:
+            room.notes.write(meeting.id, LINK + grant.id, msgspec.json.encode(grant).decode())
+            room.note_request(meeting.id, request_key(request, wish))
+        await self._meeting_api.pass_on(meeting, Need.ARCHIVE)
+        return json_response(self._described(request, grant) | {"meeting": meeting.id}, 201)
 
     async def _revoke_guest(self, request: web.Request) -> web.StreamResponse:
-        if LINK + (id := request.match_info["guest"]) not in (await self._meeting_api.find_afresh(request)).notes:
-            raise RefusalError(404, f"the meeting has no link {id[:40]!r}")
-        await saving(self._book.revoke(id))
-        return await self._list_guests(request)
+        meeting, _ = await self._meeting_api.bind(request, None)
+        if LINK + (id := request.match_info["guest"]) not in meeting.notes:
+            meeting, is_done = await self._meeting_api.bind(request, Need.ANY)
+            if not is_done and LINK + id not in meeting.notes:
+                raise RefusalError(404, f"the meeting has no link {id[:40]!r}")
+        self._meetings.of(meeting.room).room.note_request(meeting.id, request_key(request))
+        await self._book.revoke(id)
+        return self._listed(request, meeting)
+
+    def _listed(self, request: web.Request, meeting: MeetingView) -> web.StreamResponse:
+        return json_response({"guests": [self._described(request, it) for it in self._guests(meeting).values()]})
 
     def _guests(self, meeting: MeetingView) -> dict[str, Grant]:
         """By id, those whose links work."""

@@ -1,9 +1,7 @@
 """The owner's endpoints, which make links that sign people in, list them, and revoke any one token."""
 
-import asyncio
 import math
-from collections.abc import Awaitable
-from typing import Annotated, TypeVar
+from typing import Annotated
 
 from aiohttp import web
 from msgspec import Meta, Struct
@@ -20,8 +18,6 @@ from micmesh.proxy.pages import link_and_qr, origin_of
 from micmesh.web.access import RefusalError
 from micmesh.web.idempotency import key_of
 from micmesh.web.server import json_response, read_json
-
-T = TypeVar("T")
 
 NO_SECRET = "this proxy has no secret, so it lets in everyone on its machine and nobody else"
 
@@ -53,7 +49,7 @@ class TokenApi:
             raise RefusalError(400, "the name has nothing that can be shown")
         grant = tokens.new_grant(wish.who, wish.role, wish.room, wish.days * DAY_S, request[ATTEMPT].grant)
         key = key_of(request, request[ATTEMPT].grant, wish)  # a repeat has the same id, so one revocation ends both
-        grant = await saving(self._book.issue(replace(grant, id=key[:12] or grant.id)))
+        grant = await self._book.issue(replace(grant, id=key[:12] or grant.id))
         token = tokens.signed(
             self._secret,
             grant if "archive" in grant.roles else replace(grant, ahead_s=self._leads_s(grant.room)),
@@ -68,7 +64,7 @@ class TokenApi:
         id = request.match_info["token"]
         if len(id) != 12 or id.strip("0123456789abcdef"):
             raise RefusalError(404, "a token's id is the 12 characters that the access log has as `token`")
-        await saving(self._book.revoke(id))
+        await self._book.revoke(id)
         return await self._list(request)
 
     def _leads_s(self, room: str) -> Leads:
@@ -77,10 +73,3 @@ class TokenApi:
             (name, it.liaison.ahead_s) for name, it in self._meetings.rooms.items() if room in (name, EVERY_ROOM)
         )
         return tuple((name, UNKNOWN_LEAD_S if it is None else math.ceil(100 * it) / 100) for name, it in leads_s)
-
-
-async def saving(change: Awaitable[T]) -> T:
-    try:
-        return await asyncio.shield(change)
-    except OSError as error:
-        raise RefusalError(503, f"it is done, but a restart of the proxy may undo it: {error}") from None

@@ -8,7 +8,8 @@ import msgspec
 from micmesh.orders.facts import TOKENS, Note
 from micmesh.orders.ledger import Document
 from micmesh.proxy.access.tokens import Grant
-from micmesh.proxy.meetings.venue import Meetings
+from micmesh.proxy.meetings.holders import Need, pass_on, save
+from micmesh.proxy.meetings.venue import WORD_LASTS_S, Meetings
 
 ISSUED, REVOKED = "issued/", "revoked/"
 _DOCUMENTS = [TOKENS + it for it in "0123456789abcdef"]
@@ -37,32 +38,40 @@ class TokenBook:
         return sorted(good, key=lambda it: it.issued_at)
 
     def may_be_revoked(self, grant: Grant) -> bool:
-        """In a time that the folder, which may be old, does not know of. A token made since the start is not."""
+        """In a time that this proxy knows nothing of: before its start, or since it last heard another holder."""
         age_s, up_s = time.time() - grant.issued_at, time.monotonic() - self._started_at_s
-        return not (-_DATED_WITHIN_S < age_s <= up_s or self._meetings.is_checked)
+        knows_the_past = -_DATED_WITHIN_S < age_s <= up_s or self._meetings.knows_the_past
+        return not (knows_the_past and (-_DATED_WITHIN_S < age_s < WORD_LASTS_S or self._meetings.is_in_touch))
 
     async def issue(self, grant: Grant) -> Grant:
-        """As `revoke`. If one with that id has been issued, it stands, and is returned."""
+        """If one with that id has been issued, it stands, and is returned. Raises UnfinishedError.
+
+        It needs no other holder: the token names its makers, and ends with any of them.
+        """
         self._spread()
         grant = self._issued.get(grant.id, grant)
-        await self._write(ISSUED, grant.id, msgspec.json.encode(grant).decode())
+        self._write(ISSUED, grant.id, msgspec.json.encode(grant).decode())
+        await asyncio.gather(*(it.liaison.tell_all() for it in self._meetings))
+        await asyncio.gather(*map(save, self._meetings))
         return grant
 
     async def revoke(self, id: str) -> None:
-        """Returns when every gateway that answers holds it. Raises OSError if the folder lacks it."""
-        await self._write(REVOKED, id)
+        """Returns when one room's archive has it, and every gateway that answers. Raises UnfinishedError."""
+        self._write(REVOKED, id)
+        await asyncio.gather(*(it.liaison.tell_all() for it in self._meetings))
+        await asyncio.gather(*map(save, self._meetings))
+        if parts := max(self._meetings, key=lambda it: (it.custodian.is_in_touch, it.liaison.read_at_s), default=None):
+            await pass_on(parts, TOKENS + id[0], Need.ARCHIVE)
 
     async def run(self) -> None:
         while True:
             self._spread()
             await asyncio.sleep(_EVERY_S)
 
-    async def _write(self, kind: str, id: str, text: str = "") -> None:
+    def _write(self, kind: str, id: str, text: str = "") -> None:
         for parts in self._meetings:
             parts.room.notes.keep(TOKENS + id[0], kind + id, text)
         self._spread()
-        await asyncio.gather(*(it.liaison.tell_all() for it in self._meetings))
-        await asyncio.gather(*(it.room.file.save() for it in self._meetings))
 
     def _spread(self) -> None:
         """What one room has learnt, all get. A stolen gateway's notes cannot be read, and stay in its own room."""

@@ -23,7 +23,7 @@ from micmesh.proxy.captions.readers import Readers
 from micmesh.proxy.pages import page_routes
 from micmesh.web.access import Access, RefusalError, offered_token
 from micmesh.web.connections import Acceptor, Connection, Head, Seats, connection_of, file_limit
-from micmesh.web.server import http_protocol, json_response
+from micmesh.web.server import admit_all, http_protocol, json_response
 
 _MOST_STRANGERS = 2048
 _MOST_READERS = 6000
@@ -36,9 +36,8 @@ class Bulletin(Struct, array_like=True):
     change: str | None  # for its readers
     snapshot: str | None  # for a new reader; None if it is the same as before
     must_wait: bool = False  # the code may have been replaced in a time that a restored folder does not know of
-    links: list[str] = []  # the codes that follow the room's meetings
+    links: dict[str, bool] = {}  # the codes that follow the room's meetings, and whether each shows the open one
     knows_the_links: bool = True
-    is_private: bool = False
 
 
 class _Hall:
@@ -72,17 +71,17 @@ class _Hall:
         code, connection = _code_in(request), connection_of(request)
         room = self._require(code, request.match_info["room"])
         connection.take_seat(self._seats, connection.address)
-        return await self._readers[room].serve(request, lambda: self._require(code, room))
+        return await self._readers[room].serve(request, lambda: self._require(code, room, is_new=False))
 
-    def _require(self, code: bytes, *rooms: str) -> str:
+    def _require(self, code: bytes, *rooms: str, is_new: bool = True) -> str:
         """The one of these rooms that has that code, for its meeting or as a link."""
         for room, it in ((room, self._rooms[room]) for room in rooms if room in self._rooms):
             is_a_link = any(hmac.compare_digest(code, link.encode()) for link in it.links)
             if is_a_link or (it.code and hmac.compare_digest(code, it.code.encode())):
-                if not it.knows_the_links if is_a_link else it.must_wait:
+                if is_new and (not it.knows_the_links if is_a_link else it.must_wait):
                     raise RefusalError(503, "this code cannot be checked just now; try again, or ask for a new one")
-                if is_a_link and it.is_private:
-                    raise RefusalError(409, "this meeting is private, so its captions need its own code")
+                if is_a_link and not it.links[code.decode()]:
+                    raise RefusalError(409, "this meeting is private or not on the poster, so it needs its own code")
                 return room
         raise RefusalError(401, "no open meeting has this code")
 
@@ -103,7 +102,7 @@ async def _serve(listener: socket.socket, access: Access, origins: Sequence[str]
         connection.hand_to(protocol(), head.raw + head.rest)
 
     async with (
-        http_protocol(hall.routes(origins), access, admit=lambda _: None, origins=origins) as protocol,
+        http_protocol(hall.routes(origins), access, admit=admit_all, origins=origins) as protocol,
         vital.alongside(Acceptor(handle, strangers, access.tls()).serve(listener)),
     ):
         async for line in bulletins:

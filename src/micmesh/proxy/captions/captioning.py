@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -52,6 +52,7 @@ class Captioning:
         library: Library,
         attendees: AttendeeProcess,
         access_log: AccessLog,
+        revoked: Container[str],
     ) -> None:
         self._has_news = asyncio.Event()
         self.rooms: dict[str, RoomCaptions] = {}
@@ -59,7 +60,7 @@ class Captioning:
             self.add(room)
         self._meetings, self._means, self._library = meetings, means, library
         self._attendees = attendees
-        self._access_log = access_log
+        self._access_log, self._revoked = access_log, revoked
         library.on_correction = self._correct
 
     def add(self, room: str) -> None:
@@ -137,10 +138,9 @@ class Captioning:
             meeting.code if meeting else None,
             change.decode() if change else None,
             snapshot.decode(),
-            bool(meeting and not liaison.knows_the_code(meeting)),
-            [*orders.links.values()],
-            liaison.is_checked,
-            bool(meeting and meeting.is_private),
+            bool(meeting and not (liaison.knows_the_code(meeting) and self._meetings.is_in_touch)),
+            {it.code: not meeting or meeting.is_shown_on(kind) for kind, it in orders.links(self._revoked).items()},
+            liaison.knows_the_past and self._meetings.is_in_touch,
         )
 
     def _log_attendees(self, room: RoomCaptions, meeting: MeetingView, count: int) -> None:

@@ -1,6 +1,7 @@
 """The endpoints that open, mute, find, erase and export meetings. docs/reference/http-api.md describes them."""
 
 import asyncio
+import math
 import textwrap
 import time
 from collections.abc import Callable
@@ -15,16 +16,19 @@ from micmesh.orders.facts import Stop
 from micmesh.orders.talkers import Talker
 from micmesh.outputs.desk import CHANNELS
 from micmesh.proxy.access.admission import ATTEMPT
+from micmesh.proxy.meetings import holders
 from micmesh.proxy.meetings.custodian import describe
+from micmesh.proxy.meetings.holders import Need
 from micmesh.proxy.meetings.settings import Opening, Settings
 from micmesh.proxy.meetings.venue import Meetings
-from micmesh.proxy.meetings.view import PUBLIC_FROM, REQUEST, TITLE, MeetingView
+from micmesh.proxy.meetings.view import EXPIRING, POSTER, PRIVATE, PUBLIC_FROM, TITLE, MeetingView
 from micmesh.proxy.pages import link_and_qr, origin_of
-from micmesh.web.access import RefusalError
+from micmesh.web.access import RefusalError, UnfinishedError
 from micmesh.web.idempotency import key_of, scoped
 from micmesh.web.server import json_response, read_json
 
 _HOUR_S = 3600
+_ALIASES = "current", "latest"
 _SEARCHED_AT_ONCE = 100  # meetings; other requests get a turn in between
 
 
@@ -68,6 +72,7 @@ class MeetingApi:
             **{key: getattr(meeting, key) for key in shown},
             **vars(meeting.vocabulary),
             "private": meeting.is_private,
+            "poster": meeting.is_for_the_poster,
             "talkers": meeting.listed_talkers,
             "confirmed": liaison.is_confirmed(meeting),
             "nodes": report and report.nodes,
@@ -78,54 +83,99 @@ class MeetingApi:
         }
 
     def find(self, request: web.Request, *, or_being_erased: bool = False) -> MeetingView:
-        room, id = request.match_info["room"], request.match_info.get("meeting", "current")
-        return self._meetings.find(room, id, or_being_erased=or_being_erased)
+        """By what this proxy knows, which may be old."""
+        meeting = self._meetings.find(request.match_info["room"], _named(request), or_being_erased=or_being_erased)
+        return _logged(request, meeting)
+
+    async def find_to_read(self, request: web.Request, *, or_being_erased: bool = False) -> MeetingView:
+        """Only fresh knowledge tells which meeting is the latest, or that there is none with an id."""
+        if self._meetings.of(request.match_info["room"]).room.view(_named(request)) is None:
+            await self.catch_up(request, Need.ANY)
+        return self.find(request, or_being_erased=or_being_erased)
 
     async def find_afresh(self, request: web.Request) -> MeetingView:
         """Another proxy may just have given an order."""
         await self._meetings.of(request.match_info["room"]).liaison.catch_up()
-        return self.find(request)
+        return await self.find_to_read(request)
+
+    async def catch_up(self, request: web.Request, *needs: Need) -> None:
+        """See `holders.catch_up`. The token is then checked against knowledge that is as fresh."""
+        await holders.catch_up(self._meetings.of(request.match_info["room"]), *needs)
+        request[ATTEMPT].require_current()
+
+    async def bind(self, request: web.Request, need: Need | None, body: object = None) -> tuple[MeetingView, bool]:
+        """The meeting that an order is for, and whether a proxy has carried it out. One that only hides needs nobody.
+
+        A repeat is for the same meeting as the first try, whatever `latest` has come to mean.
+        """
+        (room, liaison, _), key = self._meetings.of(request.match_info["room"]), request_key(request, body)
+        if room.has_done(key) or (need is None and room.view(_named(request))):
+            await liaison.catch_up()
+        else:
+            await self.catch_up(request, need or Need.ANY, *[Need.GATEWAY] * (_named(request) in _ALIASES))
+        return (_logged(request, done), True) if (done := room.done_for(key)) else (self.find(request), False)
 
     async def switch(self, request: web.Request, action: str, client_key: str = "") -> MeetingView:
-        """An order that changes the state waits for nothing, so that orders keep their sequence.
+        room = request.match_info["room"]
+        key = scoped(client_key or request.headers.get(IDEMPOTENCY_KEY, ""), request[ATTEMPT].grant, room, action)
+        return await (self._unmute(request, key) if action == "unmute" else self._stop(request, key, action == "close"))
 
-        It does wait if another proxy may have carried it out. A mute of a muted room is noted too, since an unmute
-        may be on its way from another proxy.
+    async def _unmute(self, request: web.Request, key: str) -> MeetingView:
+        """That of an open meeting is noted too, since a mute may be on its way from another proxy."""
+        room, liaison, _ = self._meetings.of(request.match_info["room"])
+        version = room.ledger.version
+        if not room.has_done(key):
+            await self.catch_up(request, Need.GATEWAY)
+        if done := room.done_for(key):
+            return await self._apply(_logged(request, done))
+        _require_unended(meeting := self.find(request))
+        stops = (it for it in room.ledger.learnt_since(version) if isinstance(it, Stop) and not it.is_presumed)
+        if any(map(room.giver.has_given, stops)):
+            raise RefusalError(409, "nothing was done: the room was muted again while this waited")
+        liaison.require_room_to_listen()
+        room.note_request(meeting.id, key, room.giver.unmute(meeting.facts))
+        return await self._apply(meeting)
+
+    async def _stop(self, request: web.Request, key: str, closes: bool) -> MeetingView:
+        """It waits for nothing, unless it seems to change nothing, or another proxy may have carried it out.
+
+        A mute of a muted room is noted too, since an unmute may be on its way from another proxy.
         """
         room, liaison, _ = self._meetings.of(request.match_info["room"])
-        key = scoped(client_key or request.headers.get(IDEMPOTENCY_KEY, ""), request[ATTEMPT].grant, room.name, action)
-        is_a_change = (current := room.current) is not None and (current.state == "muted") == (action == "unmute")
+        asked_at_s, is_any = time.monotonic(), _named(request) in _ALIASES
+
+        def stop(meeting: MeetingView) -> None:
+            room.note_request(meeting.id, key, room.giver.stop(meeting.facts, closes=closes, date=max(room.dates)))
+
+        current = room.current if room.current and (is_any or _named(request) == room.current.id) else None
         is_surely_new = not key or (request.headers.get(TRY_NUMBER) == "1" and liaison.is_fresh)
-        earlier_stops = {*current.facts.all(Stop)} if current and is_a_change else set()
-        if action == "unmute" and not is_surely_new:
-            if not await liaison.tell():  # it may have been carried out, and the room muted again
-                raise RefusalError(503, f"nothing was done: the gateway of room {room.name!r} does not answer")
-        elif not (is_a_change and is_surely_new):
+        if not (current and current.state == "open" and is_surely_new):
             await liaison.catch_up()
         if done := room.done_for(key):
-            if action != "unmute" and done.state == "open":
+            if done.state == "open":
                 raise RefusalError(409, "that mute was carried out, but the room has been unmuted since, and listens")
-            return await self._apply(done)
-        is_any = request.match_info.get("meeting", "current") == "current" and action != "unmute"
-        if is_any and room.current is None and liaison.is_cut_off:
+            return await self._apply(_logged(request, done))
+        is_unknown = room.current is None if is_any else room.view(_named(request)) is None
+        if is_unknown and (liaison.is_cut_off or (is_any and room.ledger.is_contested)):
             room.giver.stop_whatever_listens()
-            problem = f"no meeting is known to be open in room {room.name!r}, but its gateway does not answer"
-            raise RefusalError(503, f"{problem}; if the room listens, it will be muted as soon as that does")
-        if is_any and room.current is None and room.ledger.is_contested:
-            room.giver.stop_whatever_listens()
+            await holders.save(self._meetings.of(room.name))
+            problem = f"no such meeting is known to be open in room {room.name!r}, but its gateway does not answer"
+            raise UnfinishedError(f"{problem}; if the room listens, it will be muted as soon as that does")
         meeting = self.find(request)
-        stops = meeting.facts.all(Stop) if is_a_change else meeting.facts.enders(meeting.facts.listens[-1])
-        is_overtaken = any(map(room.giver.has_given, {*stops} - earlier_stops))
-        if meeting.state == "closed" and action != "close":
-            raise RefusalError(409, f"the meeting {meeting.title!r} has ended; open a new one")
-        if action == "unmute":
-            if (meeting.state == "muted" and not is_overtaken) or not room.seals.is_genuine(meeting.facts.listens[-1]):
-                liaison.require_room_to_listen()
-                room.giver.unmute(meeting.facts)
-        elif meeting.state != "closed" or (current and current.id == meeting.id):  # another may just have displaced it
-            room.giver.stop(meeting.facts, closes=action == "close", date=max(room.dates))
-        room.note_request(meeting.id, key)
-        return await self._apply(meeting)
+        if meeting.state != "closed" or (current and current.id == meeting.id):  # another may just have displaced it
+            stop(meeting)
+        elif not closes:
+            _require_unended(meeting)
+        meeting = await self._apply(meeting)
+        other = room.current if is_any else None  # the gateway may have told of a meeting that this proxy had missed
+        if (
+            other
+            and other.id != meeting.id
+            and room.ledger.age_s(other.facts.listens[0]) > time.monotonic() - asked_at_s
+        ):
+            stop(_logged(request, other))
+            return await self._apply(other)
+        return meeting
 
     async def settle_for_reading(self, meeting: MeetingView) -> MeetingView:
         """A reader follows the archive's copy of the orders, and is refused what it could give only in part."""
@@ -161,58 +211,72 @@ class MeetingApi:
         notes = (asked := await read_json(request, Opening)).as_notes()
         if asked.title is None or asked.retention_days is None:
             raise RefusalError(400, "a meeting needs a `title` and its `retention_days`")
-        await liaison.catch_up()
-        if (meeting := room.done_for(key := request_key(request, asked))) is None:
+        if not room.has_done(key := request_key(request, asked)):
+            await self.catch_up(request, Need.GATEWAY)
+        if (meeting := room.done_for(key)) is None:
             liaison.require_room_to_listen()
             meeting = room.open(notes[TITLE], asked.retention_days, asked.hours * _HOUR_S, key=key, notes=notes)
-        request[ATTEMPT].meeting = meeting.id
-        return json_response(self.describe(await self._apply(meeting)), 201)
+        return json_response(self.describe(await self._apply(_logged(request, meeting))), 201)
 
     async def _get(self, request: web.Request) -> web.StreamResponse:
-        meeting, grant = self.find(request, or_being_erased=True), request[ATTEMPT].grant
+        meeting, grant = await self.find_to_read(request, or_being_erased=True), request[ATTEMPT].grant
         shown = self.describe(meeting) | {"erased": meeting.erased}
         if grant and grant.meeting:  # a guest: the list may name other clients, or a talker who has been erased
             shown["words"] = []
         return json_response(shown)
 
     async def _change(self, request: web.Request) -> web.StreamResponse:
-        change, meeting = await read_json(request, Settings), await self.find_afresh(request)
-        (room, liaison, custodian), grant = self._meetings.of(meeting.room), request[ATTEMPT].grant
-        if not ((notes := change.as_notes()) or change.retention_days):
+        notes = (change := await read_json(request, Settings)).as_notes()
+        if not (notes or change.retention_days):
             raise RefusalError(400, "say what to change: the title, the retention, the languages, the words or private")
+        need = Need.ARCHIVE if change.retention_days or {PRIVATE, POSTER} & {*notes} else Need.ANY
+        meeting, is_done = await self.bind(request, None if change.only_hides else need, change)
+        room = self._meetings.of(meeting.room).room
+        if not is_done:
+            self._write_change(request, meeting, change, notes)
+        await self.pass_on(meeting, need)
+        meeting = room.fresh(meeting)
+        is_too_late = f"{EXPIRING}{meeting.retention_version - 1}" in meeting.notes
+        if change.retention_days and (is_too_late or (meeting.facts.is_deleted and not is_done)):
+            raise UnfinishedError(
+                "it is noted, but the meeting was just being destroyed; see whether it is still there"
+            )
+        return json_response(self.describe(meeting))
+
+    def _write_change(
+        self, request: web.Request, meeting: MeetingView, change: Settings, notes: dict[str, str]
+    ) -> None:
+        """Raises RefusalError before it has written anything."""
+        (room, liaison, _), grant = self._meetings.of(meeting.room), request[ATTEMPT].grant
         if meeting.facts.is_deleted:
             raise RefusalError(409, "the meeting is deleted")
-        if change.retention_days and meeting.state == "closed" and grant and "archive" not in grant.roles:
-            raise RefusalError(403, "once a meeting has ended, its retention needs a token for archive")
+        if change.retention_days and grant and "archive" not in grant.roles:
+            if meeting.state == "closed":
+                raise RefusalError(403, "once a meeting has ended, its retention needs a token for archive")
+            if change.retention_days < (meeting.retention_days or math.inf):
+                raise RefusalError(403, "a shorter retention needs a token for archive")
         if meeting.is_private and change.private is False and meeting.state != "closed":
             if liaison.ahead_s is None:
                 raise RefusalError(503, f"nothing was done: the gateway of room {room.name!r} has yet to tell its time")
             notes[PUBLIC_FROM] = str(time.time() + liaison.ahead_s)
-        if REQUEST + (key := request_key(request, change)) not in meeting.notes:
-            if change.retention_days:
-                room.retain(meeting, change.retention_days)
-            for name, text in notes.items():
-                room.notes.write(meeting.id, name, text)
-            room.note_request(meeting.id, key)
-        await self.pass_on(meeting)
         if change.retention_days:
-            try:
-                await custodian.share_only({meeting.id})  # a proxy reads the archive before it lets a meeting expire
-            except InputError as error:
-                raise RefusalError(
-                    503, f"it is noted, but another proxy may go by the old retention: {error}"
-                ) from None
-            if room.fresh(meeting).facts.is_deleted:
-                raise RefusalError(409, "it came too late: the meeting has just been deleted")
-        return json_response(self.describe(meeting))
+            room.retain(meeting, change.retention_days)
+        for name, text in notes.items():
+            room.notes.write(meeting.id, name, text, hides=name in ((PRIVATE, PUBLIC_FROM) if text else (POSTER,)))
+        room.note_request(meeting.id, request_key(request, change))
 
     async def _switch(self, request: web.Request) -> web.StreamResponse:
         return json_response(self.describe(await self.switch(request, request.rel_url.name)))
 
     async def _change_talker(self, request: web.Request) -> web.StreamResponse:
-        change, meeting = await read_json(request, _TalkerChange), await self.find_afresh(request)
-        if REQUEST + (key := request_key(request, change)) in meeting.notes:
-            return json_response(self.describe(meeting))
+        change = await read_json(request, _TalkerChange)
+        meeting, is_done = await self.bind(request, Need.ANY, change)
+        if not is_done:
+            self._write_talker_change(request, meeting, change)
+        await self.pass_on(meeting)
+        return json_response(self.describe(meeting))
+
+    def _write_talker_change(self, request: web.Request, meeting: MeetingView, change: _TalkerChange) -> None:
         room, talker = self._meetings.of(meeting.room).room, talker_in(meeting, request)
         if change.same_as is not None:
             if (other := talker_of(meeting, str(change.same_as))).erased_by or talker.erased_by:
@@ -224,39 +288,33 @@ class MeetingApi:
             room.rename(meeting, talker, printable(change.name))
         if change.channel is not None:
             room.put_on_channel(meeting, talker, change.channel)
-        room.note_request(meeting.id, key)
-        await self.pass_on(meeting)
-        return json_response(self.describe(meeting))
+        room.note_request(meeting.id, request_key(request, change))
 
     async def _erase_talker(self, request: web.Request) -> web.StreamResponse:
-        if REQUEST + (key := request_key(request)) in (meeting := await self.find_afresh(request)).notes:
+        meeting, is_done = await self.bind(request, Need.ARCHIVE)
+        if is_done:
             return await self._erase(meeting)
         room, talker = self._meetings.of(meeting.room).room, talker_in(meeting, request)
         if (named := {*request.query.get("streams", "").split(",")} - {""}) and named.isdisjoint(talker.streams):
             raise RefusalError(409, "nothing was done: none of the streams that are named is this talker's now")
-        room.note_request(meeting.id, key)
-        room.erase(meeting, talker, {request.match_info["talker"], *named})
+        room.note_request(meeting.id, request_key(request))
+        in_the_path = {request.match_info["talker"]} & {*talker.streams} if talker.is_guessed else set()
+        room.erase(meeting, talker, named or in_the_path)
         return await self._erase(meeting)
 
     async def _delete(self, request: web.Request) -> web.StreamResponse:
-        """A deleted meeting keeps no notes, so any request with a key may be the one that deleted it."""
-        room, liaison, _ = self._meetings.of(request.match_info["room"])
-        await liaison.catch_up()
-        if (
-            request_key(request)
-            and (deleted := room.view(request.match_info["meeting"]))
-            and not self._meetings.is_listed(deleted)
-        ):
-            return await self._erase(deleted)
-        if (meeting := self.find(request)).state != "closed":
-            raise RefusalError(409, f"the meeting {meeting.title!r} is open; close it first")
-        room.delete(meeting)
+        meeting, is_done = await self.bind(request, Need.ARCHIVE)
+        if not is_done:
+            if meeting.state != "closed":
+                raise RefusalError(409, f"the meeting {meeting.title!r} is open; close it first")
+            (room := self._meetings.of(meeting.room).room).note_request(meeting.id, request_key(request))
+            room.delete(meeting)
         return await self._erase(meeting)
 
     async def _decide(self, request: web.Request) -> web.StreamResponse:
-        verdict, meeting = await read_json(request, _Verdict), await self.find_afresh(request)
-        room, _, custodian = self._meetings.of(meeting.room)
-        if REQUEST + (key := request_key(request, verdict)) in meeting.notes:
+        meeting, is_done = await self.bind(request, Need.ARCHIVE, verdict := await read_json(request, _Verdict))
+        (room, _, custodian), key = self._meetings.of(meeting.room), request_key(request, verdict)
+        if is_done:
             return await self._erase(meeting, is_a_verdict=True)
         if not custodian.doubt(meeting):
             raise RefusalError(409, "nothing of this meeting is in doubt")
@@ -284,24 +342,30 @@ class MeetingApi:
             await custodian.find_doubts(meeting.id)
         except InputError as error:
             await self._save(meeting)
-            raise RefusalError(503, f"an erasure is noted, and waits: {error}") from None
+            raise UnfinishedError(f"an erasure is noted, and waits: {error}") from None
         await self.pass_on(meeting)
         if meeting.id in custodian.doubts and not is_a_verdict:
             doubt, settle = custodian.doubt(meeting), f"micmesh meeting settle {meeting.room} --id {meeting.id}"
-            raise RefusalError(409, f"some is only withheld, until `{settle}` has decided this: {doubt}")
+            raise UnfinishedError(f"some is only withheld, until `{settle}` has decided this: {doubt}")
         if meeting.is_saving and not is_told:
             why = "the gateway does not answer, and may have sound that the archive lacks"
-            raise RefusalError(503, f"what the archive has is erased, and the rest will be: {why}")
+            raise UnfinishedError(f"what the archive has is erased, and the rest will be: {why}")
         more = {"erased": room.fresh(meeting).erased, "unswept_servers": custodian.unswept_servers}
         return json_response(self.describe(meeting) | more, 202 if custodian.is_erasing(meeting) else 200)
 
     async def _invitation(self, request: web.Request) -> web.StreamResponse:
-        if (meeting := await self.find_afresh(request)).state == "closed":
-            raise RefusalError(409, f"the meeting {meeting.title!r} has ended")
-        key = request_key(request)
-        if (request.method == "POST" and REQUEST + key not in meeting.notes) or meeting.code is None:
-            (room := self._meetings.of(meeting.room).room).replace_code(meeting.id, key)
-            await self.pass_on(meeting := room.fresh(meeting))
+        is_new = request.method == "POST"
+        if not is_new:
+            await self.catch_up(request, Need.ANY)
+        meeting, is_done = await self.bind(request, None) if is_new else (self.find(request), False)
+        room = self._meetings.of(meeting.room).room
+        if not is_done:
+            _require_unended(meeting)
+        if is_new or meeting.code is None:
+            if not is_done:
+                room.replace_code(meeting.id, key := request_key(request))
+                room.note_request(meeting.id, key)
+            await self.pass_on(meeting := room.fresh(meeting), Need.ARCHIVE if is_new else Need.ANY)
         site, code = self._attendee_site(origin_of(request)), "-".join(textwrap.wrap(meeting.code or "", 3))
         link = link_and_qr(site / "captions", room=meeting.room, token=code)
         return json_response({**link, "site": str(site), "code": code})
@@ -313,23 +377,32 @@ class MeetingApi:
         is_told = not is_latest or await liaison.tell_the_nodes()
         await self._save(meeting := room.fresh(meeting))
         if not is_told:
-            raise RefusalError(
-                503,
+            raise UnfinishedError(
                 f"the meeting is now {meeting.state}, but the gateway of room {meeting.room!r} does not answer, so its "
                 "nodes do not know yet; they will be told as soon as it does",
             )
         return meeting
 
-    async def pass_on(self, meeting: MeetingView) -> None:
-        """So that it outlasts this proxy, folder and all."""
-        await self._meetings.of(meeting.room).liaison.tell_all()
-        await self._save(meeting)
+    async def pass_on(self, meeting: MeetingView, need: Need = Need.ANY) -> None:
+        await holders.pass_on(self._meetings.of(meeting.room), meeting.id, need)
 
     async def _save(self, meeting: MeetingView) -> None:
-        try:
-            await self._meetings.of(meeting.room).room.file.save()
-        except OSError as error:
-            raise RefusalError(503, f"it is done, but a restart of the proxy may undo it: {error}") from None
+        await holders.save(self._meetings.of(meeting.room))
+
+
+def _named(request: web.Request) -> str:
+    return request.match_info.get("meeting", "current")
+
+
+def _logged(request: web.Request, meeting: MeetingView) -> MeetingView:
+    """Has the access log name that meeting."""
+    request[ATTEMPT].bind(meeting.id)
+    return meeting
+
+
+def _require_unended(meeting: MeetingView) -> None:
+    if meeting.state == "closed":
+        raise RefusalError(409, f"the meeting {meeting.title!r} has ended; open a new one")
 
 
 def request_key(request: web.Request, body: object = None) -> str:

@@ -21,7 +21,7 @@ from micmesh.common import InputError
 from micmesh.events import Frame, plan_id_of
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import take_of, term_of_take
-from micmesh.orders.verdict import touched_by
+from micmesh.orders.verdict import FRAME_S, touched_by
 from micmesh.orphans import PARENT_PID, die_with_parent
 from micmesh.proxy import programs
 from micmesh.proxy.meetings.clips import Clip, ClipProcesses
@@ -36,6 +36,10 @@ _TOKEN = "MICMESH_ARCHIVE_TOKEN"
 _TEXTS = b"micmesh: texts "
 _LACKING = b"micmesh: saved sound is lacking"  # a transcript's last line, if so
 _PEAK, _MOST_GAIN = 0.7, 100
+
+
+class Found(Speech):
+    disowned: list[Moment] = msgspec.field(default_factory=list)  # staff have said that these words are another's
 
 
 class _Job(Struct):
@@ -67,11 +71,11 @@ class ArchiveReader:
 
     async def speech(
         self, room: str, meeting: str, span: spans.Span, streams: Sequence[str], family: int | None = None
-    ) -> Speech:
+    ) -> Found:
         output = b"".join(
             [piece async for piece in self._run(self._job("speech", room, meeting, span, streams, family))]
         )
-        return msgspec.json.decode(output, type=Speech)
+        return msgspec.json.decode(output, type=Found)
 
     async def clip(self, room: str, meeting: str, span: spans.Span, streams: Sequence[str]) -> bytes:
         """These streams together, as a WAV file."""
@@ -116,7 +120,7 @@ class ArchiveReader:
 
 async def find_speech(
     servers: Servers, room: str, meeting: str, span: spans.Span, streams: Sequence[str], family: int | None = None
-) -> Speech:
+) -> Found:
     """It reads all that is not gone, since it takes whatever it is not given for the talker's speech."""
     servers.sight, servers.meeting = "all", meeting
     finder, verdicts = SpeechFinder(), await servers.orders(room)
@@ -130,7 +134,8 @@ async def find_speech(
         elif is_wanted(event.stream):
             finder.receive(event)
     erased = [touched_by(it[:2]) for stream in filter(is_wanted, streams) for it in verdicts.gone(stream)]
-    return finder.speech_of_talker(streams, span.start, span.stop, await spans.talkers_of(servers, room, span), erased)
+    talkers = await spans.talkers_of(servers, room, span)
+    return Found(**msgspec.structs.asdict(finder.speech_of_talker(streams, span.start, span.stop, talkers, erased)))
 
 
 def _servers(job: _Job) -> Servers:
@@ -142,19 +147,25 @@ def _servers(job: _Job) -> Servers:
 async def _work(job: _Job, missing: spans.Missing | None) -> None:
     if job.kind == "speech":
         speech = await find_speech(_servers(job), job.room, job.meeting, job.span, job.streams, job.family)
-        speech.guessed = (Moments(speech.guessed) | await _given_to_them(job)).spans
+        given, speech.disowned = await _reassigned(job)
+        speech.guessed = (Moments(speech.guessed) | given).spans
         sys.stdout.buffer.write(msgspec.json.encode(speech))
     elif missing:
         await _transcribe(job, msgspec.msgpack.decode(sys.stdin.buffer.read(), type=_Owed), missing)
 
 
-async def _given_to_them(job: _Job) -> list[Moment]:
-    """Others' sound whose lines staff or the recogniser have put under the talker's name. A person must decide it."""
+async def _reassigned(job: _Job) -> tuple[list[Moment], list[Moment]]:
+    """Others' lines that are under the talker's name, and theirs that staff have given away. A person must decide."""
     (servers := _servers(job)).sight, plans = "all", {*map(plan_id_of, job.streams)}
-    lines = (await stored_script(servers, job.room, job.span, await servers.orders(job.room), job.meeting)).lines
-    return [
-        (it.start, it.end) for it in lines if plan_id_of(it.speaker) in plans and plan_id_of(it.stream) not in plans
-    ]
+    script = await stored_script(servers, job.room, job.span, await servers.orders(job.room), job.meeting)
+    given, taken = list[Moment](), list[Moment]()
+    for line in script.lines:
+        heard, is_named = script.heard[line.id], plan_id_of(line.speaker) in plans
+        if plan_id_of(line.stream) not in plans:
+            given += [(line.start, line.end)] * is_named
+        elif (line.speaker, line.sure) != (heard.speaker, heard.sure) and not (is_named and line.sure):
+            taken += ((it.first, it.last + FRAME_S) for it in line.sources)
+    return given, taken
 
 
 async def _transcribe(job: _Job, it: _Owed, missing: spans.Missing) -> None:

@@ -64,7 +64,7 @@ class ArchivistApi:
             self._library.note_a_change(meeting)  # it has stored whatever lines it had to make
 
     async def _audio(self, request: web.Request) -> web.StreamResponse:
-        talker = talker_in(meeting := self._meeting_api.find(request), request)
+        talker = talker_in(meeting := await self._meeting_api.find_to_read(request), request)
         try:
             start, stop = (float(request.query[name]) for name in ("start", "stop"))
         except (KeyError, ValueError):
@@ -89,7 +89,7 @@ class ArchivistApi:
         return web.Response(body=clip, content_type="audio/wav")
 
     async def _erasure(self, request: web.Request) -> web.StreamResponse:
-        talker = talker_in(meeting := self._meeting_api.find(request), request)
+        talker = talker_in(meeting := await self._meeting_api.find_afresh(request), request)
         whole = self._span_so_far(meeting)
         span = Span(meeting.erased_at(talker) or whole.start, whole.stop)
         try:

@@ -6,6 +6,7 @@ import math
 import time
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 
 from micmesh import vital
 from micmesh.archive.spans import Span
@@ -14,7 +15,7 @@ from micmesh.common import InputError
 from micmesh.devices.ledger_file import COUNT_EVERY_S
 from micmesh.events import plan_id_of
 from micmesh.orders.doubts import Doubt, candidates
-from micmesh.orders.facts import ROOM, Delete, Extent, Forget, Release
+from micmesh.orders.facts import ROOM, Extent, Forget, Release
 from micmesh.orders.ledger import DRIFT
 from micmesh.orders.meeting import BY_DATE, Meeting
 from micmesh.orders.takes import UNLABELLED, UNORDERED, label_of, take_of
@@ -23,7 +24,7 @@ from micmesh.proxy.access.log import AccessLog
 from micmesh.proxy.meetings import search
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.meetings.liaison import Liaison
-from micmesh.proxy.meetings.view import MeetingView
+from micmesh.proxy.meetings.view import EXPIRING, MeetingView
 from micmesh.proxy.pacing import Pacer
 
 _STEP_S = 1.0
@@ -44,10 +45,11 @@ class Custodian:
     def __init__(self, liaison: Liaison, archive: Servers, reader: ArchiveReader, access_log: AccessLog) -> None:
         self.room = room = liaison.room
         self.is_tried = False  # it has asked the archive, since it started
+        self.is_in_touch = False  # the archive answered its last request
         self.doubts = defaultdict[str, dict[str, Doubt]](dict)  # by meeting and id
         self._liaison, self._archive, self._reader, self._access_log = liaison, archive, reader, access_log
         self._shared_at = self._swept_at = self._noticed_at = -1  # versions of the ledger
-        self._read_at_s = -math.inf
+        self._expiring: set[str] = set()  # meetings whose retention has passed, for all that this proxy knows
         self._watched: dict[str, None] = {}  # in turn: meetings in which sound may be withheld
         self._overdue: set[str] = set()
         self._turns: list[str] = []
@@ -89,7 +91,9 @@ class Custodian:
                 yield f"an erasure of meeting {meeting.id} is held up: {why}"
 
     async def run(self, pacer: Pacer) -> None:
-        async with vital.alongside(self._keep_sharing(pacer), self._keep_sweeping(), self._keep_watching()):
+        async with vital.alongside(
+            self._keep_sharing(pacer), self._keep_sweeping(), self._keep_watching(), self._keep_expiring()
+        ):
             while True:
                 self._follow_the_ages()
                 self.room.file.counts_every_s = _OPEN_COUNT_S if self.room.current else COUNT_EVERY_S
@@ -112,13 +116,26 @@ class Custodian:
 
     async def share_only(self, documents: set[str]) -> None:
         """As `share`, but it needs no room on full servers if they have those documents. Raises InputError."""
+        asked_at_s, has_answered = time.monotonic(), False
         try:
             await self._archive.share(self.room.name, documents)
+            has_answered, self._liaison.read_at_s = True, max(self._liaison.read_at_s, asked_at_s)
         finally:
-            self.is_tried = True
+            self.is_tried, self.is_in_touch = True, has_answered
             self.room.follow()
-        self._liaison.has_read_the_archive, self._read_at_s = True, time.monotonic()
-        self.room.file.may_be_old = False
+
+    async def read(self, *, is_seconded: bool = False) -> None:
+        """Takes every order that any proxy has confirmed. Raises InputError.
+
+        Two servers have each. If one is silent and another may have lost its disk, a gateway's word must second them.
+        """
+        if is_seconded:
+            return await self.share_only(set())
+        try:
+            if await self._archive.may_lack(self.room.name, 0.0):
+                raise InputError("an archive server is silent, and may have orders that the others have lost")
+        finally:
+            self.room.follow()
 
     async def carry_out(self, id: str) -> None:
         """Searches for the meeting's erased talkers, and shares the result. Raises InputError."""
@@ -160,13 +177,44 @@ class Custodian:
 
     def _follow_the_ages(self) -> None:
         room = self.room
-        for order in room.giver.follow_the_ages(deletes=time.monotonic() < self._read_at_s + 2 * _LOOK_EVERY_S[1]):
-            did = "expire" if isinstance(order, Delete) else "close"
-            self._access_log.write("proxy", did, room=room.name, meeting=order.meeting)
+        closes, expired = room.giver.follow_the_ages()
+        self._expiring.update(expired)
+        for close in closes:
+            self._access_log.write("proxy", "close", room=room.name, meeting=close.meeting)
         self._turns = self._turns or list(room.ledger.changed)
         some, self._turns = self._turns[:_IN_A_TURN], self._turns[_IN_A_TURN:]
         self._overdue = {it for it in (*some, *self._overdue) if self._is_held_up(room.ledger.meeting(it))}
         room.follow()
+
+    async def _keep_expiring(self) -> None:
+        while True:
+            due, self._expiring = sorted(self._expiring), set()
+            with suppress(InputError):
+                await self._expire(due)
+            await asyncio.sleep(_STEP_S / 4)
+
+    async def _expire(self, ids: list[str]) -> None:
+        """It first tells the archive that it is about to, and then reads that. A change of retention does the same.
+
+        So of an expiry and an extension that cross, at least one learns of the other. Full servers take neither.
+        """
+        room = self.room
+
+        def expired() -> list[MeetingView]:
+            return [it for it in map(room.view, ids) if it and room.giver.has_expired(it.facts)]
+
+        if not expired():
+            return
+        await self.read(is_seconded=await self._liaison.get_in_step(insists=False))
+        announced = {it.id: it.retention_version for it in expired()}
+        for id, version in announced.items():
+            room.notes.keep(id, f"{EXPIRING}{version}")
+        with suppress(InputError):
+            await self.share_only({*announced})
+        await self.read(is_seconded=await self._liaison.get_in_step(insists=False))
+        for meeting in (it for it in expired() if announced.get(it.id) == it.retention_version):
+            self._access_log.write("proxy", "expire", room=room.name, meeting=meeting.id)
+            room.delete(meeting, "expired")
 
     def _is_held_up(self, meeting: Meeting) -> bool:
         """Its expiry, by a count that is far behind the date."""
@@ -204,7 +252,7 @@ class Custodian:
 
         Each try on full servers reads the same pages again, so the pauses grow. A new erasure may make room at once.
         """
-        if self._read_at_s < tried_at_s:
+        if self._liaison.read_at_s < tried_at_s:
             return 0
         erasing_at, until_s = dict(self.room.erasing_at), time.monotonic() + min(2 * refusals * _STEP_S, _AGAIN_S)
         while time.monotonic() < until_s and erasing_at == self.room.erasing_at:

@@ -51,8 +51,8 @@ class _Gateway:
 class Liaison:
     def __init__(self, room: Room, gateways: Gateways) -> None:
         self.room = room
-        self.has_read_the_archive = False
-        self.has_heard = False  # it has been in step with a gateway, since it started
+        self.read_at_s = -math.inf  # this proxy has all that the archive had then, on the steady clock
+        self._has_a_witness = False  # it has been in step with a gateway that had read the archive
         self._gateways = gateways
         places = len(gateways.terms(room.name)) if room.name in gateways else 0
         self._each = [_Gateway(Peer(room.ledger)) for _ in range(places)]
@@ -60,7 +60,24 @@ class Liaison:
         self._is_overdue = False  # the open meeting is about to be closed
         self._credit = float(_CREDIT)
         self._saved_until_s = -math.inf  # on the steady clock
-        self._first_code = room.current.code if room.current else None
+
+    @property
+    def has_gateways(self) -> bool:
+        return bool(self._each)
+
+    @property
+    def has_read_the_archive(self) -> bool:
+        return self.read_at_s > -math.inf
+
+    @property
+    def knows_the_past(self) -> bool:
+        """Until it has the archive's word, its folder and every gateway's may be old, however they look."""
+        return self.has_read_the_archive or self._has_a_witness
+
+    @property
+    def heard_at_s(self) -> float:
+        """It has all that a gateway or the archive had then."""
+        return max([self.read_at_s, *(it.heard_at_s for it in self._each)])
 
     @property
     def is_tried(self) -> bool:
@@ -114,13 +131,9 @@ class Liaison:
         report = self.report_on(meeting)
         return CONFIRMED + meeting.label in meeting.notes and not (report and report.unmuted_nodes)
 
-    @property
-    def is_checked(self) -> bool:
-        """Until then, a code or a link from the folder may have been replaced, for all but the gateways know."""
-        return self.has_heard and self.is_tried and not self.room.file.may_be_old
-
     def knows_the_code(self, meeting: MeetingView) -> bool:
-        return meeting.code != self._first_code or self.is_checked
+        """One that it did not make itself may have been replaced, for all but the archive knows."""
+        return meeting.code == self.room.own_code or self.knows_the_past
 
     def awaits_the_nodes(self, meeting: MeetingView) -> bool:
         """Whether a microphone may still be on, though the meeting was stopped more than a moment ago."""
@@ -135,8 +148,25 @@ class Liaison:
         """Whether the gateway that leads now has all the orders, and this proxy all of its."""
         return self._leader is not None and await self._tell(self._gateways.leader(self.room.name))
 
-    async def tell_all(self) -> None:
-        await asyncio.gather(*map(self._tell, range(len(self._each))))
+    async def tell_all(self) -> bool:
+        """Whether any of them now has all the orders."""
+        return any(await asyncio.gather(*map(self._tell, range(len(self._each)))))
+
+    async def get_in_step(self, *, insists: bool) -> bool:
+        """Whether it now has all that the leader has or, while none leads, all that every gateway has.
+
+        Unless it `insists`, it does not wait for one that was silent when last asked.
+        """
+        since_s = time.monotonic()
+
+        def is_in_step() -> bool:
+            heard = [it.report for it in self._each if it.report and it.heard_at_s >= since_s]
+            return any(it.leads for it in heard) or len(heard) == len(self._each) > 0
+
+        for at, gateway in sorted(enumerate(self._each), key=lambda it: it[1] is not self._leader):
+            if (insists or gateway.is_in_touch or not gateway.is_tried) and not is_in_step():
+                await self._tell(at)
+        return is_in_step()
 
     async def catch_up(self) -> None:
         """Another proxy may just have given an order."""
@@ -216,7 +246,7 @@ class Liaison:
         gateway.told_at = gateway.told_at if is_same else -1
         self._take(gateway, report.orders, receipt)
         if gateway.peer.is_in_step:
-            gateway.told_at, gateway.heard_at_s, self.has_heard = room.ledger.version, asked_at_s, True
+            gateway.told_at, gateway.heard_at_s = room.ledger.version, max(gateway.heard_at_s, asked_at_s)
             self._follow(gateway.report)
         room.follow()
         return True
@@ -232,6 +262,7 @@ class Liaison:
     def _follow(self, report: ListeningReport) -> None:
         """With all that the gateway knows."""
         room = self.room
+        self._has_a_witness |= report.has_read_the_archive and not room.file.is_a_copy
         if self.has_read_the_archive or time.monotonic() > self._started_at_s + _TELL_EVERY_S:
             room.giver.reconcile()
         if (live := room.ledger.live) and not room.seals.is_genuine(live):

@@ -50,5 +50,6 @@ class MuteLine:
         except RefusalError as refusal:
             self._admission.answered(attempt, refusal.status)
             return {"error": str(refusal)}
+        attempt.meeting = meeting.id
         self._admission.answered(attempt, 200)
         return {"confirmed": meeting.state != "open" and self._meeting_api.describe(meeting)["confirmed"]}

@@ -2,6 +2,7 @@
 
 import hmac
 import secrets
+import time
 from contextlib import suppress
 from functools import lru_cache
 
@@ -15,6 +16,8 @@ from micmesh.orders.ledger import Ledger
 
 _LAST_VERSION = 2**62 - 1
 _SEAL_BYTES = 8
+_CROSSED = 1024  # changes of one note that a proxy may have missed
+_BESIDE = "@"  # in a note's key, before `Seals.id`
 
 
 def key_from(secret: str | None) -> bytes:
@@ -26,7 +29,8 @@ class Seals:
         """It also reads what was sealed with the `former_key`, from before the venue's secret was changed."""
         self._key, self.has_a_former_key = key, former_key is not None
         self._ciphers = [AESSIV(it) for it in (key, former_key) if it]
-        self.read = lru_cache(2**16)(self._read)
+        self.id = self.derived("id", "key")[:3].hex()
+        self._opened = lru_cache(2**16)(self._open)
 
     def note(self, document: str, key: str, version: int, text: str) -> Note:
         """The same text gives the same note, whichever proxy writes it."""
@@ -43,16 +47,28 @@ class Seals:
     def is_genuine(self, listen: Listen) -> bool:
         return hmac.compare_digest(self.sealed(listen).seal, listen.seal)
 
-    def _read(self, note: Note) -> str | None:
+    def read(self, note: Note) -> str | None:
         """None unless one of the venue's proxies wrote it."""
+        return self._opened(note)[0]
+
+    def is_present(self, note: Note) -> bool:
+        """Whether it is sealed with the present key."""
+        return self._opened(note)[1]
+
+    def _open(self, note: Note) -> tuple[str | None, bool]:
         for cipher in self._ciphers:
             with suppress(InvalidTag, ValueError):
-                return cipher.decrypt(note.sealed, [_bytes(replace(note, sealed=b""))])[1:].decode()
-        return None
+                text = cipher.decrypt(note.sealed, [_bytes(replace(note, sealed=b""))])[1:].decode()
+                return text, cipher is self._ciphers[0]
+        return None, False
 
 
 class Notes:
-    """Give its `accepts` to the ledger."""
+    """Give its `accepts` to the ledger.
+
+    While the venue's secret is being changed, proxies have different keys. So a note never takes the place of one
+    under another key, but stands beside it, and sealing a text anew does not change its version.
+    """
 
     def __init__(self, seals: Seals) -> None:
         self.ledger: Ledger
@@ -63,19 +79,25 @@ class Notes:
         """A stolen gateway can write a note that nobody can read. It must not take the place of a true one."""
         if not isinstance(fact, Note) or fact.meeting not in self.ledger.changed:
             return True
-        if self._seals.read(fact) is None and fact.key in self.of(fact.meeting):
+        held = self.ledger.meeting(fact.meeting).in_the_slot_of(fact)
+        if held and self._seals.is_present(held) and self._seals.read(fact) is None:
             self._forged.append(fact)
             return False
         return True
 
     def of(self, document: str) -> dict[str, str]:
-        """By key. Of several that are all kept, the least."""
-        read = ((it.key, self._seals.read(it)) for it in self.ledger.meeting(document).all(Note))
-        return dict(sorted(((key, text) for key, text in read if text is not None), reverse=True))
+        """By key, the newest. Of several that are all kept, the least."""
+        seals = self._seals
+        read = [(text, it) for it in self.ledger.meeting(document).all(Note) if (text := seals.read(it)) is not None]
+        read.sort(key=lambda it: (-it[1].version, it[1].version and not seals.is_present(it[1]), it[0]), reverse=True)
+        return {_key_of(it): text for text, it in read}
 
-    def write(self, document: str, key: str, text: str, above: int = 0) -> None:
-        versions = (it.version for it in self.ledger.meeting(document).all(Note) if it.key == key)
-        self.ledger.add(self._seals.note(document, key, min(max([above, *versions]) + 1, _LAST_VERSION), text))
+    def write(self, document: str, key: str, text: str, *, hides: bool = False) -> None:
+        """One that `hides` something also wins against the changes that this proxy has missed."""
+        notes, own = self._under(document, key), self._own_key(document, key)
+        version = max((it.version for it in notes if it.key == own or it.version < _LAST_VERSION // 2), default=0)
+        version = max(version + _CROSSED, round(1000 * time.time())) if hides else version + 1
+        self.ledger.add(self._seals.note(document, own, min(version, _LAST_VERSION), text))
 
     def keep(self, document: str, key: str, text: str = "") -> None:
         """For good."""
@@ -84,16 +106,29 @@ class Notes:
     def outbid_the_forged(self) -> None:
         forged, self._forged = self._forged, []
         for note in (it for it in forged if 0 < it.version < _LAST_VERSION):
-            held = (it for it in self.ledger.meeting(note.meeting).all(Note) if it.slot == note.slot)
-            if (own := next(held, None)) and own.version <= note.version:
-                self.write(note.meeting, note.key, self._seals.read(own) or "", above=note.version)
+            if (own := self.ledger.meeting(note.meeting).in_the_slot_of(note)) and own.version <= note.version:
+                self.ledger.add(self._seals.note(note.meeting, note.key, note.version + 1, self._seals.read(own) or ""))
 
     def seal_anew(self, documents: list[str]) -> None:
         """Under the present key, if there is a former."""
-        for note in [it for id in documents * self._seals.has_a_former_key for it in self.ledger.meeting(id).all(Note)]:
-            text = self._seals.read(note)
-            if text is not None and note != self._seals.note(note.meeting, note.key, note.version, text):
-                (self.write if note.version else self.keep)(note.meeting, note.key, text)
+        seals = self._seals
+        for note in [it for id in documents * seals.has_a_former_key for it in self.ledger.meeting(id).all(Note)]:
+            if (text := seals.read(note)) is not None and not seals.is_present(note):
+                key = self._own_key(note.meeting, _key_of(note)) if note.version else note.key
+                new = seals.note(note.meeting, key, note.version, text)
+                if not (held := self.ledger.meeting(note.meeting).in_the_slot_of(new)) or held.version < new.version:
+                    self.ledger.add(new)
+
+    def _under(self, document: str, key: str) -> list[Note]:
+        return [it for it in self.ledger.meeting(document).all(Note) if it.version and _key_of(it) == key]
+
+    def _own_key(self, document: str, key: str) -> str:
+        is_free = all(it.key == key and self._seals.is_present(it) for it in self._under(document, key))
+        return key if is_free else key + _BESIDE + self._seals.id
+
+
+def _key_of(note: Note) -> str:
+    return note.key.partition(_BESIDE)[0]
 
 
 def _bytes(fact: Fact) -> bytes:

@@ -2,28 +2,55 @@
 
 import secrets
 import time
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Container, Iterator, Mapping
 from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
 
 from micmesh.archive.moments import AFTER_S, BEFORE_S
 from micmesh.events import plan_id_of
 from micmesh.orders import doubts
-from micmesh.orders.facts import ROOM, Delete, Erase, Forget, Link, Release, Retention, Stop, Suspect, Why, Withhold
+from micmesh.orders.facts import (
+    FIRST,
+    LAST,
+    ROOM,
+    Delete,
+    Erase,
+    Forget,
+    Link,
+    Order,
+    Release,
+    Retention,
+    Stop,
+    Suspect,
+    Why,
+    Withhold,
+)
 from micmesh.orders.giver import Giver
 from micmesh.orders.ledger import Ledger
-from micmesh.orders.talkers import Talker, renumbered
+from micmesh.orders.takes import take_of
+from micmesh.orders.talkers import Talker, renumbered, run_of
 from micmesh.orders.verdict import Verdicts
 from micmesh.outputs.desk import CHANNELS
+from micmesh.proxy.access.tokens import Grant
 from micmesh.proxy.meetings.index import Index
 from micmesh.proxy.meetings.notes import Notes, Seals
 from micmesh.proxy.meetings.room_file import RoomFile
-from micmesh.proxy.meetings.view import CHANNEL, CODE, DAY_S, LINK, REQUEST, TITLE, MeetingView
+from micmesh.proxy.meetings.view import CHANNEL, CODE, DAY_S, EXPIRING, LINK, REQUEST, TITLE, MeetingView
 from micmesh.web.access import RefusalError
 
 LINK_KINDS = {"screen": "screen", "overlay": "overlay", "poster": "captions"}  # with the page of each
 _LINK_LETTERS = 20
 _CODE_LETTERS = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"  # Crockford's: none is taken for another
-_RECENT_LISTENS = 64  # in whose meetings a request is looked for
+
+
+class RoomLink(NamedTuple):
+    """It follows the room's meetings."""
+
+    code: str
+    maker: Grant | None  # None for the venue's secret
 
 
 class Room:
@@ -39,8 +66,10 @@ class Room:
         self.erasing_at: dict[str, int] = {}  # likewise by meeting, for the facts that take back its past
         self.unsaved: set[str] = set()  # the meetings that `is_saving`
         self.index = Index()
+        self.own_code = ""  # the last that this process has made
         self._views: dict[str, MeetingView] = {}
         self._counts: dict[str, tuple[int, int]] = {}  # by meeting, of those two kinds of fact
+        self._requests: dict[str, str] = {}  # by key, the document in which any proxy has carried that out
         self._followed_at = 0
         self.giver.recall()
         if self.file.is_a_copy and self.current:  # every holder that knew its code to be withdrawn may be gone
@@ -60,8 +89,10 @@ class Room:
             self.stopped_at = ledger.version if before[0] != len(meeting.all(Stop)) else self.stopped_at
             if before[1] != erasing:
                 self.erasing_at[meeting.id], is_erasing = ledger.version, True
+            notes = self.notes.of(meeting.id) if meeting.orders or meeting.id == ROOM else {}
+            self._requests |= {it.split("/")[1]: meeting.id for it in notes if it.startswith(REQUEST)}
             if meeting.listens:  # its view is not kept, or a start would keep a year of them
-                self.index.note(view := MeetingView(self.name, meeting, self.notes.of(meeting.id)))
+                self.index.note(view := MeetingView(self.name, meeting, notes))
                 self.unsaved.update([meeting.id] * view.is_saving)
         self._followed_at = ledger.version
         if is_erasing:
@@ -106,15 +137,20 @@ class Room:
         self.follow()
         return filter(None, map(self.view, self.index.find(query)))
 
-    def done_for(self, key: str) -> MeetingView | None:
-        """The recent meeting for which any proxy has carried out the request with that key."""
-        recent = map(self.view, {it.meeting for it in self.ledger.ranked[-_RECENT_LISTENS:] if key})
-        return next((it for it in recent if it and REQUEST + key in it.notes), None)
+    def has_done(self, key: str) -> bool:
+        """Whether any proxy has carried out the request with that key, however long ago."""
+        if key and self._followed_at != self.ledger.version:
+            self.follow()
+        return bool(key) and key in self._requests
 
-    def note_request(self, id: str, key: str) -> None:
+    def done_for(self, key: str) -> MeetingView | None:
+        """The meeting to which that request is bound. It may have been deleted."""
+        return self.view(self._requests[key]) if self.has_done(key) else None
+
+    def note_request(self, id: str, key: str, order: Order | None = None) -> None:
         """It goes in the same document as what the request did, so whoever learns of the one learns of the other."""
-        if key:
-            self.notes.keep(id, REQUEST + key)
+        if key or order:
+            self.notes.keep(id, REQUEST + key + (f"/{order.id}" if order else ""))
 
     def open(
         self,
@@ -131,7 +167,8 @@ class Room:
             raise RefusalError(409, f"the meeting {other.title!r} is open in room {self.name!r}; close it first")
         if self.view(id := key and self.seals.derived("meeting", key)[:4].hex()):
             raise RefusalError(409, "this request has opened a meeting before; give it a new Idempotency-Key")
-        id = self.giver.open(None if retention_days is None else retention_days * DAY_S, for_s, label, date, id).meeting
+        listen = self.giver.open(None if retention_days is None else retention_days * DAY_S, for_s, label, date, id)
+        self.note_request(id := listen.meeting, key, listen)
         for name, text in {TITLE: title, **(notes or {})}.items():
             self.notes.write(id, name, text)
         self.replace_code(id, key)
@@ -141,25 +178,32 @@ class Room:
     def replace_code(self, id: str, key: str = "") -> None:
         """45 bits, so that guessing needs no limit, which would let one guesser lock out a hall."""
         derived = (_CODE_LETTERS[it % len(_CODE_LETTERS)] for it in self.seals.derived("code", key)[:9])
-        self.notes.write(id, CODE, "".join(derived))
-        self.note_request(id, key)
+        self.own_code = "".join(derived)
+        self.notes.write(id, CODE, self.own_code, hides=CODE in self.notes.of(id))
 
-    @property
-    def links(self) -> dict[str, str]:
-        """By kind, the codes that follow the room's meetings."""
-        notes = self.notes.of(ROOM)
-        return {kind: code for kind in LINK_KINDS if (code := notes.get(LINK + kind))}
+    def links(self, revoked: Container[str]) -> dict[str, RoomLink]:
+        """By kind, those that work. None outlives the token that made it."""
+        notes, links = self.notes.of(ROOM), dict[str, RoomLink]()
+        for kind in LINK_KINDS:
+            code, _, noted = notes.get(LINK + kind, "").partition(" ")
+            maker = msgspec.json.decode(noted, type=Grant) if noted else None
+            if code and (maker is None or (time.time() < maker.expires_at and not maker.is_among(revoked))):
+                links[kind] = RoomLink(code, maker)
+        return links
 
-    def make_link(self, kind: str) -> None:
-        self.notes.write(ROOM, LINK + kind, "".join(secrets.choice(_CODE_LETTERS) for _ in range(_LINK_LETTERS)))
+    def make_link(self, kind: str, maker: Grant | None) -> None:
+        code = "".join(secrets.choice(_CODE_LETTERS) for _ in range(_LINK_LETTERS))
+        noted = " " + msgspec.json.encode(replace(maker, ahead_s=())).decode() if maker else ""
+        self.notes.write(ROOM, LINK + kind, code + noted)
 
     def retain(self, meeting: MeetingView, days: float) -> None:
         """Raises RefusalError rather than let a slip of the finger erase it at once."""
         closes, seconds = meeting.facts.closes, float(days * DAY_S)
         if any(max(self.ledger.age_s(it), max(self.dates) - it.date) >= seconds for it in closes):
             raise RefusalError(409, "nothing was done: the meeting ended longer ago than that; to erase it, delete it")
-        version = max((it.version for it in meeting.facts.all(Retention)), default=0) + 1
-        self.ledger.add(Retention(meeting.id, version, seconds))
+        if f"{EXPIRING}{meeting.retention_version}" in meeting.notes:
+            raise RefusalError(409, "nothing was done: the meeting has just expired")
+        self.ledger.add(Retention(meeting.id, meeting.retention_version + 1, seconds))
 
     def rename(self, meeting: MeetingView, talker: Talker, name: str) -> None:
         for plan in talker.plans:
@@ -193,13 +237,18 @@ class Room:
             self.put_on_channel(meeting, meeting.talkers[number], channel)
 
     def erase(self, meeting: MeetingView, talker: Talker, named: Collection[str] = ()) -> None:
-        """Of streams that the mesh has joined, or that are in doubt, it takes only those that are named."""
+        """If streams are named, it destroys no other. If none is, it destroys none that is guessed, or in doubt."""
         kept = {it.cause for it in meeting.facts.all(Release)}
-        doubted = {it.plan for it in meeting.facts.all(Suspect) if it.id not in kept and not talker.erased_by}
-        unsure = {*talker.plans} if talker.is_guessed else doubted
-        sure = {plan_id_of(it) for it in talker.streams if it in named or plan_id_of(it) not in unsure}
-        forget = self.giver.forget(meeting.facts, sure)
-        self.ledger.add(*(Suspect(meeting.id, forget.id, plan) for plan in talker.plans if plan not in sure))
+        whole = {plan for it in meeting.facts.all(Forget) if it.within is None for plan in it.plans}
+        doubted = {it.plan for it in meeting.facts.all(Suspect) if it.id not in kept} - whole
+        named = named or [it for it in talker.streams if not talker.is_guessed and plan_id_of(it) not in doubted]
+        runs = {run_of(it): take_of(it) for it in talker.streams if it in named}
+        unsure = {plan_id_of(it) for it in talker.streams if run_of(it) not in runs}
+        forget = self.giver.forget(meeting.facts, {*talker.plans} - unsure)
+        self.ledger.add(*(Suspect(meeting.id, forget.id, plan) for plan in sorted(unsure)))
+        for (plan, _), take in runs.items():
+            if plan in unsure:
+                self.giver.forget(meeting.facts, [plan], forget.id, (take, FIRST, LAST))
         self.follow()
 
     def delete(self, meeting: MeetingView, why: Why = "deleted") -> None:

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from micmesh.archive.moments import AFTER_S, BEFORE_S, Speech, is_nameless
+from micmesh.archive.moments import AFTER_S, BEFORE_S, is_nameless
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
 from micmesh.events import plan_id_of
@@ -15,7 +15,7 @@ from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import take_of
 from micmesh.orders.verdict import FRAME_S, Piece, Take, every_stream_of, frames_touching, touched_by
-from micmesh.proxy.meetings.archive_reader import ArchiveReader
+from micmesh.proxy.meetings.archive_reader import ArchiveReader, Found
 from micmesh.proxy.meetings.room import Room
 
 _SAME_PLACE_S = 0.1
@@ -44,11 +44,11 @@ async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveRe
     for part in unsearched(room, meeting, forget):
         families[room.ledger.family(part.piece.term)].append(part)
     streams = [it.stream for it in meeting.all(Voice) if plan_id_of(it.stream) in forget.plans]
-    speeches = dict[int, Speech]()
+    speeches = dict[int, Found]()
     for family, parts in families.items():
         places = Moments(span for it in parts for span in it.places).spans
         span = Span(places[0][0], places[-1][1] + FRAME_S)
-        speeches[family] = Speech([], [], 0, 0)
+        speeches[family] = Found([], [], 0, 0)
         if streams and parts[0].piece.named_by(forget):
             speeches[family] = await reader.speech(room.name, meeting.id, span, streams, family)
     deleted = await _deleted_by_hand(room, meeting, forget, archive) | await _unsaved(room, meeting, forget, archive)
@@ -60,7 +60,7 @@ async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveRe
         elsewhere |= [*deleted, *speeches[family].guessed]
         moments = Moments(speeches[family].moments) - speeches[family].guessed
         for part in parts:
-            room.ledger.add(*_facts(room, forget, part, spoken[family], moments, elsewhere))
+            room.ledger.add(*_facts(room, forget, part, spoken[family], moments, elsewhere, speeches[family].disowned))
     suspect(room, meeting.id, forget, [it for speech in speeches.values() for it in speech.linked])
 
 
@@ -87,13 +87,20 @@ def suspect(room: Room, id: str, forget: Forget, linked: list[str]) -> None:
 
 
 def _facts(
-    room: Room, forget: Forget, part: Unsearched, spoken: Moments, moments: Moments, doubtful: Moments
+    room: Room,
+    forget: Forget,
+    part: Unsearched,
+    spoken: Moments,
+    moments: Moments,
+    doubtful: Moments,
+    disowned: list[Moment],
 ) -> Iterator[Fact]:
     """Only what was surely said before the order is destroyed, and only where one clock shows that they spoke."""
     id, take, region = forget.meeting, part.take.id, part.places
     spoken, moments, doubtful = (Moments(map(frames_touching, it)) for it in (spoken, moments, doubtful))
-    own_until = math.inf if forget.within else part.piece.anothers_from  # a verdict has named its places
+    own_until = math.inf if forget.is_a_verdict else part.piece.anothers_from  # a verdict has named its places
     sure = region & [(-math.inf, min(_surely_before(room, forget, part.piece), own_until))]
+    sure -= map(frames_touching, disowned)
     if places := spoken & sure:
         yield Erase(id, take, _spans(places), speech_of=forget.id)
     if places := (moments - spoken) & sure:
@@ -113,7 +120,7 @@ def _spans(places: Moments) -> tuple[Moment, ...]:
 
 def _surely_before(room: Room, forget: Forget, piece: Piece) -> float:
     moment = piece.meeting.moment_of(forget)
-    if piece.listen and any(map(moment.has_seen, piece.meeting.enders(piece.listen))):
+    if any(map(moment.has_seen, piece.stops)):
         return math.inf
     floor, ceiling = room.ledger.floor(moment, piece.term), room.ledger.ceiling(moment, piece.term)
     return ceiling if ceiling < floor + _SAME_PLACE_S else floor

@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from micmesh.client.lines import Vocabulary
 from micmesh.common import InputError, printable
-from micmesh.proxy.meetings.view import LANGUAGES, PRIVATE, TITLE, WORDS
+from micmesh.proxy.meetings.view import LANGUAGES, POSTER, PRIVATE, TITLE, WORDS
 from micmesh.web.access import RefusalError
 
 NO_RETENTION = (
@@ -24,6 +24,11 @@ class Settings(Struct, forbid_unknown_fields=True):
     languages: list[str] | None = None
     words: list[str] | None = None
     private: bool | None = None  # the room's own links do not show it
+    poster: bool | None = None  # the room's poster does, unless it is private
+
+    @property
+    def only_hides(self) -> bool:
+        return self in (Settings(private=True), Settings(poster=False), Settings(private=True, poster=False))
 
     def as_notes(self) -> dict[str, str]:
         """All but the retention. Raises RefusalError."""
@@ -43,6 +48,7 @@ class Settings(Struct, forbid_unknown_fields=True):
             LANGUAGES: (self.languages, " ".join(languages)),
             WORDS: (self.words, "\n".join(words)),
             PRIVATE: (self.private, "yes" if self.private else ""),
+            POSTER: (self.poster, "yes" if self.poster else ""),
         }
         return {key: text for key, (given, text) in notes.items() if given is not None}
 

@@ -20,6 +20,7 @@ from micmesh.web.access import RefusalError
 
 _READ_WITHIN_S = 1.0  # of the start. No request waits for longer, since it may be a mute.
 _POLL_S = 0.025
+WORD_LASTS_S = 3.0  # of another holder, that nothing has been revoked. The next is due within 1 or 2 s.
 _SHARING_WAITS_S = 0.03  # for each room, in a busy proxy: the gateways come first
 
 
@@ -36,13 +37,13 @@ class Meetings:
         self.rooms: dict[str, Parts] = {}
         self._gateways, self._archive, self._reader, self._access_log = gateways, archive, reader, access_log
         self._started_at_s = time.monotonic()
-        self._was_checked = False
+        self._knew_the_past = False
         for room in rooms.values():
             self.serve(room)
 
     def serve(self, room: Room) -> None:
         """For a room that is new, or whose gateways have changed. `run` must not be running."""
-        self._was_checked = bool(self.rooms) and self.is_checked
+        self._knew_the_past = self.knows_the_past
         custodian = Custodian(liaison := Liaison(room, self._gateways), self._archive, self._reader, self._access_log)
         self.rooms = self.rooms | {room.name: Parts(room, liaison, custodian)}  # a search may be reading the old one
 
@@ -63,21 +64,18 @@ class Meetings:
             await asyncio.Future()
 
     @property
-    def is_checked(self) -> bool:
-        """Whether its folder has been held against the other holders. A backup needs the archive's word."""
-        if self._was_checked:
-            return True
-        has_read = any(it.liaison.has_read_the_archive for it in self)
-        has_heard = any(it.liaison.has_heard for it in self) and not any(it.room.file.may_be_old for it in self)
-        has_waited = has_read or all(it.custodian.is_tried for it in self) or not self._is_starting
-        return (has_read or has_heard or not self.rooms) and has_waited and all(it.liaison.is_tried for it in self)
+    def knows_the_past(self) -> bool:
+        return self._knew_the_past or any(it.liaison.knows_the_past for it in self)
 
     @property
-    def _is_starting(self) -> bool:
-        return time.monotonic() < self._started_at_s + _READ_WITHIN_S
+    def is_in_touch(self) -> bool:
+        """If not, it has been paused or cut off, and may have missed a revocation."""
+        return not self.rooms or any(time.monotonic() < it.liaison.heard_at_s + WORD_LASTS_S for it in self)
 
     async def await_first_reading(self) -> None:
-        while self._is_starting and not self.is_checked:
+        while time.monotonic() < self._started_at_s + _READ_WITHIN_S:
+            if all(it.liaison.is_tried and it.custodian.is_tried for it in self):
+                return
             await asyncio.sleep(_POLL_S)
 
     async def brief(self, room: str) -> bool:

@@ -10,7 +10,8 @@ from msgspec import Struct
 
 from micmesh.client.lines import Vocabulary
 from micmesh.events import plan_id_of
-from micmesh.orders.facts import FIRST, LAST, Erase, Extent, Forget, Order, Placement, Voice
+from micmesh.orders.facts import FIRST, LAST, Erase, Extent, Forget, Order, Placement, Retention, Voice
+from micmesh.orders.meeting import REQUEST as REQUEST
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import label_of, term_of_take
@@ -23,8 +24,8 @@ _PLAIN_LETTERS = str.maketrans(dict(zip("łøđħŧ\u0131ðæœ", [*"lodhtid", "
 DAY_S = 86_400
 # The keys of a meeting's notes. A plan id, a label or a token's id follows the slash.
 TITLE, CODE, CHANNEL, SAVED, CONFIRMED, FIRST_USE = "title", "code", "channel/", "saved/", "confirmed/", "used/"
-REQUEST = "request/"  # and the key of one that has been carried out
-LANGUAGES, WORDS, PRIVATE = "languages", "words", "private"
+EXPIRING = "expiring/"  # and the version of the retention by which a proxy is about to destroy the meeting
+LANGUAGES, WORDS, PRIVATE, POSTER = "languages", "words", "private", "poster"
 PUBLIC_FROM = "public"  # when it last stopped being private
 TEXT = "text/"  # and an id of a proxy that has added to the stored transcript
 LINK = "link/"  # and a guest's id or, in the room's own document, the kind of a link
@@ -49,6 +50,11 @@ class MeetingView:
         self.code = notes.get(CODE)  # with which attendees read its captions
         self.label = facts.listens[-1].label
         self.is_private = bool(notes.get(PRIVATE)) or TITLE not in notes  # with the title, that note may be lost too
+        self.is_for_the_poster = bool(notes.get(POSTER))
+
+    def is_shown_on(self, kind: str) -> bool:
+        """By that one of the room's links. Whoever has once been in the room may have kept the poster's."""
+        return not self.is_private and (kind != POSTER or self.is_for_the_poster)
 
     @cached_property
     def vocabulary(self) -> Vocabulary:
@@ -91,6 +97,10 @@ class MeetingView:
     @property
     def retention_days(self) -> float | None:
         return round(self.facts.retention_s / DAY_S, 12) if math.isfinite(self.facts.retention_s) else None
+
+    @property
+    def retention_version(self) -> int:
+        return max((it.version for it in self.facts.all(Retention)), default=0)
 
     @property
     def expires_at(self) -> float | None:

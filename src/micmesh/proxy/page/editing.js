@@ -35,14 +35,16 @@ export function changeSettings(path, meeting) {
     field("Languages, such as en, de, zh", "input", { name: "languages", value: meeting.languages.join(", "), required: true }),
     field("Names and terms for the captions, one on each line", "textarea", { name: "words", value: meeting.words.join("\n"), rows: 5, dir: "auto" }),
     field("Private: the room’s screen, overlay and poster do not show it", "input", { name: "isPrivate", type: "checkbox", checked: meeting.private }),
+    field("On the poster: whoever has ever scanned it can read along", "input", { name: "poster", type: "checkbox", checked: meeting.poster }),
   ];
-  return askAndSave("The meeting’s settings", "Save", fields, ({ title, days, languages, words, isPrivate }) =>
+  return askAndSave("The meeting’s settings", "Save", fields, ({ title, days, languages, words, isPrivate, poster }) =>
     patch(path, meeting, {
       title: title.value,
       retention_days: days.value ? Number(days.value) : meeting.retention_days,
       languages: languages.value.split(/[\s,;]+/).filter(Boolean),
       words: words.value.split("\n").filter(Boolean),
       private: isPrivate.checked,
+      poster: poster.checked,
     }),
   );
 }

@@ -37,20 +37,32 @@ export function checkProxy() {
 export const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
 // As `fetch`, at each proxy at most once. Under one `key`, a change is made only once.
+// One proxy's refusal is not passed on if another has kept the order, or may have.
 export async function fetchFromAny(path, { key = newKey(), ...options }) {
   if (!hasOthers) return fetch(path, options);
   const untried = new Set(all);
-  let refusal;
+  const isOrder = (options.method ?? "GET") !== "GET";
+  let refusal, standing, isUnanswered;
   for (let origin = current; origin; origin = untried.has(current) ? current : await firstToAnswer([...untried])) {
     untried.delete(origin);
-    const once = (options.method ?? "GET") === "GET" ? {} : { "Idempotency-Key": key, "Micmesh-Try": all.length - untried.size };
+    const once = isOrder ? { "Idempotency-Key": key, "Micmesh-Try": all.length - untried.size } : {};
     const response = await fetchWatched(origin, path, { ...options, headers: { ...options.headers, ...once } });
-    if (response && response.status !== 503) return response;
+    if (response?.ok) return response;
+    if (response && (await bodyOf(response)).stands) standing = response;
+    isUnanswered ||= isOrder && !response;
     refusal = response ?? refusal;
+    if (response && response.status !== 503) break;
     options.signal?.throwIfAborted();
+  }
+  if (standing) return standing;
+  if (refusal && isUnanswered) {
+    const error = `the order may stand, since a proxy did not answer; another said: ${(await bodyOf(refusal)).error}`;
+    return new Response(JSON.stringify({ error }), refusal);
   }
   return refusal ?? Promise.reject(new Error("no proxy answers"));
 }
+
+const bodyOf = (response) => response.clone().json().catch(() => ({}));
 
 async function fetchWatched(origin, path, options) {
   const [either, left] = [new AbortController(), stay.signal]; // older phones have no `AbortSignal.any`

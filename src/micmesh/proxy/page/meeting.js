@@ -95,11 +95,11 @@ export class MeetingBar {
   }
 
   async #open(form) {
-    const { title, days, isPrivate } = form.elements;
+    const { title, days, isPrivate, poster } = form.elements;
     this.#isMuteLast = false;
-    const { meeting } = await this.#send("", { title: title.value, retention_days: days.valueAsNumber, private: isPrivate.checked });
+    const { meeting } = await this.#send("", { title: title.value, retention_days: days.valueAsNumber, private: isPrivate.checked, poster: poster.checked });
     if (!meeting) return;
-    title.value = "";
+    [title.value, poster.checked] = ["", false];
     this.#find(".state").focus(); // the next Tab leads to Mute
     hideUnlessInUse(form, true);
   }
@@ -107,7 +107,9 @@ export class MeetingBar {
   async #end({ id, title }) {
     if (!(await askPerson(`End “${title}”?`, "End"))) return;
     this.#find(".state").focus();
-    this.#stop(escaped`/${id}/close`);
+    const path = escaped`/${id}/close`;
+    if (this.#meeting?.id === id) this.#stop(path);
+    else this.#send(path); // a colleague has opened the next meanwhile, and that is not to be muted
   }
 
   #mute() {

@@ -63,7 +63,7 @@ class Router:
         route = "GET /v1/rooms/{room}/" + (f"{source}s/{{{source}}}/pcm" if source else "live")
         attempt = Attempt(route, head.url.path, room, connection, head.headers, head.url.query)
         try:
-            self._admission.admit(attempt)
+            await self._admission.admit(attempt)
             self._gateways.url(room)
             if source:  # a client of all streams waits for the room to listen
                 self._admission.require_listening(room)

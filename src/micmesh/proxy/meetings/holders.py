@@ -1,0 +1,72 @@
+"""Whose word a proxy needs before it takes an order, and who must have that order before it is confirmed.
+
+Only a stop, and an order that only hides or revokes, may be taken on old knowledge. See docs/internals/orders.md.
+"""
+
+import asyncio
+import time
+from collections.abc import Coroutine
+from enum import Enum, auto
+from typing import Any
+
+from micmesh.common import InputError
+from micmesh.proxy.meetings.venue import Parts
+from micmesh.web.access import RefusalError, UnfinishedError
+
+_ARCHIVE_WITHIN_S = 2.5  # a paused server holds a request up for 1.5 s
+_COURTESY_S = 0.5  # for which a start waits for an archive that it does not need
+_TAKEOVER_S = 3.0
+_AGAIN_S = 0.1
+
+
+class Need(Enum):
+    ANY = auto()  # a gateway or the archive: to read, and to change what neither shows nor destroys anything
+    GATEWAY = auto()  # to start listening, and to know which meeting is the latest
+    ARCHIVE = auto()  # two of its servers: for all else
+
+
+async def catch_up(parts: Parts, *needs: Need) -> None:
+    """Learns all that those holders have now. Raises RefusalError, and then nothing may be done."""
+    room, liaison, custodian = parts
+    give_up_at_s = time.monotonic() + _TAKEOVER_S
+    while not (has_gateway := await liaison.get_in_step(insists=Need.GATEWAY in needs)):
+        if Need.GATEWAY not in needs or liaison.report is None or time.monotonic() > give_up_at_s:
+            break
+        if has_gateway := await _problem_of(custodian.read()) is None:  # with that, a standby knows as much
+            break
+        await asyncio.sleep(_AGAIN_S)
+    if Need.GATEWAY in needs and not has_gateway and liaison.has_gateways:
+        raise RefusalError(503, f"nothing was done: the gateway of room {room.name!r} does not answer")
+    if Need.ARCHIVE in needs or not has_gateway:
+        if problem := await _problem_of(custodian.read(is_seconded=has_gateway or Need.ARCHIVE not in needs)):
+            raise RefusalError(503, f"nothing was done, since this proxy may have missed an order: {problem}")
+    elif Need.GATEWAY in needs and custodian.is_in_touch:
+        await _problem_of(custodian.read(), _COURTESY_S)
+
+
+async def pass_on(parts: Parts, document: str, need: Need) -> None:
+    """Returns when the order outlasts this proxy, and no other can miss it. Raises UnfinishedError."""
+    is_told = await parts.liaison.tell_all()
+    await save(parts)
+    if (need is Need.ARCHIVE or not is_told) and (problem := await _problem_of(parts.custodian.share_only({document}))):
+        raise UnfinishedError(f"the order stands, but another proxy may not know of it yet: {problem}")
+
+
+async def save(parts: Parts) -> None:
+    """Raises UnfinishedError."""
+    try:
+        await asyncio.shield(parts.room.file.save())
+    except OSError as error:
+        raise UnfinishedError(f"it is done, but a restart of the proxy may undo it: {error}") from None
+
+
+async def _problem_of(request: Coroutine[Any, Any, None], within_s: float = _ARCHIVE_WITHIN_S) -> str | None:
+    """It does not wait for a request that it gives up, since that waits for its silent servers."""
+    task = asyncio.create_task(request)
+    try:
+        await asyncio.wait([task], timeout=within_s)
+        return task.result() if task.done() else "the archive does not answer"
+    except InputError as error:
+        return str(error)
+    finally:
+        task.cancel()

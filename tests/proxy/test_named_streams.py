@@ -1,0 +1,55 @@
+"""An erasure destroys nothing that it was not given."""
+
+import asyncio
+
+import pytest
+
+from micmesh.client import Client, UnconfirmedError
+from tests.proxy.talking_venue import SECRET, hall, servers
+from tests.proxy.virtual_venue import VirtualVenue
+
+__all__ = ["hall", "servers"]
+
+
+@pytest.mark.parametrize("named", ["", "701", "701-again", "701,701-again"])
+def test_after_a_mute_an_erasure_destroys_only_the_streams_that_it_names(tmp_path, named):
+    """The mesh keeps the plan id, though another person may have taken the seat."""
+    venue = VirtualVenue(tmp_path)
+
+    async def story():
+        await venue.start_the_proxy()
+        meeting, spared = await venue.open(), {"701", "701-again"} - {*named.split(",")}
+        await venue.speak("701")
+        for action in ("mute", "unmute"):
+            await venue.switch(action)
+        await venue.speak("701-again")
+        await venue.speak("702")
+        await venue.switch("close")
+        for streams in (named, ""):
+            await asyncio.sleep(3)
+            status = await venue.erase(meeting, "1", streams)
+            assert venue.left_a_doubt(status) if spared else status == 200
+            assert venue.whole == venue.on_disk == spared | {"702"} and venue.served == {"702"}
+        if spared:
+            assert await venue.settle(meeting, erase=True) == 200 and venue.on_disk == {"702"}
+
+    venue.play(story)
+
+
+@pytest.mark.slow
+def test_a_line_that_staff_gave_to_another_outlasts_the_erasure_of_its_streams_talker(hall):
+    async def story():
+        async with hall.running(), hall.proxy() as url:
+            await hall.open(client := Client(url, SECRET))
+            await hall.say("701")
+            await hall.wait(32)
+            await hall.say("702")
+            await hall.close(client)
+            line = (await hall.transcript(client))[1]
+            line = await client.request("PATCH", *hall.meeting, "transcript", line["id"], body={"talker": 1})
+            with pytest.raises(UnconfirmedError, match="only withheld"):
+                await client.request("DELETE", *hall.meeting, "talkers", "2")
+            await client.request("POST", *hall.meeting, "settle", body={"erase": False})
+            assert line in await hall.transcript(client)
+
+    asyncio.run(story())
