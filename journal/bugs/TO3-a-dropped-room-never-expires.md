@@ -1,0 +1,14 @@
+# TO3: A dropped room's meetings never expire once the proxy is replaced
+
+State: open
+
+Found by: a tester of the operator's tools
+
+**How it showed.** With real processes, a meeting was closed with a retention of 40 s. Its room was taken off the proxy's list, and the servers kept it. The proxy then started with an empty folder.
+Three retentions later all 94 frames were on the servers, in two runs of two. With the folder kept, they were gone. The manual says that such a room's meetings still expire, and that an empty proxy has every meeting (P65, P128, P140).
+
+**Cause.** `Rooms`, in `proxy/meetings/rooms.py`, has the rooms that it is given and those in its folder. It never asks the archive, and only a proxy expires a meeting.
+
+**Fix to try.** List the archive's rooms at the start, and now and then. Serve each unknown one as a retired room.
+
+**Test.** `tests/proxy/test_rooms_of_the_archive.py::test_a_dropped_rooms_meeting_expires` is a strict expected failure with an empty folder.
