@@ -35,6 +35,8 @@ def owed_slots(life: Life, covered_until: float | None, missed: Moments) -> rang
     """
     if covered_until is not None:
         first_slot = min((first for first, _ in missed & [(covered_until, life.stop_slot)]), default=life.stop_slot)
+        if first_slot < min(covered_until + _AWAY_SLOTS, life.stop_slot):  # one side's plan ended it, as a split healed
+            first_slot = covered_until
     elif not life.is_begun and missed.overlap(life.first_slot, life.noticed_slot + 1):
         first_slot = life.first_slot
     else:
