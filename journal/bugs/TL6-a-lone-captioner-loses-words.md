@@ -1,0 +1,14 @@
+# TL6: Live captions lose words when the only captioner's recogniser fails
+
+State: open
+
+Found by: a tester of the clients and connectors
+
+**How it showed.** A room had one captioner, and no reader yet. Its recogniser was killed at the end of a phrase of 8.5 s. A later reader got that line without its first words (2 of 2). When it was frozen instead, two whole lines were missing (1 of 1).
+With no fault the line was whole. The transcript got the missing words after the close.
+
+**Cause.** `Captioner.receive` (`proxy/captions/captioners.py`) shuns the captioner for 30 s, even if nothing else will caption the room. A hang takes 15 s more to notice. The next recogniser goes back only `BACK_S`, which is 40 s from when it has loaded.
+
+**The fix to try.** Shun a captioner only while another can take the room, or from its second failure in a row. Go back to the first unread moment, as far as the token allows.
+
+**Test.** `tests/proxy/test_lone_captioner.py`, as a strict expected failure.

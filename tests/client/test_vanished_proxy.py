@@ -1,0 +1,39 @@
+"""A reader that sends nothing still learns that its proxy's machine has lost power."""
+
+import asyncio
+import re
+import socket
+from pathlib import Path
+
+import aiohttp
+import pytest
+
+from micmesh.client import Client
+
+
+@pytest.mark.xfail(reason="TL3: ffmpeg waits for ever on a connection that its proxy has forgotten")
+def test_the_manuals_ffmpeg_command_gives_up_a_silent_connection() -> None:
+    manual = (Path(__file__).parents[2] / "docs/manual/outputs.md").read_text().replace("\\\n", "")
+    assert "-rw_timeout" in re.findall(r"^ffmpeg (.*)-i ", manual, re.MULTILINE)[0]
+
+
+@pytest.mark.xfail(reason="TL3: a request with no time limit sends nothing that would bring a reset")
+def test_a_request_that_may_take_any_time_probes_its_connection() -> None:
+    async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n")
+        await reader.read()
+        writer.close()
+
+    async def probes(response: aiohttp.ClientResponse) -> bool:
+        assert response.connection and response.connection.transport
+        its = response.connection.transport.get_extra_info("socket")
+        is_soon = its.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) <= 60
+        return bool(is_soon and its.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE))
+
+    async def story() -> bool:
+        async with await asyncio.start_server(answer, "127.0.0.1", 0) as server:
+            client = Client(f"127.0.0.1:{server.sockets[0].getsockname()[1]}")
+            return await client._ask("GET", ["export"], None, {}, probes)
+
+    assert asyncio.run(story())

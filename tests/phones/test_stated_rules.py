@@ -1,0 +1,40 @@
+"""The bridge keeps to docs/reference/microphone-protocol.md with any device that does."""
+
+from random import Random
+
+import pytest
+
+from micmesh.phones.device import Line
+from micmesh.phones.receiver import Receiver
+from micmesh.phones.sender import Sender
+from micmesh.phones.wire import Report, State
+from tests.phones.bench import Bench
+
+
+@pytest.mark.parametrize(
+    "block", [480, pytest.param(128, marks=pytest.mark.xfail(reason="TL4: only 312 messages a second are taken"))]
+)
+def test_all_sound_is_taken_in_real_time_and_under_400_messages_a_second(block):
+    sender, receiver, dropped = Sender(7, 48_000), Receiver(Random(0)), 0
+    receiver.listen(True)
+    for first in range(0, 30 * 48_000, block):
+        for message in sender.capture(bytes(2 * block), now_s := first / 48_000):
+            if isinstance(message, Report):
+                receiver.take_report(message, now_s)
+                sender.receive(receiver.order(7, State.STOPPED))
+            else:
+                dropped += receiver.take_sound(message, now_s)[0] is None
+    assert not dropped
+
+
+@pytest.mark.xfail(reason="TL5: any run that returns the latest challenge takes the device's place")
+def test_a_second_run_waits_while_the_first_reports(tmp_path):
+    table = Bench(tmp_path).table
+    device, orders = table.add("Lectern"), {1: [], 2: []}
+    lines = {run: Line(its.append, lambda: None) for run, its in orders.items()}
+    turns = [(0.21 * it, 1) for it in range(100)] + [(3 + 0.2 * it, 2) for it in range(80)]
+    for at_s, run in sorted(turns):
+        report = Report(run, 16_000, round(16_000 * at_s), orders[run][-1].challenge if orders[run] else 0)
+        table.take_report(device, report, lines[run], at_s)
+    assert State.LISTENING in {it.state for it in orders[1]}
+    assert State.DISMISSED not in {it.state for it in orders[1]}
