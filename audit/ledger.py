@@ -167,7 +167,7 @@ def _one_group_a_node(record: Record) -> Iterator[Breach]:
             for node in nodes:
                 streams_of[plan["epoch"], node].add(stream)
     for frame in record.live[0].frames:
-        for node in () if frame.degraded else frame.nodes:
+        for node in frame.nodes:
             streams_of[frame.epoch, node].add(frame.stream)
     for (epoch, node), streams in streams_of.items():
         if len(streams) > 1:

@@ -39,7 +39,7 @@ def check_groups(room: Evidence) -> Iterator[Breach]:
         for stream, nodes in plan["groups"].items():
             for node in nodes:
                 streams_of[plan["epoch"], node].add(stream)
-    for frame in (it for it in room.frames if not it["degraded"]):
+    for frame in room.frames:
         for node in frame["nodes"]:
             streams_of[frame["epoch"], node].add(frame["stream"])
         if own := {*frame["borrowed"]} & {*groups_of.get(frame["epoch"], {}).get(frame["stream"], ())}:

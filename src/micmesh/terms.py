@@ -4,6 +4,7 @@ from functools import lru_cache
 
 TICKS_PER_S = 1024
 TICK = 1 << 10  # the rest is random
+OWN_CLOCK = "0"  # begins the count in a stream's id; see `has_its_own_clock`
 _LAST_BELIEVED = 3 * 2**51  # in the year 2174, which leaves room for later ones below 2**53
 
 
@@ -12,6 +13,11 @@ def term_of(stream: str) -> int:
     """0 if the id has none, as one that a client has made up may not."""
     term = [*stream.split("-"), ""][1]
     return int(term, 36) if term.isascii() and term.isalnum() else 0
+
+
+def has_its_own_clock(stream: str) -> bool:
+    """Nothing showed its gateway's clock to agree with the last one's, so the two may date one moment differently."""
+    return [*stream.split("-"), "", "", ""][3].startswith(OWN_CLOCK)
 
 
 def began_at(term: int) -> float:

@@ -17,6 +17,7 @@ from micmesh.gateway import terms
 from micmesh.gateway.failover import standby
 from micmesh.gateway.failover.closed_streams import ClosedStreams
 from micmesh.gateway.failover.lease import Lease
+from micmesh.gateway.frame_epochs import FrameEpochs
 from micmesh.gateway.playout.owed import OwedSound
 from micmesh.gateway.playout.playouts import Playouts
 from micmesh.gateway.playout.stream import StreamPlayout
@@ -187,7 +188,7 @@ def test_the_explorer_catches_the_lack_of(safeguard: str) -> None:
 def test_the_explorer_catches_the_lack_of_epochs_from_the_term() -> None:
     """It also gives two groupings one epoch. That would end nearly every run before a takeover, so it is overlooked."""
     seeds = sorted(range(100), key=lambda seed: seed != 6)  # 15 of them show it
-    with patch.object(Names, "_next_epoch", _epoch_from_one), patch.object(Promises, "see_groups", _nothing):
+    with patch.object(Names, "next_epoch", _epoch_from_one), patch.object(Promises, "see_groups", _nothing):
         assert any("labels_epoch_down" in line for seed in seeds for line in play(draw(seed)).broken)
 
 
@@ -196,7 +197,7 @@ def test_the_explorer_catches_the_lack_of_the_epoch_rule() -> None:
     """Playout refuses a frame of an earlier plan, and the publisher never lowers a stream's epoch."""
     with (
         patch.object(StreamPlayout, "_takes_it_back", lambda *_: False),
-        patch.object(Publisher, "_epoch_of", lambda it, _, version: it._names.epoch(version.epoch)),
+        patch.object(FrameEpochs, "of", lambda it, _, version, __: it._names.epoch(version.epoch)),
     ):
         assert any("goes back in epoch" in line for seed in range(100) for line in play(draw(seed)).broken)
 

@@ -7,7 +7,7 @@ forgotten the last one. A term's epochs count on in ticks, far slower than time 
 from collections.abc import Iterable
 
 from micmesh.orders.takes import UNORDERED, label_of, take_for, take_of
-from micmesh.terms import TICK, TICKS_PER_S
+from micmesh.terms import OWN_CLOCK, TICK, TICKS_PER_S
 
 _EPOCHS_UNHEARD_OF = 1024  # far more than a gateway can use after its last announcement
 _REMEMBERED = 1024  # planned streams
@@ -21,7 +21,9 @@ def next_term(after: int, boot: int, now_s: float) -> int:
 class Names:
     """What clients know the plans' streams and epochs by. One epoch always means one grouping, under one set of ids."""
 
-    def __init__(self, term: int) -> None:
+    def __init__(self, term: int, dates_alike: bool = True) -> None:
+        """Unless its clock `dates_alike` with earlier gateways', each of its stream ids says so."""
+        self._mark = "" if dates_alike else OWN_CLOCK
         self.term = self.last_epoch = term
         self._epochs: dict[int, int] = {}  # by a plan's epoch
         self._streams: dict[int, str] = {}  # by plan id: the stream that its group goes by
@@ -34,17 +36,17 @@ class Names:
 
     def number(self, plan_epochs: Iterable[int]) -> None:
         """Takes the plans that frames may still come under, in order. Each that is new gets the next epoch."""
-        self._epochs = {plan_epoch: self.epoch(plan_epoch) or self._next_epoch() for plan_epoch in plan_epochs}
+        self._epochs = {plan_epoch: self.epoch(plan_epoch) or self.next_epoch() for plan_epoch in plan_epochs}
 
     def relabel(self, label: str) -> None:
         """A planned stream that has yet to open gets another id, so the plans get new epochs."""
         if label != self._label:
             self._label = label
-            self._renumber()
+            self.renumber()
 
     def stream(self, plan_id: int) -> str:
         """The id that a planned stream has, or will have once it opens."""
-        return self._streams.get(plan_id) or f"{plan_id}-{take_for(self.term, self._label)}"
+        return self._streams.get(plan_id) or f"{plan_id}-{take_for(self.term, self._label)}-{self._mark}".rstrip("-")
 
     def is_own(self, stream: str) -> bool:
         take = take_of(stream)
@@ -54,7 +56,7 @@ class Names:
         """The id of a new live stream for that group. If the group had another, the plans get new epochs."""
         if self._streams.pop(plan_id, None) or len(self._streams) >= _REMEMBERED or label != self._label:
             self._streams[plan_id] = self.aside(plan_id, label)
-            self._renumber()
+            self.renumber()
         else:
             self._streams[plan_id] = self.stream(plan_id)
         if len(self._streams) > _REMEMBERED:
@@ -64,11 +66,12 @@ class Names:
     def aside(self, plan_id: int, label: str) -> str:
         """The id of a stream that only makes up for the past, so that no group goes by it."""
         self._further += 1
-        return f"{plan_id}-{take_for(self.term, label)}-{self._further}"
+        return f"{plan_id}-{take_for(self.term, label)}-{self._mark}{self._further}"
 
-    def _renumber(self) -> None:
-        self._epochs = {plan_epoch: self._next_epoch() for plan_epoch in self._epochs}
+    def renumber(self, from_plan_epoch: int = 0) -> None:
+        """Gives that plan and the later ones new epochs."""
+        self._epochs |= {it: self.next_epoch() for it in self._epochs if it >= from_plan_epoch}
 
-    def _next_epoch(self) -> int:
+    def next_epoch(self) -> int:
         self.last_epoch += TICK
         return self.last_epoch

@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -41,6 +42,11 @@ class PlanFollower:
     def silence_s(self) -> float:
         """After which the coordinator is taken for gone."""
         return SILENCE_S + self.starvation.slack_s
+
+    @property
+    def remembered(self) -> Sequence[Plan]:
+        """Oldest first."""
+        return self._plans
 
     @property
     def epochs(self) -> list[int]:

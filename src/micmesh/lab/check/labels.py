@@ -85,6 +85,6 @@ def _memberships(run: Run, room: str, history: History) -> Iterator[tuple[int, s
     for plan in run.log("plans.jsonl", _Plan, room):
         yield from ((plan.epoch, name, nodes, f"node {plan.node}'s plan") for name, nodes in plan.groups.items())
     for stream in history.streams:
-        frames = stream.frames[~stream.frames["degraded"]]
+        frames = stream.frames
         for epoch, label in np.unique(np.stack([frames["epoch"], frames["label"]], 1), axis=0).tolist():
             yield epoch, stream.id, stream.labels[label].nodes, "a frame"
