@@ -29,6 +29,7 @@ class Staff:
 
     def __init__(self, steady_s: Callable[[], float], date: Callable[[], float], name: str = "staff") -> None:
         self.is_connected = True
+        self.tells_date: Callable[[], float] = lambda: 2.0**40  # which is none
         self.ledger = Ledger(steady_s)
         self.giver = Giver(self.ledger, name, date)
         self._peers: dict[object, Peer] = {}
@@ -64,7 +65,7 @@ class Staff:
             for gateway, now, answer in self._gateways():
                 peer = self._peers.setdefault(gateway, Peer(self.ledger))
                 (offer, receipt), live = peer.offer(), self.ledger.live
-                peer.take(answer(Telling(offer, live.label if live else "", now)), receipt)
+                peer.take(answer(Telling(offer, live.label if live else "", now, self.tells_date())), receipt)
                 self.giver.place()
                 if peer.is_in_step:
                     with self._fixed_ids():

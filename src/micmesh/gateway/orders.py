@@ -26,6 +26,7 @@ class Orders:
         self.announcer = ListeningAnnouncer(link, time, ledger)
         self.term = 0  # until it leads
         self.true_from = math.inf  # see `Clock`
+        self.proxy_ahead_s = -math.inf  # the date that a proxy last told, less this gateway's
         self._time = time
         self._giver = Giver(ledger, f"g{link.boot:x}", lambda: self._now_s)
         self._recorder: Recorder | None = None
@@ -67,6 +68,7 @@ class Orders:
         """A telling may have waited for long, in a cable or for a gateway that was frozen. Then it switches none on."""
         for document in telling.offer.documents:
             self.ledger.merge(document)
+        self.proxy_ahead_s = telling.date - now_s
         if abs(now_s - telling.sent_at) < FRESH_S:
             is_vouch = self.ledger.live is not None and self.ledger.live.label == telling.live
             self.announcer.hear_the_proxy(telling.live * is_vouch, now_s)
