@@ -7,9 +7,11 @@ import signal
 import socket
 import ssl
 import sys
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from http import HTTPStatus
 from pathlib import Path
 from typing import cast
 
@@ -20,6 +22,7 @@ from micmesh.names import authorities
 from micmesh.orphans import PARENT_PID, die_with_parent
 from micmesh.proxy.copier import messages
 from micmesh.proxy.copier.answer import rewritten
+from micmesh.proxy.copier.lateness import LateMarker
 from micmesh.proxy.copier.messages import BEAT_EVERY_S, Channel, Message
 from micmesh.web.certificate import server_context
 from micmesh.web.chatter import Chatter
@@ -115,9 +118,16 @@ class _End(asyncio.Protocol):
         if answer := rewritten(self._held, may_switch=may_switch):
             (status, begun), self._held, self._pass_on = answer, b"", client.write
             self._channel.send(messages.Answered(self._number, status))
-            client.write(begun)
+            head, gap, rest = begun.partition(b"\r\n\r\n")
+            client.write(head + gap)
+            if status == HTTPStatus.SWITCHING_PROTOCOLS:
+                self._pass_on = partial(client._write_marked, LateMarker())
+            self._pass_on(rest)
             if not begun:
                 client.close(flushes=True)
+
+    def _write_marked(self, marker: LateMarker, data: bytes) -> None:
+        self.write(marker.passed(data, time.monotonic()))
 
     def _release(self) -> None:
         held, self._held = self._held, b""
