@@ -28,6 +28,10 @@ def test_the_gateway_waits_after_every_burst_and_not_only_the_first() -> None:
     assert waits(([LATE] * 40 + [ON_TIME] * 10) * 3) == [40, 90, 140]
 
 
+def test_a_client_that_has_just_connected_is_waited_for_after_a_small_burst_too() -> None:
+    assert waits([LATE] * 18 + [ON_TIME] * 2) == [18]
+
+
 def test_late_frames_that_come_singly_cause_no_wait() -> None:
     assert waits([LATE, ON_TIME, ON_TIME] * 100) == []
 
@@ -39,4 +43,4 @@ def test_the_gateway_waits_after_a_burst_of_saved_too() -> None:
 
 def test_a_seconds_saved_of_sixteen_talkers_causes_no_wait() -> None:
     second: list[Event] = [*[Saved("aspen", "1", 0, "", (1, 2))] * 250, *[ON_TIME] * 250]
-    assert waits(second * 10) == []
+    assert waits([*[ON_TIME] * 32, *second * 10]) == []

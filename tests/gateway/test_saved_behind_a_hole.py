@@ -14,6 +14,7 @@ from micmesh.archive.writer import Writer
 from micmesh.events import Frame, Gap, Saved, labels
 from micmesh.gateway.api import feed
 from micmesh.gateway.api.cursor import Cursor
+from micmesh.gateway.api.receipts import Receipts
 from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.core import Gateway, Outbox
 from micmesh.gateway.replication.replica_set import ReplicaSetManager
@@ -38,10 +39,14 @@ def no_waiting(monkeypatch: pytest.MonkeyPatch) -> None:
 class Core:
     all_offered_since: float = math.inf
     owed_from = 0.0
+    keepers: tuple[int, ...] | None = None
     saving: set[int] = field(default_factory=set)
 
     def is_saving(self, stream: str, seq: int) -> bool:
         return stream == "1" and seq in self.saving
+
+    def keepers_of(self, stream: str, seq: int, now_s: float) -> tuple[int, ...] | None:
+        return self.keepers
 
 
 def taken_over(stored: range, core: Core) -> ScriptedRoom:
@@ -162,7 +167,9 @@ def test_a_saved_that_has_waited_for_its_turn_names_no_keeper_that_was_wiped_mea
                 room.strike(do="kill", target=behind.on[0], disk="empty")
                 room.run(2)
             room.run(3)
-    told = {(it.stream, it.seq): it for it in cursor.take() if isinstance(it, Saved)}[stream, late + 1]
+        recent.saving, receipts = room.gateway, Receipts(recent, lambda: room.now)
+        sent = [*receipts.leaving(cursor.take())]
+    told = {(it.stream, it.seq): it for it in sent if isinstance(it, Saved)}[stream, late + 1]
     assert behind.on[0] not in told.on
 
 

@@ -18,6 +18,7 @@ from micmesh import vital
 from micmesh.events import Event, Frame
 
 _FEW_FRAMES = 32  # a client reads so many in a moment
+_FIRST_FRAMES = 4.0  # but only so many if it has just connected, and may be busy with that
 _NOTICE_FRAMES = 1 / 8  # any other event counts for so much, so that a crowded room's usual `saved` make no burst
 _PONG_WITHIN_S = 2.0
 _PING, _TIMED_PING = b"caught up?", b"how far?"
@@ -30,7 +31,7 @@ class CatchUp:
         self._socket = socket
         self._on_round_trip = on_round_trip
         self._timed_at_s, self._is_timing = -math.inf, False
-        self._unread = 0.0  # frames' worth since the last pong
+        self._unread = _FEW_FRAMES - _FIRST_FRAMES  # frames' worth since the last pong
         self._is_deaf = False  # it does not answer pings
         self._pong = asyncio.Event()
 

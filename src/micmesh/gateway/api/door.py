@@ -17,6 +17,7 @@ from micmesh.web.access import DropError
 
 _JUST_NOW_S = YOUNG_S + 1  # a client that lacks no older frame has joined a young stream, or met a takeover
 _FETCHED_S = 1.0
+_MOMENT_S = 0.001
 _MOST_UNSENT = 4096  # frames: more than a socket's buffers hold
 
 
@@ -35,8 +36,15 @@ class Door:
         self._limit = limit or HistoryLimit()
         self._came_at = unix_s()
         self._passed_over = Holds()
+        self._never_served: dict[tuple[str, int], float] = {}  # with when each was captured
         self._news_from: dict[str, int] = {}  # by own stream, the first frame that was published since it came
         self._written = deque[tuple[str, float]](maxlen=_MOST_UNSENT)
+
+    def note(self, frame: Frame) -> None:
+        """A client that is past a frame which was withheld from the first has had a gap, and is owed no `saved`."""
+        captured_at, just_before_it_left = frame.captured_at, frame.emitted_at - _MOMENT_S
+        if self._verdict(frame.stream, captured_at) and not self._verdict(frame.stream, just_before_it_left):
+            self._never_served[frame.stream, frame.seq] = captured_at
 
     def screened(self, entries: Iterable[Record]) -> list[Record]:
         """Entries of memory, as the client's cursor is to see them. Only `leaving` knows what a search means."""
@@ -51,6 +59,8 @@ class Door:
                 verdict = self._verdicts.of(event.stream, captured_at, date, at)
                 if verdict and verdict.kind != "searched":
                     screened[place] = at, Gap(event.room, event.stream, event.seq, event.seq, verdict.why)
+                elif verdict and type(event) is Frame:
+                    self.note(event)
         return screened
 
     def leaving(self, run: Iterable[Event], wants_history: Callable[[str], bool] = lambda _: False) -> Iterator[Event]:
@@ -98,11 +108,16 @@ class Door:
                 if (last := places.get(event.stream)) and len(joined := last[1].followed_by(gap)) == 1:
                     place, gap = last[0], joined[0]
                 events[place : place + 1], places[event.stream] = [gap], (place, gap)
-            elif not (type(event) is Saved and self._passed_over.has(event.stream, event.seq)):
+            elif not (type(event) is Saved and self._has_had_a_gap_for(event)):
                 events.append(event)
                 if type(event) is Groups:
                     places.clear()
         return events
+
+    def _has_had_a_gap_for(self, saved: Saved) -> bool:
+        captured_at = self._never_served.get((saved.stream, saved.seq))
+        is_withheld = captured_at is not None and self._verdict(saved.stream, captured_at) is not None
+        return is_withheld or self._passed_over.has(saved.stream, saved.seq)
 
     def _is_history(self, gap: Gap, emitted_at: float, wants_history: Callable[[str], bool]) -> bool:
         """A frame may be published long after its `emitted_at`, if it had to be stored first."""

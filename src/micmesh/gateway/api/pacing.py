@@ -8,8 +8,8 @@ A gateway publishes no plan while the archive is away, so its frames move a posi
 import math
 
 from micmesh.events import Groups
+from micmesh.gateway.replication.archive_writer import TOLD_WITHIN_S
 
-STORED_WITHIN_S = 0.1  # the archive dates a plan a little earlier than a live client gets it
 _JITTER_S = 0.03  # of a position
 
 
@@ -28,7 +28,7 @@ class PlanPacer:
     def resume(self, position: float, term: float, unsure_until: float = -math.inf) -> None:
         """A client may name frames whose time is not known, but which were published by `unsure_until`."""
         self._position, self._planned_term = max(position, self._position), max(term, self._planned_term)
-        self._had_until = position - STORED_WITHIN_S if self._is_paced else -math.inf
+        self._had_until = position - TOLD_WITHIN_S if self._is_paced else -math.inf
         if max(position, term) > -math.inf:
             self._unsure_until = unsure_until
 
@@ -48,7 +48,7 @@ class PlanPacer:
         while self._unpassed and self._unpassed[0][0] < captured_at:
             self._planned_term = max(self._planned_term, self._unpassed.pop(0)[1])
         position = captured_at if term <= self._planned_term else -math.inf
-        plans = self.due(passed_until=position - STORED_WITHIN_S + _JITTER_S) if self._waiting else []
+        plans = self.due(passed_until=position - TOLD_WITHIN_S + _JITTER_S) if self._waiting else []
         self._position, self._unsure_until = max(self._position, position), -math.inf
         return plans
 
@@ -56,7 +56,7 @@ class PlanPacer:
         """Those from before `passed_until` go in any case, since the client could not ask for them again."""
         plans = []
         while self._waiting:
-            has_passed_the_last = self._position >= self._sent_at + STORED_WITHIN_S + _JITTER_S
+            has_passed_the_last = self._position >= self._sent_at + TOLD_WITHIN_S + _JITTER_S
             if self._is_paced and not has_passed_the_last and self._waiting[0][0] >= passed_until:
                 break
             self._sent_at, plan = self._waiting.pop(0)
