@@ -11,6 +11,7 @@ from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.terms import has_its_own_clock
 from tests.gateway.staff import SimulatedStaff
+from tests.gateway.test_owed_sound import heard_s, holes_s
 
 
 def cut_the_power(room: StubbedRoom, archive_for_s: float) -> None:
@@ -90,3 +91,20 @@ def test_a_streams_id_says_whether_its_gateways_clock_was_compared_with_the_last
         room.run(9)
         later = {it.stream for it, _ in room.frames} - {first}
         assert not has_its_own_clock(first) and {*map(has_its_own_clock, later)} == {nodes_reboot}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("halted_s", [1, 15])
+def test_a_leader_whose_clock_stood_still_takes_the_rooms_time_before_it_dates_any_sound(halted_s: float) -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(4)
+        room.world.set_paused(GATEWAY_ID, True)
+        room.strike(do="partition", target="gateway", for_s=halted_s)
+        room.run(halted_s)
+        room.world.processes[GATEWAY_ID].clock.started_at -= halted_s
+        room.world.clocks_ahead_s[GATEWAY_ID] -= halted_s
+        room.world.set_paused(GATEWAY_ID, False)
+        (last, _), before = room.frames[-1], len(room.frames)
+        room.run(14)
+        assert abs(room.world.clocks_ahead_s[GATEWAY_ID]) < 0.03 and not holes_s(heard_s(room))
+        assert min(it.captured_at for it, _ in room.frames[before:]) > last.captured_at - 1

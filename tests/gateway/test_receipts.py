@@ -1,12 +1,13 @@
 """A client gets every `saved` and plan that it is owed, each `saved` true as it leaves, and none that it is not."""
 
 import asyncio
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 
 from micmesh.events import Gap, Groups, Saved
 from micmesh.gateway.api import feed
+from micmesh.web.access import DropError
 from tests.gateway.scripted_room import ScriptedRoom
 from tests.gateway.served_room import Reader, ServedRoom
 from tests.gateway.test_door import in_a_meeting
@@ -110,3 +111,15 @@ def test_a_client_that_resumes_gets_no_saved_for_frames_that_an_erasure_has_with
         assert withheld and {*range(20)} - {*saves(got, stream)} == withheld
 
     asyncio.run(story())
+
+
+def test_a_gateway_does_not_take_a_client_back_that_has_had_a_later_ones_frames() -> None:
+    async def story() -> None:
+        (room := ScriptedRoom()).begin("1-1")
+        room.advance(40)
+        room.recent.saving = Mock(term=1)
+        async with connected(room, {"from": "1-1:10,1-2:5", "epoch": "1"}) as got:
+            assert not got
+
+    with pytest.raises(DropError, match="later gateway"):
+        asyncio.run(story())

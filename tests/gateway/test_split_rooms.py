@@ -31,6 +31,12 @@ def without_a_proxy() -> AbstractContextManager[object]:
     return patch.object(Gateway, "hear_of_a_leader")
 
 
+def with_a_proxy_on_each_side() -> AbstractContextManager[object]:
+    """Each reaches only its own side's gateway, and says that no other serves the room."""
+    hear = Gateway.hear_of_a_leader
+    return patch.object(Gateway, "hear_of_a_leader", lambda it, _, now_s: hear(it, False, now_s))
+
+
 def standby_seat(room: StubbedRoom) -> int:
     return GATEWAY_ID + STANDBY_SEAT - room.world.faults.observer.gateway
 
@@ -101,7 +107,7 @@ def test_an_archive_that_is_whole_again_after_a_blackout_does_not_vouch_for_a_fr
 
 @pytest.mark.slow
 def test_listeners_do_not_hear_twice_what_a_plain_link_repeats() -> None:
-    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, without_a_proxy():
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, with_a_proxy_on_each_side():
         room.run(6)
         room.strike(do="kill", target="archive", count=3, for_s=30)
         room.run(1)
@@ -115,7 +121,7 @@ def test_listeners_do_not_hear_twice_what_a_plain_link_repeats() -> None:
 def split_with_no_archive(standby_ahead_s: float) -> tuple[list[Frame], SameTalker]:
     """Both gateways go on, and the standby has kept its own clock. Returns all their frames, and the takeover."""
     untrimmed = patch("micmesh.gateway.core.trim_s", return_value=0.0)
-    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, without_a_proxy(), untrimmed:
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, with_a_proxy_on_each_side(), untrimmed:
         room.run(3)
         room.world.clocks_ahead_s[standby_seat(room)] = standby_ahead_s
         room.world.restart(standby_seat(room))
@@ -157,6 +163,20 @@ def test_a_successor_that_never_stood_by_dates_sound_within_half_a_frame_of_its_
         room.run(8)
         assert room.world.clocks_ahead_s[GATEWAY_ID] == pytest.approx(0.02 * (ahead_s == 0.02), abs=0.005)
         assert len(takeovers(room)) == 1 and room.recovery_s(room.now - 7) < 4 and not holes_s(heard_s(room))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("nodes_with_the_leader", [3, 5])
+def test_the_smaller_side_of_a_split_waits_while_it_has_no_witness(nodes_with_the_leader: int) -> None:
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, without_a_proxy():
+        room.run(5)
+        room.strike(do="kill", target="archive", count=3, for_s=30)
+        room.run(1)
+        split(room, nodes_with_the_leader, for_s=15)
+        room.run(19)
+        frames = [frame for frame, _ in room.frames]
+        assert len(takeovers(room)) == (nodes_with_the_leader == 3) and not holes_s(heard_s(room))
+        assert all(sum(it.stream == link.earlier for it in frames) <= link.from_seq + 16 for link in takeovers(room))
 
 
 @pytest.mark.slow
@@ -255,13 +275,8 @@ def test_two_gateways_do_not_take_turns_over_the_one_node_that_is_left() -> None
         assert room.gateway.term == term
 
 
-_UNKNOWABLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Y12: it cannot know of the other leader")
-
-
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    ("nodes_with_the_leader", "has_a_proxy"), [(1, False), (2, True), pytest.param(2, False, marks=_UNKNOWABLE)]
-)
+@pytest.mark.parametrize(("nodes_with_the_leader", "has_a_proxy"), [(1, False), (2, True), (2, False)])
 def test_one_split_makes_one_takeover_though_the_archive_goes_away_meanwhile(
     nodes_with_the_leader: int, has_a_proxy: bool
 ) -> None:

@@ -42,13 +42,16 @@ _log = logging.getLogger(__name__)
 
 
 class _UnixClock:
-    """Follows the system clock where that slews, but not where it steps: a step back would stall every timer."""
+    """Follows the system clock where that slews, but not where it steps: a step back would stall every timer.
+
+    It counts a suspension of the machine too, which is then a mere pause.
+    """
 
     def __init__(self) -> None:
-        self.booted_at = time.time() - time.monotonic()
+        self.booted_at = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
 
     def now_s(self) -> float:
-        return self.booted_at + time.monotonic()
+        return self.booted_at + time.clock_gettime(time.CLOCK_BOOTTIME)
 
     def local_s(self, unix_ns: int) -> float:
         age_s = max(time.time_ns() - unix_ns, 0) / 1e9

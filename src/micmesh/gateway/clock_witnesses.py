@@ -34,6 +34,10 @@ class ClockWitnesses:
         told = sorted(((dict.fromkeys(self._behind_s, 0.0)) | self._least_behind_s).values())
         return told[(len(told) - 1) // 2] if len(told) >= _CONFIRMING else 0.0
 
+    def forget(self) -> None:
+        """The gateway's clock may have changed since they spoke."""
+        self._behind_s, self._least_behind_s, self._overheard_s = {}, {}, None
+
     def receive(self, heard: Heard) -> None:
         self._dating.receive(heard)
         match heard.message:

@@ -62,6 +62,9 @@ class Lease:
             self._limits = {it.stream: it.seq + LEASE_FRAMES for it in progress.frontiers if it.is_open}
             self._ends_at_s = progress.at + LEASE_S
 
+    def end(self, now_s: float) -> None:
+        self._ends_at_s = min(self._ends_at_s, now_s)
+
     def permits(self, stream: str, seq: int, now_s: float) -> bool:
         return now_s < self._ends_at_s and seq < self._limits.get(stream, 0)
 
