@@ -25,3 +25,8 @@ successor is within reach, so the proxy sees what it would at its first start be
 The expected failure is `tests/proxy/test_leaders.py::test_a_proxy_that_has_lost_its_file_does_not_follow_a_gateway_behind_a_lost_successor`.
 
 **Cost.** One more takeover, which made clients wait 10 s in one play, and one new request from the proxy to a gateway. Each takeover waits for one synced file, and for at most 0.5 s.
+
+## After 0.4
+
+A resuming client's stream ids do show the newer term. A gateway with a lower one now closes that connection with 1013, so no client that resumes goes back
+(`tests/gateway/test_receipts.py::test_a_gateway_does_not_take_a_client_back_that_has_had_a_later_ones_frames`). The proxy still follows the older leader, so the expected failure stands, and such a client waits until the split ends or the archive answers.

@@ -1,6 +1,6 @@
 # T10: Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ
 
-State: partly fixed
+State: fixed
 
 Found by: [an attack on the fixes](../attacks.md#resuming-stitching-and-exports) of resuming, stitching and exports.
 
@@ -30,3 +30,11 @@ Machines that agree within 32 ms, as under NTP, are not affected. Undoing I7's f
 
 **Cost.** A standby starts afresh to set its clock: without NTP, every ten minutes at 50 ppm. A successor whose clock is over 30 ms out does so once, which delays its takeover by up to a second. Up to 0.25 s may come twice where two gateways' streams meet: after a long stream, since drift looks like slew, or for a reader that missed the later one's start.
 Where clocks differ, a mixdown has both streams for that long. The stitcher's speed was not measured.
+
+## After 0.4
+
+The proof above shows that no gateway can know the error. But it does know that nothing has checked its clock. It now says so in its stream ids, whose count then begins with 0, and the stitcher doubts such a stream's dates by 0.25 s.
+A field in the link would have changed the keepers' signed records, and such a stream may have no link. The id reaches every reader.
+
+It costs up to 0.25 s that comes twice, where such a stream overlaps an earlier gateway's. The expected failure now passes with such an id, and `tests/gateway/test_power_cuts.py::test_a_streams_id_says_whether_its_gateways_clock_was_compared_with_the_last_ones` shows that gateways give it.
+Streams that 0.4 stored have no such mark.

@@ -21,3 +21,11 @@ not withhold. Whenever the standby speaks, the second history can outlast it. Hi
 `::test_a_stream_that_is_taken_over_in_a_split_gets_no_more_frames`, which has no archive.
 
 **Cost.** Four more writes a second to each archive server, while most nodes are silent and for at most ten minutes.
+
+## After 0.4
+
+The smaller side now waits if it has no witness. In a room with a standby, a gateway that hears a minority of the nodes, and neither a proxy nor the archive, neither stands nor publishes. Its sound is fetched later.
+The test is `tests/gateway/test_split_rooms.py::test_the_smaller_side_of_a_split_waits_while_it_has_no_witness`.
+
+It stays open where the smaller side has a witness that the other does not reach, and the expected failure now has a proxy on each side. To close that, a standby would have to wait whenever the archive has failed together with the leader, and a leader whenever most nodes have.
+That was not built: it ends live sound for the whole of such an outage, to prevent a repeat that readers drop.

@@ -32,3 +32,7 @@ Likewise a node that is away may be dead, or cut off with the only copy. P29 wan
 
 **Cost.** Each frame leaves 0.4 ms later, and up to 2 ms on a slow disk; that is the write alone, on a busy machine. A station that writes has one more thread. Protocol: `skips`, which older clients ignore.
 If a former gateway brings such frames in its journal after the 10 s, their `saved` come out of order, and not to a client that has resumed past them.
+
+## After 0.4
+
+A frame now goes to the keepers before it goes to a client, and a late one [waits for a copy](../second-copy.md). A frame that is on time still does not wait.

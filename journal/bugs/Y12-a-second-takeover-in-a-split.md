@@ -1,6 +1,6 @@
 # Y12: A split made a second takeover while the archive was away
 
-State: partly fixed
+State: fixed
 
 Found by: [an attack on the fixes](../attacks.md#takeovers-and-owed-sound) of takeovers and owed sound.
 
@@ -21,3 +21,8 @@ with two nodes and no proxy, `tests/proxy/test_leaders.py::test_a_standby_is_tol
 
 **Cost.** A gateway that was started with `--standby`, and hears one node of several, serves no client until it hears a second.
 One in a minority stands 3 s after the other side has fallen silent. One that starts with no archive and no proxy, and hears at most half of the roster, leads 7 s later. The proxy asks the leader one more question a second.
+
+## After 0.4
+
+"It must lead" was wrong. A standby that reaches neither the proxy nor the archive can serve no client, and the nodes keep their sound for 45 minutes. So in a minority it now waits until it reaches one of them, and the expected failure passes.
+The cost is sound from over 45 minutes before, if the leader, most nodes, the proxy and the archive are all away for that long.
