@@ -13,7 +13,6 @@ example:
 import argparse
 import logging
 import os
-import time
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
@@ -30,6 +29,7 @@ from micmesh.devices.disk import FolderDisk
 from micmesh.devices.keys import RosterFile, read_identity
 from micmesh.devices.multicast import LOBBY
 from micmesh.devices.protocols import Devices
+from micmesh.devices.unix_clock import UnixClock
 from micmesh.gateway.api.fleet import Lobby
 from micmesh.gateway.process import serve
 from micmesh.protocol.security.keyring import Keyring
@@ -39,23 +39,6 @@ from micmesh.protocol.station import Tune
 
 _REFUSAL_WITHIN_S = 0.5
 _log = logging.getLogger(__name__)
-
-
-class _UnixClock:
-    """Follows the system clock where that slews, but not where it steps: a step back would stall every timer.
-
-    It counts a suspension of the machine too, which is then a mere pause.
-    """
-
-    def __init__(self) -> None:
-        self.booted_at = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
-
-    def now_s(self) -> float:
-        return self.booted_at + time.clock_gettime(time.CLOCK_BOOTTIME)
-
-    def local_s(self, unix_ns: int) -> float:
-        age_s = max(time.time_ns() - unix_ns, 0) / 1e9
-        return self.now_s() - age_s
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -73,7 +56,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(arguments: argparse.Namespace) -> int:
     room, urls = stations.room_name(arguments), archive_urls(arguments.archive)
     token = os.environ.get("MICMESH_ARCHIVE_TOKEN")
-    access, clock = access_from(arguments), _UnixClock()
+    access, clock = access_from(arguments), UnixClock()
     access.tls()  # so that a bad certificate is refused before anything starts
     lobby_radio = stations.open_radio(arguments, LOBBY, clock.local_s)
     lobby_radio.tune(Tune(frozenset({TO_GATEWAYS, TO_NODES}), frozenset()))
