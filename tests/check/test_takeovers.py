@@ -74,7 +74,7 @@ def archived_further(frames: int) -> MadeUpRun:
 
 def fetched_again(linked: bool) -> MadeUpRun:
     """Faults took the earlier stream's last frames, and a third stream has their moments."""
-    again = named("2", stream(0)[LAST.start : LAST.stop], epoch=2, degraded=True)
+    again = named("2", stream(0)[LAST.start : LAST.stop], epoch=3, degraded=True)
     run = MadeUpRun(room(), taken_over(0).drafts + again, [KILL], other_events=[link("1", "0")], ends=False)
     run.other_events += [link("2", "0") | {"takeover": False}] * linked
     return unsaved(with_event(run, End(run.room, "2", len(LAST) - 1), 5), LAST)

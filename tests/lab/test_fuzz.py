@@ -14,6 +14,7 @@ from micmesh.archive.union import Union
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Event, Frame, SameTalker, Saved
 from micmesh.gateway import terms
+from micmesh.gateway.core import Gateway
 from micmesh.gateway.failover import standby
 from micmesh.gateway.failover.closed_streams import ClosedStreams
 from micmesh.gateway.failover.lease import Lease
@@ -103,7 +104,7 @@ SABOTAGE = {
     "the second keeper": Sabotage(Unsaved, "needs_copies", property(lambda it: not it.synced_by), "saved_not_synced"),
     "the second server": Sabotage(Union, "store", _store_on_one_server, "before two servers have it"),
     "the deadline": Sabotage(StreamPlayout, "_is_overdue", lambda *_: False, "order_late"),
-    "the lease": Sabotage(Lease, "permits", lambda *_: True, "no catching up", likely_seed=32),
+    "the lease": Sabotage(Lease, "permits", lambda *_: True, "share over 1 s", likely_seed=6),
     "a frontier that is not ahead": Sabotage(Publisher, "frontier", _frontier_out_by(16), "order_gap: live"),
     "a frontier that is not behind": Sabotage(Publisher, "frontier", _frontier_out_by(-16), "share over 1 s"),
     "successors": Sabotage(Playouts, "take_over", _nothing, "no catching up"),
@@ -259,13 +260,14 @@ def test_a_random_split_breaks_no_promise(seed: int) -> None:
 
 @pytest.mark.slow
 def test_the_explorer_also_plays_a_standby_that_no_proxy_tells_of_its_leader() -> None:
-    """The second takeover is Y12, which only the proxy's word prevents."""
+    """The second takeover is Y12, which comes back if a standby in a minority needs no witness."""
     faults = (
         Fault(4, "partition", "any", count=2, for_s=20, with_gateway=True),
         Fault(8, "partition", "archive", count=3, for_s=18),
     )
     split = Schedule(1, tuple(ScheduledFault(it.at_s, it) for it in faults), nodes=8, standby_gateway=True)
-    verdict = play(split)
+    with patch.object(Gateway, "_has_a_witness", lambda *_: True):
+        verdict = play(split)
     assert verdict.trace[0].startswith("no proxy") and verdict.broken[0].startswith("order_takeover")
 
 

@@ -33,9 +33,9 @@ class LateMarker:
         while at + 2 <= len(held):
             body = at + 2 + _LENGTH_BYTES.get(held[at + 1], 0)
             size = int.from_bytes(held[at + 2 : body]) if body > at + 2 else held[at + 1]
-            if (labels_end := body + min(size, _LABELS_BYTES)) > len(held):
+            if (labels_end := body + min(size, _LABELS_BYTES * (held[at] == _BINARY))) > len(held):
                 break
-            if held[at] == _BINARY and (found := _ON_TIME.match(held, body, labels_end)):
+            if found := _ON_TIME.match(held, body, labels_end):
                 self._ahead_s = min(self._ahead_s, now_s - float(found[2]))
                 if now_s - self._ahead_s - float(found[1]) > _LATE_S:
                     held[found.start(3) : found.end(3)] = b"true "
