@@ -161,8 +161,10 @@ def test_a_master_whose_clock_has_stood_still_for_a_moment_is_soon_in_step(for_s
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("nodes", "loss", "for_s"), [(8, 0.02, 0.008), (3, 0.2, 0.012)])
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("seed", "nodes", "loss", "for_s"),
+    [*((seed, 8, 0.02, 0.008) for seed in range(3)), *((seed, 3, 0.2, 0.012) for seed in range(40))],
+)
 def test_a_halt_that_no_first_echo_shows_does_not_move_room_time(
     seed: int, nodes: int, loss: float, for_s: float
 ) -> None:

@@ -22,6 +22,7 @@ _DENSE_FOR_S = 4.0
 _TRIPS_FOR_S, _LATEST_S = 4.0, 0.5
 _DELAY_SLACK_S = 200e-6
 _SHARP_S, _FEWEST_TRIPS = 2e-3, 4
+_TELLING_TRIPS = 8  # fewer, as in a small and lossy room, may all be slow by chance
 FULL_QUEUE_S = 0.045  # a queue that overflows has one length, but no radio that could carry live audio is so slow
 _LONGEST_QUEUE_S = 25.0
 _EARLY_S = 3e-3  # by which an echo must come before it was sent, to show that a clock has stood still
@@ -176,7 +177,8 @@ class TimeMaster:
         is_queue = spread_s > _SHARP_S or len(halves_s) < _FEWEST_TRIPS or halves_s[0] > FULL_QUEUE_S
         if rise_s < most_rise_s and not (is_queue and rise_s > _SHARP_S):
             self._delay_held_at_s = now_s
-        patience_s = _LONGEST_QUEUE_S if is_queue else _TRIPS_FOR_S * (now_s < self.began_s + _TRIPS_FOR_S)
+        may_be_chance = len(halves_s) < _TELLING_TRIPS or now_s < self.began_s + _TRIPS_FOR_S
+        patience_s = _LONGEST_QUEUE_S if is_queue else _TRIPS_FOR_S * may_be_chance
         has_risen = rise_s >= most_rise_s and now_s >= self._delay_held_at_s + patience_s
         if self.delay_s is None or rise_s <= -_DELAY_SLACK_S or has_risen:
             self.delay_s, self._delay_held_at_s = halves_s[0], now_s
