@@ -12,7 +12,7 @@ from tests.life.clients import SECRET, Network
 from tests.life.ledger import Order
 from tests.life.machines import DAY_S, PROXIES, ROOM
 from tests.life.proxy import LOST
-from tests.life.script import ARCHIVE, GATEWAYS, scripted_with_two_proxies
+from tests.life.script import ARCHIVE, GATEWAYS, scripted, scripted_with_two_proxies
 
 A, B = PROXIES
 
@@ -139,6 +139,7 @@ async def test_a_start_that_is_refused_switches_nothing_on_later(it, start):
     if start == "open":
         await is_refused(desk.open(PROXIES, "Lunch"), "close it first")
     else:
+        await desk.ask(A, "POST", id, "mute")  # so it has just heard the gateway
         it.cut(GATEWAYS, of=A)
         it.cut(GATEWAYS, of=B)
         await is_refused(desk.ask(PROXIES, "POST", id, "unmute"))
@@ -166,6 +167,48 @@ async def test_a_mute_that_was_held_up_takes_nothing_from_after_a_later_unmute(i
     await desk.heal()
     assert await it.is_served(*said, await it.say())
     assert "stays" in mutes or not (await desk.ask(A, "GET", id))["doubt"]
+
+
+@pytest.mark.parametrize("knows", ["no meeting", "the last meeting"])
+@scripted_with_two_proxies
+async def test_a_close_that_went_by_a_cut_off_proxy_leaves_nothing_in_doubt(it, knows):
+    id = await (desk := Desk(it)).open(A)
+    it.cut(*[GATEWAYS, ARCHIVE] * (knows == "the last meeting"))
+    await desk.ask(PROXIES, "POST", id, "close")
+    it.cut(GATEWAYS, ARCHIVE)
+    id, said = await desk.open(PROXIES), await it.say()
+    talking = asyncio.create_task(it.say(seconds=5))
+    await asyncio.sleep(3)
+    await desk.ask(PROXIES, "POST", "current", "close")
+    await talking
+    await desk.heal()
+    assert await it.is_served(said) and not (await desk.ask(A, "GET", id))["doubt"]
+
+
+@scripted_with_two_proxies
+async def test_a_close_that_comes_again_at_a_cut_off_proxy_spares_the_next_meeting(it):
+    await (desk := Desk(it)).open(A)
+    it.cut(GATEWAYS, ARCHIVE)
+    await desk.ask([B, A], "POST", "current", "close")
+    method, url, *rest = desk.network.confirmed[-1]
+    await desk.open(B)
+    await it.wait(2)
+    await desk.network.send(method, url.with_host(A), *rest)
+    said = await it.say()
+    await desk.heal()
+    assert await it.is_served(said) and it.listens
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WK1: only a take's own gateway erases it for a stop")
+@scripted
+async def test_a_missed_mute_is_erased_though_its_gateway_has_died(it):
+    await it.open()
+    async with it.without(GATEWAYS, ARCHIVE):
+        await it.order("mute")
+        missed = await it.say()
+        await it.replace_the_gateway(wipes=False)
+    await it.wait(40)
+    assert it.is_gone(missed)
 
 
 @scripted_with_two_proxies
@@ -197,10 +240,11 @@ async def test_a_request_that_comes_again_never_reaches_the_next_meeting(it, ord
 @scripted_with_two_proxies
 async def test_a_close_ends_the_meeting_that_the_other_proxy_has_just_opened(it):
     await (desk := Desk(it)).open(A)
-    await it.wait(2)
+    await it.wait(2.4)
     await desk.ask(A, "POST", "current", "close")
     latest = await desk.open(A)
     await asyncio.sleep(0.05)
+    assert it.venue.proxies[1].meetings.current(ROOM).id != latest
     closed = await desk.ask(B, "POST", "current", "close")
     assert (closed["id"], closed["state"]) == (latest, "closed")
 

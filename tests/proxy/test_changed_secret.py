@@ -41,7 +41,8 @@ def test_a_restored_folder_brings_back_no_title_at_a_change_of_the_secret(tmp_pa
     room.file.save_now()
     shutil.copytree(tmp_path / "a", tmp_path / "backup")
     room.notes.write(room.latest.id, TITLE, title)
-    meet(room, restored := start(tmp_path / "backup", "new"))
+    (restored := start(tmp_path / "backup", "new")).ledger.merge(room.ledger.export(room.latest.id))
+    restored.follow()
     assert restored.latest.title == title
 
 

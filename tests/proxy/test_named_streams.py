@@ -1,12 +1,14 @@
 """An erasure destroys nothing that it was not given."""
 
 import asyncio
+import math
 
 import pytest
 
 from micmesh.client import Client, UnconfirmedError
+from micmesh.events import Frame
 from tests.proxy.talking_venue import SECRET, hall, servers
-from tests.proxy.virtual_venue import VirtualVenue
+from tests.proxy.virtual_venue import ROOM, VirtualVenue
 
 __all__ = ["hall", "servers"]
 
@@ -32,6 +34,31 @@ def test_after_a_mute_an_erasure_destroys_only_the_streams_that_it_names(tmp_pat
             assert venue.whole == venue.on_disk == spared | {"702"} and venue.served == {"702"}
         if spared:
             assert await venue.settle(meeting, erase=True) == 200 and venue.on_disk == {"702"}
+
+    venue.play(story)
+
+
+def test_a_talkers_speech_leaves_the_servers_that_answer_while_a_search_waits_for_a_dead_one(tmp_path):
+    venue = VirtualVenue(tmp_path)
+
+    async def story():
+        await venue.start_the_proxy()
+        meeting, servers = await venue.open(), venue.room.archive.servers
+        for talker in ("701", "702"):
+            await venue.speak(talker)
+        await venue.switch("close")
+        await asyncio.sleep(20)
+        servers[2].answers_from_s = math.inf
+        servers[1].lose_power("empty")
+        venue.replace_the_gateway()
+        await asyncio.sleep(20)
+        venue.room.store()
+        assert await venue.erase(meeting, "1") == 503
+        await asyncio.sleep(15)
+        assert {it.stream[:3] for it in servers[0].events(ROOM) if isinstance(it, Frame)} == {"702"}
+        servers[2].answers_from_s = -math.inf
+        await asyncio.sleep(25)
+        assert venue.on_disk == venue.whole == venue.served == {"702"} and not venue.troubles
 
     venue.play(story)
 

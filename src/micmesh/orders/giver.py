@@ -54,8 +54,10 @@ class Giver:
         name: str,
         date: Callable[[], float],
         sealed: Callable[[Listen], Listen] = lambda it: it,
+        note_request: Callable[[str, str, Stop], None] = lambda *_: None,
     ) -> None:
-        """`name` is new for each start."""
+        """`name` is new for each start. `note_request` is given a meeting's id, a key, and the stop for that."""
+        self._note_request = note_request
         self._ledger, self._name, self._date, self._sealed = ledger, name, date, sealed
         self._count = self._placed_at_version = self._aged_at_version = self._reconciled_at_version = 0
         self._started_at_version = ledger.version
@@ -260,12 +262,23 @@ class Giver:
                 self._carry(wish, listen)
 
     def _carry(self, wish: Listen | Stop, listen: Listen) -> None:
-        """Stops that order of another meeting, as of the wish's moment."""
-        if (wish, listen) in self._overruled:
+        """Stops that order of another meeting, as of the wish's moment.
+
+        Another proxy may have had the same request. If that was before the order, the wish is only a repeat. If it
+        stopped that very order, nothing need be presumed.
+        """
+        ledger, key = self._ledger, self._ledger.meeting(wish.meeting).request_keys.get(wish.id, "")
+        repeats = [it for id in {listen.meeting, *self._last_meetings()} for it in ledger.meeting(id).stops_for(key)]
+        if (wish, listen) in self._overruled or any(
+            ledger.age_s(it) > ledger.age_s(listen) for it in repeats if it != wish
+        ):
             return
         self._overruled.add((wish, listen))
-        ledger, (id, name, number, _, date) = self._ledger, self._head(listen.meeting, wish.date)
-        stop = Stop(id, name, number, Meeting(id, [listen]).seen, date, closes=False, is_presumed=True)
+        id, name, number, _, date = self._head(listen.meeting, wish.date)
+        is_asked = any(it.meeting == id and it.has_seen(listen) for it in repeats)
+        stop = Stop(id, name, number, Meeting(id, [listen]).seen, date, closes=False, is_presumed=not is_asked)
+        if is_asked:
+            self._note_request(id, key, stop)
         if self.has_given(wish):
             self._give(stop, ledger.age_s(wish))
         else:  # its age has lost the time of a restart, so no floor can be worked out any more

@@ -179,8 +179,10 @@ class Meeting:
 
     def repeats(self, stop: Stop) -> list[Stop]:
         """The stops that other proxies have given for the same request. They are all one order."""
-        key = self.request_keys.get(stop.id)
-        return [it for it in self._stops_by_key[key] if it != stop] if key else []
+        return [it for it in self.stops_for(self.request_keys.get(stop.id, "")) if it != stop]
+
+    def stops_for(self, key: str) -> list[Stop]:
+        return self._stops_by_key[key] if key else []
 
     @cached_property
     def request_keys(self) -> dict[str, str]:

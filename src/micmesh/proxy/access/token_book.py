@@ -9,7 +9,8 @@ from micmesh.orders.facts import TOKENS, Note
 from micmesh.orders.ledger import Document
 from micmesh.proxy.access.tokens import Grant
 from micmesh.proxy.meetings.holders import Need, pass_on, save
-from micmesh.proxy.meetings.venue import WORD_LASTS_S, Meetings
+from micmesh.proxy.meetings.venue import WORD_LASTS_S, Meetings, Parts
+from micmesh.web.access import UnfinishedError
 
 ISSUED, REVOKED = "issued/", "revoked/"
 _DOCUMENTS = [TOKENS + it for it in "0123456789abcdef"]
@@ -56,12 +57,19 @@ class TokenBook:
         return grant
 
     async def revoke(self, id: str) -> None:
-        """Returns when one room's archive has it, and every gateway that answers. Raises UnfinishedError."""
+        """Returns when every gateway and archive that answers has it. Raises UnfinishedError if no archive does."""
         self._write(REVOKED, id)
-        await asyncio.gather(*(it.liaison.tell_all() for it in self._meetings))
-        await asyncio.gather(*map(save, self._meetings))
-        if parts := max(self._meetings, key=lambda it: (it.custodian.is_in_touch, it.liaison.read_at_s), default=None):
-            await pass_on(parts, TOKENS + id[0], Need.ARCHIVE)
+        failures = list[UnfinishedError]()
+
+        async def tell(parts: Parts) -> None:
+            try:
+                await pass_on(parts, TOKENS + id[0], Need.ARCHIVE)
+            except UnfinishedError as failure:
+                failures.append(failure)
+
+        await asyncio.gather(*map(tell, self._meetings))
+        if len(failures) >= max(len(self._meetings.rooms), 1):
+            raise failures[0]
 
     async def run(self) -> None:
         while True:

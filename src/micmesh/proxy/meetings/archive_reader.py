@@ -40,6 +40,7 @@ _PEAK, _MOST_GAIN = 0.7, 100
 
 class Found(Speech):
     disowned: list[Moment] = msgspec.field(default_factory=list)  # staff have said that these words are another's
+    lacking: str = ""  # why they may have spoken at other moments too
 
 
 class _Job(Struct):
@@ -128,14 +129,21 @@ async def find_speech(
     def is_wanted(stream: str) -> bool:
         return family in (None, verdicts.ledger.family(term_of_take(take_of(stream))))
 
-    async for event in spans.events_to_search(servers, room, span):
-        if not isinstance(event, Frame):
-            finder.end(event)
-        elif is_wanted(event.stream):
-            finder.receive(event)
+    lacking = ""
+    try:
+        async for event in spans.events_to_search(servers, room, span):
+            if not isinstance(event, Frame):
+                finder.end(event)
+            elif is_wanted(event.stream):
+                finder.receive(event)
+    except spans.MayLackError as error:
+        lacking = str(error)
     erased = [touched_by(it[:2]) for stream in filter(is_wanted, streams) for it in verdicts.gone(stream)]
     talkers = await spans.talkers_of(servers, room, span)
-    return Found(**msgspec.structs.asdict(finder.speech_of_talker(streams, span.start, span.stop, talkers, erased)))
+    return Found(
+        **msgspec.structs.asdict(finder.speech_of_talker(streams, span.start, span.stop, talkers, erased)),
+        lacking=lacking,
+    )
 
 
 def _servers(job: _Job) -> Servers:

@@ -97,6 +97,8 @@ class ArchivistApi:
                 speech = await self._reader.speech(meeting.room, meeting.id, span, talker.streams)
         except InputError as error:
             raise RefusalError(503, str(error)) from None
+        if speech.lacking:
+            raise RefusalError(503, speech.lacking)
         return json_response(
             {key: getattr(speech, key) for key in ("streams", "moments", "own_s", "others_s", "linked")}
         )

@@ -10,6 +10,7 @@ from enum import Enum, auto
 from typing import Any
 
 from micmesh.common import InputError
+from micmesh.proxy.meetings.liaison import FRESH_S
 from micmesh.proxy.meetings.venue import Parts
 from micmesh.web.access import RefusalError, UnfinishedError
 
@@ -27,21 +28,30 @@ class Need(Enum):
 
 async def catch_up(parts: Parts, *needs: Need) -> None:
     """Learns all that those holders have now. Raises RefusalError, and then nothing may be done."""
-    room, liaison, custodian = parts
-    give_up_at_s = time.monotonic() + _TAKEOVER_S
-    while not (has_gateway := await liaison.get_in_step(insists=Need.GATEWAY in needs)):
-        if Need.GATEWAY not in needs or liaison.report is None or time.monotonic() > give_up_at_s:
-            break
-        if has_gateway := await _problem_of(custodian.read()) is None:  # with that, a standby knows as much
-            break
-        await asyncio.sleep(_AGAIN_S)
-    if Need.GATEWAY in needs and not has_gateway and liaison.has_gateways:
-        raise RefusalError(503, f"nothing was done: the gateway of room {room.name!r} does not answer")
+    custodian, has_gateway = parts.custodian, await _ask_the_gateways(parts, insists=Need.GATEWAY in needs)
+    asked_at_s = time.monotonic()
     if Need.ARCHIVE in needs or not has_gateway:
         if problem := await _problem_of(custodian.read(is_seconded=has_gateway or Need.ARCHIVE not in needs)):
             raise RefusalError(503, f"nothing was done, since this proxy may have missed an order: {problem}")
     elif Need.GATEWAY in needs and custodian.is_in_touch:
-        await _problem_of(custodian.read(), _COURTESY_S)
+        await _problem_of(custodian.read(is_seconded=True), _COURTESY_S)
+    if has_gateway and time.monotonic() > asked_at_s + FRESH_S:  # the client may have gone on to another proxy
+        await _ask_the_gateways(parts, insists=Need.GATEWAY in needs)
+
+
+async def _ask_the_gateways(parts: Parts, *, insists: bool) -> bool:
+    """Whether the proxy now knows all that the leader does. If it `insists`, it waits for a takeover, or refuses."""
+    room, liaison, custodian = parts
+    give_up_at_s = time.monotonic() + _TAKEOVER_S
+    while not await liaison.get_in_step(insists=insists):
+        if not (insists and liaison.has_gateways):
+            return False
+        if liaison.report is None or time.monotonic() > give_up_at_s:
+            raise RefusalError(503, f"nothing was done: the gateway of room {room.name!r} does not answer")
+        if not liaison.report.leads and await _problem_of(custodian.read()) is None:  # those two know as much
+            break
+        await asyncio.sleep(_AGAIN_S)
+    return True
 
 
 async def pass_on(parts: Parts, document: str, need: Need) -> None:

@@ -160,7 +160,11 @@ class Liaison:
         since_s = time.monotonic()
 
         def is_in_step() -> bool:
-            heard = [it.report for it in self._each if it.report and it.heard_at_s >= since_s]
+            heard = [
+                it.report
+                for it in self._each
+                if it.report and it.heard_at_s >= max(since_s, time.monotonic() - FRESH_S)
+            ]
             return any(it.leads for it in heard) or len(heard) == len(self._each) > 0
 
         for at, gateway in sorted(enumerate(self._each), key=lambda it: it[1] is not self._leader):

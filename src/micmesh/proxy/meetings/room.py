@@ -60,7 +60,7 @@ class Room:
         self.ledger = self.notes.ledger = Ledger(lambda: time.monotonic(), self.notes.accepts)
         self.file = RoomFile(path, self.ledger)
         self.verdicts = Verdicts(self.ledger)
-        self.giver = Giver(self.ledger, secrets.token_hex(4), lambda: time.time(), seals.sealed)
+        self.giver = Giver(self.ledger, secrets.token_hex(4), lambda: time.time(), seals.sealed, self.note_request)
         self.on_erasing: Callable[[], None] = lambda: None
         self.stopped_at = 0  # the ledger's version when it last gained a stop
         self.erasing_at: dict[str, int] = {}  # likewise by meeting, for the facts that take back its past

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from micmesh.archive.moments import AFTER_S, BEFORE_S, is_nameless
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
+from micmesh.common import InputError
 from micmesh.events import plan_id_of
 from micmesh.orders import talkers
 from micmesh.orders.facts import LAST, Erase, Fact, Forget, Link, Release, Suspect, Voice, Withhold
@@ -39,7 +40,10 @@ def unsearched(room: Room, meeting: Meeting, forget: Forget) -> list[Unsearched]
 
 
 async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveReader, archive: Servers) -> None:
-    """Whatever the archive lacks is taken for their speech, so saving must have caught up. Raises InputError."""
+    """Whatever the archive lacks is taken for their speech, so saving must have caught up. Raises InputError.
+
+    While a silent server may have more, it destroys only what their frames show to be speech, and releases nothing.
+    """
     families = defaultdict[int, list[Unsearched]](list)
     for part in unsearched(room, meeting, forget):
         families[room.ledger.family(part.piece.term)].append(part)
@@ -49,10 +53,13 @@ async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveRe
         places = Moments(span for it in parts for span in it.places).spans
         span = Span(places[0][0], places[-1][1] + FRAME_S)
         speeches[family] = Found([], [], 0, 0)
+        if _spoken_before(room, meeting, forget)[family] and await archive.may_lack(room.name, span.start):
+            raise InputError("an archive server is silent, and may have more of the talker's speech")
         if streams and parts[0].piece.named_by(forget):
             speeches[family] = await reader.speech(room.name, meeting.id, span, streams, family)
     deleted = await _deleted_by_hand(room, meeting, forget, archive) | await _unsaved(room, meeting, forget, archive)
     meeting, spoken = room.ledger.meeting(meeting.id), _spoken_before(room, meeting, forget)
+    lacking = max((it.lacking for it in speeches.values()), default="")
     for family, speech in speeches.items():
         spoken[family] |= speech.spoken
     for family, parts in families.items():
@@ -60,7 +67,10 @@ async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveRe
         elsewhere |= [*deleted, *speeches[family].guessed]
         moments = Moments(speeches[family].moments) - speeches[family].guessed
         for part in parts:
-            room.ledger.add(*_facts(room, forget, part, spoken[family], moments, elsewhere, speeches[family].disowned))
+            facts = _facts(room, forget, part, spoken[family], moments, elsewhere, speeches[family].disowned)
+            room.ledger.add(*(it for it in facts if not lacking or (isinstance(it, Erase) and it.speech_of)))
+    if lacking:
+        raise InputError(lacking)
     suspect(room, meeting.id, forget, [it for speech in speeches.values() for it in speech.linked])
 
 
