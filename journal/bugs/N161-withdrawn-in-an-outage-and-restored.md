@@ -1,6 +1,6 @@
 # N161: A code that was replaced while the archive was away came back with a restore
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of N131's fix.
 
@@ -18,3 +18,6 @@ No fix is possible: every disk that knew of the order is gone. To refuse the ord
 **Test.** `tests/proxy/test_lasting_access.py::test_what_was_withdrawn_while_the_archive_was_away_does_not_come_back_with_a_restore`. Its case of a token and a wiped gateway is the expected failure.
 
 **Cost.** After every restore or move of the folder in a meeting, attendees need the new code. **Format:** `tokens-seal` has three numbers.
+
+**The rest, fixed later.** A revocation is confirmed only once two archive servers have it ([AC8](AC8-confirmed-and-told-to-nobody.md)), so no restore of a folder undoes a confirmed one.
+One that was answered 503 is still lost if every disk that has it is, and no rule can help that.

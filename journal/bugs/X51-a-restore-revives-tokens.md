@@ -1,6 +1,6 @@
 # X51, N130, N131: Restoring the proxy's folder brings back revoked tokens and replaced codes
 
-State: partly fixed
+State: fixed
 
 Found by: [the independent check of the promises](../promise-checks.md#the-new-stories-from-d13e6eb-to-3472f33), in its new stories.
 
@@ -32,3 +32,6 @@ The expected failures, in which the gateway is wiped, are the cases `lost` and `
 The folder has the new file `tokens-seal`. After a restore, an upgrade, a `chmod` or a backup by hard links, older tokens and the attendees' code wait for the archive at the next start. The venue's secret does not, and can make new ones.
 **Protocol and format:** a gateway has the request `PUT withdrawn`, which the proxy makes every 2 s, and the file `KEY.withdrawn.json`, with the last 20,000 revocations.
 A proxy that starts while the archive and every gateway are away serves older tokens only a mute. A silent gateway delays the answer to a revocation by 0.8 s.
+
+**The rest, fixed later.** After a start, only the archive's word counts, or that of a gateway which has read the archive since its own start. A wiped gateway has not. So a mere restart
+still serves every token. The cost: if proxy and gateway both restart while the archive is away, older tokens and codes wait for it.

@@ -80,3 +80,21 @@ def test_a_line_that_staff_gave_to_another_outlasts_the_erasure_of_its_streams_t
             assert line in await hall.transcript(client)
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PG8: a doubt gives only times and streams' ids")
+def test_a_doubt_says_whose_stream_it_is_about(tmp_path):
+    venue = VirtualVenue(tmp_path)
+
+    async def story():
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        for talker in ("701", "702"):
+            await venue.speak(talker)
+        venue.link("702", "701")
+        await venue.speak()
+        await venue.erase(meeting, "1", "701")
+        (doubt,) = venue.api.describe(venue.view(meeting))["doubts"].values()
+        assert venue.names(meeting)["702"] in doubt
+
+    venue.play(story)

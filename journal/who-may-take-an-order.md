@@ -1,0 +1,31 @@
+# Who may take an order
+
+Current. Any proxy took any order on what it last knew, and the facts were merged later. Testers showed on real processes that one proxy,
+paused for 9 s or cut off, was enough to destroy a saved meeting, share the wrong one, or switch microphones on after a refusal (AC1 to AC9, AC13, AC16).
+[The internals](../docs/internals/orders.md) give the rule that replaced this: only what stops or hides is taken on old knowledge.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Merge better, with version vectors for settings | Not built. No merge can tell what `latest` meant, or take back a refusal. |
+| Every other order needs two archive servers | Too strict: an outage of the archive would stop staff from naming talkers and routing channels. Those need any one holder. |
+| Those servers must have kept their disks | After a power cut with one server dead, neither can show that, and nothing could ever be erased. The gateway may second them. |
+| After a start, tokens wait for the archive itself | Built, and it shut every listener out at a mere restart in an outage. A gateway that has read the archive now counts too. |
+| A stop that surely came before an unmute does not end it | Not built. A standby would obey the stop before it had the proof, and its nodes would be off while the leader called the room open. So the stop ends it, withholds nothing, and the order is given again. |
+
+## What it costs
+
+Nothing can be opened or unmuted with no gateway. Nothing can be erased, shared or retained otherwise with no archive, so an erasure no longer hides
+sound during such an outage. With standbys and any one machine dead, a meeting is still opened, muted, closed and deleted (`tests/life/test_told.py`).
+Ledgers have no new kind of fact: keys and expiries are notes.
+
+The code that merges crossed orders stays. A fault can begin just after a proxy has asked, each side of a split has a leader, and stored ledgers have such
+orders. Its tests stay too, with the check switched off (`blindly`, in `tests/proxy/knowledge.py`).
+
+## Why the stories had missed these
+
+Their operator caught up and looked before each order, named meetings by id, asked one proxy with no key, and never changed a retention, a privacy or a token.
+Their oracle took every 503 for an order that stands. `tests/life/answers.py` has a person who does none of that: they use the real client, with lost answers
+and late repeats, and the oracle goes only by what they were told. At 7da82d50, 9 of its first 24 stories fail: a destroyed meeting, a refused opening that is
+held, a private meeting that is public, the wrong `latest`, and a lost unmute. It draws no splits, pauses or wrong dates.
