@@ -3,7 +3,8 @@
 import asyncio
 import math
 import time
-from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping, Sequence
+from asyncio import FIRST_COMPLETED
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import Any, TypeVar
 
 from micmesh.archive.history import IsSpared, Page, pages_for_a_gateway, read_summary_at
@@ -37,11 +38,14 @@ class RoomArchive:
         self.replicas: list[NatsReplica] = (
             lender.replicas if lender else [NatsReplica(url, room, token, names) for url in sorted(set(urls))]
         )
-        self.union = Union(self.replicas, self.gather, unix_s, time.monotonic, orders)
+        self.union = Union(self.replicas, self.gather, unix_s, time.monotonic, orders, self._race)
+        if lender:
+            self.union.pace = lender.union.pace
         self.writer = Writer(self.union)
         self._room = room
         self._is_first_use = True
-        self._calls: set[asyncio.Future[Any]] = set()
+        self._calls: set[asyncio.Future[Any]] = lender._calls if lender else set()  # that are under way
+        self._writes: set[asyncio.Future[Any]] = set()  # those of them that store a segment on a third server
 
     @property
     def steady_since(self) -> float:
@@ -57,26 +61,41 @@ class RoomArchive:
         return await read_summary_at(self.union, at)
 
     async def aclose(self) -> None:
-        """Lets the slowest server finish its writes first."""
-        await asyncio.gather(*self._calls, return_exceptions=True)
-        await asyncio.gather(*(replica.close() for replica in self.replicas if not self._is_lent))
+        """Lets the slowest server finish storing segments first."""
+        await asyncio.gather(*self._writes, return_exceptions=True)
+        if not self._is_lent:
+            if self._calls:
+                await asyncio.wait(self._calls, timeout=_STRAGGLER_S)
+            for call in self._calls:
+                call.cancel()
+            await asyncio.gather(*(replica.close() for replica in self.replicas))
 
     async def gather(self, calls: Mapping[int, Awaitable[T]], enough: float) -> Mapping[int, T]:
-        def finish(task: asyncio.Future[T]) -> None:
-            self._calls.discard(task)
-            has_news.set()
+        return await self._race(
+            calls, lambda its: 0 if sum(map(bool, its.values())) >= enough else math.inf, self._writes
+        )
 
-        has_news = asyncio.Event()
+    async def _race(
+        self,
+        calls: Mapping[int, Awaitable[T]],
+        patience_s: Callable[[Mapping[int, T]], float],
+        unfinished: set[asyncio.Future[Any]] | None = None,
+    ) -> Mapping[int, T]:
+        """See `Race`. Calls that are left to go on are added to `unfinished`, until they end."""
         tasks = {server: asyncio.create_task(self._when_connected(call)) for server, call in calls.items()}
-        for task in tasks.values():
-            self._calls.add(task)
-            task.add_done_callback(finish)
-        while True:
-            answers = {server: task.result() for server, task in tasks.items() if task.done()}
-            if len(answers) == len(tasks) or sum(map(bool, answers.values())) >= enough:
-                return answers
-            has_news.clear()
-            await has_news.wait()
+        _keep(tasks.values(), self._calls)
+        while pending := [it for it in tasks.values() if not it.done()]:
+            wait_s = patience_s({server: it.result() for server, it in tasks.items() if it.done()})
+            timeout_s = None if math.isinf(wait_s) or (unfinished is None and self._has_old_views) else wait_s
+            if timeout_s == 0 or not (await asyncio.wait(pending, timeout=timeout_s, return_when=FIRST_COMPLETED))[0]:
+                _keep(pending, set() if unfinished is None else unfinished)
+                break
+        return {server: it.result() for server, it in tasks.items() if it.done()}
+
+    @property
+    def _has_old_views(self) -> bool:
+        """A server has restarted since the last look, so it may not be as sure as it seems."""
+        return any(self.replicas[server].boot != view.boot for server, view in self.union.views.items())
 
     async def _when_connected(self, call: Awaitable[T]) -> T:
         """Waits for a majority of the servers, or until every attempt has failed."""
@@ -87,3 +106,10 @@ class RoomArchive:
             await asyncio.wait(dialling, timeout=_STRAGGLER_S)
         self._is_first_use = False
         return await call
+
+
+def _keep(tasks: Iterable[asyncio.Future[Any]], kept: set[asyncio.Future[Any]]) -> None:
+    """Until they end."""
+    for task in tasks:
+        kept.add(task)
+        task.add_done_callback(kept.discard)

@@ -64,7 +64,8 @@ async def read(union: Union, hour: int, since: float = 0.0) -> list[Text]:
     elif reading.is_lost:
         raise ArchiveUnreachableError(loss_of(hour))
     for server, lacked in reading.lacked.items():
-        await _give(union, server, hour, lacked)
+        if lacked:
+            await union.tell({server: _give(union, server, hour, lacked)})
     return reading.texts
 
 
@@ -147,7 +148,7 @@ async def _has_stores(union: Union) -> bool:
 
 
 async def _ask_most(union: Union, request: Request) -> dict[int, Reply]:
-    replies = await union.movers.ask(servers := union.with_movers(union.views), request)
+    replies = await union.ask_movers(servers := union.with_movers(union.views), request)
     if len(replies) < union.majority:
         raise ArchiveUnreachableError(union.movers.explain(servers) or "too few archive servers have a store")
     return replies

@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from contextlib import aclosing
 
 from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.pace import patiently
 from micmesh.archive.tiers.movers import SILENT
 from micmesh.archive.tiers.requests import Move
 from micmesh.archive.union import ArchiveUnreachableError
@@ -17,6 +18,7 @@ _ANSWERS_WITHIN_S = 10.0  # a mover hangs up on a room of an old format, so it m
 _ASK_AGAIN_AFTER_S = 0.1
 
 
+@patiently
 async def move_to_the_stores(urls: Sequence[str], token: str | None, room: str, say: Callable[[str], None]) -> None:
     """It only asks the movers, so it may be stopped at any point. Raises InputError."""
     async with aclosing(RoomArchive(urls, room, token)) as archive:

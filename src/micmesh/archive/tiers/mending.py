@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Iterable, Mapping
 from dataclasses import dataclass, field
 
 from micmesh.archive import texts
+from micmesh.archive.pace import patiently
 from micmesh.archive.segment import LAST_PAGE, PAGE_S, Label
 from micmesh.archive.tiers.objects import CHUNK_BYTES
 from micmesh.archive.tiers.requests import (
@@ -78,6 +79,7 @@ async def behind(union: Union, day: int, catalogues: Mapping[int, list[Entry]]) 
     return found
 
 
+@patiently
 async def scrub_day(
     union: Union,
     among: Iterable[int],

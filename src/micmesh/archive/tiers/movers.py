@@ -9,7 +9,6 @@ from typing import Protocol, TypeVar
 import msgspec
 
 from micmesh.archive.replica import Handle, Replica
-from micmesh.archive.segment import Label
 from micmesh.archive.tiers.requests import Bodies, Labels, Reply, Request, Status, Sweep
 from micmesh.common import MALFORMED
 
@@ -68,12 +67,6 @@ class Movers:
                     self._shunned_until_s[server] = self._steady_s() + _SHUNNED_S
             if busy:
                 yield
-
-    async def labels(self, servers: Iterable[int], page: int) -> dict[int, dict[Handle, Label]]:
-        return {
-            server: {Handle("", position, name): label for name, position, label in reply.labels}
-            for server, reply in (await self.ask(servers, Labels(page))).items()
-        }
 
     async def get(self, server: int, handle: Handle) -> bytes | None:
         """As `Replica.get`."""
