@@ -27,6 +27,14 @@ def test_a_server_whose_writes_time_out_does_not_keep_a_new_gateway_from_learnin
     assert answer.known and answer.known.is_surveyed and answer.known.holds and answer.known.holds.has("1", 0)
 
 
+def test_a_server_is_sure_of_a_new_room_though_another_changed_its_state_as_it_was_greeted() -> None:
+    writer = Writer(union := ScriptedRoom().archive.open("a new room"))
+    with patch.object(union.replicas[2], "put_state", AsyncMock(return_value=None)):
+        at_once(writer.exchange(Request(2)))
+    at_once(writer.exchange(Request(2)))
+    assert union.sure_servers(0, range(3)) == 3
+
+
 def test_a_new_gateway_reads_no_more_before_it_rescues_in_an_old_meeting_than_in_a_young_one() -> None:
     def fetches_before_a_rescue(pages: int) -> int:
         room = ScriptedRoom()

@@ -1,15 +1,22 @@
 """A server's store and its keys: bad settings, a token that changes, TLS, and an object that is lost everywhere."""
 
 import asyncio
+import math
 import shutil
+import time
+from unittest.mock import Mock, patch
 
 import pytest
 
 from micmesh.archive.certificate import write_certificate
+from micmesh.archive.tiers.mover import Mover
+from micmesh.archive.tiers.nats_files import NatsFiles
 from micmesh.archive.tiers.opening import open_store
+from micmesh.archive.tiers.room_store import RoomStore
 from micmesh.archive.tiers.store import StoreError
 from micmesh.common import InputError
 from tests.archive.fir import archive_command
+from tests.archive.memory_store import KEYS, MemoryStore, at_hand, segments_in
 from tests.archive.servers import TOKEN
 from tests.archive.test_real_stores import await_the_move, seqs_read, span
 from tests.archive.tiered import AT_ONCE, S3_SECRETS, TieredServers, eventually, record
@@ -73,3 +80,19 @@ def test_moved_sound_outlives_a_change_of_token_and_its_loss_is_told(tmp_path, m
         for path in store.glob("fir/*/7083359_*"):  # from 240 s to 480 s
             path.unlink()
         assert archive_command("export", servers, *span(200, 479), "--out", tmp_path / "export") == 1
+
+
+@pytest.mark.slow
+def test_a_file_that_keeps_growing_is_copied_all_the_same(tmp_path):
+    async def copy_when_due():
+        await (nats := NatsFiles(servers.urls[0], "fir", TOKEN, servers.disk(0))).dial()
+        mover = Mover(nats, nats, RoomStore(store := MemoryStore(), "fir", KEYS, at_hand))
+        for passed_s in 0, 400:
+            with patch("micmesh.archive.tiers.nats_files.time", time=time.time, monotonic=Mock(return_value=passed_s)):
+                await mover.move(300, math.inf)
+            assert len(segments_in(store)) >= 3 if passed_s else not store.objects
+        await nats.close()
+
+    with TieredServers(tmp_path) as servers:
+        record(servers.urls, seconds=3)
+        asyncio.run(copy_when_due())

@@ -3,7 +3,7 @@
 import asyncio
 from argparse import Namespace
 from pathlib import Path
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
@@ -34,6 +34,28 @@ def refusal(disk: Path, index: int, hosts: str | None, *has: str) -> str | None:
 @pytest.mark.parametrize("has", [["archive-2"], ["archive-1", "archive-2"]])
 def test_a_machine_with_a_copy_takes_no_other_place_among_the_hosts(has: list[str], tmp_path: Path) -> None:
     assert "archive-2" in str(refusal(tmp_path, 1, HOSTS, *has))
+
+
+def test_a_further_machine_does_not_take_the_first_place(tmp_path: Path) -> None:
+    assert "archive-1" in str(refusal(tmp_path, 0, HOSTS, "archive-1"))
+
+
+@pytest.mark.parametrize("silent", [[], ["cedar"]])
+def test_no_sound_goes_to_another_machine_until_the_hosts_are_remembered(silent: list[str], tmp_path: Path) -> None:
+    async def copy_among(servers: list[str]) -> None:
+        if "birch:4222" in servers:
+            assert (tmp_path / "hosts").exists() and not silent
+            raise KeyError("stopped")
+
+    (tmp_path / "archive-1").mkdir()
+    machine = host._Host(Namespace(room="main", disk=tmp_path, interface="lo", heads="auto", hosts=HOSTS))
+    with (
+        patch.multiple(machine, _copy_among=copy_among, _archive_server=AsyncMock()),
+        patch.object(host.Servers, "silent", AsyncMock(side_effect=[silent, KeyError("stopped")])),
+        pytest.raises(KeyError, match="stopped"),
+    ):
+        asyncio.run(machine._spread_the_archive(""))
+    assert (tmp_path / "hosts").exists() != bool(silent)
 
 
 def test_a_restored_first_machine_does_not_start_an_archive_of_its_own(tmp_path: Path) -> None:

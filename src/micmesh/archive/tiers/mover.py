@@ -55,6 +55,7 @@ class File(NamedTuple):
     size_bytes: int
     age_s: float  # since it was last written
     is_begun: bool = False  # it has been partly emptied
+    growing_s: float = 0.0  # for how long it has been seen to grow, if it still does
 
 
 class Files(Protocol):
@@ -81,6 +82,7 @@ class Mover:
         self._replica, self._files, self._store, self._kept_pages = replica, files, store, kept_pages
         self._texts, self._orders = CataloguedTexts(replica, store.texts), store.orders_of(replica)
         self._copied: set[tuple[int, int]] = set()  # files, by number and size
+        self._copied_growing: dict[int, float] = {}  # by number, the last file's `growing_s` when it was copied
         self._added: list[Segment] = []
         self._flawed_days: set[int] = set()
         self._untended: list[int] = []  # days
@@ -151,7 +153,9 @@ class Mover:
         await self._start()
         files = await self._files.files()
         self._copied &= {(it.number, it.size_bytes) for it in files}
-        due = [it for it in files if it.age_s >= copy_after_s and (it.number, it.size_bytes) not in self._copied]
+        due = [
+            it for it in files if self._waited_s(it) >= copy_after_s and (it.number, it.size_bytes) not in self._copied
+        ]
         leaving = await self._without_the_newest([it for it in files if it.age_s >= leave_after_s])
         for first in range(0, len(leaving), _FILES_A_STEP):
             if await self._evict(leaving[first : first + _FILES_A_STEP]):
@@ -161,7 +165,14 @@ class Mover:
             await self._declare_the_store()
             await self._copy(block, {}, believes=True)
         self._copied.update((it.number, it.size_bytes) for it in due[:_FILES_A_STEP])
+        self._copied_growing = {
+            it.number: it.growing_s for it in due[:_FILES_A_STEP] if it.growing_s
+        } or self._copied_growing
         return sum(it.size_bytes for it in due[_FILES_A_STEP:])
+
+    def _waited_s(self, file: File) -> float:
+        """In a quiet meeting one file grows for hours, and so never gets old."""
+        return max(file.age_s, file.growing_s - self._copied_growing.get(file.number, 0.0))
 
     async def tend(self, checked: int | None = None) -> None:
         """Sweeps and surveys the next day in turn. Any number as `checked` picks an object, which is read whole."""

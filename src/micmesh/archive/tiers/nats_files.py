@@ -35,6 +35,7 @@ class NatsFiles(NatsReplica):
         self._messages = streams_folder(folder, room, token) / stream / "msgs"
         self._begun = folder / f"{stream}.emptying"  # has the numbers of the files that may be partly emptied
         self._firsts: dict[tuple[str, int], int] = {}  # by a file's name and the time of its last write
+        self._growing_since_s: dict[int, float] = {}  # by the last file's number
         self._subscribed: object = None  # the connection
 
     async def listen(self, answer: Callable[[Msg], Awaitable[None]]) -> None:
@@ -110,6 +111,9 @@ class NatsFiles(NatsReplica):
                     age_s = abs(time.time() - status.st_mtime)  # a wrong date only makes sound move sooner or later
                     found.append(File(int(path.stem), first, stop, status.st_size, age_s, path.stem.encode() in begun))
         self._firsts = firsts
+        if found and found[0].stop is None:
+            self._growing_since_s = {found[0].number: self._growing_since_s.get(found[0].number, time.monotonic())}
+            found[0] = found[0]._replace(growing_s=time.monotonic() - self._growing_since_s[found[0].number])
         return found[::-1]
 
 

@@ -2,8 +2,10 @@
 
 import asyncio
 import errno
+import math
 import os
 import shutil
+import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, contextmanager, suppress
@@ -19,6 +21,7 @@ T = TypeVar("T")
 
 _TIMEOUT_S = 10.0
 _WHOLE_TIMEOUT_S = 120.0  # for all of an object
+_TRY_AGAIN_AFTER_S = 300.0  # whether a bucket really deletes
 _LEFT_FREE_BYTES = 64 << 20  # NATS may be on the same disk
 _SECRETS = "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"
 _SETTINGS = *_SECRETS, "AWS_SESSION_TOKEN", "AWS_REGION", "AWS_DEFAULT_REGION"
@@ -148,6 +151,7 @@ class Bucket:
             if not all(map(os.environ.get, _SECRETS)):
                 raise InputError(f"set {' and '.join(_SECRETS)} for the store {url}")
             self._url, self._error = url, BaseError
+            self._keeps_versions, self._tried_at_s = False, -math.inf
             with _without_other_settings():
                 self._bucket = S3Store(
                     bucket,
@@ -156,6 +160,7 @@ class Bucket:
                     access_key_id=os.environ[_SECRETS[0]].strip(),
                     secret_access_key=os.environ[_SECRETS[1]].strip(),
                     client_options={"allow_http": True, "timeout": timedelta(seconds=_WHOLE_TIMEOUT_S)},
+                    disable_bulk_delete=True,  # which not every service has
                     retry_config={"max_retries": 2},
                 )
         except (ValueError, BaseError):
@@ -181,9 +186,28 @@ class Bucket:
 
     async def put(self, path: str, data: bytes, *, erases: bool = False) -> None:
         async with _failing(self._url, _WHOLE_TIMEOUT_S, self._error):
-            await self._bucket.put_async(path, data, use_multipart=False)  # no erasure would find a part left behind
+            if not erases:
+                await self._refuse_versioning()
+            # No erasure would find a part that a multipart upload has left behind.
+            await self._bucket.put_async(path, data, use_multipart=False)
 
     async def delete(self, path: str) -> None:
         async with _failing(self._url, _TIMEOUT_S, self._error):
-            with suppress(FileNotFoundError):
+            try:
                 await self._bucket.delete_async(path)
+            except FileNotFoundError:  # S3 itself answers 204 for an object that it lacks, so that may be another's 404
+                folder, _, name = path.rpartition("/")
+                if name in await self.names(folder):
+                    raise
+
+    async def _refuse_versioning(self) -> None:
+        """Such a bucket only hides what is deleted. A version's id does not prove that it is kept, so this tries."""
+        if time.monotonic() > self._tried_at_s + _TRY_AGAIN_AFTER_S:
+            path, is_kept = f"trial_{os.urandom(8).hex()}", False
+            version = (await self._bucket.put_async(path, b"?"))["version"]
+            await self._bucket.delete_async(path)
+            with suppress(FileNotFoundError, self._error):
+                is_kept = bool(version and await self._bucket.get_async(path, options={"version": version}))
+            self._keeps_versions, self._tried_at_s = is_kept, time.monotonic()
+        if self._keeps_versions:
+            raise OSError("it keeps what is deleted; turn off its versioning, and remove its old versions")
