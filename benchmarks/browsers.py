@@ -12,7 +12,7 @@ import json
 import tempfile
 import time
 from collections.abc import AsyncIterator
-from contextlib import AbstractContextManager, AsyncExitStack, asynccontextmanager
+from contextlib import AbstractContextManager, AsyncExitStack, asynccontextmanager, closing
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -24,6 +24,7 @@ import numpy as np
 import psutil
 import soundfile
 
+from benchmarks.levelling_log import log_in_later_bridges
 from micmesh import vital
 from micmesh.children import child
 from micmesh.common import RATE_HZ
@@ -33,9 +34,11 @@ from micmesh.lab.emulation.clocks import Clock
 from micmesh.lab.emulation.microphone import LabMicrophone
 from micmesh.lab.rooms import render
 from micmesh.lab.runs import run_folder
+from micmesh.lab.runs.logs import RoomLogs
 from micmesh.lab.runs.run_writer import RunWriter
 from micmesh.lab.scenario import Scenario, parse
 from micmesh.lab.scene import Scene
+from micmesh.lab.scene.phones import Levelling
 from micmesh.node.settings import NodeSettings
 from tests.phones.bench import eventually
 from tests.phones.browsers import ON_CUE, Host, flags_for, host, suspended
@@ -45,6 +48,7 @@ _ROOM = {"nodes": 8, "talkers": 3, "size_m": [7, 5, 3], "rt60_s": 0.45, "layout"
 _HISS_S, _MEETING_S = 6, 90
 _FROZEN_AT_S, _FROZEN_S, _RELOADS_AT_S, _RELOAD_S = 30, 10, 55, 3
 _FIGURES = "gain_db delay_p50_ms delay_p99_ms late_share degraded_share streams talkers_found_share ghost_streams"
+_FIGURES += " snr_checked"
 _LEND, _STOP = (f"document.querySelector('{it} button').click()" for it in ("form", "#lent"))
 _CAPTIONS = "[...document.querySelectorAll('#lines p')].map((it) => it.lastChild.textContent).join(' ')"
 
@@ -162,8 +166,12 @@ def main() -> None:
     scene = Scene.load(render(scenario, arguments.speech)["main"])
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
         run_folder.create(run := (folder := arguments.out or Path(scratch)) / "run")
+        log_in_later_bridges(taps_log := folder.resolve() / "taps.jsonl")
         seen = asyncio.run(_meet(scenario, scene, folder, events))
         began_at = seen.pop("began_at")
+        with closing(RoomLogs(run, "main", began_at)) as logs:
+            for node, at, taps in map(json.loads, taps_log.read_text().splitlines()):
+                logs.levelling(Levelling("main", node, round((at - began_at) * RATE_HZ), taps))
         with RunWriter(run) as writer:
             for event, received_at in events:
                 if not isinstance(event, Frame) or event.captured_at < began_at + _MEETING_S - 0.1:

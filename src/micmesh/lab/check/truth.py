@@ -31,8 +31,11 @@ class Truth:
         if not folder.is_dir():
             raise InputError(f"the sound of room {room.name} is no longer at {folder}; run the scenario again")
         if room.recording is None:
-            levellings = run.log("levelling.jsonl", Levelling, room.name)
-            self.scene = PhoneScene.of(folder, run.scenario.seed, levellings) if room.has_phones else Scene.load(folder)
+            levellings = list(run.log("levelling.jsonl", Levelling, room.name))
+            seed = run.scenario.seed if room.has_phones else None
+            self.scene = (
+                PhoneScene.of(folder, seed, levellings) if room.has_phones or levellings else Scene.load(folder)
+            )
             self.turns = [
                 np.array([(t.start, t.stop) for t in self.scene.turns if t.talker == talker], float).reshape(-1, 2)
                 for talker in range(room.talkers)

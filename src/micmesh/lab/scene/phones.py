@@ -18,6 +18,7 @@ from micmesh.lab.scenario import random_for
 from micmesh.lab.scene.scene import Scene
 
 _HALF_TAPS = 128
+_FLAT = np.ones(1, np.float32)
 
 
 class Levelling(msgspec.Struct):
@@ -44,9 +45,13 @@ class PhoneScene(Scene):
     _filters: list[list[tuple[int, Samples]]]  # for each node: from which sample on, and the taps
 
     @classmethod
-    def of(cls, folder: Path, seed: int, levellings: Iterable[Levelling] = ()) -> Self:
+    def of(cls, folder: Path, seed: int | None, levellings: Iterable[Levelling] = ()) -> Self:
+        """`seed` draws the responses. With None they are flat, as when ordinary microphones are played to a bridge."""
         scene = cls.load(folder)
-        responses = [_response(random_for(seed, scene.room.name, "response", it)) for it in range(scene.room.nodes)]
+        responses = [
+            _FLAT if seed is None else _response(random_for(seed, scene.room.name, "response", it))
+            for it in range(scene.room.nodes)
+        ]
         levelled: list[list[tuple[int, Samples]]] = [[] for _ in responses]
         for it in sorted(levellings, key=lambda it: it.first):
             levelled[it.node].append((it.first, np.convolve(responses[it.node], it.taps).astype(np.float32)))
