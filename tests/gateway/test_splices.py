@@ -5,12 +5,15 @@ from itertools import pairwise
 from random import Random
 from statistics import median
 from typing import Any
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 from msgspec.structs import replace
 
 from micmesh.events import Frame
+from micmesh.gateway.playout.position import Position
+from micmesh.gateway.playout.splices import SplicePoints
+from micmesh.gateway.versions import Version
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.fuzz.schedule import ScheduledFault, draw
 from micmesh.lab.fuzz.trial import play
@@ -83,6 +86,18 @@ def test_a_frame_that_is_too_coarse_goes_out_degraded_and_at_once() -> None:
     degraded = [frame for frame in frames if frame.degraded]
     assert 0.2 < len(degraded) / len(frames) < 0.3
     assert median(map(delay_s, degraded)) < 0.17
+
+
+@pytest.mark.parametrize("senders", [{1, 2}, {1}])
+def test_a_stream_marks_what_it_lets_in_until_it_has_carried_its_talker_for_a_second(senders: set[int]) -> None:
+    context = Mock(**{"plans.newest.senders": senders})
+    splices, marked = SplicePoints(context, Mock()), []
+    for slot, percent in enumerate([3, 50, *[99] * 15, 3, 99, 3, 50]):
+        frame = messages.Frame(100, slot, 1, 1, (1,), (), b"sound", active_percent=percent)
+        version = Version(slot, 0, 1, 1, percent).of_frame(frame)
+        if splices.spliced(version, frame, Position(1 + slot, slot, 1, 1, 0), False, 0).degraded:
+            marked.append(slot)
+    assert marked == ([0, 1, 17] if len(senders) > 1 else [])
 
 
 @pytest.mark.slow
