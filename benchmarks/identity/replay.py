@@ -71,7 +71,7 @@ def play(recording: Recording, talkers: Talkers) -> tuple[dict[int, _Stream], se
         for stream, track in talkers.waiting.items():
             rows[stream][span], is_waiting[stream][span] = recording.rows.get(track, _NO_ROW), True
         for stream, track in talkers.doubts:
-            if track == NO_TRACK:
+            if track == NO_TRACK or talkers.streams.get(track) == stream:
                 is_doubted[stream][span] = True
             elif track in recording.rows:
                 is_doubted[stream][span] |= recording.active[recording.rows[track], span] > 0.1

@@ -302,7 +302,6 @@ def test_a_loud_passthrough_has_fragile_ends_though_the_head_takes_its_talker_fo
     assert fragile_ends(in_a_hush().decide(between_turns(), elsewhere=True)) == (True, True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F6: with no doubt, the foretold noise is trusted")
 def test_a_loud_rest_that_opens_on_its_risk_alone_has_fragile_ends() -> None:
     risky = replace(between_turns(), outlook=outlook_of([1, 1, 1], [0.1, 0.1]))
     assert fragile_ends(in_a_hush().decide(risky)) == (True, True)
@@ -340,8 +339,14 @@ def test_a_talker_who_breaks_in_on_the_loudspeakers_is_not_muted_for_being_loud(
     assert after_a_turn(others_are_amplified=True).decide(onset).samples is onset.reference
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P61: the guard takes a double's own talker for a leak")
 def test_a_double_under_loudspeakers_carries_its_talker_who_speaks_through_the_other_track() -> None:
+    guard, own_voice = after_a_turn(others_are_amplified=True), replace(another_voice(0.25, 0.03), active=0.01)
+    guard.note_identity(is_unsure=True)
+    assert all(guard.decide(own_voice, elsewhere=True).samples is not None for _ in range(40))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P61: a fresh doubt under loudspeakers is still muted")
+def test_a_talker_who_has_just_moved_under_loudspeakers_is_not_muted() -> None:
     own_voice = replace(another_voice(0.25, 0.03), active=0.01)
     assert after_a_turn(others_are_amplified=True).decide(own_voice, elsewhere=True).samples is not None
 

@@ -10,6 +10,7 @@ from scipy.signal import butter, sosfilt
 
 from micmesh.dsp import codec
 from micmesh.dsp.identity.doubts import NO_TRACK
+from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S, Floats
 from micmesh.node.head.head import Head
 from micmesh.node.settings import NodeSettings
@@ -166,6 +167,30 @@ def test_a_waiting_stream_is_silent_unless_it_is_doubted_and_then_is_its_microph
     expected = frames_of(mics[NODES - 1])[61:70]
     errors = np.array([codec.decode(it.coded) for it in frames]) - expected * bool(doubts)
     assert np.square(errors).sum() < 0.02 * np.square(expected).sum()
+
+
+@pytest.mark.parametrize(
+    ("track", "first", "later"), [(11, 50, 0), (10, 0, 0)], ids=["of another stream's place", "of its own"]
+)
+def test_a_doubt_that_lasts_keeps_a_stream_open_but_puts_no_words_under_its_name(
+    track: int, first: int, later: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(TrueTime, "steady", True)
+    monkeypatch.setattr(Separator, "speaking_chance", lambda _, track: float(track == 11))
+    link, mics = BareLink(0), room(TALKERS, NODES).mics
+    plans = PlanFollower(link)
+    plans.adopt(Plan(1, 0, 1, (Group(100, 0, (0,), 0, track=10), Group(101, 0, (1,), 0, track=11))))
+    plans.doubts = ((100, track),)
+    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(), codec.NoiseFloor())
+    for slot in range(45, 90):
+        now_s = (slot + 1) * SLOT_S + 0.01
+        head.receive(Heard(1, Signal(slot, codec.encode(mics[1, slot], 2e-4)), now_s))
+        head.hear(slot, mics[:1, slot])
+        while (now_s := head.step(now_s)) < math.inf:
+            pass
+    frames = {it.slot: it for _, it in link.said() if isinstance(it, Frame) and it.stream == 100}
+    assert all(it.coded for it in frames.values())
+    assert (frames[70].active_percent, frames[85].active_percent) == (first, later)
 
 
 @pytest.mark.parametrize("lost", [{0}, {*range(3, NODES)}], ids=["the reference", "most others"])

@@ -43,10 +43,9 @@ class Guard:
     def knows_the_floor(self) -> bool:
         return self._blocks >= _FLOOR_FOUND_BLOCKS
 
-    @property
-    def is_in_doubt(self) -> bool:
-        """Whether, in the last frame, what the filter took for other sound may have been the talker."""
-        return self._policy.is_in_doubt
+    def note_identity(self, is_unsure: bool) -> None:
+        """Says whether the stream may be the very person's whom the filter takes for another."""
+        self._policy.is_unsure = is_unsure
 
     def note_loudspeakers(self, others_are_amplified: bool) -> None:
         """Says whether anybody but this stream's talker speaks through loudspeakers."""
@@ -102,7 +101,8 @@ class Guard:
         step, noise_power = _STEP_PER_ERROR * math.sqrt(errors[option]), float(errors[PASSTHROUGH])
         if option == PASSTHROUGH:
             # The gateway follows a fragile end with the bare microphone, which would be the loud frame that was muted.
-            if self._policy.is_in_doubt and not self._policy.hears_loudspeakers(estimate.active):
+            may_be_the_talker = self._policy.is_in_doubt or self._policy.is_closing
+            if may_be_the_talker and not self._policy.hears_loudspeakers(estimate.active):
                 noise_power = min(noise_power, self._floor.rms**2)
             plain_step = PLAIN_STEP_PER_FLOOR * self._floor.rms * min(self._blocks / _FLOOR_FOUND_BLOCKS, 1)
             return GuardDecision(reference, min(step, plain_step), noise_power=noise_power)

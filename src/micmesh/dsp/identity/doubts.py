@@ -27,7 +27,11 @@ _Doubt = tuple[float, Talker, int]  # with its chance
 def doubts(
     seats: Mapping[int, Seat], speakers: Mapping[int, Talker], beliefs: Beliefs, limits: Thresholds, news: TrackNews
 ) -> tuple[tuple[int, int], ...]:
-    """Each is a stream, and a track that does not feed it, where its talker may be speaking or may speak next."""
+    """Each is a stream, and a track that does not feed it, where its talker may be speaking or may speak next.
+
+    A stream with its own track may be anybody's, since the loudspeakers drowned its first words.
+    """
+    nameless = [(talker.last_stream, track) for track, talker in speakers.items() if talker.is_drowned]
     found = [
         *_believed(seats, speakers, beliefs, limits),
         *_at_shared_places(seats, speakers, beliefs, limits, news.slot),
@@ -38,7 +42,7 @@ def doubts(
         for _, talker, track in sorted(found, key=lambda it: -it[0])
         if talker.is_live and speakers.get(track) is not talker
     )
-    return tuple(sorted([*likeliest][:_MOST_DOUBTS]))
+    return tuple(sorted([*nameless, *likeliest][:_MOST_DOUBTS]))
 
 
 def _believed(

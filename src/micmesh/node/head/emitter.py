@@ -7,10 +7,10 @@ from typing import NamedTuple
 from micmesh.dsp import codec
 from micmesh.dsp.guard import PLAIN_STEP_PER_FLOOR, Guard
 from micmesh.dsp.guard.decision import GuardDecision, fragile_ends, is_faint
-from micmesh.dsp.identity.doubts import NO_TRACK
 from micmesh.dsp.mwf.estimate import UNJUDGED, Estimate
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.node.head.assignment import Assignment
+from micmesh.node.head.doubts import MAYBE_SPEAKING, Doubts
 from micmesh.node.head.jitter_buffer import JitterBuffer
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Link
@@ -34,7 +34,6 @@ _READY_EVERY_SLOTS = 16
 _DETAIL_EVERY_SLOTS = 10  # a request holds for over twice as long
 _FEW_REMOTE_REFERENCES = 2  # the air allows so many to send finely all the time, and so be ready for a turn's start
 _FEW_SPEAKING = 1  # then it allows all to. A turn that begins in quiet begins with passthroughs.
-_MAYBE_SPEAKING = 0.1
 _RESERVED_SLOTS = 2  # the jitter buffer has their signals for no longer
 _KEPT_SLOTS = 4  # in case the gateway asks again
 
@@ -69,6 +68,7 @@ class Emitter:
         self._separator = separator
         self._floor = floor  # of this node's microphone, since it booted
         self._assignment = Assignment()
+        self._doubts = Doubts(plans, separator)
         self._guards: dict[int, Guard] = {}
         self._moves: dict[int, int] = {}
         self._asked_slots: dict[int, int] = {}  # when each reference was last asked for detail
@@ -99,13 +99,16 @@ class Emitter:
         are_few = len(remote) <= _FEW_REMOTE_REFERENCES or (bool(plan.pair) and speaking <= _FEW_SPEAKING)
         partner = plan.partner_of(self._link.me)
         is_alone = partner is not None and self._has_fallen_silent(partner, plan, slot)
+        self._doubts.count_a_slot()
         for group in self._assignment.groups:
             estimate, emits = estimates[group.track], group.head == self._link.me
             if plan.inseparable and not group.is_candidate:  # the stream is everybody's
                 active = max(self._separator.speaking_chance(it.track) for it in plan.groups if it.nodes)
                 estimate = replace(estimate, outlook=None, active=active)
-            guard, decision = self._guards[group.track], self._decide(group, slot, estimate)
-            if guard.is_in_doubt and not (decision and decision.is_silent):  # the filter cannot judge another place
+            guard, doubt = self._guards[group.track], self._doubts.of(group)
+            guard.note_identity(doubt.is_unsure)
+            decision = self._decide(group, slot, estimate, elsewhere=any(doubt))
+            if doubt.may_have_moved and not (decision and decision.is_silent):  # the filter cannot judge another place
                 estimate = replace(estimate, active=max(estimate.active, UNJUDGED))
             is_published = not (on_probation or group.is_candidate)
             if emits and is_published and self._has_heard_the_room(group, estimates[group.track]):
@@ -121,7 +124,7 @@ class Emitter:
             is_learning = group.standby == self._link.me
             if is_learning and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.track):
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
-            if emits and group.reference != self._link.me and (are_few or estimate.active > _MAYBE_SPEAKING):
+            if emits and group.reference != self._link.me and (are_few or estimate.active > MAYBE_SPEAKING):
                 self._ask_for_detail(group.reference, slot)
 
     def sent(self, slot: int) -> dict[int, bytes]:
@@ -159,19 +162,19 @@ class Emitter:
             self._emitted[judged.group.stream, judged.slot] = frame = self._frame(judged)
             self._link.send(Topic.FRAMES, frame)
 
-    def _decide(self, group: Group, slot: int, estimate: Estimate) -> GuardDecision | None:
+    def _decide(self, group: Group, slot: int, estimate: Estimate, elsewhere: bool) -> GuardDecision | None:
         guard = self._guards[group.track]
         if estimate.reference is None:
-            return GuardDecision(None) if guard.may_mute(estimate, self._may_be_elsewhere(group)) else None
+            return GuardDecision(None) if guard.may_mute(estimate, elsewhere) else None
         if guard.lacks_its_reference(estimate) and group.head == self._link.me and not group.has_desk:
             self.reports.append(DeadReference(group.reference))
         if guard.lacks_its_reference(estimate) and (living := self._substitutes(group, slot)):
-            return guard.substitute(estimate, living[0], self._may_be_elsewhere(group))
+            return guard.substitute(estimate, living[0], elsewhere)
         if self._is_too_thin(group, estimate):
             estimate = replace(estimate, outlook=None)
         clearer = (node for node in group.nodes if (node, 0) in estimate.clearer)
         members = [node for node in clearer if self._jitter_buffer.fallback(node, slot)]
-        return guard.decide(estimate, self._may_be_elsewhere(group), members)
+        return guard.decide(estimate, elsewhere, members)
 
     def _substitutes(self, group: Group, slot: int) -> list[int]:
         """The members whose own signals it has for that frame, best first."""
@@ -227,15 +230,6 @@ class Emitter:
         """
         is_thin = estimate.missing_channels > max(len(self._assignment.nodes) / 3, 2)
         return self._all_send and group.reference != self._link.me and is_thin and not self._jitter_buffer.serves_all
-
-    def _may_be_elsewhere(self, group: Group) -> bool:
-        """Doubts go with the newest plan, which may already have sent the stream to another track."""
-        coming = self._plans.newest.groups if self._plans.newest else ()
-        places = [*self._plans.doubts, *((it.stream, it.track) for it in coming if not it.is_waiting)]
-        tracks = {track for stream, track in places if stream == group.stream} - {group.track}
-        if self._separator.speaking_chance(group.track) > 0.5 and not group.is_waiting:
-            tracks.discard(NO_TRACK)  # the tracker has only not yet matched that speech with this place
-        return any(self._separator.speaking_chance(track) > _MAYBE_SPEAKING for track in tracks)
 
     def _may_send(self, group: Group, slot: int, decision: GuardDecision, guard: Guard) -> bool:
         """A smeared or stretched signal is unlike its microphone, so the gateway must find a better one."""

@@ -73,11 +73,10 @@ def _run(job: Job) -> list[list[_Seen]]:
     streams: defaultdict[int, dict[int, _Seen]] = defaultdict(dict)
 
     class Tapped(Emitter):
-        def _decide(self, group: Group, slot: int, estimate: Estimate) -> GuardDecision | None:
+        def _decide(self, group: Group, slot: int, estimate: Estimate, elsewhere: bool) -> GuardDecision | None:
             if group.head == self._link.me and estimate.reference is not None and not group.is_candidate:
-                elsewhere = self._may_be_elsewhere(group)
                 streams[group.stream][slot] = _Seen(slot, group.reference, estimate, elsewhere)
-            return super()._decide(group, slot, estimate)
+            return super()._decide(group, slot, estimate, elsewhere)
 
     with patch("micmesh.node.head.head.Emitter", Tapped):
         run_virtual(job)

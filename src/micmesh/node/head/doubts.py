@@ -1,0 +1,45 @@
+"""What the coordinator's doubts (`dsp/identity/doubts.py`) mean for one frame of a stream."""
+
+from typing import NamedTuple
+
+from micmesh.dsp.identity.doubts import NO_TRACK
+from micmesh.dsp.mwf.separator import Separator
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.protocol.plan import Group
+from micmesh.protocol.plan_follower import PlanFollower
+
+MAYBE_SPEAKING = 0.1
+_LASTING_SLOTS = round(2 / SLOT_S)  # by then a voice is known, and a talker who has changed seats has been followed
+
+
+class Doubt(NamedTuple):
+    """Why the stream's talker may be speaking, though its filter does not hear them."""
+
+    may_have_moved: bool  # then no other stream has these words under their name
+    is_unsure: bool  # nobody knows whose stream it is, or another stream may be the same person's
+
+
+class Doubts:
+    def __init__(self, plans: PlanFollower, separator: Separator) -> None:
+        self._plans = plans
+        self._separator = separator
+        self._sounded_slots: dict[tuple[int, int], int] = {}  # by each doubt: for how long its place has, in all
+
+    def count_a_slot(self) -> None:
+        self._sounded_slots = {it: self._sounded_slots.get(it, 0) + self._sounds(it[1]) for it in self._plans.doubts}
+
+    def of(self, group: Group) -> Doubt:
+        """Doubts go with the newest plan, which may already have sent the stream to another track."""
+        coming = self._plans.newest.published if self._plans.newest else ()
+        slots = {track: slots for (stream, track), slots in self._sounded_slots.items() if stream == group.stream}
+        is_speaking = not group.is_waiting and self._separator.speaking_chance(group.track) > 0.5
+        is_nameless = group.track in slots and not is_speaking
+        slots |= {it.track: 0 for it in coming if it.stream == group.stream and not it.is_waiting}
+        # While this place speaks, the tracker has only not yet matched a stray sound with it.
+        here = (group.track, NO_TRACK) if is_speaking else (group.track,)
+        sounding = {track for track in slots if track not in here and self._sounds(track)}
+        shared = {it.track for it in coming if it.track in sounding and slots[it.track] > _LASTING_SLOTS}
+        return Doubt(may_have_moved=sounding > shared, is_unsure=is_nameless or bool(shared))
+
+    def _sounds(self, track: int) -> bool:
+        return self._separator.speaking_chance(track) > MAYBE_SPEAKING
