@@ -14,3 +14,7 @@ waited over a sync for its turn, and `saved` for the later frames of its stream 
 **Open:** those two, which were not traced. Sending a slow sync's acknowledgements twice changed neither.
 
 **Test.** `tests/gateway/test_slow_keepers.py::test_a_frame_that_the_keepers_lack_is_repeated_before_those_that_only_wait_for_their_disks`. What is open has none, since its seeds change with any change of timing.
+
+## After 0.4
+
+It did not show in that test with seeds 1 to 8, at 7da82d50 or after. Nothing was changed for it.

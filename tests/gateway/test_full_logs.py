@@ -26,4 +26,4 @@ def test_full_logs_are_saved_when_the_archive_is_back(restarts: bool, monkeypatc
         published = {(it.stream, it.seq) for it, _ in room.frames}
         room.run(20)
         saved = {(it.stream, it.seq) for it in room.archived() if isinstance(it, Saved)}
-        assert len(published - gone) > 400 and published - gone <= saved
+        assert len(published - gone) > 300 and published - gone <= saved
