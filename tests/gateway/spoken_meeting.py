@@ -1,0 +1,151 @@
+"""A scripted meeting in a simulated room, with the real tracker and filters, and what became of each remark in it."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+from unittest.mock import patch
+
+import numpy as np
+
+from micmesh.archive.moments import is_nameless
+from micmesh.common import RATE_HZ
+from micmesh.events import Frame, SameTalker, Talkers
+from micmesh.gate import Gate
+from micmesh.lab.check.remarks import pieces_in, voiced_pieces
+from micmesh.lab.emulation.equipment import SoundCard
+from micmesh.lab.emulation.microphone import LabMicrophone
+from micmesh.lab.rooms import rendering, staging
+from micmesh.lab.scenario import parse
+from micmesh.lab.scene import Scene
+from micmesh.lab.scene.truth import Turn
+from micmesh.lab.simulator.room import VirtualRoom
+from micmesh.lab.simulator.world import STARTED_AT
+from micmesh.node.node import Node
+from micmesh.node.settings import NodeSettings
+from micmesh.stitching import Stitcher
+from tests.gateway.staff import SimulatedStaff
+
+_HOP = 320
+
+
+@dataclass
+class Script:
+    now_s: float = 0.0
+    said: list[tuple[str, int, float, float]] = field(default_factory=list)  # kind, talker, start and length
+    orders: list[tuple[float, str]] = field(default_factory=list)
+    faults: list[dict] = field(default_factory=list)
+    changes: list[dict] = field(default_factory=list)
+
+    def say(self, kind: str, talker: int, for_s: float, pause_s: float = 0.6) -> None:
+        self.said.append((kind, talker, self.now_s, for_s))
+        self.now_s += for_s + pause_s
+
+    def order(self, order: str, pause_s: float = 0.3) -> None:
+        self.orders.append((self.now_s, order))
+        self.now_s += pause_s
+
+    def strike(self, **fault) -> None:
+        self.faults.append({"at_s": self.now_s, **fault})
+        self.now_s += 0.15
+
+
+@dataclass
+class Fate:
+    """Of one piece of speech. The shares are of its voiced pieces."""
+
+    kind: str
+    turn: Turn
+    in_history: float
+    in_export: float
+    twice: float  # in a nameless stream and in another
+    files: dict[str, float]  # by the id of each talker that has some of it
+
+
+def play(
+    script: Script, cache: Path, seed: int = 1, speech: Path | None = None, noises: Path | None = None, **room_keys
+) -> tuple[Scene, list]:
+    """Returns the room, and its history."""
+    room = {"talkers": 1 + max(it[1] for it in script.said), "changes": script.changes, **room_keys}
+    scenario = parse({"seed": seed, "duration_s": math.ceil(script.now_s), "room": [room], "fault": script.faults})
+    with (
+        patch.dict("os.environ", MICMESH_CACHE=str(cache)),
+        patch.object(staging, "plan_turns", lambda _, readers, __, random: _turns(script, readers, random)),
+        patch.object(rendering, "start_workers", lambda _: ThreadPoolExecutor(1)),
+    ):
+        (folder,) = rendering.render(scenario, speech, noises=noises).values()
+    scene, settings = Scene.load(folder), NodeSettings(listens_from_boot=False)
+    rig = VirtualRoom(
+        scenario,
+        scenario.rooms[0],
+        lambda boot: Node(boot.me, boot.key, boot.random, settings, boot.files, boot.hardware),
+        lambda node, clock: SoundCard(LabMicrophone(scene, node, clock, scenario.duration_s)),
+        lambda *_: None,
+    )
+    rig.world.run_until(0)
+    staff = SimulatedStaff(rig.world)
+    for at_s, order in script.orders:
+        staff.at(at_s, getattr(staff, order))
+    rig.run()
+    return scene, [event for page in rig.archive.memory.history(scenario.rooms[0].name) for event in page.events]
+
+
+def fates(script: Script, scene: Scene, history: list) -> list[Fate]:
+    talkers, found = Talkers(it for it in history if isinstance(it, SameTalker)), []
+    saved, exported = by_stream(history), {}
+    stitcher = Stitcher(talkers.takeovers)
+    for stream, frames in by_stream(it for it in history if isinstance(it, Frame) and stitcher.push(it)).items():
+        gate = Gate()
+        exported[stream] = [*(passed for it in frames for passed in gate.push(it)), *gate.flush()]
+    for (kind, *_), turn in zip(sorted(script.said, key=lambda it: it[2]), scene.turns, strict=True):
+        voiced = voiced_pieces(scene, turn)
+        kept, given = (
+            {stream: pieces_in(frames, scene, turn, STARTED_AT)[voiced] for stream, frames in streams.items()}
+            for streams in (saved, exported)
+        )
+        none, files = np.zeros(voiced.sum(), int), defaultdict(float)
+        for stream in (it for it in given if given[it].any()):
+            files[talkers.of(stream)] += float(given[stream].mean())
+        copies, nameless = sum(given.values(), none), sum((given[it] for it in given if is_nameless(it)), none)
+        shares = sum(kept.values(), none) > 0, copies > 0, (copies > 1) & (nameless > 0)
+        found.append(Fate(kind, turn, *(float(it.mean()) for it in shares), dict(files)))
+    return found
+
+
+def by_stream(events: Iterable) -> dict[str, list[Frame]]:
+    streams = defaultdict(list)
+    for event in events:
+        if isinstance(event, Frame):
+            streams[event.stream].append(event)
+    return streams
+
+
+def _turns(script: Script, readers, random):
+    readings = [_reading(reader, random) for reader in readers]
+    turns, speech = [], [np.zeros(1, np.float32) for _ in readers]
+    for _, talker, at_s, for_s in sorted(script.said, key=lambda it: it[2]):
+        piece, start = _piece(readings[talker], round(for_s * RATE_HZ / _HOP), random), round(at_s * RATE_HZ)
+        turns.append(Turn(talker, start, start + len(piece), "", len(speech[talker])))
+        speech[talker] = np.append(speech[talker], piece)
+    return turns, speech
+
+
+def _reading(reader, random):
+    sound = np.zeros(0, np.float32)
+    for utterance in reader.utterances(random):
+        if len(sound := np.append(sound, utterance.samples)) > 25 * RATE_HZ:
+            break
+    return sound[: len(sound) // _HOP * _HOP].reshape(-1, _HOP)
+
+
+def _piece(hops, count, random):
+    """It begins after a pause, and has few of them."""
+    levels = hops.std(axis=1)
+    loud = levels > np.quantile(levels, 0.9) / 6
+    starts = [it for it in range(3, len(loud) - count) if loud[it] and not loud[it - 3 : it].any()]
+    starts = sorted(starts, key=lambda it: -loud[it : it + count].mean())[: len(starts) // 2 + 1]
+    piece = hops[random.choice(starts) - 1 :][:count].flatten()
+    piece[-_HOP:] *= np.linspace(1, 0, _HOP)
+    return piece / piece.std()
