@@ -14,9 +14,9 @@ from msgspec.structs import replace
 from micmesh.common import RATE_HZ, Samples
 from micmesh.events import Frame, to_audio
 
-_LEAST_ACTIVE = 0.4  # a frame that no head judged has 0.5
+LEAST_ACTIVE = 0.4  # a frame that no head judged has at least 0.5
 LOOK_AHEAD = 2  # frames
-_HANGOVER = 4  # frames
+HANGOVER = 4  # frames
 _RAMP = RATE_HZ // 200
 _activity_of = attrgetter("active")
 
@@ -30,7 +30,7 @@ class Gate:
 
     def __init__(self) -> None:
         self._held = deque[Frame]()
-        self._quiet_frames = _HANGOVER + 1
+        self._quiet_frames = HANGOVER + 1
         self._gain: float | None = None
 
     def push(self, frame: Frame) -> list[Frame]:
@@ -52,9 +52,9 @@ class Gate:
     def judge(self) -> tuple[Frame, float, float]:
         """The oldest frame, which is then forgotten, with the gain before it and at its end."""
         frame = self._held.popleft()
-        self._quiet_frames = 0 if frame.active >= _LEAST_ACTIVE else self._quiet_frames + 1
+        self._quiet_frames = 0 if frame.active >= LEAST_ACTIVE else self._quiet_frames + 1
         coming = map(_activity_of, islice(self._held, LOOK_AHEAD))
-        gain = float(self._quiet_frames <= _HANGOVER or max(coming, default=0) >= _LEAST_ACTIVE)
+        gain = float(self._quiet_frames <= HANGOVER or max(coming, default=0) >= LEAST_ACTIVE)
         before, self._gain = gain if self._gain is None else self._gain, gain
         return frame, before, gain
 

@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
-from micmesh.dsp.tracking.places import Place, PlaceFinder, TrackNews
+from micmesh.dsp.tracking.places import PlaceFinder, Speech, TrackNews
 from micmesh.dsp.tracking.sketch import sketch
 from micmesh.dsp.tracking.track import REFRESH_SLOTS
 from micmesh.events import plan_id_of
@@ -303,7 +303,7 @@ class FinderOfMarks:
     """Hears a new talker near node 4 wherever most nodes' sketches are marked."""
 
     def __init__(self, new_serial):
-        self.track, self.marked, self.places = new_serial(), [], {}
+        self.track, self.marked = new_serial(), []
 
     def adopt(self, serial, snapshot, slot):
         assert serial != self.track
@@ -313,8 +313,7 @@ class FinderOfMarks:
 
     def refresh(self, until_slot):
         is_heard = self.marked.count(until_slot - 1) > 3
-        self.places |= {self.track: Place((4, 1, 0), {}, until_slot)} if is_heard else {}
-        self.news = TrackNews(until_slot, heard={self.track: {}} if is_heard else {})
+        self.news = TrackNews(until_slot, speech=[Speech(0xFF, 0.99, (4, 1), None)] * is_heard)
 
 
 @cache
@@ -344,13 +343,10 @@ class FinderOfSpeech(PlaceFinder):
         super().add(node, slot, real_sketches(mark == b"stranger")[node][slot - self.first_slot])
 
 
-_X21 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: a successor does not look at the jam")
-
-
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("finder", "loses_coordinator"),
-    [(FinderOfMarks, False), (FinderOfSpeech, False), pytest.param(FinderOfMarks, True, marks=_X21)],
+    [(FinderOfMarks, False), (FinderOfSpeech, False), (FinderOfMarks, True)],
 )
 def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near(
     finder, loses_coordinator

@@ -1,4 +1,4 @@
-"""A stream at rest stays silent through the loss of one of its head's frames."""
+"""Only a head's judgement mutes a stream. A turn may begin in any frame that is lost."""
 
 import pytest
 from msgspec.structs import replace
@@ -12,11 +12,9 @@ from tests.gateway.stories import delay_s, frames_of, trial
 LOST_EVERY_SLOTS = 20
 
 
-@pytest.mark.parametrize(
-    ("active_percent", "lost_in_a_row", "degraded_in_a_row"), [(0, 1, 0), (0, 3, 2), (10, 1, 1)], ids=str
-)
-def test_a_rest_outlasts_one_lost_frame_if_its_head_was_sure_of_it(
-    active_percent: int, lost_in_a_row: int, degraded_in_a_row: int, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize(("active_percent", "lost_in_a_row"), [(0, 1), (0, 3), (10, 1)], ids=str)
+def test_a_frame_that_is_lost_in_a_rest_is_a_microphone_and_passes_the_gate(
+    active_percent: int, lost_in_a_row: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     send = Link.send
 
@@ -30,7 +28,8 @@ def test_a_rest_outlasts_one_lost_frame_if_its_head_was_sure_of_it(
     frames = frames_of(trial(loss=0))
     for stream in {frame.stream for frame in frames}:
         own = [frame for frame in frames if frame.stream == stream][-LOST_EVERY_SLOTS - 5 : -5]
-        assert sum(frame.degraded for frame in own) == degraded_in_a_row
+        assert sum(frame.degraded for frame in own) == lost_in_a_row
+        assert all(frame.audio and frame.active == 0.5 for frame in own if frame.degraded)
         assert all(not frame.audio and delay_s(frame) < 0.25 for frame in own if not frame.degraded)
 
 

@@ -7,6 +7,7 @@ from random import Random
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.node.coordinator.coordinator import Coordinator
 from micmesh.node.coordinator.election import Election
+from micmesh.node.coordinator.hearing_log import HearingLog
 from micmesh.node.head.head import Head
 from micmesh.node.keeper.keeper import Keeper
 from micmesh.node.keeper.skimmer import Skimmer
@@ -94,6 +95,7 @@ class Roles:
         self._skimmer = Skimmer(me)
         self._link.passes_over = self._skimmer.sets_aside
         self._snapshots = Snapshots(self._link)
+        self._hearings = HearingLog(self._link)
         self._coordinator: Coordinator | None = None
         self._head: Head | None = None
         self._last_beat: Heartbeat | None = None
@@ -108,6 +110,7 @@ class Roles:
         """Room time has stepped, so all state that is indexed by slot starts again."""
         self._generation = self._time.generation
         self._capture.start_over()
+        self._hearings.start_over()
         self._plans.blind_from = None
         self._member = Member(self._link, self._plans, self._capture, self._spool)
         self._sketcher = Sketcher(self._link, self._plans, self._time, self._capture, self._member.floor)
@@ -225,10 +228,12 @@ class Roles:
         first, last = (self._time.room_s(at_s) / SLOT_S if math.isfinite(at_s) else at_s for at_s in (start_s, stop_s))
         self._spool.erase(first - 2, last)
         self._sketcher.erase(first - 1, last)
+        self._hearings.erase(first - 1, last)
 
     def _forget_talkers(self) -> None:
         """A coordinator starts afresh in this same step, and ends the streams whose talkers nobody knows."""
         self._snapshots.clear()
+        self._hearings.forget_voices()
         self._leave_head()
         if self._coordinator:
             self._coordinator.resign()
@@ -237,7 +242,7 @@ class Roles:
     def _update_coordinator_role(self, now_s: float) -> None:
         if self._election.leading and not self._coordinator:
             self._coordinator = Coordinator(
-                self._link, self._plans, self._time, self._snapshots, now_s, self._settings.wanted_heads
+                self._link, self._plans, self._time, self._snapshots, now_s, self._settings.wanted_heads, self._hearings
             )
         elif self._coordinator and not self._election.leading:
             self._coordinator.resign()

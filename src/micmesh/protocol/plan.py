@@ -35,6 +35,11 @@ def next_serial(after: int, author: int, boot: int) -> int:
     return (count << _AUTHOR_BITS | author) << _BOOT_BITS | boot % (1 << _BOOT_BITS)
 
 
+def nameless_id(slot: int, node: int) -> int:
+    """The plan id of a stream that no plan names. Two gateways that fetch the same speech give it the same."""
+    return next_serial(slot % (2**24 - 1) << _AUTHOR_BITS + _BOOT_BITS, GATEWAY_ID, node)
+
+
 class Group(Struct, array_like=True, frozen=True):
     """The nodes that filter one place. A *candidate* is a place whose talker is not known yet, and emits nothing."""
 

@@ -15,6 +15,7 @@ from micmesh.dsp.tracking.nets import Judgement
 from micmesh.dsp.tracking.tdoa import STALE_SAMPLES, TdoaVector, followed, spread
 
 WINDOW_SLOTS, REFRESH_SLOTS = 8, 4
+MOST_NEAR_NODES = 6  # that a hearing names
 
 _REMEMBERED_REFRESHES = 64
 _MOST_EVIDENCE = 6.0  # in log odds, from one hearing: the net can be sure and wrong about a noise that it never met

@@ -13,18 +13,22 @@ from micmesh.gateway.logged_plans import Life
 from micmesh.gateway.playout.log_reader import LogReader
 from micmesh.gateway.playout.playouts import Playouts
 from micmesh.gateway.playout.position import Position, rebased
-from micmesh.gateway.playout.strangers import Strangers
+from micmesh.gateway.playout.remarks import Remarks
+from micmesh.gateway.playout.strangers import Speech, Strangers
 from micmesh.gateway.playout.stream import BREAK_S, MOST_DRIFT
 from micmesh.orders.spans import Moments
-from micmesh.protocol.messages import Frontier, Progress
-from micmesh.protocol.plan import EARLIEST_SLOT, GATEWAY_ID, Group, Plan, next_serial
-from micmesh.protocol.timing import SPOOL_S
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import Frontier, Hearings, Progress
+from micmesh.protocol.plan import EARLIEST_SLOT, GATEWAY_ID, Group, Plan, author_of, nameless_id
+from micmesh.protocol.timing import LEASE_FRAMES, SPOOL_S
 
 STUCK_S = 3.0  # for which a stream may get nowhere
 _LEAST_OWED_SLOTS = round(1.5 / SLOT_S)  # a shorter stream is a duplicate that the merging of plans has ended
 _AWAY_SLOTS = round(2 / SLOT_S)
 _BACK_SLOTS = round(1 / SLOT_S)  # by then it has heard of every node that is in reach
 _LONG_BLIND_SLOTS = round(20 / SLOT_S)  # until then the nodes' memory is sure to have the sound
+_FIRST_WORDS_SLOTS = round(2.5 / SLOT_S)  # a talker who is yet to get a stream may have spoken for so long
+_JUDGED_SLOTS = round(8 / SLOT_S)  # a successor judges so many again, so an announcement need not name them
 _ENDED_AT_ONCE = 40  # streams that are fetched behind; those that came and went in an outage wait for a place
 
 
@@ -111,17 +115,40 @@ class OwedSound:
         self._context = context
         self._playouts, self._talkers = playouts, playouts.talkers
         self._lives: Mapping[int, Life] = {}  # as it last saw them
-        self._stranger = 0  # the last plan id that it has made up
         self.begin_a_time_base()
 
     def begin_a_time_base(self) -> None:
         self.missed, self.log_reader, self.strangers = MissedPlans(), LogReader(self._context), Strangers()
+        self.remarks = Remarks(self._context, self._playouts)
+        self.nameless_until: dict[int, int] = {}  # by node: the slot at which its last nameless stream ends
+        self._nameless: list[Speech] = []  # that waits for a place
         self._claimed_until: dict[int, int] = {}  # by plan id: the slot up to which it has tried to fetch what is owed
 
     @property
     def has_news(self) -> bool:
         """Whether the logs may yet show it something that is owed."""
         return self.log_reader.is_waiting or self._lives is not self._context.logs.lives
+
+    @property
+    def unsettled_from(self) -> float:
+        """The first slot, in a span of listening that is over, of any speech that may yet get a nameless stream."""
+        fetched = (it.published.slot for it in self._playouts if author_of(it.plan_id) == GATEWAY_ID)
+        slot = min([self.remarks.unsettled_from, *(it.first_slot for it in self._nameless), *fetched])
+        listening = self._context.listening
+        return slot if listening.state.stop is not None or slot < listening.first_slot else math.inf
+
+    @property
+    def unjudged_from(self) -> float:
+        """For a successor: from where speech may still be owed a nameless stream."""
+        return min([self.remarks.unsettled_from, *(it.first_slot for it in self._nameless)]) + _JUDGED_SLOTS
+
+    @property
+    def kept_from(self) -> float:
+        """From where the nodes must keep their sound, for streams of the past that are yet to open."""
+        now_slot = self._playouts.now_slot
+        heard_from = min([self.remarks.heard_from, *(it.first_slot for it in self._nameless)])
+        heard_from = heard_from if now_slot - heard_from > _LONG_BLIND_SLOTS else math.inf
+        return min(self.missed.kept_from(now_slot), self.waiting_from, heard_from)
 
     @property
     def frontiers(self) -> list[Frontier]:
@@ -131,6 +158,9 @@ class OwedSound:
     def go_on_from(self, last: Progress) -> None:
         """Takes a predecessor's last word in this time base. What that had yet to fetch needs the logs too."""
         self.missed = MissedPlans(last.unbegun_from_slot)
+        self.remarks.reader.read_slot = max(last.unbegun_from_slot - _JUDGED_SLOTS, 0)
+        if last.room_s is not None:
+            self.remarks.inherited_until = last.room_s / SLOT_S + LEASE_FRAMES
         if (last.unbegun_from_slot - last.needed_from_slot) * SLOT_S > STUCK_S:
             self.log_reader.read(last.needed_from_slot or EARLIEST_SLOT, last.unbegun_from_slot)
 
@@ -161,14 +191,33 @@ class OwedSound:
                 for run in spared:
                     self.refetch(owed, run, now_s)
 
-    def serve_strangers(self, plan: Plan, now_s: float, sound_ends_s: float) -> None:
-        self.strangers.judge(plan, self._playouts.now_slot)
-        is_settled = self._context.plans.blind_from is None or now_s > sound_ends_s
-        for speech in self.strangers.take(plan, self._playouts.now_slot) if is_settled else ():
-            self._stranger = next_serial(max(self._stranger, plan.epoch), GATEWAY_ID, self._context.link.boot)
-            self._playouts.begin(self._stranger, speech.first_slot, speech.node, None, now_s).end_before(
-                speech.stop_slot
-            )
+    def hear_of_strangers(self, heard: Heard) -> None:
+        if not isinstance(heard.message, Hearings):
+            self.strangers.receive(heard, self._playouts.now_slot)
+        elif self._context.time.locked:
+            self.remarks.reader.receive(heard.message, self._playouts.now_slot)
+
+    def serve_strangers(self, plan: Plan, unbegun_from: float, now_s: float, sound_ends_s: float) -> None:
+        """Opens nameless streams. Talkers whom the plan names may yet get theirs from the slot `unbegun_from` on."""
+        now_slot, has_stopped = self._playouts.now_slot, now_s > sound_ends_s
+        self.strangers.judge(plan, now_slot)
+        if self._context.plans.blind_from is None or has_stopped:
+            self._open_nameless(self.strangers.take(plan, now_slot), now_s)
+        self.remarks.reader.ask(plan.coordinator, now_slot, sound_ends_s, now_s)
+        firsts = [self.missed.kept_from(now_slot), self.waiting_from, unbegun_from]
+        firsts += [] if has_stopped else [self.missed.unread_from(now_slot), now_slot - _FIRST_WORDS_SLOTS]
+        self._open_nameless([] if self._nameless else self.remarks.take(plan, min(firsts)), now_s)
+
+    def _open_nameless(self, speeches: list[Speech], now_s: float) -> None:
+        self._nameless += speeches
+        self.nameless_until |= {it.node: it.stop_slot for it in speeches}
+        while self._nameless and self._free_places():
+            plan_id = nameless_id((speech := self._nameless.pop(0)).first_slot, speech.node)
+            if self._coverage().get(plan_id, -math.inf) < speech.first_slot:
+                self._playouts.begin(plan_id, speech.first_slot, speech.node, None, now_s).end_before(speech.stop_slot)
+
+    def _free_places(self) -> int:
+        return max(_ENDED_AT_ONCE - sum(it.stop_slot is not None and not it.hole for it in self._playouts), 0)
 
     def attend(self, plan: Plan, noticed: Container[int], now_s: float) -> None:
         """`noticed` are the plan ids of the groups in the plan before."""
@@ -194,8 +243,7 @@ class OwedSound:
                 playout.end_before(life.stop_slot)
         covered = self._coverage() if lives else {}
         owed = {it: slots for it in lives if (slots := owed_slots(lives[it], covered.get(it), self.missed.slots))}
-        places = max(_ENDED_AT_ONCE - sum(it.stop_slot is not None and not it.hole for it in self._playouts), 0)
-        places = 0 if self.log_reader.is_waiting else places  # a talker may go on in the next page
+        places = 0 if self.log_reader.is_waiting else self._free_places()  # a talker may go on in the next page
         in_turn = sorted(owed, key=lambda it: owed[it].start)
         for plan_id in in_turn[:places]:
             self._fetch(plan_id, owed[plan_id], lives[plan_id].nodes, now_s)

@@ -10,7 +10,6 @@ from micmesh.protocol.messages import Frontier
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
 _UNKNOWN_PERCENT = 50
-_RESTING_PERCENT = 2  # below any `expected_active_percent`, so a head must have said it
 
 
 class Position(Struct, frozen=True):
@@ -44,14 +43,9 @@ class Position(Struct, frozen=True):
         return Position(*place, not version.coded, version.fragile_end, version.active_percent, self.offset)
 
     @property
-    def is_resting(self) -> bool:
-        """Whether its head muted the frame before, and was sure that its talker was not speaking."""
-        return self.silent and self.active_percent <= _RESTING_PERCENT
-
-    @property
     def expected_active_percent(self) -> int:
-        """For a next frame that no head judged. What the last frame said fades in about a second."""
-        return _UNKNOWN_PERCENT + int(0.95 * (self.active_percent - _UNKNOWN_PERCENT))
+        """For a next frame that no head judged. Speech fades in about a second, and only a judgement mutes."""
+        return _UNKNOWN_PERCENT + int(0.95 * max(self.active_percent - _UNKNOWN_PERCENT, 0))
 
 
 def rebased(frontier: Frontier, time: Timekeeper) -> Frontier:

@@ -4,18 +4,17 @@ If that talker is not found as the jam ends, their speech gets a stream of its o
 Afterwards nodes tell their levels again, for a gateway that has missed them.
 
 A known talker explains a node's level up to that of their reference, less if that node is far from them.
-A level does not say whose voice it is, so the coordinator also looks at the jam's sketches afterwards: `Overheard`.
+A level does not say whose voice it is, so the coordinator also looks at the jam's sketches afterwards: `remarks.py`.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.dsp.tracking.track import WINDOW_SLOTS
 from micmesh.protocol.grouping import BAND_DB
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Levels, Overheard, Rankings, Sketches
-from micmesh.protocol.messages.groups import KEPT_SKETCHES, WAS_REFERENCE
+from micmesh.protocol.messages import Levels, Rankings, Sketches
+from micmesh.protocol.messages.groups import WAS_REFERENCE
 from micmesh.protocol.plan import Plan
 from micmesh.protocol.send_schedule import BATCH_SLOTS
 from micmesh.protocol.timing import SPOOL_S
@@ -51,8 +50,6 @@ class Strangers:
         self._told_by_slot = 0
         self._loudest: dict[int, tuple[int, bool]] = {}  # by batch: the node that heard a stranger, and if clearly
         self._rankings = Rankings({})
-        self._overheard = self._taken = Overheard(())
-        self._given: list[Speech] = []
         self._judged: dict[int, None] = {}  # the last batches, each of which is judged only once
 
     def receive(self, heard: Heard, now_slot: int) -> None:
@@ -62,8 +59,6 @@ class Strangers:
                     self._levels_db.setdefault(it.first_slot // BATCH_SLOTS, {})[heard.sender] = it.level_db
             case Rankings() as rankings:
                 self._rankings = rankings
-            case Overheard() as overheard:
-                self._overheard = overheard
             case Levels(first_batch, levels):
                 for batch, level in enumerate(levels, first_batch):
                     if level and 0 <= now_slot // BATCH_SLOTS - batch < _KEPT_BATCHES:
@@ -93,20 +88,7 @@ class Strangers:
             speech.stop_slot, speech.batches = slot + BATCH_SLOTS + _MARGIN_SLOTS, speech.batches + 1
             speech.clear_batches += is_clear
         long = (it for it in speeches if it.clear_batches >= _LEAST_BATCHES or it.batches >= _LEAST_FAINT_BATCHES)
-        new = [it for it in long if not _is_served(it, plan)]
-        self._given = [*self._given, *new][-_MOST_SPEECHES:]
-        return [*new, *(it for it in self._take_the_overheard(now_slot) if not _is_served(it, plan))]
-
-    def _take_the_overheard(self, now_slot: int) -> Iterator[Speech]:
-        """Those to whom the levels have given no stream. The tracker places speech only to within a window."""
-        speeches, self._taken = self._overheard.speeches if self._overheard != self._taken else (), self._overheard
-        for nodes, first, last in speeches:
-            given = (it for it in self._given if it.node in nodes)
-            is_given = any(
-                it.first_slot - WINDOW_SLOTS <= first and last <= it.stop_slot + WINDOW_SLOTS for it in given
-            )
-            if not is_given and now_slot - KEPT_SKETCHES <= first < last <= now_slot:
-                yield Speech(nodes[0], max(first - _MARGIN_SLOTS, 0), min(last + _MARGIN_SLOTS, now_slot))
+        return [it for it in long if not _is_served(it, plan)]
 
     def _judge_the_retold(self, plan: Plan) -> None:
         """Only where two nodes tell, so that no single one can make up a jam."""

@@ -1,0 +1,111 @@
+"""The coordinator's log of all the speech that its tracker has heard, and of the slots that it has looked at.
+
+The gateway reads it, and fetches what no stream has carried. It also keeps the list of the slots that nobody has looked
+at, and asks for those until they are told. So neither a lost datagram nor a dead coordinator loses any.
+"""
+
+from bisect import bisect_right, insort
+from collections import Counter
+from collections.abc import Mapping
+from operator import attrgetter
+
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.dsp.tracking.places import PlaceFinder, TrackNews, are_too_few
+from micmesh.dsp.tracking.track import WINDOW_SLOTS
+from micmesh.node.coordinator.second_look import SecondLook
+from micmesh.orders.spans import Moments
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import Hearing, Hearings, HearingsRequest, PastSketches, Topic
+from micmesh.protocol.messages.groups import KEPT_SKETCHES, MOST_BLIND_SPANS, MOST_HEARINGS
+from micmesh.protocol.timing import SPOOL_S
+
+_KEPT_SLOTS = round(SPOOL_S / SLOT_S)
+_slot_of = attrgetter("slot")
+
+
+class HearingLog:
+    """It belongs to the node, since a meeting's close ends the coordinator before the gateway has read the last."""
+
+    def __init__(self, link: Link) -> None:
+        self._link = link
+        self.start_over()
+
+    def start_over(self) -> None:
+        """Room time has stepped."""
+        self._hearings: list[Hearing] = []  # in order
+        self._seen = Moments()
+        self._sketches = Counter[int]()  # by slot
+        self._tracked_slot = 0
+        self._wanted = range(0)  # of a second look
+        self._second_look: SecondLook | None = None
+
+    def forget_voices(self) -> None:
+        if self._second_look and self._second_look.knows_voices:
+            self._second_look = None
+
+    def erase(self, first_slot: float, last_slot: float) -> None:
+        self._hearings = [it for it in self._hearings if it.slots[0] < first_slot or it.slots[-1] > last_slot]
+
+    def note_sketch(self, slot: int) -> None:
+        self._sketches[slot] += 1
+
+    def note_refresh(self, slot: int, finder: PlaceFinder, streams: Mapping[int, int | None]) -> None:
+        """`streams` are by track."""
+        window, self._tracked_slot = range(slot - WINDOW_SLOTS, slot), slot
+        seen = (
+            it for it in window if it in self._sketches and not are_too_few(self._sketches[it], finder.awaited_nodes)
+        )
+        self._seen |= ((it, it + 1) for it in seen)
+        self._sketches = Counter({it: n for it, n in self._sketches.items() if 0 < it - window.start < KEPT_SKETCHES})
+        self._note(finder.news, streams)
+        self._forget_before(slot - _KEPT_SLOTS)
+
+    def receive(self, heard: Heard) -> None:
+        match heard.message:
+            case PastSketches() as page if self._second_look:
+                self._second_look.add(heard.sender, page)
+            case HearingsRequest(from_slot, blind):
+                self._wanted = range(*blind)
+                self._tell(from_slot, self._tracked_slot)
+                self._tell_the_wanted()
+                self._forget_before(from_slot - KEPT_SKETCHES)
+
+    def look_again(self, live: PlaceFinder, streams: Mapping[int, int | None], nodes: int, now_s: float) -> None:
+        """Call it only with air and processor time to spare, or it would bring a jam back. `nodes` are those alive."""
+        unseen = Moments([(self._wanted.start, self._wanted.stop)]) - self._seen if self._wanted else None
+        if not unseen:
+            self._tell_the_wanted()
+            self._wanted, self._second_look = range(0), None
+            return
+        look, slot = self._second_look, int(unseen.spans[0][0])
+        if not look or not look.tracked_slot <= slot <= look.tracked_slot + 2 * WINDOW_SLOTS:
+            look = self._second_look = SecondLook(self._link, live, slot)
+        if (news := look.step(nodes - 1, now_s)) and news.slot > slot:
+            self._seen |= [(slot, news.slot)]
+            self._note(news, streams)
+
+    def _note(self, news: TrackNews, streams: Mapping[int, int | None]) -> None:
+        for it in news.speech:
+            hearing = Hearing(news.slot, it.voiced, round(100 * it.chance), it.nodes, streams.get(it.track or 0) or 0)
+            insort(self._hearings, hearing, key=_slot_of)
+
+    def _tell_the_wanted(self) -> None:
+        if self._wanted.start in self._seen:
+            self._tell(
+                self._wanted.start, min(self._wanted.stop + WINDOW_SLOTS, self._tracked_slot) * bool(self._wanted)
+            )
+
+    def _tell(self, first_slot: int, stop_slot: int) -> None:
+        first = bisect_right(self._hearings, first_slot, key=_slot_of)
+        if len(self._hearings) > first + MOST_HEARINGS:
+            stop_slot = min(stop_slot, max(self._hearings[first + MOST_HEARINGS].slot - 1, first_slot + 1))
+        if first_slot < stop_slot:
+            blind = [(int(start), int(stop)) for start, stop in Moments([(first_slot, stop_slot)]) - self._seen]
+            stop_slot = blind[MOST_BLIND_SPANS][0] if len(blind) > MOST_BLIND_SPANS else stop_slot
+            hearings = tuple(it for it in self._hearings[first : first + MOST_HEARINGS] if it.slot <= stop_slot)
+            self._link.send(Topic.REPORTS, Hearings(first_slot, stop_slot, hearings, tuple(blind[:MOST_BLIND_SPANS])))
+
+    def _forget_before(self, slot: int) -> None:
+        del self._hearings[: bisect_right(self._hearings, slot, key=_slot_of)]
+        if self._seen and self._seen.spans[0][1] < slot:
+            del self._seen.spans[0]
