@@ -16,9 +16,8 @@ from typing import Any
 
 from threadpoolctl import threadpool_limits
 
-from micmesh.archive.moments import is_nameless
 from micmesh.common import RATE_HZ
-from micmesh.events import SameTalker, Talkers
+from micmesh.events import SameTalker, Talkers, is_nameless
 from tests.gateway.spoken_meeting import Script, by_stream, fates, play
 
 _CHAIR, _MEMBER, _MOVER, _EMPTY_SEAT = range(4)

@@ -15,6 +15,7 @@ from micmesh.archive.export import export
 from micmesh.archive.spans import Kept, Span
 from micmesh.archive.summary import FRAME_S
 from micmesh.events import Frame, SameTalker, Saved, Talkers
+from micmesh.protocol.plan import nameless_id
 from tests.speech import STARTED_AT, frames_of
 
 
@@ -73,3 +74,15 @@ def test_two_names_never_share_a_file(names: tuple[str, str], tmp_path: Path) ->
 def test_a_files_name_keeps_the_marks_of_any_script(name: str, stem: str, tmp_path: Path) -> None:
     exported(steady("1", 1, range(9)), tmp_path / "out", {"1": name})
     assert [it.stem for it in tmp_path.glob("out/talker-*")] == [normalize("NFC", f"talker-{stem}")]
+
+
+def test_nameless_remarks_share_one_file_but_for_those_that_staff_have_named(tmp_path: Path) -> None:
+    first, second, named = (f"{nameless_id(slot, 3)}-a" for slot in (10, 20, 30))
+    frames = [
+        *steady(first, 100, range(10, 19)),
+        *steady(second, 200, range(20, 29)),
+        *steady(named, 300, range(30, 39)),
+    ]
+    exported([*steady("1-a", 400, range(9)), *frames], tmp_path / "out", {"1-a": "Talker 1", named: "Ada"})
+    levels = {it.stem: set(soundfile.read(it, dtype="int16")[0]) - {0} for it in tmp_path.glob("out/talker-*.flac")}
+    assert levels == {"talker-1": {400}, "talker-Someone": {100, 200}, "talker-Ada": {300}}

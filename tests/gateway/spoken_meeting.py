@@ -10,9 +10,8 @@ from unittest.mock import patch
 
 import numpy as np
 
-from micmesh.archive.moments import is_nameless
 from micmesh.common import RATE_HZ
-from micmesh.events import Frame, SameTalker, Talkers
+from micmesh.events import Frame, SameTalker, Talkers, is_nameless
 from micmesh.gate import Gate
 from micmesh.lab.check.remarks import pieces_in, voiced_pieces
 from micmesh.lab.emulation.equipment import SoundCard

@@ -336,11 +336,16 @@ class FinderOfSpeech(PlaceFinder):
                 live.add(node, number, sketches[number])
             if (number + 1) % REFRESH_SLOTS == 0:
                 live.refresh(number + 1)
-        (known,) = live.places
+        (known,), self.known = live.places, serial
         super().adopt(serial, live.snapshot(known), slot)
 
     def add(self, node, slot, mark):
         super().add(node, slot, real_sketches(mark == b"stranger")[node][slot - self.first_slot])
+
+    def refresh(self, until_slot):
+        """The scripted head mutes the known talker at times that have nothing to do with these sketches."""
+        super().refresh(until_slot)
+        self.news = self.news._replace(speech=[it for it in self.news.speech if it.track != self.known])
 
 
 @pytest.mark.slow

@@ -8,9 +8,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from micmesh.archive.summary import FRAME_S
-from micmesh.events import RATE_HZ, End, Frame, SameTalker, Talkers, plan_id_of
+from micmesh.events import RATE_HZ, End, Frame, SameTalker, Talkers, is_nameless, plan_id_of
 from micmesh.orders.spans import Moment, Moments
-from micmesh.protocol.plan import GATEWAY_ID, author_of
 
 _MAY_SPEAK = 0.1  # of a frame's `active`; journal/erasure.md has what this and the margins cost and save
 _SPEAKS = 0.5
@@ -18,11 +17,6 @@ BEFORE_S, AFTER_S = 0.5, 0.5
 _JOINED_WITHIN_S = 0.5
 _SAME_TIME_S = 0.03  # `captured_at` jitters, so a shorter gap is none
 _SAVING_LAGS_S = 5.0  # one stream may be saved so far behind another
-
-
-def is_nameless(stream: str) -> bool:
-    """A gateway made it for speech in a jam, and nobody has judged its voice."""
-    return plan_id_of(stream) > 0 and author_of(plan_id_of(stream)) == GATEWAY_ID
 
 
 class Speech(Struct):

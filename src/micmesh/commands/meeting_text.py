@@ -12,7 +12,7 @@ import segno
 
 from micmesh.client import Client
 from micmesh.common import InputError, printable
-from micmesh.events import SOMEONE
+from micmesh.events import SOMEONE, called
 
 ACTIONS = {
     "transcript": "print a meeting's transcript, with each line's id",
@@ -170,5 +170,5 @@ def summary_of(meeting: dict[str, Any]) -> str:
 
 def _said(meeting: dict[str, Any], speaker: str | None, start: float, text: str) -> str:
     talkers = meeting["talkers"].items()
-    name = next((it.get("name") or f"Talker {number}" for number, it in talkers if speaker in it["streams"]), SOMEONE)
+    name = next((called(number, it.get("name")) for number, it in talkers if speaker in it["streams"]), SOMEONE)
     return "\t".join([time.strftime("%H:%M:%S", time.localtime(start)), name, printable(text)])

@@ -6,6 +6,8 @@ from typing import NamedTuple
 from micmesh.gate import HANGOVER, LEAST_ACTIVE, LOOK_AHEAD
 from micmesh.gateway.versions import Version
 
+_IN_DOUBT_PERCENT = 50  # a head's `active`, while its talker may be speaking at another place
+
 
 class Carrier(NamedTuple):
     plan_id: int
@@ -23,7 +25,8 @@ class Carried:
             self._sounding[version.slot].append(
                 (plan_id, version.reference, len(version.nodes + version.borrowed) == 1)
             )
-        if version.active_percent >= 100 * LEAST_ACTIVE:
+        is_a_guess = version.active_percent == _IN_DOUBT_PERCENT and not version.degraded  # and mostly a wrong one
+        if version.active_percent >= 100 * LEAST_ACTIVE and not is_a_guess:
             self._active[version.slot].add(plan_id)
 
     def at(self, slot: int) -> list[Carrier]:

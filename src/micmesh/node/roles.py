@@ -95,7 +95,7 @@ class Roles:
         self._skimmer = Skimmer(me)
         self._link.passes_over = self._skimmer.sets_aside
         self._snapshots = Snapshots(self._link)
-        self._hearings = HearingLog(self._link)
+        self._hearings = HearingLog(self._link, lambda slot: self._sketcher.past_sketch(slot))
         self._coordinator: Coordinator | None = None
         self._head: Head | None = None
         self._last_beat: Heartbeat | None = None

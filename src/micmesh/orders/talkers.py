@@ -3,10 +3,11 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from itertools import count
 
 from msgspec.structs import replace
 
-from micmesh.events import plan_id_of
+from micmesh.events import FIRST_NAMELESS_NUMBER, is_nameless, plan_id_of
 from micmesh.orders.facts import Forget, Link, Suspect, Voice
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.takes import label_of, take_of
@@ -32,7 +33,12 @@ def run_of(stream: str) -> tuple[int, str]:
 def number_for(meeting: Meeting, stream: str) -> int:
     voices = meeting.all(Voice)
     own = (it.number for it in voices if plan_id_of(it.stream) == plan_id_of(stream))
-    return min(own, default=max((it.number for it in voices), default=0) + 1)
+    return min(own, default=_next_number(voices, is_nameless(stream)))
+
+
+def _next_number(voices: Iterable[Voice], is_for_nameless: bool) -> int:
+    alike = (it.number + 1 for it in voices if (it.number >= FIRST_NAMELESS_NUMBER) == is_for_nameless)
+    return max(alike, default=FIRST_NAMELESS_NUMBER if is_for_nameless else 1)
 
 
 def renumbered(meeting: Meeting) -> list[Voice]:
@@ -40,7 +46,8 @@ def renumbered(meeting: Meeting) -> list[Voice]:
     voices, numbers = meeting.all(Voice), _numbers(meeting)
     counts = Counter(numbers.values())
     clashing = sorted(plan for plan, number in numbers.items() if counts[number] > 1)
-    new = {plan: number for number, plan in enumerate(clashing, max((it.number for it in voices), default=0) + 1)}
+    free = {it: count(_next_number(voices, it)) for it in (False, True)}
+    new = {plan: next(free[numbers[plan] >= FIRST_NAMELESS_NUMBER]) for plan in clashing}
     return [
         replace(it, number=new[plan_id_of(it.stream)], version=it.version + 1)
         for it in voices

@@ -7,7 +7,7 @@ from micmesh.archive.summary import Extent
 from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.places import are_too_few
-from micmesh.events import plan_id_of
+from micmesh.events import is_nameless, plan_id_of
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.logged_plans import Life
 from micmesh.gateway.playout.log_reader import LogReader
@@ -19,7 +19,7 @@ from micmesh.gateway.playout.stream import BREAK_S, MOST_DRIFT
 from micmesh.orders.spans import Moments
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Frontier, Hearings, Progress
-from micmesh.protocol.plan import EARLIEST_SLOT, GATEWAY_ID, Group, Plan, author_of, nameless_id
+from micmesh.protocol.plan import EARLIEST_SLOT, Group, Plan, nameless_id
 from micmesh.protocol.timing import LEASE_FRAMES, SPOOL_S
 
 STUCK_S = 3.0  # for which a stream may get nowhere
@@ -132,7 +132,7 @@ class OwedSound:
     @property
     def unsettled_from(self) -> float:
         """The first slot, in a span of listening that is over, of any speech that may yet get a nameless stream."""
-        fetched = (it.published.slot for it in self._playouts if author_of(it.plan_id) == GATEWAY_ID)
+        fetched = (it.published.slot for it in self._playouts if is_nameless(it.stream))
         slot = min([self.remarks.unsettled_from, *(it.first_slot for it in self._nameless), *fetched])
         listening = self._context.listening
         return slot if listening.state.stop is not None or slot < listening.first_slot else math.inf

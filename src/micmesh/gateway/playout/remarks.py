@@ -22,8 +22,8 @@ from micmesh.gateway.playout.strangers import Speech
 from micmesh.protocol.messages import Hearing
 from micmesh.protocol.plan import Plan
 
-_PAUSE_SLOTS = 10  # a longer one ends a remark
-_MARGIN_SLOTS = 4  # the tracker misses the faint start and end of a word
+_PAUSE_SLOTS = 16  # a longer one ends a remark
+_MARGIN_SLOTS, _TAIL_SLOTS = 4, 6  # the tracker misses the faint start of a word, and its end
 _LONGEST_SLOTS = round(10 / SLOT_S)
 _SAME_PLACE_NODES = 3
 _LEAST_SLOTS = 2
@@ -94,7 +94,7 @@ class Remarks:
         kept_from = int(min(self.unsettled_from, now_slot)) - 2 * WINDOW_SLOTS
         self._context.carried.keep_only(range(kept_from, now_slot + WINDOW_SLOTS))
         return [
-            Speech(it.node, max(min(it.slots) - 1 - _MARGIN_SLOTS, 0), max(it.slots) + 1 + _MARGIN_SLOTS)
+            Speech(it.node, max(min(it.slots) - 1 - _MARGIN_SLOTS, 0), max(it.slots) + 1 + _TAIL_SLOTS)
             for it in whole
             if len(it.slots) >= _LEAST_SLOTS and it.votes.total() >= _LEAST_PERCENT
         ]

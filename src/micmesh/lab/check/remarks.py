@@ -18,7 +18,7 @@ PIECE = 2048
 _REACH = 1600  # samples by which a frame's `captured_at` may be wrong
 _VOICED_SHARE = 1 / 8  # of the loudest piece's amplitude
 _LEAST_LEVEL = 0.1  # of the talker's image
-_LEAST_CORRELATION = 0.3
+_LEAST_CORRELATION, _PLAIN_CORRELATION = 0.3, 0.6
 
 
 def voiced_pieces(scene: Scene, turn: Turn) -> Mask:
@@ -43,7 +43,15 @@ def pieces_in(frames: Sequence[Frame], scene: Scene, turn: Turn, started_at: flo
         true, got = image.reshape(-1, PIECE), sound[lag : lag + length].reshape(-1, PIECE)
         product, energy = np.vecdot(true, got), np.vecdot(true, true)
         found |= product > np.maximum(_LEAST_LEVEL * energy, _LEAST_CORRELATION * np.sqrt(energy * np.vecdot(got, got)))
+        found |= [_is_plainly_in(sound[at * PIECE :][: PIECE + 2 * _REACH], it) for at, it in enumerate(true)]
     return found
+
+
+def _is_plainly_in(sound: Samples, piece: Samples) -> bool:
+    """At any lag, since a node that has just booted still slews its clock."""
+    energies = correlate(np.square(sound, dtype=float), np.ones(PIECE), "valid").clip(0)
+    least = np.maximum(_LEAST_LEVEL * (piece @ piece), _PLAIN_CORRELATION * np.sqrt(energies * (piece @ piece)))
+    return bool(np.any(correlate(sound, piece, "valid") > least))
 
 
 def _length(turn: Turn) -> int:

@@ -6,7 +6,7 @@ at, and asks for those until they are told. So neither a lost datagram nor a dea
 
 from bisect import bisect_right, insort
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from operator import attrgetter
 
 from micmesh.dsp.primitives.units import SLOT_S
@@ -26,7 +26,9 @@ _slot_of = attrgetter("slot")
 class HearingLog:
     """It belongs to the node, since a meeting's close ends the coordinator before the gateway has read the last."""
 
-    def __init__(self, link: Link) -> None:
+    def __init__(self, link: Link, own_sketch: Callable[[int], bytes] = lambda _: b"") -> None:
+        """`own_sketch` gives this node's sketch of a past slot."""
+        self._own_sketch = own_sketch
         self._link = link
         self.start_over()
 
@@ -38,6 +40,11 @@ class HearingLog:
         self._tracked_slot = 0
         self._wanted = range(0)  # of a second look
         self._second_look: SecondLook | None = None
+
+    @property
+    def is_asked(self) -> bool:
+        """For a second look."""
+        return bool(self._wanted or self._second_look)
 
     def forget_voices(self) -> None:
         if self._second_look and self._second_look.knows_voices:
@@ -72,14 +79,13 @@ class HearingLog:
 
     def look_again(self, live: PlaceFinder, streams: Mapping[int, int | None], nodes: int, now_s: float) -> None:
         """Call it only with air and processor time to spare, or it would bring a jam back. `nodes` are those alive."""
-        unseen = Moments([(self._wanted.start, self._wanted.stop)]) - self._seen if self._wanted else None
-        if not unseen:
+        if not (unseen := Moments([(self._wanted.start, self._wanted.stop)]) - self._seen):
             self._tell_the_wanted()
             self._wanted, self._second_look = range(0), None
             return
         look, slot = self._second_look, int(unseen.spans[0][0])
         if not look or not look.tracked_slot <= slot <= look.tracked_slot + 2 * WINDOW_SLOTS:
-            look = self._second_look = SecondLook(self._link, live, slot)
+            look = self._second_look = SecondLook(self._link, live, slot, self._own_sketch)
         if (news := look.step(nodes - 1, now_s)) and news.slot > slot:
             self._seen |= [(slot, news.slot)]
             self._note(news, streams)

@@ -6,6 +6,7 @@ the sketches' air and the tracker's work.
 
 import itertools
 import math
+from collections.abc import Callable
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.places import PlaceFinder, TrackNews, are_too_few
@@ -15,10 +16,11 @@ from micmesh.protocol.messages import PastSketches, PastSketchesRequest, Topic
 from micmesh.protocol.messages.groups import PAGE_SLOTS
 
 _ANSWERED_S = 0.6  # a node answers with its next batch of sketches
+_ENOUGH_SHARE, _TRIES = 0.85, 3  # of the nodes; after so many requests, fewer will do
 
 
 class SecondLook:
-    def __init__(self, link: Link, live: PlaceFinder, first_slot: int) -> None:
+    def __init__(self, link: Link, live: PlaceFinder, first_slot: int, own_sketch: Callable[[int], bytes]) -> None:
         """It begins a window earlier, to learn the nodes' levels."""
         self.tracked_slot = self.first_slot = self._arrived_slot = max(first_slot - WINDOW_SLOTS, 0)
         self.knows_voices = bool(live.places)
@@ -27,6 +29,8 @@ class SecondLook:
         for track in live.places:
             self._finder.adopt(track, live.snapshot(track), self.first_slot)
         self._asked_at_s = -math.inf
+        self._tries = 0
+        self._own_sketch = own_sketch
         self._answered: set[int] = set()
 
     def add(self, node: int, page: PastSketches) -> None:
@@ -41,10 +45,19 @@ class SecondLook:
             self.tracked_slot += REFRESH_SLOTS
             self._finder.refresh(self.tracked_slot)
             return self._finder.news._replace(slot=self.tracked_slot)
-        is_due = len(self._answered) >= other_nodes or now_s >= self._asked_at_s + _ANSWERED_S
-        if is_due and not are_too_few(len(self._answered), other_nodes):
-            self._arrived_slot, self._answered = self._arrived_slot + PAGE_SLOTS, set()
+        if self._has_the_page(other_nodes, now_s):
+            for slot in range(self._arrived_slot, self._arrived_slot + PAGE_SLOTS):
+                self._finder.add(self._link.me, slot, self._own_sketch(slot))
+            self._arrived_slot, self._answered, self._tries = self._arrived_slot + PAGE_SLOTS, set(), 0
         elif now_s >= self._asked_at_s + PAGE_SLOTS * SLOT_S:
-            self._asked_at_s = now_s
+            self._asked_at_s, self._tries = now_s, self._tries + 1
             self._link.send(Topic.NEWS, PastSketchesRequest(self._arrived_slot))
         return None
+
+    def _has_the_page(self, other_nodes: int, now_s: float) -> bool:
+        answers = len(self._answered)
+        if not self._tries or now_s < self._asked_at_s + _ANSWERED_S:
+            return 0 < other_nodes <= answers
+        return answers >= _ENOUGH_SHARE * other_nodes or (
+            self._tries >= _TRIES and not are_too_few(answers, other_nodes)
+        )

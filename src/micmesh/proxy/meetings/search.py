@@ -5,11 +5,11 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from micmesh.archive.moments import AFTER_S, BEFORE_S, is_nameless
+from micmesh.archive.moments import AFTER_S, BEFORE_S
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
 from micmesh.common import InputError
-from micmesh.events import plan_id_of
+from micmesh.events import is_nameless, plan_id_of
 from micmesh.orders import talkers
 from micmesh.orders.facts import LAST, Erase, Fact, Forget, Link, Release, Suspect, Voice, Withhold
 from micmesh.orders.meeting import Meeting

@@ -9,7 +9,7 @@ from functools import cached_property
 from msgspec import Struct
 
 from micmesh.client.lines import Vocabulary
-from micmesh.events import plan_id_of
+from micmesh.events import called, plan_id_of
 from micmesh.orders.facts import FIRST, LAST, Erase, Extent, Forget, Order, Placement, Retention, Voice
 from micmesh.orders.meeting import REQUEST as REQUEST
 from micmesh.orders.meeting import Meeting
@@ -141,7 +141,7 @@ class MeetingView:
     @cached_property
     def names(self) -> dict[str, str]:
         """By stream."""
-        return {stream: it.name or f"Talker {number}" for number, it in self.talkers.items() for stream in it.streams}
+        return {stream: called(number, it.name) for number, it in self.talkers.items() for stream in it.streams}
 
     @property
     def erased(self) -> list[Moment]:

@@ -1,0 +1,120 @@
+"""Speech that no talker's stream has carried is fetched into a nameless one (SP1 to SP4, X21, WK32)."""
+
+import math
+from collections.abc import Iterator
+from unittest.mock import patch
+
+import pytest
+
+from micmesh.dsp.tracking.places import Speech
+from micmesh.events import called, is_nameless
+from micmesh.lab.fuzz import stubs
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.lab.simulator.world import STARTED_AT
+from micmesh.node.coordinator.hearing_log import HearingLog
+from micmesh.orders.talkers import talkers_of
+from micmesh.protocol.plan import GATEWAY_ID, nameless_id, next_serial
+from micmesh.web.alarms import Alarm
+from tests.gateway.spoken_meeting import Script, by_stream, fates, play
+from tests.gateway.staff import listening_from_boot
+
+CHAIR, MEMBER, EMPTY_SEAT = range(3)
+
+
+@pytest.mark.slow
+def test_every_remark_of_a_meeting_is_in_the_export_and_nothing_private_is_kept(tmp_path) -> None:
+    script = Script(3)
+    script.say("private", CHAIR, 1, 0.1)
+    script.order("open")
+    script.say("the meeting's first words", 3, 0.7)
+    script.say("turn", CHAIR, 5)
+    script.say("turn", MEMBER, 4)
+    script.say("a newcomer's vote", 4, 0.4)
+    script.say("a newcomer's vote", 5, 0.8)
+    script.strike(do="radio", loss=1.0, for_s=1)
+    script.say("a vote in a dropout", MEMBER, 0.7, 3)
+    script.strike(do="kill", target="coordinator", for_s=1)
+    script.say("a newcomer's vote with no coordinator", 6, 0.6, 3)
+    script.strike(do="kill", target="gateway", for_s=4)
+    script.now_s += 2
+    script.say("a newcomer's vote with no gateway", 7, 0.7, 2)
+    script.changes.append({"talker": MEMBER, "at_s": script.now_s, "do": "swap", "seat_of": EMPTY_SEAT})
+    script.say("turn", CHAIR, 4)
+    script.say("a vote from another seat", MEMBER, 0.7)
+    script.say("the last words before a mute", 8, 0.5, 0.2)
+    script.order("mute", 0.1)
+    script.say("private", CHAIR, 1, 0.1)
+    script.order("unmute")
+    script.say("the meeting's last words", 9, 0.4, 0.2)
+    script.order("close", 0.1)
+    script.say("private", MEMBER, 1, 2)
+    found = fates(script, *play(script, tmp_path, nodes=12, size_m=[9, 6, 3], rt60_s=0.35, layout="boardroom"))
+    assert not [it for it in found if it.kind != "private" and it.in_export < 0.75]
+    assert not [it for it in found if it.kind == "private" and it.in_history]
+    assert not [it for it in found if it.kind == "turn" and it.twice > 0.15]
+
+
+@pytest.fixture
+def room() -> Iterator[StubbedRoom]:
+    """Its tracker hears somebody beside node 5 from 9.2 s to 10.2 s, and gives them no track."""
+    refresh = stubs._ScriptedFinder.refresh
+
+    def hear(finder: stubs._ScriptedFinder, until_slot: int, *from_identity: object) -> None:
+        refresh(finder, until_slot, *from_identity)
+        finder.news = finder.news._replace(speech=[Speech(0xFF, 0.99, (5,), None)] * (10 < room.world.now_s < 10.5))
+
+    with StubbedRoom(talkers=1) as room, patch.object(stubs._ScriptedFinder, "refresh", hear):
+        yield room
+
+
+def assert_it_is_saved_once(room: StubbedRoom) -> None:
+    (frames,) = (frames for stream, frames in by_stream(room.archived()).items() if is_nameless(stream))
+    assert frames[0].captured_at - STARTED_AT < 9.4 and frames[-1].captured_at - STARTED_AT > 10
+    assert {(it.reference, it.active) for it in frames} == {(5, 0.5)}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("at_s", "for_s"), [(8, 4), (11, 1), (12.5, 1), (14, 1), (16, 1), (8, 130)])
+def test_a_remark_is_saved_once_whenever_the_gateway_dies(room: StubbedRoom, at_s: float, for_s: float) -> None:
+    room.run(at_s)
+    room.strike(do="kill", target="gateway", for_s=for_s)
+    room.run(for_s + 25)
+    assert_it_is_saved_once(room)
+
+
+def test_a_meeting_is_not_called_saved_until_the_tracker_has_told_of_its_last_remark(room: StubbedRoom) -> None:
+    staff = listening_from_boot(room)
+    room.run(8)
+    with patch.object(HearingLog, "_tell"):
+        room.run(3)
+        staff.close()
+        room.run(8)
+        assert room.gateway.owed_from < STARTED_AT + 9
+    for _ in range(100):
+        room.run(0.05)
+        if room.gateway.owed_from > STARTED_AT + 11:
+            return assert_it_is_saved_once(room)
+    pytest.fail("it is never called saved")
+
+
+def test_a_remark_takes_no_talkers_number(room: StubbedRoom) -> None:
+    staff = listening_from_boot(room)
+    room.cast.append(stubs.ScriptedTalker(16, math.inf, math.inf))
+    room.run(20)
+    assert [called(it, "") for it in talkers_of(staff.meeting, {})] == ["Talker 1", "Talker 2", "Someone"]
+
+
+@pytest.mark.slow
+def test_a_time_that_no_tracker_could_look_at_raises_an_alarm(room: StubbedRoom) -> None:
+    room.run(12)
+    with patch.object(HearingLog, "look_again"):
+        room.strike(do="radio", loss=1.0, for_s=2)
+        room.run(95)
+        assert Alarm.FRAMES_LOST not in room.gateway.alarms.current(room.now)
+        room.run(15)
+        assert Alarm.FRAMES_LOST in room.gateway.alarms.current(room.now)
+
+
+def test_clients_know_a_nameless_stream_by_its_id() -> None:
+    assert all(is_nameless(f"{nameless_id(slot, node)}-a-x") for slot in (0, 2**24, 2**39) for node in (0, 1022))
+    assert not any(map(is_nameless, (f"{next_serial(0, GATEWAY_ID - 1, -1)}-a-x", "7", "no id")))
