@@ -97,6 +97,14 @@ def test_a_meeting_is_not_called_saved_until_the_tracker_has_told_of_its_last_re
     pytest.fail("it is never called saved")
 
 
+def test_the_last_look_at_a_meeting_is_prompt(room: StubbedRoom) -> None:
+    staff = listening_from_boot(room)
+    room.run(4)
+    staff.close()
+    room.run(4.5)
+    assert room.gateway.owed_from > STARTED_AT + 4
+
+
 def test_a_remark_takes_no_talkers_number(room: StubbedRoom) -> None:
     staff = listening_from_boot(room)
     room.cast.append(stubs.ScriptedTalker(16, math.inf, math.inf))

@@ -37,7 +37,7 @@ class HearingLog:
         self._hearings: list[Hearing] = []  # in order
         self._seen = Moments()
         self._sketches = Counter[int]()  # by slot
-        self._tracked_slot = 0
+        self.tracked_slot = 0  # the live tracker will look at no earlier slot
         self._wanted = range(0)  # of a second look
         self._second_look: SecondLook | None = None
 
@@ -58,7 +58,7 @@ class HearingLog:
 
     def note_refresh(self, slot: int, finder: PlaceFinder, streams: Mapping[int, int | None]) -> None:
         """`streams` are by track."""
-        window, self._tracked_slot = range(slot - WINDOW_SLOTS, slot), slot
+        window = range(slot - WINDOW_SLOTS, slot)
         seen = (
             it for it in window if it in self._sketches and not are_too_few(self._sketches[it], finder.awaited_nodes)
         )
@@ -73,7 +73,7 @@ class HearingLog:
                 self._second_look.add(heard.sender, page)
             case HearingsRequest(from_slot, blind):
                 self._wanted = range(*blind)
-                self._tell(from_slot, self._tracked_slot)
+                self._tell(from_slot, self.tracked_slot)
                 self._tell_the_wanted()
                 self._forget_before(from_slot - KEPT_SKETCHES)
 
@@ -98,7 +98,7 @@ class HearingLog:
     def _tell_the_wanted(self) -> None:
         if self._wanted.start in self._seen:
             self._tell(
-                self._wanted.start, min(self._wanted.stop + WINDOW_SLOTS, self._tracked_slot) * bool(self._wanted)
+                self._wanted.start, min(self._wanted.stop + WINDOW_SLOTS, self.tracked_slot) * bool(self._wanted)
             )
 
     def _tell(self, first_slot: int, stop_slot: int) -> None:
