@@ -25,15 +25,17 @@ class Card:
         rate_hz: float = RATE_HZ,
         jitter_s: float = 3e-4,
         early_drops: Sequence[tuple[float, float]] = (),
+        paused_s: float = 0,
     ) -> None:
         """Each of `early_drops` is when, and for how many seconds."""
         self._early_drops = early_drops
-        self.now_s = self._delivered_s = 500.0
+        self.now_s = self._delivered_s = 500.0 + paused_s
         self.errors_s: list[float] = []  # of each piece that the node was given
         self.waits_s: list[float] = []  # from its last sample until then
         self._piece_s, self._jitter_s, self._pieces = PIECE / rate_hz, jitter_s, 0
         self._random, self._kind = np.random.default_rng(0), bytes
         patch.setattr(sound, "_host_s", lambda: self.now_s)
+        patch.setattr(sound, "_process_age_s", lambda: self.now_s - 500)
         patch.setattr(vital, "start_thread", lambda *_: None)
         patch.setattr(time, "sleep", self.play)
         self.sound = sound.LiveSound(bytes, 1)
@@ -242,9 +244,9 @@ def test_a_drop_of_one_piece_cannot_be_told_in_time_from_a_machine_that_is_busy_
 class Frozen(Card):
     """Its machine stands still for 95 s. Then its pipe hands over all that it owes, so many times as fast as usual."""
 
-    def __init__(self, patch: pytest.MonkeyPatch, at_s: float, speed: float) -> None:
+    def __init__(self, patch: pytest.MonkeyPatch, at_s: float, speed: float, paused_s: float = 0) -> None:
         self._frozen_at_s, self._speed = at_s, speed
-        super().__init__(patch)
+        super().__init__(patch, paused_s=paused_s)
 
     def play(self, seconds: float, held_s: float = 0) -> None:
         until_s = self.now_s + seconds
@@ -262,6 +264,11 @@ def test_a_node_that_was_frozen_with_its_pipe_waits_for_it_to_catch_up_and_gives
     card = Frozen(monkeypatch, at_s, speed)
     while card.now_s < 500 + 220:
         card.listen(1)
+    assert len(card.errors_s) > 1000 and max(card.errors_s) < CAPTURED_AT_S
+
+
+def test_a_node_that_was_frozen_before_it_had_opened_its_pipe_waits_too(monkeypatch: pytest.MonkeyPatch) -> None:
+    (card := Frozen(monkeypatch, 0, 4, paused_s=95)).listen(10)
     assert len(card.errors_s) > 1000 and max(card.errors_s) < CAPTURED_AT_S
 
 
