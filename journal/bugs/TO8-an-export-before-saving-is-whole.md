@@ -1,6 +1,6 @@
 # TO8: `archive export` is called whole while its sound is yet to be saved
 
-State: open
+State: fixed
 
 Found by: a tester of the operator's tools
 
@@ -9,6 +9,8 @@ With the gateway back, the same span had 246 (P157, P164). It showed in two runs
 
 **Cause.** `_export`, in `commands/archive.py`, learns that a meeting is open or still saving only from the proxy's `--meeting`.
 
-**Fix to try.** Ask the room's ledger whether a meeting that reaches into the span is open, or has yet to be saved.
+**Fix.** If `--stop` lies beyond the newest frame, the command asks the room's ledger whether a meeting in that time is open, or has yet to be saved. `archive delete` asks the same (TO2).
 
-**Test.** `tests/archive/test_unsaved_exports.py::test_a_span_that_is_still_being_saved_is_not_whole` is a strict expected failure.
+**Cost.** In an open meeting, an export that ends in a silence exits with 1.
+
+**Test.** `tests/archive/test_unsaved_exports.py::test_a_span_that_is_still_being_saved_is_not_whole`

@@ -13,7 +13,6 @@ from tests.proxy.earlier import Meeting, room_of
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="TO8: the command does not ask whether more may be saved")
 def test_a_span_that_is_still_being_saved_is_not_whole(tmp_path):
     with TieredServers(tmp_path) as servers:
         record(servers.urls, stream="7-a", seconds=3)
