@@ -2,7 +2,7 @@
 
 import { order } from "./api.js";
 import { askPerson } from "./controls.js";
-import { element, sentence, talkerName } from "./parts.js";
+import { element, isSomeone, sentence, talkerName } from "./parts.js";
 
 function field(label, tag, properties) {
   const [part, input] = [element("label", label, properties.type === "checkbox" ? "" : "field"), element(tag)];
@@ -53,7 +53,7 @@ export function changeSettings(path, meeting) {
 export function correctLine(path, meeting, line, number) {
   const fields = [field("Words; leave it empty to take the line out", "textarea", { name: "text", value: line.text, rows: 4, maxLength: 2000, dir: "auto" }),
     field("Spoken by", "select", { name: "talker" })];
-  const talkers = Object.entries(meeting.talkers).filter(([its, { erased_at }]) => !erased_at || Number(its) === number);
+  const talkers = Object.entries(meeting.talkers).filter((it) => !(it[1].erased_at || isSomeone(it)) || Number(it[0]) === number);
   const options = [...talkers.map((it) => [talkerName(it), it[0]]), ["Someone", 0]];
   fields[1].lastChild.append(...options.map(([name, its]) => new Option(name, its, false, Number(its) === number)));
   fields[0].onkeydown = (event) => {

@@ -2,7 +2,7 @@
 
 import { SavedField } from "./controls.js";
 import { may } from "./frame.js";
-import { element, fromTemplate, say } from "./parts.js";
+import { element, fromTemplate, say, talkerName } from "./parts.js";
 
 const SHOWN_S = 20;
 const RANGE_DB = 32;
@@ -32,7 +32,7 @@ export class Lane {
 
   update({ colour, talker: [number, { name, channel }] = [undefined, {}], nodes, stream, hearing }) {
     this.row.style.setProperty("--colour", (this.#colour = colour));
-    this.#name.placeholder = number ? `Talker ${number}` : "New talker";
+    this.#name.placeholder = number ? talkerName([number, {}]) : "New talker";
     this.#name.readOnly = !may("operate") && !may("archive");
     this.#name.title = `stream ${stream}`;
     this.#field.show(name ?? "");

@@ -3,7 +3,7 @@
 import { ask } from "./api.js";
 import { keyed, on, showList } from "./controls.js";
 import { enter, may } from "./frame.js";
-import { element, fromTemplate, meetingFacts, say, talkerName } from "./parts.js";
+import { element, fromTemplate, isSomeone, meetingFacts, say, talkerName } from "./parts.js";
 import { marked, wordsOf } from "./search.js";
 
 const RETRY_MS = 2000;
@@ -17,7 +17,7 @@ function showCard(item, meeting) {
   item.querySelector("a").href = `/transcript#${new URLSearchParams({ room: meeting.room, id: meeting.id })}`;
   say(item.querySelector("h2"), meeting.title || "A deleted meeting");
   say(item.querySelector(".facts"), meetingFacts(meeting));
-  say(item.querySelector(".names"), Object.entries(meeting.talkers).map(talkerName).join(", "));
+  say(item.querySelector(".names"), Object.entries(meeting.talkers).filter((it) => !isSomeone(it)).map(talkerName).join(", "));
 }
 
 function showSaid(latest) {

@@ -93,7 +93,12 @@ export function shortNames(nodes) {
 
 export const when = (at) => new Date(1000 * at).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
 
-export const talkerName = ([number, { name }]) => name || `Talker ${number}`;
+const FIRST_NAMELESS_NUMBER = 10_001; // as in events.py
+
+// A remark whose talker nobody has told or named.
+export const isSomeone = ([number, { name }]) => !name && number >= FIRST_NAMELESS_NUMBER;
+
+export const talkerName = (talker) => talker[1].name || (isSomeone(talker) ? "Someone" : `Talker ${talker[0]}`);
 
 // It does not say whether the room is muted, since only the room's page knows if that is borne out.
 export function meetingFacts({ room, opened_at, closed_at, expires_at, erasing, doubt }) {
