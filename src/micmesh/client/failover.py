@@ -17,6 +17,7 @@ from aiohttp.abc import AbstractResolver, ResolveResult
 from yarl import URL
 
 from micmesh import vital
+from micmesh.client.probing import probed
 from micmesh.common import InputError
 from micmesh.names import addresses_of
 
@@ -92,7 +93,10 @@ class Failover:
 
     def session(self, server: Server) -> aiohttp.ClientSession:
         tls = aiohttp.Fingerprint(self._pinned) if self._pinned else True
-        return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls, resolver=Resolver(server.address)))
+        connector = aiohttp.TCPConnector(
+            ssl=tls, resolver=Resolver(server.address), socket_factory=lambda it: probed(socket.socket(*it[:3]))
+        )
+        return aiohttp.ClientSession(connector=connector)
 
     def doubt(self, server: Server) -> None:
         """A connection to it has broken, so it gets no more requests until it has answered a ping."""

@@ -3,6 +3,7 @@
 import logging
 import math
 from collections import defaultdict, deque
+from collections.abc import Iterator
 
 from micmesh.events import RATE_HZ, End, Event, Frame, Gap, Groups, SameTalker, Talkers, plan_id_of
 from micmesh.stitching import Stitcher, is_same_plan, middle_of, published_id
@@ -11,6 +12,9 @@ _LEAST_WAIT_S = 2.0  # for missing frames, while later ones have come
 _MOST_WAIT_S = 75.0  # a gateway gives up on them after a minute
 _WAIT_FOR_EACH_MISSING_S = 30.0  # so that a frame or two never silence a talker for long
 _LINKED_WITHIN_S = 60.0  # others' frames are kept for so long, since a link by voice comes after a stream's first
+_VOICED = 0.4  # the least `active` of a frame that may have its talker's voice
+_MOVED_FRAMES = 16  # of voice in a linked stream, while the present one has had none
+_KEPT_PAUSE_S = 1.0  # of each pause, while time is being made up
 
 _log = logging.getLogger(__name__)
 
@@ -22,6 +26,8 @@ class OneTalker:
         self._stitcher = Stitcher(kept=[stream])
         self._stream = stream  # the stitched stream that is being given
         self._given_until = -math.inf
+        self._voiced_until = -math.inf
+        self._behind_s = 0.0  # silence that was given for moments whose words came later, in another stream
         self._newest_at = self._stuck_since = -math.inf  # the latest `emitted_at`; and that when one was last given
         self._waiting = defaultdict[str, list[Frame]](list)  # by stitched stream
         self._talkers = Talkers()  # by plan id
@@ -72,8 +78,10 @@ class OneTalker:
             elif isinstance(event, End):
                 self._ended.add(event.stream)
         frames = self._give()
-        while self._waiting and (is_last or self.has_paused or self._has_waited_enough()):
-            self._stream = min(self._waiting, key=lambda it: self._waiting[it][0].captured_at)
+        while self._waiting and (is_last or self.has_paused or self._has_moved() or self._has_waited_enough()):
+            former, self._stream = self._stream, min(self._waiting, key=lambda it: self._waiting[it][0].captured_at)
+            if not is_same_plan(former, self._stream):
+                self._behind_s += max(self._given_until - self._waiting[self._stream][0].captured_at, 0)
             self._skipped.append((self._given_until, self._waiting[self._stream][0].captured_at))
             frames += self._give()
         return frames
@@ -101,18 +109,42 @@ class OneTalker:
             self.missed_s += frame.samples / RATE_HZ
 
     def _give(self) -> list[Frame]:
-        """The waiting frames of the present stream. Other streams' frames are dropped if their time has passed."""
+        """The waiting frames of the present stream. Other streams' frames are dropped if their time has passed.
+
+        But silence does not stand for words that another plan id has, as when the talker has changed seats.
+        """
         frames = self._waiting.pop(self._stream, [])
         if frames:
             self._given_until = frames[-1].captured_at + frames[-1].samples / RATE_HZ
             self._stuck_since = self._newest_at
+        frames = [*self._making_up_time(frames)]
         for stream, waiting in list(self._waiting.items()):
             surely_given_until = self._given_until - self._stitcher.doubt_s(stream, self._stream)
-            while waiting and middle_of(waiting[0]) < surely_given_until:
+            while waiting and middle_of(waiting[0]) < surely_given_until and not self._is_unheard(waiting[0]):
                 self._note_if_missed(waiting.pop(0))
             if not waiting:
                 del self._waiting[stream]
         return frames
+
+    def _making_up_time(self, frames: list[Frame]) -> Iterator[Frame]:
+        for frame in frames:
+            length_s = frame.samples / RATE_HZ
+            if _is_voiced(frame):
+                self._voiced_until = frame.captured_at + length_s
+            if self._behind_s > length_s / 2 and frame.captured_at > self._voiced_until + _KEPT_PAUSE_S:
+                self._behind_s -= length_s
+            else:
+                yield frame
+
+    def _is_unheard(self, frame: Frame) -> bool:
+        """It has the talker's voice at a moment for which only silence was given."""
+        is_elsewhere = not is_same_plan(frame.stream, self._stream)
+        return is_elsewhere and _is_voiced(frame) and self._voiced_until < middle_of(frame) < self._given_until
+
+    def _has_moved(self) -> bool:
+        return any(
+            sum(map(self._is_unheard, it[-4 * _MOVED_FRAMES :])) >= _MOVED_FRAMES for it in self._waiting.values()
+        )
 
     def _has_waited_enough(self) -> bool:
         """By when frames were emitted, since a new gateway sends many seconds of sound at once."""
@@ -120,6 +152,10 @@ class OneTalker:
         waited_s = self._newest_at - max(first.emitted_at, self._stuck_since)
         missing_s = first.captured_at - self._given_until
         return waited_s > min(_LEAST_WAIT_S + _WAIT_FOR_EACH_MISSING_S * missing_s, _MOST_WAIT_S)
+
+
+def _is_voiced(frame: Frame) -> bool:
+    return bool(frame.audio) and frame.active >= _VOICED
 
 
 def _plan(stream: str) -> str:

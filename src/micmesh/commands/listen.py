@@ -13,10 +13,12 @@ examples:
 import argparse
 import asyncio
 import logging
+import math
 import os
 import sys
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing, suppress
+from functools import partial
 
 import uvloop
 
@@ -24,7 +26,7 @@ from micmesh.client import Client
 from micmesh.client.one_talker import OneTalker
 from micmesh.commands.connecting import add_clear, add_client_arguments, add_ungated, client_from
 from micmesh.common import InputError
-from micmesh.events import Frame
+from micmesh.events import Event, Frame
 from micmesh.gate import Gate
 
 _GOES_ON_WITHIN_S = 30.0  # after a stream's end, while another may yet be linked to it
@@ -76,6 +78,7 @@ async def _frames(
 ) -> AsyncGenerator[Frame]:
     """Raises InputError at the end if any sound had to be left out. A gateway's own address tells of no `meeting`."""
     gate, talker, now_s = Gate(), OneTalker(stream), asyncio.get_running_loop().time
+    meetings_state = partial(_state_of, client, room, meeting)
 
     def through_the_gate(frames: list[Frame], *, flushes: bool) -> list[Frame]:
         passed = [it for frame in frames for it in gate.push(frame)] if gated else frames
@@ -84,17 +87,15 @@ async def _frames(
     async with aclosing(client.events(room, clear=clear)) as events:
         stops_at_s: float | None = None
         state = False, False
-        with suppress(TimeoutError, StopAsyncIteration):
-            while True:
-                async with asyncio.timeout_at(stops_at_s):
-                    frames = talker.push(await anext(events))
-                for frame in through_the_gate(frames, flushes=talker.has_paused):
-                    yield frame
-                before, state = state, (talker.has_paused, talker.has_left)
-                if frames or state != before:
-                    is_over = talker.has_left and not (meeting and await _goes_on(client, room, meeting))
-                    waits_s = _PLANNED_WITHIN_S if is_over else _GOES_ON_WITHIN_S
-                    stops_at_s = now_s() + waits_s if talker.has_paused else None
+        while event := await _next(events, stops_at_s, meetings_state):
+            frames = talker.push(event)
+            for frame in through_the_gate(frames, flushes=talker.has_paused):
+                yield frame
+            before, state = state, (talker.has_paused, talker.has_left)
+            if frames or state != before or now_s() > (stops_at_s or math.inf):  # the last, after a mute
+                is_over = talker.has_left and await meetings_state() == "closed"
+                waits_s = _PLANNED_WITHIN_S if is_over else _GOES_ON_WITHIN_S
+                stops_at_s = now_s() + waits_s if talker.has_paused else None
     for frame in through_the_gate(talker.flush(), flushes=True):
         yield frame
     if newcomers := talker.newcomers:
@@ -105,8 +106,26 @@ async def _frames(
         raise InputError("some sound is left out, since it is older than your token allows; an export has all of it")
 
 
-async def _goes_on(client: Client, room: str, meeting: str) -> bool:
-    """If so, the room may have no stream only because its nodes have restarted."""
+async def _next(
+    events: AsyncGenerator[Event], stops_at_s: float | None, meetings_state: Callable[[], Awaitable[str]]
+) -> Event | None:
+    """None at that time. But nobody can be heard in a mute or an outage, so the wait begins anew after those."""
+    coming, was_deaf = asyncio.ensure_future(anext(events, None)), False
+    wait_s = None if stops_at_s is None else stops_at_s - asyncio.get_running_loop().time()
+    try:
+        while (wait_s is not None and wait_s <= 0) or not (await asyncio.wait([coming], timeout=wait_s))[0]:
+            if (state := await meetings_state()) == "closed" or (state == "open" and not was_deaf):
+                return None
+            wait_s, was_deaf = _GOES_ON_WITHIN_S, state != "open"
+        return coming.result()
+    finally:
+        if coming.cancel():
+            await asyncio.wait([coming])
+
+
+async def _state_of(client: Client, room: str, meeting: str | None) -> str:
+    """Empty if that is not known. While it goes on, the room may have no stream only because its nodes restarted."""
     with suppress(InputError):
-        return bool((await client.request("GET", "rooms"))["meetings"].get(room, {}).get("id") == meeting)
-    return True
+        current = (await client.request("GET", "rooms"))["meetings"].get(room) if meeting else None
+        return str(current.get("state", "open")) if current and current["id"] == meeting else "closed"
+    return ""

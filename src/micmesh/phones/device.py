@@ -13,7 +13,7 @@ from micmesh.bridge.bridge import Bridge
 from micmesh.common import InputError
 from micmesh.devices.bridged_sound import write_dated
 from micmesh.phones.nodes import DeviceNode
-from micmesh.phones.receiver import Receiver
+from micmesh.phones.receiver import MOST_MESSAGES_A_SECOND, Receiver
 from micmesh.phones.wire import Message, Order, Sound, State, Token
 from micmesh.web.chatter import Chatter
 from micmesh.web.connections import Seats
@@ -48,7 +48,7 @@ class Device:
         self.heard_at_s = now_s
         self.refusal = ""
         # These outlast a connection, or a flood would only have to reconnect.
-        self.bytes, self.messages = Chatter(2**19, 250_000), Chatter(1000, 400)
+        self.bytes, self.messages = Chatter(2**19, 250_000), Chatter(1000, MOST_MESSAGES_A_SECOND)
         self.connections = Seats(3, oldest_leaves=True)
         self.barred_until_s = -math.inf
         self._bridge, self._id = bridge, self.token.id.hex()
@@ -85,8 +85,12 @@ class Device:
         if is_news and self.line and self.receiver.run is not None:
             self.line.send(self.order(self.receiver.run, now_s))
 
+    def must_wait(self, run: int, now_s: float) -> bool:
+        """Another run is reporting."""
+        return run != self.receiver.run and self.line is not None and now_s < self.heard_at_s + _AWAY_S
+
     def order(self, run: int, now_s: float) -> Order:
-        if run != self.receiver.run and self.line and now_s < self.heard_at_s + _AWAY_S:
+        if self.must_wait(run, now_s):
             return self.receiver.order(run, State.STARTING, "This device is in the room already, as in another tab.")
         if self.refusal:
             return self.receiver.order(run, State.REFUSED, self.refusal[:_MOST_TEXT])

@@ -6,10 +6,12 @@ from random import Random
 
 from micmesh.phones.wire import KEPT_S, LEASE_S, Order, Report, Resend, Sound, State
 
+MOST_MESSAGES_A_SECOND = 400
+
 _NEW_RUN_EVERY_S = 1.0  # each costs the bridge a search
 _GAPS_REMEMBERED = 32
 # Sound is taken at no more than this multiple of real time, once a backlog has passed. A short message counts as more.
-_MOST_SPEED, _BACKLOG_S, _LEAST_MESSAGE_S = 1.25, 3.0, 0.004
+_MOST_SPEED, _BACKLOG_S, _LEAST_MESSAGE_S = 1.25, 3.0, 1 / MOST_MESSAGES_A_SECOND
 
 
 class Receiver:

@@ -89,7 +89,8 @@ class Table:
         """A fresh one shows that the device is there, and on that line."""
         run = device.receiver.run
         device.follow_its_node(now_s)
-        if device.receiver.take_report(report, now_s):
+        is_rival = line is not device.line and device.must_wait(report.run, now_s)
+        if not is_rival and device.receiver.take_report(report, now_s):
             if line is not device.line:
                 device.dismiss(None if run == report.run else run, "This device has joined again, in another tab.")
             device.line, device.heard_at_s = line, now_s

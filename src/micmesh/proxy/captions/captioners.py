@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -24,7 +25,8 @@ BEAT_S = 0.5  # each side sends something so often,
 SILENT_S = 3.0  # and gives the other up after so long with nothing
 _LONGEST_MESSAGE_BYTES = 2**17
 _AT_ONCE_BYTES, _BYTES_PER_S = 2**22, 2**20  # a busy room takes about 5 kB a second
-_SHUNNED_S = 30.0  # after one of its recognisers has failed
+# After one of its recognisers has failed. The first rest is short, so that the next can still go back to what was cut.
+_SHUNNED_S, _SHUNNED_AGAIN_S, _FORGIVEN_S = 5.0, 30.0, 300.0
 
 _log = logging.getLogger(__name__)
 
@@ -59,7 +61,7 @@ class Captioner:
     grant: Grant | None
     load: Load = field(default_factory=lambda: Load(0, 0))
     rooms: set[str] = field(default_factory=set)  # for which this proxy has chosen it
-    shunned_until_s: float = 0.0
+    shunned_until_s: float = -math.inf
     _jobs: dict[int, tuple[Callable[[bytes], None], asyncio.Future[str]]] = field(default_factory=dict)
     _unsent: dict[int, Job] = field(default_factory=dict)
     _has_news: asyncio.Event = field(default_factory=asyncio.Event)
@@ -92,7 +94,10 @@ class Captioner:
             case Output(number, line) if number in self._jobs:
                 self._jobs[number][0](line)
             case Ended(number, problem) if number in self._jobs and not self._jobs[number][1].done():
-                self.shunned_until_s = asyncio.get_running_loop().time() + _SHUNNED_S * bool(problem)
+                if problem:
+                    now_s = asyncio.get_running_loop().time()
+                    is_again = now_s < self.shunned_until_s + _FORGIVEN_S
+                    self.shunned_until_s = now_s + (_SHUNNED_AGAIN_S if is_again else _SHUNNED_S)
                 self._jobs[number][1].set_result(problem and f"at {self.address}: {problem[:200]}")
 
 

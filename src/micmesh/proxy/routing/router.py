@@ -9,6 +9,7 @@ from functools import partial
 
 from yarl import URL
 
+from micmesh.client.probing import probed
 from micmesh.names import reaching
 from micmesh.proxy.access.admission import Admission, Attempt
 from micmesh.proxy.access.tokens import Grant
@@ -28,7 +29,6 @@ HOLD_S = 3.0  # a client that comes while its gateway restarts is held, and serv
 _CONNECT_WITHIN_S = 0.5
 _RETRY_S = 0.05
 _RECHECK_S = 0.5
-_PROBING = {"TCP_KEEPIDLE": 2, "TCP_KEEPALIVE": 2, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 8}  # the second is macOS's
 
 
 class Router:
@@ -127,9 +127,6 @@ class Router:
         assert gateway.host and gateway.port
         async with reaching(gateway.host) as address:
             with socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET) as dialled:
-                dialled.setblocking(False)
-                dialled.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-                for name in _PROBING.keys() & dir(socket):
-                    dialled.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), _PROBING[name])
+                probed(dialled).setblocking(False)
                 await asyncio.get_running_loop().sock_connect(dialled, (address, gateway.port))
                 return await self._copier.take_gateway(dialled.dup(), gateway.host if gateway.scheme == "https" else "")
