@@ -210,3 +210,25 @@ def test_a_correction_outbids_an_earlier_one_from_a_clock_that_is_ahead(hall):
             return script_of(*await archive.texts(hall.name, text.hour)).lines
 
     assert [it.text for it in asyncio.run(story())] == ["later"]
+
+
+@pytest.mark.slow
+def test_a_search_is_not_whole_while_sound_is_owed_and_has_that_read(hall):
+    async def story():
+        async with hall.running(), hall.proxy() as url:
+            await hall.open(client := Client(url, SECRET))
+            await hall.say("701")
+            await hall.close(client)
+            path = *hall.meeting, "transcript", (await hall.transcript(client))[0]["id"]
+            await client.request("PATCH", *path, body={"text": "corrected"})
+            await client.request("POST", *hall.meeting, "transcript")
+            await hall.transcript(client)
+            await client.request("PATCH", *path, body={"text": None})  # and nobody reads the transcript again
+
+            async def whole():
+                it = await client.request("GET", "transcripts", q="seconds")
+                return it["whole"] and it
+
+            return (await eventually(whole))["meetings"]
+
+    assert asyncio.run(story())

@@ -30,7 +30,7 @@ from micmesh.proxy.captions.marks import CaptionMarks
 from micmesh.proxy.captions.peers import Notice, Peers, Rank
 from micmesh.proxy.meetings.venue import Parts
 from micmesh.proxy.meetings.view import MeetingView
-from micmesh.proxy.transcripts.library import stamp_of
+from micmesh.proxy.transcripts.library import note_whole_at, stamp_of
 from micmesh.proxy.transcripts.lines import Line, read_by
 from micmesh.proxy.transcripts.script import Script
 from micmesh.proxy.transcripts.whole import stored_script
@@ -110,6 +110,8 @@ class LiveCaptions:
         if due := [it for it in kept if may_be_stored(it, verdicts)]:
             with suppress(InputError):  # the room has an alarm for that
                 self.has_stored |= await self._means.archive.add_texts(self.meeting.room, due)
+                if self.has_stored and self._room.fresh(self.meeting).state != "closed":
+                    note_whole_at(self._room, self.meeting, "")
                 for text in (it for it in due if self._unstored.get(it.key) is it):
                     del self._unstored[text.key]
 

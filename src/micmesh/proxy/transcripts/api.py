@@ -1,7 +1,9 @@
 """The endpoints that read, correct and search transcripts. docs/reference/http-api.md describes them."""
 
 import math
+import random
 from collections.abc import Awaitable
+from contextlib import suppress
 from typing import Annotated, TypeVar
 
 from aiohttp import web
@@ -22,6 +24,7 @@ from micmesh.web.server import json_response, read_json
 T = TypeVar("T")
 
 _MEETINGS_FOUND, _LINES_FOUND = 10, 3
+_COMPLETED_AT_A_SEARCH = 4
 
 
 class _Change(Struct, forbid_unknown_fields=True):
@@ -46,7 +49,7 @@ class TranscriptApi:
 
     async def _read(self, request: web.Request) -> web.StreamResponse:
         """It answers at once with what is ready."""
-        meeting = await self._meeting_api.settle_for_reading(self._meeting_api.find(request))
+        meeting = await self._meeting_api.settle_for_reading(await self._meeting_api.find_to_read(request))
         if request.method == "POST":
             await _or_unavailable(self._library.give_up(meeting))
         it, grant = await _or_unavailable(self._library.complete(meeting)), request[ATTEMPT].grant
@@ -96,16 +99,30 @@ class TranscriptApi:
             raise RefusalError(400, "give `before` as a Unix time") from None
         rooms = [it for it in self._meetings.rooms if terms and (grant is None or grant.covers(it))]
         listed, is_whole = await _or_unavailable(self._index.having(terms, rooms, before, _MEETINGS_FOUND + 1))
+        if await self._complete_the_owed(rooms):
+            listed, is_whole = await _or_unavailable(self._index.having(terms, rooms, before, _MEETINGS_FOUND + 1))
+            is_whole &= not any(name in rooms for name, _ in self._index.owed)
         found = list[dict[str, object]]()
         for name, id in listed[:_MEETINGS_FOUND]:
             room, _, custodian = self._meetings.of(name)
             if meeting := room.view(id):
                 before, lines = meeting.opened_at, (await _or_unavailable(self._library.read(meeting))).script.lines
                 is_withheld = id in custodian.doubts or custodian.is_overdue(meeting) or meeting.facts.is_deleted
+                is_whole &= id not in custodian.doubts
                 if not is_withheld and (best := _best(lines, terms)):
                     found.append(self._meeting_api.describe(meeting) | {"lines": [*map(_listed, best)]})
         more = before if len(listed) > _MEETINGS_FOUND else None
         return json_response({"meetings": found, "before": more, "whole": is_whole})
+
+    async def _complete_the_owed(self, rooms: list[str]) -> bool:
+        """Sets about a few of those rooms' transcripts that were left unfinished. Returns whether there are any."""
+        owed = [it for it in self._index.owed if it[0] in rooms]
+        for name, id in random.sample(owed, min(len(owed), _COMPLETED_AT_A_SEARCH)):
+            room, _, custodian = self._meetings.of(name)
+            if (meeting := room.view(id)) and not (id in custodian.doubts or custodian.is_overdue(meeting)):
+                with suppress(InputError):  # it is then still owed
+                    await self._library.complete(meeting)
+        return bool(owed)
 
 
 async def _or_unavailable(work: Awaitable[T], heading: str = "") -> T:

@@ -23,7 +23,7 @@ from micmesh.common import InputError
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import MeetingView, folded
-from micmesh.proxy.transcripts.library import stamp_of
+from micmesh.proxy.transcripts.library import is_owed, stamp_of
 from micmesh.proxy.transcripts.whole import stored_script
 
 _SCHEMA = """PRAGMA secure_delete = ON;
@@ -56,6 +56,7 @@ class Index:
         self._noticed_at: dict[str, int] = {}  # by room, a version of its ledger
         self._unchecked: dict[str, dict[str, None]] = {}  # by room: meetings, with the latest to change at the end
         self._due: dict[tuple[str, str], None] = {}  # likewise, with their rooms: those that lack their row
+        self.owed: set[tuple[str, str]] = set()  # the rooms and ids of closed ones whose stored lines are not all
 
     @property
     def is_whole(self) -> bool:
@@ -117,6 +118,8 @@ class Index:
                 await self._execute("DELETE FROM meetings WHERE room = ? AND id = ?", room.name, id)
             if stamp and held.get(id) != stamp:
                 self._due[room.name, id] = None
+        self.owed -= {(room.name, id) for id in ids}
+        self.owed |= {(room.name, it.id) for it in closed if is_owed(room, room.fresh(it))}
         for id in ids:
             del unchecked[id]
         await asyncio.sleep(_TURN_S * bool(unchecked))

@@ -27,6 +27,7 @@ from micmesh.proxy.transcripts.whole import extents_of, owed_in, stored_script
 from micmesh.web.access import RefusalError
 
 _COMPLETED = "transcribed/"  # and a label, as a note: every saved segment has once been held against the lines
+_WHOLE_AT = "whole at"  # a note: the edition for which the stored lines lack nothing, or empty while sound is owed
 _KEPT_S = 900.0  # a transcript stays in memory for so long after it was last asked for
 _MOST_KEPT = 32
 _FRESH_S = 60.0  # `micmesh archive export` adds lines, and tells nobody
@@ -44,6 +45,7 @@ class Transcript:
     read_at_s: float = -math.inf
     asked_at_s: float = 0.0
     made: list[Text] = field(default_factory=list)  # by this proxy, so it has them whether or not they are stored
+    is_stored: bool = True  # all of those
     is_growing: bool = False
     completed_for: object = None  # what the archive had of its streams, and which lines were given up
     lacking_since_s: float = math.inf  # when it was completed, if the archive did not give all of the saved sound
@@ -55,6 +57,16 @@ def stamp_of(room: Room, meeting: MeetingView) -> str:
     """It changes when any proxy has completed or corrected the transcript, or the verdict on it changes."""
     notes = sorted(text for key, text in meeting.notes.items() if key.startswith(TEXT))
     return " ".join([_edition(room, meeting), *notes]) if notes else ""
+
+
+def is_owed(room: Room, meeting: MeetingView) -> bool:
+    """Whether its transcript has been begun, and may lack something. Any proxy can complete it."""
+    return _WHOLE_AT in meeting.notes and meeting.notes[_WHOLE_AT] != _edition(room, meeting)
+
+
+def note_whole_at(room: Room, meeting: MeetingView, edition: str) -> None:
+    if not (meeting := room.fresh(meeting)).facts.is_deleted and meeting.notes.get(_WHOLE_AT) != edition:
+        room.notes.write(meeting.id, _WHOLE_AT, edition)
 
 
 def _edition(room: Room, meeting: MeetingView) -> str:
@@ -121,6 +133,8 @@ class Library:
                 self._owed.put_nowait((it, owed, held))
             else:
                 it.completed_for, it.lacking_since_s = held, math.inf
+        if it.completed_for == held and not (it.is_growing or it.lacking_since_s < math.inf or meeting.is_saving):
+            note_whole_at(self._room(meeting), meeting, it.edition if it.is_stored else "")
         return it
 
     async def correct(self, meeting: MeetingView, corrections: Sequence[Correction]) -> Script:
@@ -137,8 +151,11 @@ class Library:
             raise InputError("that line's sound is not in the archive")
         if not await self._archive.add_texts(meeting.room, texts):
             raise InputError("the archive's servers have no store; start them with `micmesh archive-server`")
+        given_up = script.given_up
         for each in (script, kept.script):  # it may have been read again meanwhile
             each.add(texts)
+        if script.given_up - given_up:
+            note_whole_at(room, meeting, "")
         was_current = kept.stamp == stamp_of(room, room.fresh(meeting))
         self.note_a_change(meeting)
         kept.stamp = stamp_of(room, room.fresh(meeting)) if was_current else kept.stamp
@@ -150,6 +167,7 @@ class Library:
         if (it := await self.read(meeting, afresh=True)).is_growing or meeting.state != "closed":
             raise RefusalError(409, "wait until the meeting has ended, and its transcript is whole")
         texts = [Correction(line.id, "again", None).packed(0, line.sources) for line in it.script.replaceable]
+        note_whole_at(self._room(meeting), meeting, "")
         try:
             await self._archive.add_texts(meeting.room, texts)
         finally:
@@ -179,6 +197,7 @@ class Library:
 
     async def _complete(self, it: Transcript, owed: Moments, held: object) -> None:
         meeting, stores = it.meeting, True
+        note_whole_at(self._room(meeting), meeting, "")
 
         async def take(texts: list[Text]) -> None:
             nonlocal stores
@@ -189,7 +208,7 @@ class Library:
             try:
                 stores = stores and await self._archive.add_texts(meeting.room, final)
             except InputError:  # they are made again when they are next needed
-                stores = False
+                stores = it.is_stored = False
 
         try:
             has_all = await self._reader.transcribe(meeting, owed.spans, it.script.read, take)
@@ -199,6 +218,7 @@ class Library:
             it.completed_for, it.lacking_since_s = held, math.inf if has_all else time.monotonic()
             if stores and has_all and not (meeting.is_saving or self._room(meeting).fresh(meeting).facts.is_deleted):
                 self._room(meeting).notes.keep(meeting.id, _COMPLETED + meeting.label)
+                note_whole_at(self._room(meeting), meeting, it.edition if it.is_stored else "")
         if stores and it.script.heard:
             self.note_a_change(meeting)
         it.is_growing = False
