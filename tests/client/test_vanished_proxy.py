@@ -6,18 +6,15 @@ import socket
 from pathlib import Path
 
 import aiohttp
-import pytest
 
 from micmesh.client import Client
 
 
-@pytest.mark.xfail(reason="TL3: ffmpeg waits for ever on a connection that its proxy has forgotten")
 def test_the_manuals_ffmpeg_command_gives_up_a_silent_connection() -> None:
     manual = (Path(__file__).parents[2] / "docs/manual/outputs.md").read_text().replace("\\\n", "")
     assert "-rw_timeout" in re.findall(r"^ffmpeg (.*)-i ", manual, re.MULTILINE)[0]
 
 
-@pytest.mark.xfail(reason="TL3: a request with no time limit sends nothing that would bring a reset")
 def test_a_request_that_may_take_any_time_probes_its_connection() -> None:
     async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         await reader.readuntil(b"\r\n\r\n")

@@ -18,7 +18,6 @@ def given(events: list[Event]) -> list[Frame]:
     return [frame for event in events for frame in talker.push(event)] + talker.flush()
 
 
-@pytest.mark.xfail(reason="TL1: the old stream's silence counts as the talker's sound of those moments")
 def test_words_from_a_new_seat_are_given_though_the_old_stream_ran_on_in_silence() -> None:
     silence = [replace(it, audio=b"", active=0.0) for it in said("7-a", range(30, 100))]
     moved = said("8-a", range(40, 150), 40)
@@ -27,7 +26,6 @@ def test_words_from_a_new_seat_are_given_though_the_old_stream_ran_on_in_silence
     assert sum(it.stream == "8-a" for it in given(events)) == len(moved)
 
 
-@pytest.mark.xfail(reason="TL2: it stops 30 s after a stream's end, though the meeting is only muted")
 def test_it_waits_through_a_mute_of_any_length(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(listen, "_GOES_ON_WITHIN_S", 0.01)
 

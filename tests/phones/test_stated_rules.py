@@ -11,9 +11,7 @@ from micmesh.phones.wire import Report, State
 from tests.phones.bench import Bench
 
 
-@pytest.mark.parametrize(
-    "block", [480, pytest.param(128, marks=pytest.mark.xfail(reason="TL4: only 312 messages a second are taken"))]
-)
+@pytest.mark.parametrize("block", [480, 128])
 def test_all_sound_is_taken_in_real_time_and_under_400_messages_a_second(block):
     sender, receiver, dropped = Sender(7, 48_000), Receiver(Random(0)), 0
     receiver.listen(True)
@@ -27,7 +25,6 @@ def test_all_sound_is_taken_in_real_time_and_under_400_messages_a_second(block):
     assert not dropped
 
 
-@pytest.mark.xfail(reason="TL5: any run that returns the latest challenge takes the device's place")
 def test_a_second_run_waits_while_the_first_reports(tmp_path):
     table = Bench(tmp_path).table
     device, orders = table.add("Lectern"), {1: [], 2: []}

@@ -2,15 +2,12 @@
 
 import asyncio
 
-import pytest
-
 from micmesh.client import phrasing
 from micmesh.client.lines import Vocabulary
 from micmesh.proxy.captions import jobs, supervised
 from micmesh.proxy.captions.captioners import Captioner, Captioners, Ended, Load
 
 
-@pytest.mark.xfail(reason="TL6: it is shunned for 30 s, and the next recogniser goes back only 40 s")
 def test_after_its_recogniser_has_hung() -> None:
     async def story() -> None:
         captioners, only = Captioners(lambda _: None), Captioner("oak", None, Load(1, 0))

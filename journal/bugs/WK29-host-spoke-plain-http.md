@@ -1,0 +1,18 @@
+# WK29: `micmesh host` took the owner's token over plain HTTP
+
+State: fixed
+
+Found by: a reading of the documents, and then a tester of access, at 7da82d50
+
+**How it showed.** Its link was `http://`, and another machine got in with it.
+
+**Cause.** TLS needed a certificate from the operator.
+
+**Fix.** The host makes one. Staff on other machines get only TLS. Connections from loopback stay plain, so the commands' default address works, and so does the attendees' port, so that no attendee meets a warning.
+Serving staff only on loopback was rejected: a host with no screen could not be used, and QR codes are made from the page's address.
+
+**Cost.** A browser warns once, and a program on another machine needs `staff.pem`. The certificate names the host's address at its start.
+
+**Test.** `tests/field/test_guide.py::test_with_no_option_another_machine_gets_in_only_under_tls`
+
+**Rerun.** The tester's script no longer showed it, on real processes.

@@ -1,0 +1,26 @@
+# Corrections belong to the sound
+
+Current.
+
+## The problem
+
+One moment can be read several times: by both sides of a split, by Transcribe again, and after an erasure. A correction belonged to one line's id, so every other reading escaped it.
+[TR2](bugs/TR2-two-readings-both-stood.md), [TR6](bugs/TR6-given-back-and-taken-again.md), [TR10](bugs/TR10-words-returned-on-another-stream.md) and [TR12](bugs/TR12-a-correction-missed-a-screen.md) all came of that.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Refuse an old id with 409 | Two proxies can still cross, and a reading may be stored after the correction. |
+| Cut corrected words by time, and share them among the new lines | Corrected words have no times. A guess could let out the very word that was removed. |
+| Let a nameless line count as a reading of all streams | Two people who spoke at once in an outage would lose one's words. |
+| **Every correction covers its line's moments, and the latest stands** | |
+
+## The rule
+
+`proxy/transcripts/script.py` has it. For each line and field, it goes through the corrections of any reading of that sound, the latest first. An undoing frees its own moments, with a margin of 0.3 s, since no two readings are cut alike.
+The first other correction that still has a moment of the line is in force. Its words fit only its own line, so it empties any other. A line whose own words are in force is chosen first, so that matters only where readings were cut differently.
+
+Nothing new is stored but whether a correction's line was nameless. The markers that outlast an erasure are no longer a case of their own.
