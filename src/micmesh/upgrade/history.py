@@ -107,3 +107,4 @@ def _recall(meeting: Meeting, stream: str, until: float) -> None:
     is_pending = any(it.stream == stream for it in (*meeting.erasures, *(it.erasure for it in meeting.doubts)))
     if not (is_pending or meeting.suspected.get(stream, 0) >= until or (talker and (talker.erased_at or 0) >= until)):
         meeting.erasures.append(Erasure(meeting.opened_at, until, stream, is_voice=True, is_guess=True))
+        meeting.erasures.append(Erasure(meeting.opened_at, until, is_guess=True))  # every microphone has their voice
