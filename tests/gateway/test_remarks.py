@@ -4,12 +4,14 @@ import math
 from collections.abc import Iterator
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 
 from micmesh.dsp.tracking.places import Speech
 from micmesh.events import called, is_nameless
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.lab.scene import Scene
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.coordinator.hearing_log import HearingLog
 from micmesh.orders.talkers import talkers_of
@@ -52,6 +54,24 @@ def test_every_remark_of_a_meeting_is_in_the_export_and_nothing_private_is_kept(
     assert not [it for it in found if it.kind != "private" and it.in_export < 0.75]
     assert not [it for it in found if it.kind == "private" and it.in_history]
     assert not [it for it in found if it.kind == "turn" and it.twice > 0.15]
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SP5: the tracker does not hear it, so nothing is owed")
+def test_a_remark_under_a_louder_noise_is_in_the_export(tmp_path) -> None:
+    def with_a_hiss(scene: Scene, node: int, start: int, stop: int):
+        samples = np.arange(start, stop)
+        return recorded(scene, node, start, stop) + hiss[(samples - 7 * node) % len(hiss)] * (
+            abs(samples - 99_200) < 8000
+        )
+
+    script, recorded = Script(3), Scene.recorded
+    hiss = np.random.default_rng(0).normal(0, 0.04, 16_000).astype(np.float32)
+    script.order("open", 3)
+    script.say("a vote", 0, 0.4, 5)
+    with patch.object(Scene, "recorded", with_a_hiss):
+        played = play(script, tmp_path, nodes=8, talkers=2, size_m=[6, 5, 3], rt60_s=0.35, layout="boardroom")
+    assert fates(script, *played)[0].in_export > 0.5
 
 
 @pytest.fixture
@@ -113,6 +133,16 @@ def test_a_remark_takes_no_talkers_number(room: StubbedRoom) -> None:
 
 
 @pytest.mark.slow
+def test_a_successor_goes_back_for_all_that_its_predecessor_had_yet_to_hear_of(room: StubbedRoom) -> None:
+    room.run(8)
+    with patch.object(HearingLog, "_tell"):
+        room.run(15)
+        room.strike(do="kill", target="gateway", for_s=1)
+    room.run(12)
+    assert_it_is_saved_once(room)
+
+
+@pytest.mark.slow
 def test_a_time_that_no_tracker_could_look_at_raises_an_alarm(room: StubbedRoom) -> None:
     room.run(12)
     with patch.object(HearingLog, "look_again"):
@@ -121,6 +151,18 @@ def test_a_time_that_no_tracker_could_look_at_raises_an_alarm(room: StubbedRoom)
         assert Alarm.FRAMES_LOST not in room.gateway.alarms.current(room.now)
         room.run(15)
         assert Alarm.FRAMES_LOST in room.gateway.alarms.current(room.now)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN18: nodes write their sound only after 6 s")
+def test_a_short_outage_of_the_gateway_is_fetched_though_every_node_reboots_in_it() -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.run(8)
+        room.strike(do="kill", target="gateway", for_s=6)
+        room.run(4)
+        room.strike(do="kill", target="any", count=6, for_s=1)
+        room.run(20)
+        assert any(8.5 < it.captured_at - STARTED_AT < 9.5 and not it.lost for it, _ in room.frames)
 
 
 def test_clients_know_a_nameless_stream_by_its_id() -> None:

@@ -110,3 +110,9 @@ def test_a_stream_whose_end_was_missed_is_forgotten() -> None:
     while mixer.due_at_s < 62:
         mixer.read()
     assert not mixer._streams
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WK47: an output leaves out what is over 300 ms old")
+def test_an_output_has_a_new_talkers_first_words() -> None:
+    frames = [frame("1", slot, slot, age_s=max(1.5 - slot * SLOT_S, 0.14)) for slot in range(50)]
+    assert np.count_nonzero(play(on_time(frames), 8)["1"]) > 0.95 * 50 * 1024
