@@ -1,6 +1,6 @@
 # O72: An `end` that was dated before its stream hid that stream's frames from a reading of the whole archive
 
-State: partly fixed
+State: fixed
 
 Found by: [the seeded stories of whole meetings](../life.md), seed 82691, played by the developer of N48's fix.
 
@@ -11,10 +11,9 @@ The stories' gateway is a model; whether a real one dates an `end` so was not pl
 
 **Fix.** Frames that follow such a gap are given. A gateway files an `end` or a takeover no earlier than the last frame of the stream that it closes, so that there is no such gap.
 
-**Test.** `tests/archive/test_wrong_clocks.py::test_an_end_that_is_dated_before_its_stream_hides_none_of_its_frames`, and the two after it. One case of the first of those is an expected failure.
+**Test.** `tests/archive/test_wrong_clocks.py::test_an_end_that_is_dated_before_its_stream_hides_none_of_its_frames`, and the two after it.
 
-A reader that meets such an `end`, as 0.3 may have filed it, looks its stream up in the newest summary, and tells the `end` after the frames.
+A reader that meets such an `end`, as 0.3 may have filed it, looks its stream up in the summaries, and tells the `end` after the frames.
+A summary has only the last 256 streams, so it goes back from one to the next.
 
-**What remains.** A summary has only the last 256 streams. For an older one the gap still comes, and then the frames. Filing the `end` anew at the upgrade would mean reading and rewriting every page, where it now rewrites none.
-
-**Cost.** None.
+**Cost.** For such an `end`, one more summary is read for every 256 later streams.

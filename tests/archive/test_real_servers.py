@@ -11,6 +11,7 @@ from random import Random
 from unittest.mock import AsyncMock, patch
 
 import pytest
+from nats.aio.client import Client
 
 from micmesh.archive.exchange import Answer, Request
 from micmesh.archive.history import History
@@ -89,6 +90,22 @@ def test_a_wiped_server_that_has_caught_up_stands_in_for_one_that_never_returns(
         assert await stored(servers.urls) == EVENTS
         servers.kill(2, wipe=True)
         assert await stored(servers.urls[1:2]) == EVENTS
+
+    asyncio.run(story())
+
+
+def test_a_listing_whose_consumer_has_gone_is_not_taken_for_whole(servers, monkeypatch):
+    async def publish(client, subject, *more, send=Client.publish, **named):
+        if ".MSG.NEXT." in subject:
+            await client.request(subject.replace("MSG.NEXT", "DELETE"))
+        await send(client, subject, *more, **named)
+
+    async def story():
+        await store(servers, REQUESTS[:20])
+        async with opened(servers.urls) as reader:
+            page = await anext(reader.union.last_pages(1))
+            monkeypatch.setattr(Client, "publish", publish)
+            assert await reader.replicas[0].labels(page) is None
 
     asyncio.run(story())
 

@@ -1,16 +1,18 @@
-"""What a gateway reads for its clients while one server is silent, and another has lost its disk."""
+"""Where the archive is still believed, though it cannot be sure."""
 
 from contextlib import suppress
+from unittest.mock import AsyncMock
 
 import pytest
 
 from micmesh.archive.exchange import Request
 from micmesh.archive.history import pages_for_a_gateway
+from micmesh.archive.scrub import Scrubber
 from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.archive.writer import Writer
 from tests.archive.memory_store import MemoryStore
 from tests.archive.test_store_mishaps import FRAMES, play
-from tests.archive.tier_races import ROOM, TAKES, _keys
+from tests.archive.tier_races import ROOM, TAKES, _frame, _keys
 
 
 def still_open(reason):
@@ -55,6 +57,23 @@ def test_a_gateway_does_not_end_a_reading_whose_last_frames_only_a_silent_server
         with suppress(ArchiveUnreachableError):
             pages = [it async for it in pages_for_a_gateway(union, ROOM, 0, None)]
             assert len(_keys(it for page in pages for it in page.events)) >= FRAMES
+
+
+@still_open("KN45: a write that reached two servers looks like a copy that the third has lost")
+def test_a_dying_gateways_last_write_is_not_called_rot():
+    @play
+    async def _(venue):
+        await venue.write()
+        scrubber = Scrubber(union := venue._union(), writer := Writer(union))
+        await writer.exchange(Request(2))
+        for _ in range(30):
+            await scrubber.step()
+        (dying := venue._union()).replicas[2].put = AsyncMock(return_value=None)
+        await Writer(dying).exchange(Request(1, ((_frame(TAKES[0], 0).emitted_at, _frame(TAKES[0], 0)),)))
+        for _ in range(30):
+            venue.now += 10
+            await scrubber.step()
+        assert scrubber.rot_found_at < 0
 
 
 @still_open("KN12: only a server's own disk says where its store is")

@@ -366,10 +366,7 @@ def test_an_end_that_is_dated_before_its_stream_hides_none_of_its_frames() -> No
     assert sum(isinstance(it, Frame) for it in ended_a_year_before_its_frames()) == 300
 
 
-_FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O72: no summary still has that stream")
-
-
-@pytest.mark.parametrize("later_streams", [0, pytest.param(400, marks=_FORGOTTEN)])
+@pytest.mark.parametrize("later_streams", [0, 400])
 def test_an_end_that_is_dated_before_its_stream_makes_no_gap(later_streams: int) -> None:
     events = [
         it
