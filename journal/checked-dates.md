@@ -18,4 +18,6 @@ A standby with no clock battery, rebooted nodes and an archive that is slow to s
 Only the last was built. The proxy's date then chooses within what the orders make likely: up to the reading and its age, or 18 s past the reading while the archive is silent.
 With a right proxy that lived through the cut, a gateway that booted 12 s, 65 s or an hour behind came within 0.1 s of the truth. A proxy that was a year ahead moved the room by under 18 s.
 
+On real processes, a proxy that had lost power too had counted none of the outage, and the dates came out 1.7 s early. A longer outage would have been worse. So a gateway whose clock is surely wrong now follows the proxy for up to an hour more.
+
 A wrong guess was to use the reading's age as a floor by itself. A room that had got ahead would then stay ahead for as long as any proxy runs, and switching its gateways off would no longer mend it.

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 import pytest
 
 from micmesh.events import Frame
+from micmesh.gateway.failover.calendar import OrdersDate
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.terms import has_its_own_clock
@@ -108,3 +109,10 @@ def test_a_leader_whose_clock_stood_still_takes_the_rooms_time_before_it_dates_a
         room.run(14)
         assert abs(room.world.clocks_ahead_s[GATEWAY_ID]) < 0.03 and not holes_s(heard_s(room))
         assert min(it.captured_at for it, _ in room.frames[before:]) > last.captured_at - 1
+
+
+@pytest.mark.parametrize(("own", "proxys", "taken"), [(900, 1600, 1600), (900, 10**8, 4618), (1010, 1011, 1011)])
+def test_a_clock_that_is_surely_wrong_gives_way_to_the_proxys_after_an_outage_that_nobody_counted(
+    own: float, proxys: float, taken: float
+) -> None:
+    assert OrdersDate(read_at=1000, reached=1005, proxy_now=proxys, unknown_s=16).earliest(own) == taken
