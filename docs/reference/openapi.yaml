@@ -235,6 +235,7 @@ paths:
                 languages: &texts { type: array, items: { type: string } }
                 words: *texts
                 private: &private { type: boolean, description: The room's lasting links do not show it. }
+                poster: &poster { type: boolean, description: The room's poster shows it unless it is private. }
       responses:
         "201": &one_meeting { description: The meeting., content: { application/json: { schema: { $ref: "#/components/schemas/Meeting" } } } }
         default: *refused
@@ -247,7 +248,7 @@ paths:
       responses: &the_meeting { "200": *one_meeting, default: *refused }
     patch:
       summary: Change its settings.
-      requestBody: { required: true, content: { application/json: { schema: { type: object, properties: { title: *title, retention_days: *retention, languages: *texts, words: *texts, private: *private } } } } }
+      requestBody: { required: true, content: { application/json: { schema: { type: object, properties: { title: *title, retention_days: *retention, languages: *texts, words: *texts, private: *private, poster: *poster } } } } }
       responses: *the_meeting
     delete:
       summary: Erase a closed meeting for good. The status is 202 while the disks are still being swept.
@@ -442,7 +443,7 @@ components:
     Refused:
       description: One line that says what is wrong, and what to do about it.
       content:
-        application/json: { schema: { type: object, required: [error], properties: { error: { type: string } } } }
+        application/json: { schema: { type: object, required: [error], properties: { error: { type: string }, stands: { type: boolean, description: The order is kept and will be carried out. } } } }
   schemas:
     Status:
       type: object
@@ -517,6 +518,7 @@ components:
         languages: *texts
         words: *texts
         private: *private
+        poster: *poster
         talkers:
           type: object
           additionalProperties:
