@@ -1,6 +1,6 @@
 # TL1: `micmesh listen` drops the words of a talker who has changed seats
 
-State: open
+State: fixed
 
 Found by: a tester of the clients and connectors
 
@@ -9,6 +9,6 @@ In 2 more moves a third stream was linked first, and `listen` left out all 16 s 
 
 **Cause.** `OneTalker._give` (`client/one_talker.py`) takes every moment of the present stream as given, even if it was silent, and drops the other stream's frames of those moments. `_note_if_missed` counts them only within one plan id, or between two streams.
 
-**The fix to try.** A moment of a talker is given only by a frame that has their voice. Write a linked stream's active frames late if the frames that were given for them were not active, and make the time up in later silence. Count whatever is still dropped.
+**Fix.** Silence does not stand for words that a linked stream has. Those are written late, and the time is made up in later pauses, of which the first second stays. `listen` is that much behind meanwhile.
 
-**Test.** `tests/client/test_whole_talker.py::test_words_from_a_new_seat_are_given_though_the_old_stream_ran_on_in_silence`, as a strict expected failure.
+**Test.** `tests/client/test_whole_talker.py::test_words_from_a_new_seat_are_given_though_the_old_stream_ran_on_in_silence`.

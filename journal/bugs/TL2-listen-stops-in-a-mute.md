@@ -1,6 +1,6 @@
 # TL2: `micmesh listen` stops during a mute of over 30 s
 
-State: open
+State: fixed
 
 Found by: a tester of the clients and connectors
 
@@ -9,6 +9,6 @@ After a close it ran for 30 s, and not the stated 2 s. It then named the next me
 
 **Cause.** `_frames` (`commands/listen.py`) sets a timer of 30 s at the stream's end. That runs out whether the meeting is muted or the proxy is away.
 
-**The fix to try.** Let time count only while the client is connected and the meeting is open and listening. Ask for the meeting's state while the talker has no stream, and stop at its close.
+**Fix.** When the wait ends, it asks for the meeting's state. After a mute or an outage the wait begins anew. It may still run on for 30 s after a close.
 
-**Test.** `tests/client/test_whole_talker.py::test_it_waits_through_a_mute_of_any_length`, as a strict expected failure.
+**Test.** `tests/client/test_whole_talker.py::test_it_waits_through_a_mute_of_any_length`.

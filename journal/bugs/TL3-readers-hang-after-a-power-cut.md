@@ -1,6 +1,6 @@
 # TL3: ffmpeg and an export hang after the proxy's machine loses power
 
-State: open
+State: fixed
 
 Found by: a tester of the clients and connectors
 
@@ -10,6 +10,6 @@ If the proxy was only killed, ffmpeg went on and the export failed with a reason
 **Cause.** Neither sends anything after its request, so the new kernel never answers with a reset. The command in `docs/manual/outputs.md` has no read timeout.
 `Client._ask` gives long requests, which include every `DELETE`, no time limit, and `Failover._watch` pings only if another proxy is left to try.
 
-**The fix to try.** Every connection that only waits needs a probe or a deadline. Add `-rw_timeout 5000000` to the command: a second ffmpeg with that went on in the same runs. Turn on TCP keepalive, of a few seconds, in `Failover.session`.
+**Fix.** The manual's command has `-rw_timeout`, and every connection of the client has TCP keepalive, so a vanished proxy shows within 10 s. That needs aiohttp 3.12.
 
-**Test.** `tests/client/test_vanished_proxy.py`, as a strict expected failure.
+**Test.** `tests/client/test_vanished_proxy.py`.

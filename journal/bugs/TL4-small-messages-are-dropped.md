@@ -1,6 +1,6 @@
 # TL4: The bridge drops the sound of devices that send small blocks
 
-State: open
+State: fixed
 
 Found by: a tester of the clients and connectors
 
@@ -9,6 +9,6 @@ The devices were mostly listed as `in_step`. With blocks of 480 samples none was
 
 **Cause.** `Receiver.take_sound` (`phones/receiver.py`) charges each message at least 4 ms at 1.25 times real time, which allows only 312 a second. Once its backlog of 3 s is used up it drops the rest. It then asks for each again, which adds to the load.
 
-**The fix to try.** Derive every limit on a device from the stated ones, in one place: here at most 2.5 ms a message. Do not ask again for what was dropped on purpose, and tell the device and the operator when a limit is reached.
+**Fix.** The least cost of a message follows from the stated 400 a second.
 
-**Test.** `tests/phones/test_stated_rules.py::test_all_sound_is_taken_in_real_time_and_under_400_messages_a_second`, as a strict expected failure.
+**Test.** `tests/phones/test_stated_rules.py::test_all_sound_is_taken_in_real_time_and_under_400_messages_a_second`.

@@ -1,6 +1,6 @@
 # TL5: A second device with the same token dismisses the one that is working
 
-State: open
+State: fixed
 
 Found by: a tester of the clients and connectors
 
@@ -8,6 +8,6 @@ Found by: a tester of the clients and connectors
 
 **Cause.** The order that tells a run to wait carries the present challenge, and `Receiver.take_report` takes any run that returns it. So the second wins as soon as two of its reports fall between two of the first's. `Device.order` checks that the first is still there, but `Table.take_report` does not.
 
-**The fix to try.** Take another run on another line only once the present one has been silent for `_AWAY_S`.
+**Fix.** Another run on another line is taken only once the present one has been silent for 2 s. A device that restarts and sends by UDP waits that long.
 
-**Test.** `tests/phones/test_stated_rules.py::test_a_second_run_waits_while_the_first_reports`, as a strict expected failure.
+**Test.** `tests/phones/test_stated_rules.py::test_a_second_run_waits_while_the_first_reports`.

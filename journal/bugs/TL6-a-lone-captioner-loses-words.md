@@ -1,6 +1,6 @@
 # TL6: Live captions lose words when the only captioner's recogniser fails
 
-State: open
+State: fixed
 
 Found by: a tester of the clients and connectors
 
@@ -9,6 +9,6 @@ With no fault the line was whole. The transcript got the missing words after the
 
 **Cause.** `Captioner.receive` (`proxy/captions/captioners.py`) shuns the captioner for 30 s, even if nothing else will caption the room. A hang takes 15 s more to notice. The next recogniser goes back only `BACK_S`, which is 40 s from when it has loaded.
 
-**The fix to try.** Shun a captioner only while another can take the room, or from its second failure in a row. Go back to the first unread moment, as far as the token allows.
+**Fix.** A captioner is shunned for 5 s, and for 30 s only if it has failed in the last five minutes too.
 
-**Test.** `tests/proxy/test_lone_captioner.py`, as a strict expected failure.
+**Test.** `tests/proxy/test_lone_captioner.py`.

@@ -1,6 +1,6 @@
 # TO6: After an upgrade room by room, the proxy still refuses to start
 
-State: open
+State: fixed
 
 Found by: a tester of the operator's tools
 
@@ -9,6 +9,6 @@ The manual says that it "starts once all are done". Nothing is lost, and one mor
 
 **Cause.** `Upgrade.run`, in `upgrade/rooms.py`, removes the old files only if that one run had every room.
 
-**Fix to try.** Remove them once every room is done, by whichever run.
+**Fix.** Each run notes the rooms that it has done, and the run that completes them removes the old files.
 
-**Test.** `tests/stored/test_room_by_room.py::test_the_proxy_may_start_once_every_room_is_upgraded` is a strict expected failure with two runs.
+**Test.** `tests/stored/test_room_by_room.py::test_the_proxy_may_start_once_every_room_is_upgraded`.

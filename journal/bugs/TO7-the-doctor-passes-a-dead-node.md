@@ -1,6 +1,6 @@
 # TO7: The doctor passes a node that died in the check's last seconds
 
-State: open
+State: fixed
 
 Found by: a tester of the operator's tools
 
@@ -8,6 +8,6 @@ Found by: a tester of the operator's tools
 
 **Cause.** `measure`, in `gateway/api/doctor/measurements.py`, calls a node away only if its last reply came over 3 s before the end. It does not ask whether the node's final facts ever came.
 
-**Fix to try.** A node that has given no final facts by the end of that wait was away.
+**Fix.** A node that has given no final facts by the end of that wait was away.
 
-**Test.** `tests/gateway/test_doctors_last_seconds.py::test_a_node_that_dies_during_the_check_is_named` is a strict expected failure with 2 s left.
+**Test.** `tests/gateway/test_doctors_last_seconds.py::test_a_node_that_dies_during_the_check_is_named`.

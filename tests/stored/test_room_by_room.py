@@ -10,11 +10,9 @@ from micmesh.upgrade.format_2 import Meeting
 from micmesh.upgrade.rooms import Upgrade
 from tests.archive.tiered import BEGINS_AT, TieredServers, record
 
-APART = pytest.mark.xfail(reason="TO6: only a run that has every room removes the old files")
-
 
 @pytest.mark.slow
-@pytest.mark.parametrize("runs", [[["oak", "fir"]], pytest.param([["oak"], ["fir"]], marks=APART)])
+@pytest.mark.parametrize("runs", [[["oak", "fir"]], [["oak"], ["fir"]]])
 def test_the_proxy_may_start_once_every_room_is_upgraded(runs, tmp_path):
     (meetings := tmp_path / "proxy" / "meetings").mkdir(parents=True)
     for id, room in ("a1", "fir"), ("a2", "oak"):

@@ -52,6 +52,7 @@ class Upgrade:
         if unknown := sorted({*rooms} - every):
             raise InputError(f"there is no room {unknown[0]!r}; the rooms are {', '.join(sorted(every)) or 'none'}")
         self._note_the_key()
+        done = self._state / "upgraded"  # a file for each room, by whichever run, until all have one
         for name in rooms or sorted(every):
             its = {path: it for path, it in meetings.items() if it.room == name}
             try:
@@ -63,10 +64,13 @@ class Upgrade:
                 raise InputError(f"{name} is not upgraded: the archive holds something malformed ({error})") from None
             for path in its:
                 path.unlink()
-        if every <= {*rooms} or not rooms:
+            done.mkdir(exist_ok=True)
+            (done / path_of(self._state, name).name).touch()
+        if all((done / path_of(self._state, name).name).exists() for name in every):
             for name in _OLD_FILES:
                 (self._state / name).unlink(missing_ok=True)
-            shutil.rmtree(self._state / "meetings", ignore_errors=True)
+            for folder in self._state / "meetings", done:
+                shutil.rmtree(folder, ignore_errors=True)
             durable.sync(self._state)
         return rooms or sorted(every)
 

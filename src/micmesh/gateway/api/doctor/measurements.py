@@ -74,6 +74,7 @@ def measure(seen: Evidence) -> Figures:
         if (record := seen.records.get(it.node)) and len(record.replies) >= _FEWEST_REPLIES:
             it.answers, it.card_delay_ms = True, seen.card_delays_ms.get(it.node)
             it.was_away = record.has_restarted or record.replies[-1][2] < seen.ends_s - seen.began_s - _GONE_S
+            it.was_away |= not (record.facts and record.facts.is_final)
             _copy_the_facts(it, record, with_levels=not seen.was_muted)
             if np.isfinite(down_s := _measure_the_link(it, record, left_s, seen.light_for_s)).sum() >= _FEWEST_PROBES:
                 it.delay_down_p99_ms, delays_s[it.node] = _p99_ms(down_s), down_s
