@@ -5,33 +5,39 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 14
+## Open: 24
 
 | Id | What happened |
 |---|---|
 | [C10](C10-a-plan-that-was-never-told.md) | A client without `epoch=` misses a plan that was stored and never told |
+| [ED6](ED6-split-files.md) | Devices that split their files give false talkers |
+| [ED7](ED7-small-drops.md) | Many small drops on two devices ruin a separation |
+| [ED8](ED8-false-gaps.md) | Steps in time stamps put silence into whole sound |
 | [G10](G10-missed-card-delays.md) | The survey misses some late cards, and fits the rest only roughly |
+| [KN9](KN9-no-live-sound-during-a-search.md) | A client that resumes while an erasure waits gets no live sound |
+| [KN27](KN27-a-booted-node-leads-too-soon.md) | A node that has just booted can lead with an old epoch |
+| [KN45](KN45-a-missed-write-is-called-rot.md) | A write that missed a server is called damage |
 | [N520](N520-a-plan-went-back-at-a-second-resume.md) | A client without `epoch=` got an older plan at its second resume |
 | [O142](O142-a-noise-gate-degraded-most-frames.md) | Behind noise gates most frames were degraded |
 | [O311](O311-more-talkers-than-nodes.md) | A talker for whom no node is left has no stream |
 | [O312](O312-a-talker-found-again-after-a-jam.md) | A talker who is found anew after a jam may have the jam's speech twice |
-| [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
-| [X2](X2-the-plans-before-the-first-frame.md) | A client that asks for the whole history without `epoch=` misses the first plans |
-| [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 | [O350](O350-withheld-early-by-every-clock.md) | Sound that every clock dated too early is withheld before the room's retention is over |
 | [P61](P61-neighbours-behind-a-roving-microphone.md) | Neighbours who pass a roving microphone get each other's streams |
+| [PG8](PG8-a-doubt-is-judged-blindly.md) | A person can judge a doubt only blindly |
+| [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
 | [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
 | [Q604](Q604-islands-found-the-same-talkers.md) | After every node reboots in a jam, some speech comes more than once |
-| [X85](X85-captions-shown-twice.md) | Screens show a phrase twice after every proxy and archive server has died |
+| [TL7](TL7-late-resends-are-thrown-away.md) | The bridge throws away resent sound if the round trip is over 40 ms |
+| [TO3](TO3-a-dropped-room-never-expires.md) | A dropped room's meetings never expire once the proxy is replaced |
+| [WK1](WK1-a-dead-gateways-missed-mute.md) | Sound from after a missed mute stays if its gateway dies first |
+| [WK37](WK37-a-reading-ends-early.md) | A gateway's reading can end early with no gap |
+| [X2](X2-the-plans-before-the-first-frame.md) | A client that asks for the whole history without `epoch=` misses the first plans |
+| [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 
-## Partly fixed: 50
+## Partly fixed: 47
 
 | Id | What happened |
 |---|---|
-| [O366](O366-a-close-whose-giver-lost-its-folder.md) | A close misses a blindly opened meeting, if its proxy then loses its folder |
-| [Q605](Q605-no-close-after-a-long-run-of-faults.md) | After a long run of faults, no client was told that the lab's room had closed |
-| [R202](R202-consecutive-files-were-laid-over-each-other.md) | `micmesh separate` laid short consecutive files over each other |
-| [O303](O303-a-starved-venue-ends-unsaved.md) | A starved venue of 1,020 nodes ended with frames unsaved |
 | [A7](A7-the-1-db-promise-is-missed.md) | The 1 dB promise is missed |
 | [A11](A11-wiped-keepers-and-booted-leaders.md) | A `saved` named a wiped node, and a rebooted node led with an old epoch |
 | [B15](B15-erasing-on-a-full-disk.md) | A keeper with a full disk lost a whole file by erasing one frame |
@@ -42,12 +48,16 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [D8](D8-two-crystals-confirm-room-time.md) | Stolen nodes could move the room's calendar, and stop the room for good |
 | [D11](D11-rosters-remember-removals.md) | A change to an old roster let a revoked node back in |
 | [E7](E7-a-recording-given-twice.md) | A recording that was there twice ruined `micmesh separate` |
+| [ED2](ED2-a-phone-was-carried-out.md) | A phone that was carried out put what it heard there into the meeting |
 | [F4](F4-one-voice-becomes-two-people.md) | One voice that went to and fro became two people |
 | [F6](F6-a-passthrough-can-miss.md) | A passthrough can miss the 1 dB promise |
 | [G2](G2-dropped-samples.md) | After a card dropped samples, 1.6 s of sound were given as another moment's |
 | [G3, A13](G3-A13-clocks-kept-their-errors.md) | A clock kept its error for ever |
 | [G8](G8-the-survey-misfires.md) | The survey took prompt cards for late ones |
 | [H2, A12](H2-A12-a-link-was-never-told.md) | A talker was recognised, and nobody was told |
+| [H103](H103-a-leavers-stream-waited-as-their-successors.md) | A leaver's stream took their successor's first turn, and then waited in silence |
+| [H106](H106-a-remark-under-the-loudspeakers.md) | The presenter outweighed a short remark, whose stream then stayed silent |
+| [H107](H107-a-presenter-had-two-streams.md) | A presenter had two streams, each silent at times |
 | [I9](I9-back-to-a-lower-term.md) | Epochs fell when the proxy went back to an older leader |
 | [L1](L1-neighbours-lose-their-streams.md) | In an echoing hall, people who sit still lose their streams |
 | [L2](L2-late-senders-taken-for-a-queue.md) | A room stayed at congestion level 5 after an overload |
@@ -55,66 +65,55 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [L12](L12-over-4-mbps-for-a-second.md) | A room can offer over 4,000 kbps in its worst second |
 | [N62, N66](N62-a-tombstone-on-a-silent-server.md) | A deleted meeting was served while the only server with its tombstone was off |
 | [N134](N134-a-dropout-lowers-the-floor.md) | One microphone that was faint for a second took away the gain of all talkers |
-| [N161](N161-withdrawn-in-an-outage-and-restored.md) | A code that was replaced while the archive was away came back with a restore |
-| [O72](O72-an-end-before-its-stream.md) | An `end` that was dated before its stream hid that stream's frames from a reading of the whole archive |
 | [O143](O143-one-of-two-talkers-lost-in-an-outage.md) | Of two people who spoke at once in an outage, one was often not captioned |
 | [O221](O221-a-run-that-ends-just-after-a-long-outage.md) | A run of the lab that ends just after a long outage lacks that outage's sound |
 | [O240](O240-a-click-between-plain-frames.md) | A faint click between two plain frames cost a very clean microphone its 1 dB |
+| [O303](O303-a-starved-venue-ends-unsaved.md) | A starved venue of 1,020 nodes ended with frames unsaved |
+| [OP2, KN12](OP2-no-deletion-without-the-store.md) | No deletion was ordered for sound that could not be read |
+| [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
+| [Q605](Q605-no-close-after-a-long-run-of-faults.md) | After a long run of faults, no client was told that the lab's room had closed |
+| [R202](R202-consecutive-files-were-laid-over-each-other.md) | `micmesh separate` laid short consecutive files over each other |
 | [S2](S2-a-flood-from-the-operators-address.md) | A mute waits behind TLS greetings from the operator's own address |
-| [T10](T10-two-clocks-at-a-plain-link.md) | Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ |
 | [T11](T11-a-stream-goes-on-after-its-takeover.md) | In a split room, a stream goes on after its takeover |
 | [U50](U50-a-suspended-machine.md) | A machine that was suspended took the room's time back |
 | [U52](U52-a-microphone-that-dies.md) | A microphone that dies in mid-speech takes two seconds of its talker with it |
 | [V70](V70-a-stream-waited-for-its-best-microphone.md) | A stream waited for its best microphone without end |
 | [W70](W70-alike-voices-became-one-person.md) | Two people whose voices are alike were taken for one |
+| [WK31](WK31-one-disk.md) | Under plain `micmesh host`, every copy is on one disk |
 | [X4](X4-the-best-microphone-coordinates.md) | A fallback is far below the best microphone |
 | [X5](X5-too-many-streams-in-an-echoing-room.md) | Three talkers got up to eight streams, and their heads were overloaded |
 | [X21](X21-nobody-is-found-in-a-jam.md) | Speech is lost if every node reboots in a jam |
-| [X51, N130, N131](X51-a-restore-revives-tokens.md) | Restoring the proxy's folder brings back revoked tokens and replaced codes |
 | [X57](X57-live-frames-with-no-copy.md) | A gateway that dies takes along the live frames that have no copy yet |
 | [Y10](Y10-erased-sound-was-fetched.md) | Sound that was erased while the gateway was away reached live clients |
-| [Y12](Y12-a-second-takeover-in-a-split.md) | A split made a second takeover while the archive was away |
-| [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
-| [H103](H103-a-leavers-stream-waited-as-their-successors.md) | A leaver's stream took their successor's first turn, and then waited in silence |
-| [H106](H106-a-remark-under-the-loudspeakers.md) | The presenter outweighed a short remark, whose stream then stayed silent |
-| [H107](H107-a-presenter-had-two-streams.md) | A presenter had two streams, each silent at times |
 
 ## Closed, not reproduced: 3
 
 | Id | What happened |
 |---|---|
-| [O101](O101-a-jump-in-a-calm-room.md) | A stream jumped once in a room with no fault |
 | [L11](L11-breaches-that-were-not-traced.md) | Breaches with no known cause |
 | [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
+| [O101](O101-a-jump-in-a-calm-room.md) | A stream jumped once in a room with no fault |
 
-## Fixed: 484
+## Fixed: 566
 
 | Id | What happened |
 |---|---|
-| [X84](X84-captions-before-a-mute-leave-the-screens.md) | The last captions before a mute leave the screens when the gateway is replaced |
-| [U11](U11-an-erasure-brings-back-a-line-that-was-taken-out.md) | An erasure brings back words that staff had taken out |
-| [O362](O362-a-mute-that-later-orders-pushed-out.md) | A cut-off proxy's mute misses another meeting, if nine more orders follow it |
-| [Q409](Q409-sound-in-a-forgotten-bucket.md) | Sound can be left in a bucket that no erasure reaches |
-| [Q710](Q710-slow-catching-up-after-a-restart.md) | A gateway that restarted while catching up was slow to finish |
-| [Q730](Q730-a-node-crashed-in-a-full-venue.md) | A node crashed in a venue of 1,020 |
-| [O340](O340-a-close-that-was-dated-ahead.md) | A meeting that one wrong clock closed was served past its retention |
-| [R201](R201-sealed-names-in-the-servers-files.md) | An erased name stays, sealed, in the archive servers' files |
-| [R92](R92-no-saved-for-frames-that-were-searched.md) | A client that resumes during an erasure's search misses some `saved` |
-| [N501](N501-the-survey-crowds-out-saving.md) | On a narrow link, a new gateway's survey crowds out saving |
-| [E1](E1-a-tone-is-not-clipping.md) | A tone of 3 s turned the room's filtering off for five minutes |
-| [G1, A10](G1-A10-where-the-talker-was.md) | Old sound was fetched from where the talker is now |
-| [G11](G11-the-rate-of-room-time.md) | Room time's rate ran away while masters kept dying |
-| [O313](O313-a-gateway-that-is-back-long-after-the-nodes.md) | The sound before a power cut was misdated if the gateway came back long after the nodes |
-| [O205](O205-two-proxies-in-a-split-room.md) | In a split room, a proxy erases a meeting that a spare proxy holds on the other side |
-| [O302](O302-a-margin-across-a-hidden-power-cut.md) | An erasure's margin took three frames from after a power cut |
-| [N441](N441-a-retired-rooms-open-meeting.md) | A meeting that is open when its room is retired never expires |
-| [O42, N103](O42-new-sound-under-an-old-deletion.md) | New sound with an old date falls under an old deletion |
-| [O207](O207-nodes-erase-a-blind-span.md) | Nodes erased another meeting's unfetched speech for a tombstone that named a stream |
-| [O263](O263-a-slow-reader-got-erased-sound.md) | A slow reader of history got sound that had been erased, or had expired |
-| [O281](O281-a-forgotten-mute-comes-as-lost-frames.md) | A mute that the proxy's folder lacks comes out as `lost` frames |
 | [A1](A1-every-node-reboots-in-an-outage.md) | Speech was lost when every node rebooted while the gateway was away |
 | [A2](A2-a-mute-in-an-outage.md) | A mute while the gateway was away lost the speech from before it |
 | [A8](A8-gaps-and-repeats-at-plain-links.md) | Plain links hid gaps and repeats |
+| [AC1, AC7](AC1-latest-is-the-meeting-before.md) | At a cut-off proxy, `latest` was the meeting before |
+| [AC2](AC2-an-extended-meeting-expires.md) | A paused proxy destroyed a meeting whose retention had been extended |
+| [AC3, AC16](AC3-most-tries-won.md) | Two tries at a cut-off proxy outvoted a later, confirmed change |
+| [AC4, AC13](AC4-a-late-mute-undoes-an-unmute.md) | A mute that arrived late withheld or destroyed what followed a later unmute |
+| [AC5, AC6](AC5-a-refused-start-is-carried-out.md) | Microphones came on after a refusal |
+| [AC8](AC8-confirmed-and-told-to-nobody.md) | Revocations were confirmed that no other machine had |
+| [AC9, KN1](AC9-a-revoked-token-deletes.md) | A proxy that was cut off or paused obeyed a revoked token |
+| [AC10](AC10-operate-destroys-a-meeting.md) | A token for `operate` could destroy a meeting |
+| [AC11, AC14, PG10](AC11-a-close-misses-the-new-meeting.md) | Three wrong outcomes of a close |
+| [AC15](AC15-an-unnamed-stream-is-destroyed.md) | An erasure destroyed a stream that it had not named |
+| [AR1](AR1-a-failed-sweep-was-called-done.md) | A sweep that had failed was called done |
+| [AR2](AR2-what-a-bucket-was-assumed-to-do.md) | A bucket was believed to have deleted |
+| [AR3](AR3-a-broken-listing-passed-for-whole.md) | A listing that broke off passed for whole |
 | [B1, D3](B1-D3-orders-dated-by-a-wrong-clock.md) | A gateway that booted with its clock behind misdated every order |
 | [B2, D1](B2-D1-a-restore-erased-later-meetings.md) | Restoring the proxy's folder erased every meeting since the backup |
 | [B3, D2](B3-D2-one-date-expired-meetings.md) | One wrong date expired every meeting |
@@ -145,6 +144,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [C15](C15-epoch-0-read-the-whole-archive.md) | `epoch=0` read the whole archive before any live frame |
 | [C16](C16-a-break-before-the-first-frame.md) | A client that reconnected before its first frame missed speech |
 | [C17](C17-sound-that-waits-for-room-time.md) | A node drops sound that has waited over 30 s for room time |
+| [CO1](CO1-unmarked-late-frames.md) | Frames that had waited between gateway and proxy came unmarked |
 | [D4](D4-expired-sound-stayed-in-memory.md) | An expired meeting's last minute was served without end |
 | [D5](D5-guard-the-gateways-port.md) | With no token, anyone could block a mute or crash a gateway |
 | [D6, K2, K3, L15](D6-K2-K3-L15-a-missed-mute-was-replayed.md) | A missed mute was replayed and exported |
@@ -155,6 +155,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [D13](D13-no-meeting-no-history.md) | An `audio` token heard past meetings once the proxy had lost its folder |
 | [D14](D14-nodes-kept-a-deleted-meeting.md) | Nodes kept two minutes of a deleted meeting |
 | [D15](D15-strangers-work-in-turns.md) | With no token, anyone could make every room 2 s late |
+| [E1](E1-a-tone-is-not-clipping.md) | A tone of 3 s turned the room's filtering off for five minutes |
 | [E3, E4](E3-E4-a-network-that-goes-away.md) | A network that went away ended every node, and a new interface left a station deaf |
 | [E6](E6-a-folder-that-is-not-ascii.md) | The archive could not start under a folder named Büro |
 | [E8](E8-a-late-launcher-and-flaky-tests.md) | A launcher that rejoined late hung, and four tests failed on a busy machine |
@@ -165,14 +166,19 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [E13](E13-seconds-of-sound.md) | `sound_s` was twice the truth, and a `.raw` file gave a traceback |
 | [E14](E14-no-signal-no-way-back.md) | After a jam, a small room stayed degraded for good |
 | [E15](E15-a-full-scratch-disk.md) | A full `TMPDIR` ended `micmesh separate` with a bus error |
+| [ED1](ED1-slow-wifi-left-every-phone-out.md) | Slow Wi-Fi moved the dates of every phone, and then left them all out |
+| [ED5](ED5-joined-wavs.md) | The inner headers of joined WAVs were read as sound |
+| [ED9](ED9-a-wrong-rate.md) | Files with a wrong rate gave the meeting twice |
 | [F1](F1-a-successor-judged-by-its-fallbacks.md) | The checkers gave a successor to the wrong talker |
 | [F2](F2-a-head-in-doubt-muted.md) | The guard muted frames that it knew to be risky |
 | [F3](F3-an-unheard-double-stayed.md) | A double that no head had reported on stayed for ever |
+| [G1, A10](G1-A10-where-the-talker-was.md) | Old sound was fetched from where the talker is now |
 | [G4](G4-the-past-was-misdated.md) | A gateway that had been away misdated the past |
 | [G5](G5-old-blocks-cut-again.md) | A node that was long paused gave sound of the wrong moment |
 | [G6](G6-card-delays-and-power-cuts.md) | Late cards lost their delays in a power cut |
 | [G7](G7-a-click-in-an-early-copy.md) | A frame that was sent ahead could end in a click |
 | [G9](G9-false-alarms-of-the-checker.md) | The checker failed frames that were right |
+| [G11](G11-the-rate-of-room-time.md) | Room time's rate ran away while masters kept dying |
 | [H1](H1-outage-words-under-wrong-names.md) | What was said in an outage was repeated under other people's names |
 | [H4](H4-a-guessed-link-erased-a-talker.md) | A guessed link overruled a name, or erased another person |
 | [H5, E5](H5-E5-a-knock-stopped-captions.md) | One knock took a talker out of the captions for minutes |
@@ -184,6 +190,11 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [H11](H11-a-link-with-no-voice.md) | Two streams were linked with no voice heard |
 | [H12](H12-an-export-ran-out-of-files.md) | A long export ran out of open files |
 | [H13](H13-two-names-in-one-file.md) | Two names shared one file of an export |
+| [H100](H100-a-questioner-took-the-presenters-track.md) | A questioner in the front row took the presenter's track, and had no stream |
+| [H101](H101-staggered-starts-spoiled-the-rehearsal.md) | Recordings that started at different times gained a decibel less in `separate` |
+| [H102](H102-a-stand-in-head-made-a-stranger.md) | A head that stood in made a stranger of its talker |
+| [H104](H104-a-talker-recalled-twice-crashed-the-coordinator.md) | A talker who was recalled twice crashed the coordinator |
+| [H105](H105-a-moments-stranger-waited-for-good.md) | A presenter sounded like a stranger for 3 s, and that stream then waited in silence |
 | [I1](I1-silence-after-a-split.md) | After a split, clients fell silent and history hid saved frames |
 | [I2](I2-a-stale-standby-switched-microphones-on.md) | A stale standby switched the microphones on after a confirmed close |
 | [I3](I3-a-slow-name-stops-everything.md) | One slow host name shut out all clients, and stopped saving |
@@ -207,6 +218,12 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [K1](K1-a-stranger-restarted-a-server.md) | Anyone who reached an archive server could end it |
 | [K5](K5-a-meeting-that-the-archive-never-heard-of.md) | A restore erased a meeting that was held while the archive was away |
 | [K6](K6-a-deletion-that-was-not-done.md) | A deletion was answered as done, and was not |
+| [KN4, KN5, WK2](KN4-a-meeting-that-only-one-proxy-knew.md) | An opening that only a cut-off proxy had |
+| [KN10, WK34](KN10-a-search-waits-for-a-dead-server.md) | An erased talker stayed on the disks while one server stayed dead |
+| [KN11](KN11-a-saved-after-a-gap.md) | A client got `saved` for frames that it had had a gap for |
+| [KN23](KN23-a-bare-from-missed-saved.md) | A client that resumed with `from=` alone missed a dead gateway's `saved` |
+| [KN24](KN24-a-plan-that-was-told-late.md) | A resume skipped a plan that the archive had been slow to confirm |
+| [KN25](KN25-unmarked-frames-after-a-resume.md) | Frames reached a client that had just resumed late and unmarked |
 | [L3](L3-a-server-takes-all-memory.md) | One flipped bit made an archive server take all memory |
 | [L4](L4-decoded-again.md) | A rescued frame that was decoded again could fail a whole export |
 | [L5](L5-an-idle-rooms-time-went-back.md) | An idle room's time could go back after a blackout |
@@ -284,6 +301,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [N146](N146-stays-after-a-rolling-reboot.md) | After a rolling reboot in an outage, speech was saved from a far microphone |
 | [N147](N147-a-restart-as-a-partition-ends.md) | A gateway that restarted as a short partition ended forgot who had spoken beyond its few nodes |
 | [N160](N160-an-adopted-meeting-was-given-an-end.md) | A replaced proxy that adopted its replacement's open meeting destroyed the rest of it |
+| [N161](N161-withdrawn-in-an-outage-and-restored.md) | A code that was replaced while the archive was away came back with a restore |
 | [N162](N162-a-waiting-token-was-dated-by-a-guess.md) | A token of unknown date heard the past if its client was waiting when the gateway first answered |
 | [N163](N163-hours-that-ran-out-with-no-witness.md) | A replaced proxy that got the archive back first destroyed a meeting that no register had |
 | [N175](N175-prompt-cards-taken-for-late.md) | An attempt at G10 took prompt cards in a hall for late ones |
@@ -334,6 +352,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [N422](N422-a-paused-transcript-held-up-all-others.md) | One paused transcript held up all the others |
 | [N423](N423-a-false-recogniser-failed.md) | The captions said that their recogniser had failed, long after a gateway was back |
 | [N440](N440-a-retired-room-ended-the-proxy.md) | An erasure in a retired room ended the proxy at every start |
+| [N441](N441-a-retired-rooms-open-meeting.md) | A meeting that is open when its room is retired never expires |
 | [N442](N442-a-host-stranded-a-copy.md) | `micmesh host` left a copy of the archive where no erasure reached it |
 | [N443](N443-a-node-that-is-moved-while-off.md) | A node that was moved while it was off never joined a room on another network |
 | [N444](N444-an-export-read-on-into-the-next-meeting.md) | The export of an open meeting read on into the next one |
@@ -350,17 +369,20 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [N472](N472-a-second-restart-wiped-the-phones.md) | After a restart with the archive away, the next restart wiped the phones' lines |
 | [N490](N490-a-restore-forgot-the-hosts.md) | A restored first machine forgot the other hosts, if it had been tried before |
 | [N500](N500-a-backup-outbid-a-close-after-a-power-cut.md) | After a power cut, a backup still switched the microphones on after a close |
+| [N501](N501-the-survey-crowds-out-saving.md) | On a narrow link, a new gateway's survey crowds out saving |
 | [N510](N510-a-clip-outlived-its-erasure.md) | A clip that was being downloaded arrived whole after its talker's erasure |
 | [O1](O1-an-empty-signal-ended-a-head.md) | An empty signal ended a head |
 | [O2](O2-a-stop-that-was-dated-anew.md) | A restored proxy erased the last frames of a meeting that it stopped by itself |
 | [O40](O40-an-expiry-takes-new-sound-by-its-date.md) | The room's retention erased new sound that had an old date |
 | [O41](O41-keepers-bring-back-expired-sound.md) | Keepers that had been off brought back sound that had expired |
+| [O42, N103](O42-new-sound-under-an-old-deletion.md) | New sound with an old date falls under an old deletion |
 | [O60](O60-full-servers-keep-both-copies.md) | Full servers kept the old copies beside the erased ones, and could not finish erasing |
 | [O61](O61-the-recorder-gave-up-on-a-busy-machine.md) | The lab's recorder crashed if an overloaded machine held up its first connection |
 | [O62](O62-a-stream-deleted-before-its-search.md) | An erased talker stays in the others' streams if their own stream is deleted first |
 | [O63](O63-expired-sound-with-no-alarm.md) | Expired sound was kept with no alarm |
 | [O70](O70-a-missed-mute-outlived-a-restore.md) | What was said in a missed mute could be exported, if its erasure went with the proxy's folder |
 | [O71](O71-a-term-that-expired-unnoted.md) | After O40's fix, keepers were not told of every term whose sound had expired |
+| [O72](O72-an-end-before-its-stream.md) | An `end` that was dated before its stream hid that stream's frames from a reading of the whole archive |
 | [O73](O73-a-close-by-a-folder-that-was-muted.md) | What was said after a missed close was served, if an old folder took the room for muted |
 | [O90](O90-a-caution-that-is-no-number.md) | A `caution` that was no number raised TypeError |
 | [O91](O91-an-expiry-after-three-restores.md) | A meeting's sound outlived its retention after restores and wrong dates |
@@ -394,7 +416,9 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [O202](O202-a-series-of-revocations-kept-the-old-key.md) | A series of revocations kept the old room key in use |
 | [O203](O203-a-search-with-a-server-silent.md) | An erasure destroyed other talkers' sound that only a silent server had |
 | [O204](O204-a-search-ended-before-the-gateway-knew-its-moments.md) | With over 100 erased moments, a search ended before the gateway knew them all |
+| [O205](O205-two-proxies-in-a-split-room.md) | In a split room, a proxy erases a meeting that a spare proxy holds on the other side |
 | [O206](O206-an-export-before-the-watch.md) | An export could have a missed mute that keepers had just handed over |
+| [O207](O207-nodes-erase-a-blind-span.md) | Nodes erased another meeting's unfetched speech for a tombstone that named a stream |
 | [O208](O208-a-backup-with-two-blind-spans.md) | A backup switched the microphones on after a confirmed close |
 | [O220](O220-a-talker-in-another-time-base.md) | A talker was lost while the gateway followed a lone node's time base |
 | [O222](O222-a-talker-who-left-after-a-blind-spell.md) | A talker who was found as a blind spell ended, and left at once, was in no stream |
@@ -403,14 +427,47 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [O260](O260-a-stream-rescued-after-a-client-read-past-it.md) | A resumed client never got streams that were rescued after it had read past them |
 | [O261](O261-a-restored-proxy-left-a-search-to-lapse.md) | A restored proxy left a search to lapse, and the room's clients were dropped |
 | [O262](O262-a-held-frame-made-a-listener-wait-for-the-archive.md) | One held frame made a live listener wait for the archive while an erasure waited |
+| [O263](O263-a-slow-reader-got-erased-sound.md) | A slow reader of history got sound that had been erased, or had expired |
 | [O264](O264-a-resume-passed-over-saved-events.md) | A resume passed over `saved` events, and said that they would never come |
 | [O280](O280-a-slow-kill-was-reported-wrongly.md) | `run.json` did not say that a kill took seconds to land |
+| [O281](O281-a-forgotten-mute-comes-as-lost-frames.md) | A mute that the proxy's folder lacks comes out as `lost` frames |
 | [O300](O300-a-step-of-the-date-failed-two-tests.md) | A step of the test machine's date failed two tests of split rooms |
 | [O301](O301-a-refused-deletion-hid-frames-from-the-expiry.md) | Frames that a refused deletion had taken outlived their expiry on a keeper |
+| [O302](O302-a-margin-across-a-hidden-power-cut.md) | An erasure's margin took three frames from after a power cut |
 | [O310](O310-a-run-stopped-before-its-streams-ended.md) | A run that ended just after a long outage stopped before its streams had ended |
+| [O313](O313-a-gateway-that-is-back-long-after-the-nodes.md) | The sound before a power cut was misdated if the gateway came back long after the nodes |
 | [O320](O320-a-transcript-of-damaged-sound-was-called-whole.md) | A transcript of damaged sound was called whole |
 | [O321](O321-a-test-missed-a-click.md) | A test of the technician's page missed a click on a busy machine |
 | [O322](O322-a-late-cue-was-written-out-of-order.md) | A cue that came late was written out of order |
+| [O340](O340-a-close-that-was-dated-ahead.md) | A meeting that one wrong clock closed was served past its retention |
+| [O341](O341-kept-sound-of-the-next-meeting.md) | A deletion took sound of the next meeting that a person had kept |
+| [O342](O342-a-voice-beyond-a-split.md) | An erased voice stayed in the streams of the other side of a split |
+| [O343](O343-a-client-before-the-gateway-was-told.md) | A client heard what followed a missed close |
+| [O344](O344-a-deletion-by-another-sides-clock.md) | `micmesh archive delete` destroyed sound that was said after it |
+| [O345](O345-a-verdict-on-one-clock.md) | A verdict on a voice left it in the streams of another clock |
+| [O346](O346-a-close-that-stopped-nothing.md) | A close was answered with success while the room listened |
+| [O347](O347-a-second-after-a-presumed-close.md) | A deletion took up to a second from after a close that nobody had asked for |
+| [O348](O348-a-pause-across-a-blind-opening.md) | A missed mute took the sound of a meeting whose opening had reached nobody |
+| [O351](O351-erased-before-the-first-span.md) | Nodes erased unsaved sound from before a first span that was placed too late |
+| [O352](O352-a-search-in-the-next-meeting.md) | A talker's erasure takes kept sound of the next meeting |
+| [O353](O353-a-close-that-a-restart-forgot.md) | After a restart, a blind close does not withhold another proxy's meeting |
+| [O360](O360-an-expiry-put-off-by-a-guess.md) | A close that was only presumed put off a meeting's expiry |
+| [O361](O361-a-term-from-an-earlier-date.md) | A gateway that started with an earlier date let a deletion destroy the next meeting's sound |
+| [O362](O362-a-mute-that-later-orders-pushed-out.md) | A cut-off proxy's mute misses another meeting, if nine more orders follow it |
+| [O363](O363-a-line-in-memory-outlived-its-retention.md) | A line in a proxy's memory outlived the room's retention |
+| [O364](O364-a-locked-file-was-to-be-removed.md) | A file of orders that was only locked was to be removed |
+| [O365](O365-a-close-just-after-the-clocks-were-set.md) | A close just after the clocks were put back was dated ahead |
+| [O366](O366-a-close-whose-giver-lost-its-folder.md) | A close misses a blindly opened meeting, if its proxy then loses its folder |
+| [OP1, UP5](OP1-a-server-did-not-know-its-store.md) | A server took any place for its store |
+| [OP3](OP3-a-variable-overruled-the-store.md) | A variable in the environment overruled `--store` |
+| [OR1, OR5](OR1-a-repeat-takes-the-next-meeting.md) | A repeated request acted on the next meeting, or the next link |
+| [OR2, WK49](OR2-a-rooms-link-outlives-its-maker.md) | A room's link outlived the token that made it |
+| [OR3, WK48](OR3-a-destruction-logged-as-a-refusal.md) | A deletion that had destroyed sound was answered 409 |
+| [OR4, AC12](OR4-an-erasure-with-no-line.md) | An erasure had no line in the access log, or one for another meeting |
+| [P60](P60-a-talker-who-broke-in-was-muted.md) | A talker who broke in on the loudspeakers was muted |
+| [PG1](PG1-a-line-that-was-given-away.md) | Erasing a talker destroyed a line that staff had given to another |
+| [PG3](PG3-the-poster-stuck-on-private.md) | A poster's page stuck on a private meeting |
+| [PG6](PG6-earlier-meetings-did-nothing.md) | The button for earlier meetings did nothing |
 | [Q1](Q1-a-deletion-took-the-next-meeting.md) | `archive delete --all` destroyed what the room said next |
 | [Q2](Q2-a-restored-meeting-ended-too-early.md) | A restored meeting was deleted with 200, and its sound stayed |
 | [Q3](Q3-a-backup-switched-the-microphones-on.md) | A backup switched the microphones on after a confirmed close |
@@ -430,6 +487,28 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Q17](Q17-two-stories-left-sound-readable.md) | Two stories left sound readable that an order had demanded |
 | [Q30](Q30-a-restore-forgets-what-a-keeper-has.md) | A restore forgets the deletion of sound that only an absent keeper has |
 | [Q40](Q40-a-gateway-takes-new-frames-for-expired.md) | A gateway whose date is behind takes its new frames for expired, and saves none |
+| [Q400](Q400-an-old-program-erased-nats-alone.md) | An older program erased NATS alone, and the store kept the sound |
+| [Q401](Q401-a-full-store-could-not-be-freed.md) | A full store could not be freed by deleting |
+| [Q402](Q402-no-erasure-once-the-store-is-full.md) | Once a folder had filled its disk, no short erasure could finish |
+| [Q403](Q403-a-damaged-object-kept-erased-sound.md) | A damaged object kept erased sound, though both other servers could replace it |
+| [Q404](Q404-a-restored-object-stayed-hidden.md) | An object that was put back from a backup still read as damaged |
+| [Q405](Q405-sound-in-a-forgotten-folder.md) | Sound could be left in a folder that no erasure reaches |
+| [Q406](Q406-a-mistyped-line-removed-a-room.md) | A mistyped line of the rooms file removed its room |
+| [Q407](Q407-a-second-proxy-that-was-never-reached.md) | A mistyped list of proxies worked until the first one failed |
+| [Q408](Q408-lost-sound-was-outside-the-archive.md) | The oldest sound, once lost, was said to be outside the archive |
+| [Q409](Q409-sound-in-a-forgotten-bucket.md) | Sound can be left in a bucket that no erasure reaches |
+| [Q500](Q500-uncut-sound-before-an-overrun.md) | A spare node lost up to three blocks from before an overrun of its sound card |
+| [Q501](Q501-sketches-of-erased-sound.md) | A node sketched a few blocks that it had just erased |
+| [Q502](Q502-an-offset-in-a-late-talkers-first-words.md) | `separate` left a recorder's offset in the first words of a talker who was found late |
+| [Q601](Q601-a-client-gave-up-on-saved.md) | A client gave up on the `saved` of frames that were rescued late |
+| [Q602](Q602-a-lost-first-frame-after-an-unmute.md) | After an unmute, a stream could begin with a `lost` frame |
+| [Q603](Q603-a-repeat-waited-behind-late-frames.md) | One lost datagram held a stream's `saved` back for a second |
+| [Q606](Q606-a-clear-frame-waited-behind-a-newer-one.md) | A clear frame came late, because it waited behind a newer one |
+| [Q700](Q700-a-stream-began-before-the-survey-had-decided.md) | A stream began before the survey of sound cards had decided |
+| [Q710](Q710-slow-catching-up-after-a-restart.md) | A gateway that restarted while catching up was slow to finish |
+| [Q720](Q720-a-feed-was-closed-under-a-ping.md) | A client lost the end of a feed when it answered a ping |
+| [Q730](Q730-a-node-crashed-in-a-full-venue.md) | A node crashed in a venue of 1,020 |
+| [Q731](Q731-slow-nodes-never-found-room-time.md) | Slow nodes never found room time |
 | [R1](R1-a-stale-stop-hid-later-speech.md) | A stop that came after its end hid what had been said since |
 | [R2](R2-the-other-gateway-replayed-an-erased-pause.md) | A gateway replayed a pause that had been erased while it was cut off |
 | [R10](R10-a-short-mute-was-kept.md) | A mute that ended before its gateway was found silent was kept |
@@ -447,6 +526,11 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [R70](R70-one-streams-pcm-had-an-earlier-meeting.md) | One stream's PCM gave an earlier meeting's sound to the next one's listeners |
 | [R71](R71-a-nameless-stream-outlived-an-erasure.md) | An erased talker's speech from a jam stayed in a nameless stream |
 | [R72](R72-a-lone-node-stayed-blind.md) | A room with one node was blind for good |
+| [R90](R90-a-listener-did-not-wait-for-a-search.md) | A listener lost others' late speech while an erased talker was searched for |
+| [R91](R91-sound-that-awaited-a-search-was-called-deleted.md) | Sound that waited for a search was called deleted, and left out of a run's copy |
+| [R92](R92-no-saved-for-frames-that-were-searched.md) | A client that resumes during an erasure's search misses some `saved` |
+| [R93](R93-a-takeover-in-a-page-that-was-never-stored.md) | A successor's frames were stored, and its takeover was not |
+| [R201](R201-sealed-names-in-the-servers-files.md) | An erased name stays, sealed, in the archive servers' files |
 | [S1](S1-reports-in-small-parts.md) | One gateway's report of thousands of streams stalled every room |
 | [S10](S10-a-whep-offer-probes-and-stalls.md) | A WHEP offer could make the host probe any address, or hold up all of a room's outputs |
 | [S11](S11-a-recorded-announcement-sets-the-clock-back.md) | A stolen node's recording of an announcement set the room's clock back |
@@ -467,88 +551,47 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [S71](S71-first-words-behind-a-hole.md) | A talker who began in an outage lost those words at a second restart |
 | [S72](S72-codes-filled-every-archive.md) | One room's operator could stop every room's erasures for good |
 | [S73](S73-a-thiefs-archive-stopped-its-successor.md) | What a stolen gateway left in its archive stopped every honest successor |
+| [SA1](SA1-one-slow-server.md) | One slow server was worse than a dead one |
+| [SA2](SA2-a-second-takeover-released-owed-sound.md) | A second takeover let the nodes delete sound that nobody had fetched |
+| [SA3](SA3-new-speech-was-dated-over-old.md) | After a power cut, a gateway with an old date published new speech over old |
+| [SA4](SA4-a-node-in-two-groups.md) | A fallback named another group's node under that group's epoch |
 | [T1](T1-an-older-plan-after-the-greeting.md) | A fresh client that resumed at once was taken back to an older plan |
 | [T2](T2-owed-sound-from-before-a-client-joined.md) | A resumed client missed owed sound from before it had joined |
 | [T3](T3-saves-of-owed-sound.md) | A client that named only frames missed the `saved` events of owed sound |
+| [T10](T10-two-clocks-at-a-plain-link.md) | Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ |
 | [T12](T12-a-plan-that-no-summary-has.md) | A client with `epoch=` missed a plan that was stored as the archive went away |
 | [T13](T13-an-older-plan-when-the-archive-returns.md) | A client without `epoch=` was taken back to an older plan when the archive returned |
 | [T50](T50-what-a-power-cut-took-back.md) | A power cut could take back an export, a revocation or an erasure |
 | [T51](T51-a-year-of-meetings-stalled-the-proxy.md) | After a year of meetings the proxy made every room seconds late |
-| [U51](U51-a-card-that-stops.md) | A reference whose card had stopped kept its place |
-| [U53](U53-words-twice-where-two-spoke-in-an-outage.md) | Where two spoke at once in an outage, a few words were shown twice |
-| [V10](V10-a-good-server-was-blamed.md) | The alarm blamed the one archive server that worked |
-| [V11](V11-no-way-to-hear-a-doubt.md) | On one machine, the owner had no way to hear what is in doubt |
-| [V12](V12-roles-that-never-left-memory.md) | Every head and coordinator that a node had been stayed in its memory |
-| [V50](V50-a-rooms-folder-under-another-name.md) | `micmesh host` ran a room's folder under another name |
-| [V51](V51-limits-with-no-alarm.md) | A room could pass its limits with no alarm |
-| [W50](W50-first-words-matched-anybody.md) | A stream born of one word was given to the next stranger |
-| [W51](W51-a-head-muted-a-place-that-the-tracker-heard.md) | A head muted a place that the tracker heard |
-| [W52](W52-a-stream-was-muted-as-it-moved.md) | A stream was muted as it moved |
-| [X1](X1-the-audit-stops-at-a-damaged-export.md) | The audit gives no verdict on a run that has lost frames |
-| [X3](X3-a-kill-is-dated-before-it-lands.md) | The audit blames a gateway for a frame that left while it was being killed |
-| [X10](X10-a-restart-in-a-mute-repeats-speech.md) | A gateway that restarts in a mute publishes earlier speech again, and links nobody |
-| [X11](X11-no-end-for-a-successor-without-frames.md) | A resumed client gets the link of a successor that has no frames, and never its `end` |
-| [X12](X12-a-successor-dated-by-a-fresh-clock.md) | A successor's first frames are misdated if the announcement has gone |
-| [X20](X20-a-link-into-the-next-meeting.md) | A gateway that was away at a close links a talker into the next meeting |
-| [X50](X50-a-revocation-on-a-full-disk.md) | A revocation on a full disk is undone by any later restart |
-| [X52](X52-the-access-log-on-a-full-disk.md) | The access log lacks what was done while the disk was full |
-| [X53](X53-the-proxy-sets-a-new-rooms-clock.md) | A proxy whose clock is ahead sets a new room's clock as far ahead |
-| [X54](X54-refusals-with-other-statuses.md) | Two refusals have statuses that the API does not list |
-| [X55](X55-a-node-that-starts-on-a-busy-machine.md) | A node that starts on a busy machine exits, and blames the sound's rate |
-| [X56](X56-a-frame-behind-a-burst-of-saved.md) | A frame grows old, unmarked, behind a burst of `saved` |
-| [X70](X70-a-stand-in-placed-by-its-neighbours.md) | The audit looked for a stand-in's frame in the wrong place |
-| [Y1](Y1-a-useless-leader-kept-the-room.md) | A leader that could serve nobody kept the room from its standby |
-| [Y2](Y2-an-end-after-a-takeover.md) | After a split, a stream that had been taken over also got an `end` |
-| [Y3](Y3-every-talker-from-node-0.md) | A stream that no node remembered was fetched from node 0 |
-| [Y11](Y11-a-leader-that-no-node-heard.md) | A leader that its standby heard, and no node did, kept the room |
-| [Y13](Y13-three-faults-of-the-explorer.md) | The explorer hid a wrong `end`, and raised two false alarms |
-| [Y14](Y14-sound-from-before-any-gateway-is-misdated.md) | Sound from long before a time base's first gateway is misdated |
-| [Y50](Y50-the-lease-outlasts-the-archive.md) | Frames that are published as the archive fails may have one copy |
-| [Y70](Y70-a-takeover-trusts-a-rolled-back-archive.md) | A takeover trusted servers that had lost the last announcement |
-| [Y71](Y71-hours-of-rescued-frames-stall-a-gateway.md) | Hours of rescued frames stall a gateway that has no keepers |
-| [Z1](Z1-a-drop-while-a-node-starts.md) | A drop in a node's first seconds misdated up to 38 s of its sound |
-| [Z40](Z40-speech-twice-after-a-reboot-and-a-cut.md) | Speech comes twice if the gateway is cut off just after every node has rebooted |
-| [O341](O341-kept-sound-of-the-next-meeting.md) | A deletion took sound of the next meeting that a person had kept |
-| [O342](O342-a-voice-beyond-a-split.md) | An erased voice stayed in the streams of the other side of a split |
-| [O343](O343-a-client-before-the-gateway-was-told.md) | A client heard what followed a missed close |
-| [R90](R90-a-listener-did-not-wait-for-a-search.md) | A listener lost others' late speech while an erased talker was searched for |
-| [R91](R91-sound-that-awaited-a-search-was-called-deleted.md) | Sound that waited for a search was called deleted, and left out of a run's copy |
-| [O344](O344-a-deletion-by-another-sides-clock.md) | `micmesh archive delete` destroyed sound that was said after it |
-| [O345](O345-a-verdict-on-one-clock.md) | A verdict on a voice left it in the streams of another clock |
-| [O346](O346-a-close-that-stopped-nothing.md) | A close was answered with success while the room listened |
-| [O347](O347-a-second-after-a-presumed-close.md) | A deletion took up to a second from after a close that nobody had asked for |
-| [O348](O348-a-pause-across-a-blind-opening.md) | A missed mute took the sound of a meeting whose opening had reached nobody |
-| [O351](O351-erased-before-the-first-span.md) | Nodes erased unsaved sound from before a first span that was placed too late |
-| [O352](O352-a-search-in-the-next-meeting.md) | A talker's erasure takes kept sound of the next meeting |
-| [O353](O353-a-close-that-a-restart-forgot.md) | After a restart, a blind close does not withhold another proxy's meeting |
-| [P60](P60-a-talker-who-broke-in-was-muted.md) | A talker who broke in on the loudspeakers was muted |
-| [Q400](Q400-an-old-program-erased-nats-alone.md) | An older program erased NATS alone, and the store kept the sound |
-| [Q401](Q401-a-full-store-could-not-be-freed.md) | A full store could not be freed by deleting |
-| [Q402](Q402-no-erasure-once-the-store-is-full.md) | Once a folder had filled its disk, no short erasure could finish |
-| [Q403](Q403-a-damaged-object-kept-erased-sound.md) | A damaged object kept erased sound, though both other servers could replace it |
-| [Q404](Q404-a-restored-object-stayed-hidden.md) | An object that was put back from a backup still read as damaged |
-| [Q405](Q405-sound-in-a-forgotten-folder.md) | Sound could be left in a folder that no erasure reaches |
-| [Q406](Q406-a-mistyped-line-removed-a-room.md) | A mistyped line of the rooms file removed its room |
-| [Q407](Q407-a-second-proxy-that-was-never-reached.md) | A mistyped list of proxies worked until the first one failed |
-| [Q408](Q408-lost-sound-was-outside-the-archive.md) | The oldest sound, once lost, was said to be outside the archive |
-| [Q500](Q500-uncut-sound-before-an-overrun.md) | A spare node lost up to three blocks from before an overrun of its sound card |
-| [Q501](Q501-sketches-of-erased-sound.md) | A node sketched a few blocks that it had just erased |
-| [Q502](Q502-an-offset-in-a-late-talkers-first-words.md) | `separate` left a recorder's offset in the first words of a talker who was found late |
-| [Q700](Q700-a-stream-began-before-the-survey-had-decided.md) | A stream began before the survey of sound cards had decided |
-| [Q720](Q720-a-feed-was-closed-under-a-ping.md) | A client lost the end of a feed when it answered a ping |
-| [R93](R93-a-takeover-in-a-page-that-was-never-stored.md) | A successor's frames were stored, and its takeover was not |
-| [H100](H100-a-questioner-took-the-presenters-track.md) | A questioner in the front row took the presenter's track, and had no stream |
-| [H101](H101-staggered-starts-spoiled-the-rehearsal.md) | Recordings that started at different times gained a decibel less in `separate` |
-| [H102](H102-a-stand-in-head-made-a-stranger.md) | A head that stood in made a stranger of its talker |
-| [O360](O360-an-expiry-put-off-by-a-guess.md) | A close that was only presumed put off a meeting's expiry |
-| [Q601](Q601-a-client-gave-up-on-saved.md) | A client gave up on the `saved` of frames that were rescued late |
-| [Q602](Q602-a-lost-first-frame-after-an-unmute.md) | After an unmute, a stream could begin with a `lost` frame |
-| [Q603](Q603-a-repeat-waited-behind-late-frames.md) | One lost datagram held a stream's `saved` back for a second |
-| [Q731](Q731-slow-nodes-never-found-room-time.md) | Slow nodes never found room time |
+| [TC1](TC1-a-suspended-gateway.md) | A gateway whose machine was suspended dated new speech over old |
+| [TC2](TC2-ntp-slews-the-gateway.md) | When NTP slewed the leader's clock, the room fell silent |
+| [TC3](TC3-full-logs-never-emptied.md) | Once the keepers' logs were full, saving never began again |
+| [TL1](TL1-listen-drops-a-moved-talker.md) | `micmesh listen` drops the words of a talker who has changed seats |
+| [TL2](TL2-listen-stops-in-a-mute.md) | `micmesh listen` stops during a mute of over 30 s |
+| [TL3](TL3-readers-hang-after-a-power-cut.md) | ffmpeg and an export hang after the proxy's machine loses power |
+| [TL4](TL4-small-messages-are-dropped.md) | The bridge drops the sound of devices that send small blocks |
+| [TL5](TL5-a-second-run-dismisses-the-first.md) | A second device with the same token dismisses the one that is working |
+| [TL6](TL6-a-lone-captioner-loses-words.md) | Live captions lose words when the only captioner's recogniser fails |
+| [TO1](TO1-half-past-nine.md) | `archive delete` read 09.30 as 0.3 s after nine |
+| [TO2](TO2-a-deletion-before-saving.md) | `archive delete` exited with 0, and sound of its span was then saved |
+| [TO4](TO4-a-growing-file-was-never-copied.md) | A quiet meeting's sound was not copied to the store |
+| [TO5](TO5-a-half-spread-archive.md) | `host --hosts` gave sound to a machine that it did not remember |
+| [TO6](TO6-an-upgrade-room-by-room.md) | After an upgrade room by room, the proxy still refuses to start |
+| [TO7](TO7-the-doctor-passes-a-dead-node.md) | The doctor passes a node that died in the check's last seconds |
+| [TO8](TO8-an-export-before-saving-is-whole.md) | `archive export` is called whole while its sound is yet to be saved |
+| [TR1](TR1-a-search-called-itself-whole.md) | A search called itself whole, and lacked meetings |
+| [TR2](TR2-two-readings-both-stood.md) | A correction by an old id brought back words that were taken out |
+| [TR4](TR4-unread-sound-passed-for-read.md) | Sound that no recogniser could read was stored as read |
+| [TR5](TR5-an-empty-server-answered-for-texts.md) | An empty server answered for texts |
+| [TR6](TR6-given-back-and-taken-again.md) | A line that was given back was taken out again |
+| [TR7](TR7-search-and-letters.md) | A search depended on some accents and capitals |
+| [TR8](TR8-true-repeats-were-cut.md) | True repeats were cut as a decoder's loop |
+| [TR9](TR9-the-edition-came-back.md) | The feed's old edition came back after a restart |
+| [TR10](TR10-words-returned-on-another-stream.md) | An outage's words that were taken out came back from another stream |
+| [TR11](TR11-the-earlier-correction-stood.md) | A correction lost to an earlier one from a clock that was ahead |
+| [TR12](TR12-a-correction-missed-a-screen.md) | A correction missed the readers of a proxy that had captioned for itself |
+| [TR13](TR13-a-draft-became-a-second-line.md) | A leftover draft became a second line |
 | [U1](U1-a-private-stretch-on-the-poster.md) | What was said in private appeared on the room's links |
-| [U10](U10-a-guest-got-the-word-list.md) | A guest's link gave the meeting's word list |
-| [U12](U12-proxies-passed-a-room-back-and-forth.md) | Two proxies passed a room's captions back and forth |
-| [U13](U13-a-second-erasure-put-a-meeting-in-doubt.md) | A second erasure put the whole meeting in doubt |
 | [U2](U2-a-correction-missed-its-readers.md) | A correction did not reach an open meeting's readers |
 | [U3](U3-a-phone-kept-a-corrected-line.md) | A phone that came back kept a line that had been corrected |
 | [U4](U4-an-undone-correction-lost-its-line.md) | Undoing a correction lost its line |
@@ -557,21 +600,67 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [U7](U7-the-word-list-ignored-vowel-signs.md) | The word list replaced other words in scripts with vowel signs |
 | [U8](U8-the-demo-kept-no-transcript.md) | The demo kept no transcript |
 | [U9](U9-a-transcript-missed-an-export-and-a-retention.md) | The search missed a transcript that an export had made, and a kept one missed a new retention |
+| [U10](U10-a-guest-got-the-word-list.md) | A guest's link gave the meeting's word list |
+| [U11](U11-an-erasure-brings-back-a-line-that-was-taken-out.md) | An erasure brings back words that staff had taken out |
+| [U12](U12-proxies-passed-a-room-back-and-forth.md) | Two proxies passed a room's captions back and forth |
+| [U13](U13-a-second-erasure-put-a-meeting-in-doubt.md) | A second erasure put the whole meeting in doubt |
+| [U14](U14-a-locked-file-was-called-unreadable.md) | A proxy did not start while its file was being written |
+| [U51](U51-a-card-that-stops.md) | A reference whose card had stopped kept its place |
+| [U53](U53-words-twice-where-two-spoke-in-an-outage.md) | Where two spoke at once in an outage, a few words were shown twice |
+| [U60](U60-an-upgrade-asked-a-mover-too-soon.md) | An upgrade asked a mover too soon |
+| [U70](U70-a-phone-sent-the-room-onto-the-network.md) | A phone sent the whole room onto the network |
+| [U71](U71-a-slip-with-no-witness.md) | A suspected slip with no witness raised an error |
+| [UP1](UP1-a-refilled-server-lacked-transcripts.md) | A refilled server got no transcripts |
+| [UP2, UP4](UP2-a-change-of-the-secret-undoes-orders.md) | A change of the venue's secret brought old titles, codes and links back |
+| [UP3, TR3](UP3-damage-passed-for-no-text.md) | A damaged or lost transcript passed for none |
+| [UP6](UP6-a-first-token-stranded-the-sound.md) | A first token stranded the archive |
+| [UP7](UP7-a-long-name-ended-the-venue.md) | A long name in `--rooms-file` ended every process that read it |
+| [UP8](UP8-an-upgrade-releases-a-doubt.md) | An upgrade with an empty folder released sound that was in doubt |
+| [UP9](UP9-the-backup-had-no-orders.md) | The manual's backup had no orders |
 | [V1](V1-a-routine-kept-the-old-room-key.md) | A routine kept the old room key |
 | [V2](V2-verify-judged-another-copy.md) | `verify` judged another copy than a reader gets |
 | [V3](V3-a-mute-waited-for-the-chores.md) | A mute waited for the gateway's chores |
-| [U14](U14-a-locked-file-was-called-unreadable.md) | A proxy did not start while its file was being written |
-| [U60](U60-an-upgrade-asked-a-mover-too-soon.md) | An upgrade asked a mover too soon |
-| [O361](O361-a-term-from-an-earlier-date.md) | A gateway that started with an earlier date let a deletion destroy the next meeting's sound |
-| [H104](H104-a-talker-recalled-twice-crashed-the-coordinator.md) | A talker who was recalled twice crashed the coordinator |
-| [H105](H105-a-moments-stranger-waited-for-good.md) | A presenter sounded like a stranger for 3 s, and that stream then waited in silence |
-| [O363](O363-a-line-in-memory-outlived-its-retention.md) | A line in a proxy's memory outlived the room's retention |
-| [O364](O364-a-locked-file-was-to-be-removed.md) | A file of orders that was only locked was to be removed |
-| [O365](O365-a-close-just-after-the-clocks-were-set.md) | A close just after the clocks were put back was dated ahead |
-| [Q606](Q606-a-clear-frame-waited-behind-a-newer-one.md) | A clear frame came late, because it waited behind a newer one |
+| [V10](V10-a-good-server-was-blamed.md) | The alarm blamed the one archive server that worked |
+| [V11](V11-no-way-to-hear-a-doubt.md) | On one machine, the owner had no way to hear what is in doubt |
+| [V12](V12-roles-that-never-left-memory.md) | Every head and coordinator that a node had been stayed in its memory |
+| [V50](V50-a-rooms-folder-under-another-name.md) | `micmesh host` ran a room's folder under another name |
+| [V51](V51-limits-with-no-alarm.md) | A room could pass its limits with no alarm |
+| [W50](W50-first-words-matched-anybody.md) | A stream born of one word was given to the next stranger |
+| [W51](W51-a-head-muted-a-place-that-the-tracker-heard.md) | A head muted a place that the tracker heard |
+| [W52](W52-a-stream-was-muted-as-it-moved.md) | A stream was muted as it moved |
+| [WK28](WK28-the-poster-shows-the-next-meeting.md) | Whoever had scanned a room's poster read every later meeting |
+| [WK29](WK29-host-spoke-plain-http.md) | `micmesh host` took the owner's token over plain HTTP |
+| [WK30](WK30-another-venue-took-new-nodes.md) | Another venue's gateway took new nodes |
+| [WO1](WO1-the-word-list-changed-the-meaning.md) | A word list replaced rightly heard words |
+| [X1](X1-the-audit-stops-at-a-damaged-export.md) | The audit gives no verdict on a run that has lost frames |
+| [X3](X3-a-kill-is-dated-before-it-lands.md) | The audit blames a gateway for a frame that left while it was being killed |
+| [X10](X10-a-restart-in-a-mute-repeats-speech.md) | A gateway that restarts in a mute publishes earlier speech again, and links nobody |
+| [X11](X11-no-end-for-a-successor-without-frames.md) | A resumed client gets the link of a successor that has no frames, and never its `end` |
+| [X12](X12-a-successor-dated-by-a-fresh-clock.md) | A successor's first frames are misdated if the announcement has gone |
+| [X20](X20-a-link-into-the-next-meeting.md) | A gateway that was away at a close links a talker into the next meeting |
+| [X50](X50-a-revocation-on-a-full-disk.md) | A revocation on a full disk is undone by any later restart |
+| [X51, N130, N131](X51-a-restore-revives-tokens.md) | Restoring the proxy's folder brings back revoked tokens and replaced codes |
+| [X52](X52-the-access-log-on-a-full-disk.md) | The access log lacks what was done while the disk was full |
+| [X53](X53-the-proxy-sets-a-new-rooms-clock.md) | A proxy whose clock is ahead sets a new room's clock as far ahead |
+| [X54](X54-refusals-with-other-statuses.md) | Two refusals have statuses that the API does not list |
+| [X55](X55-a-node-that-starts-on-a-busy-machine.md) | A node that starts on a busy machine exits, and blames the sound's rate |
+| [X56](X56-a-frame-behind-a-burst-of-saved.md) | A frame grows old, unmarked, behind a burst of `saved` |
+| [X70](X70-a-stand-in-placed-by-its-neighbours.md) | The audit looked for a stand-in's frame in the wrong place |
 | [X80](X80-a-repeated-correction.md) | A repeated correction replaces a later one |
 | [X81](X81-a-search-that-is-not-whole.md) | A search misses new lines, and says that it is whole |
 | [X82](X82-a-client-of-two-proxies-hangs.md) | A client of several proxies hangs for good |
 | [X83](X83-erased-frames-called-damaged.md) | Erased frames from before a takeover are called damaged |
-| [U70](U70-a-phone-sent-the-room-onto-the-network.md) | A phone sent the whole room onto the network |
-| [U71](U71-a-slip-with-no-witness.md) | A suspected slip with no witness raised an error |
+| [X84](X84-captions-before-a-mute-leave-the-screens.md) | The last captions before a mute leave the screens when the gateway is replaced |
+| [X85](X85-captions-shown-twice.md) | Screens show a phrase twice after every proxy and archive server has died |
+| [Y1](Y1-a-useless-leader-kept-the-room.md) | A leader that could serve nobody kept the room from its standby |
+| [Y2](Y2-an-end-after-a-takeover.md) | After a split, a stream that had been taken over also got an `end` |
+| [Y3](Y3-every-talker-from-node-0.md) | A stream that no node remembered was fetched from node 0 |
+| [Y11](Y11-a-leader-that-no-node-heard.md) | A leader that its standby heard, and no node did, kept the room |
+| [Y12](Y12-a-second-takeover-in-a-split.md) | A split made a second takeover while the archive was away |
+| [Y13](Y13-three-faults-of-the-explorer.md) | The explorer hid a wrong `end`, and raised two false alarms |
+| [Y14](Y14-sound-from-before-any-gateway-is-misdated.md) | Sound from long before a time base's first gateway is misdated |
+| [Y50](Y50-the-lease-outlasts-the-archive.md) | Frames that are published as the archive fails may have one copy |
+| [Y70](Y70-a-takeover-trusts-a-rolled-back-archive.md) | A takeover trusted servers that had lost the last announcement |
+| [Y71](Y71-hours-of-rescued-frames-stall-a-gateway.md) | Hours of rescued frames stall a gateway that has no keepers |
+| [Z1](Z1-a-drop-while-a-node-starts.md) | A drop in a node's first seconds misdated up to 38 s of its sound |
+| [Z40](Z40-speech-twice-after-a-reboot-and-a-cut.md) | Speech comes twice if the gateway is cut off just after every node has rebooted |
