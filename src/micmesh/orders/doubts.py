@@ -15,7 +15,7 @@ from micmesh.orders.verdict import FRAME_S, Cover, Piece, Take, Verdicts, touche
 _REASONS = {
     "stopped": "may be from after a mute or a close that its gateway missed",
     "unseen": "may be of a meeting that has been deleted, or of another",
-    "suspected": "may be an erased talker's, by its voice or since it is from a jam",
+    "suspected": "may be an erased talker's, by its voice or since it is nameless",
     "voice": "may have an erased talker's voice",
     "clock": "may be from after a mute or a close, since a clock has stood still",
     "older": "was in doubt before the upgrade",
