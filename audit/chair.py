@@ -12,6 +12,7 @@ import aiohttp
 from audit.clock import now
 from audit.schedule import QUIET_END_S
 
+_PATIENCE_S = 90  # then an order counts as given, though it is still refused
 _POLL_S = 0.25
 
 
@@ -42,11 +43,13 @@ class Chair:
         self._meeting: dict[str, Any] = {"talkers": {}}
 
     async def give(self, order: Order) -> None:
-        """As a person would, it tries again for as long as the proxy answers that it has done nothing."""
-        while not await self._try(order):
+        """As a person would, it tries again if the proxy answers that it has done nothing. No mute may be refused."""
+        refused = list[float]()
+        while not await self._try(order, refused):
+            refused.append(now())
             await asyncio.sleep(0.5)
 
-    async def _try(self, order: Order) -> bool:
+    async def _try(self, order: Order, refused: list[float]) -> bool:
         talkers = self._meeting["talkers"]
         talker = max(talkers, key=int, default="1")  # the newest: an older talker may have no stream left
         method, path, body = {
@@ -58,9 +61,10 @@ class Chair:
         line = {"type": order.do, "talker": talker, "path": path, "sent_at": now(), "streams": streams}
         named = {"streams": ",".join(streams)} if order.do == "erase" else {}
         async with self._session.request(method, self._url + path, json=body, params=named) as answer:
-            if answer.status == 503 and not (await answer.json()).get("stands"):
+            is_patient = order.do != "mute" and now() < min(refused, default=now()) + _PATIENCE_S
+            if is_patient and answer.status == 503 and not (await answer.json()).get("stands"):
                 return False
-            self._note(line | {"status": answer.status, "answer": await answer.json()})
+            self._note(line | {"status": answer.status, "answer": await answer.json(), "refused_at": refused})
         return True
 
     async def look(self) -> None:

@@ -1,6 +1,6 @@
 # N161: A code that was replaced while the archive was away came back with a restore
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of N131's fix.
 
@@ -19,5 +19,5 @@ No fix is possible: every disk that knew of the order is gone. To refuse the ord
 
 **Cost.** After every restore or move of the folder in a meeting, attendees need the new code. **Format:** `tokens-seal` has three numbers.
 
-**The rest, fixed later.** A revocation is confirmed only once two archive servers have it ([AC8](AC8-confirmed-and-told-to-nobody.md)), so no restore of a folder undoes a confirmed one.
+**Since then.** A revocation is confirmed only once two archive servers have it ([AC8](AC8-confirmed-and-told-to-nobody.md)), so no restore of a folder undoes a confirmed one.
 One that was answered 503 is still lost if every disk that has it is, and no rule can help that.

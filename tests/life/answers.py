@@ -127,7 +127,8 @@ class Answers(Script):
             self._tell(f"      {type(error).__name__}: {error}")
             return None if isinstance(error, UnconfirmedError) else False
         self._tell(f"      done: {answer.get('id')} {answer.get('title')} {answer.get('state')}")
-        if len(path) > len(_MEETINGS) and answer["title"] and answer["title"] not in self._meant(path[3]):
+        title = self._titles.get(answer.get("id"), answer.get("title"))
+        if len(path) > len(_MEETINGS) and title and title not in self._meant(path[3]):
             raise BreachError(f"mistaken for the meeting that was meant: {answer['title']}")
         return answer
 

@@ -93,7 +93,7 @@ class Attempt:
 
     def __init__(self, on_bound: Callable[[str], object] | None) -> None:
         """`on_bound` is given the meeting's id, at the moment at which the proxy takes the order or refuses it."""
-        self._on_bound = on_bound
+        self._on_bound, self.arrived_s = on_bound, time.monotonic()
 
     def bind(self, id: str) -> None:
         on_bound, self._on_bound = self._on_bound, None

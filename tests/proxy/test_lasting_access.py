@@ -212,8 +212,14 @@ def test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder(serv
     assert now != leaked
 
 
+_FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N161: no disk that knew of it is left")
+
+
 @pytest.mark.slow
-@pytest.mark.parametrize(("what", "is_wiped"), [("code", False), ("code", True), ("token", False)])
+@pytest.mark.parametrize(
+    ("what", "is_wiped"),
+    [("code", False), ("code", True), ("token", False), pytest.param("token", True, marks=_FORGOTTEN)],
+)
 def test_what_was_withdrawn_while_the_archive_was_away_does_not_come_back_with_a_restore(
     what: str, is_wiped: bool, servers: Servers, tmp_path: Path
 ) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import json
 import selectors
 import shutil
+import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -42,7 +43,7 @@ async def _call(routes: Sequence[web.RouteDef], method: str, path: str, body: ob
     """Gives a request to its handler, with no socket. `path` ends the route's pattern; `names` are also the query."""
     route = next(it for it in routes if it.method == method and it.path.endswith(path))
     request = Mock(match_info={"room": ROOM, **names}, query=names, rel_url=URL(path), body=msgspec.json.encode(body))
-    request.__getitem__, request.headers = Mock(return_value=Mock(grant=None)), {}
+    request.__getitem__, request.headers = Mock(return_value=Mock(grant=None, arrived_s=time.monotonic())), {}
     handler: Callable[[Any], Awaitable[Any]] = route.handler
     return bytes((await handler(request)).body)
 

@@ -69,7 +69,7 @@ class Listen(_Order, frozen=True, tag=1):
     """An opening or an unmute."""
 
     label: Name
-    rank: Count  # above all that its giver knew in the room; 0 if it only stands in for an order that was lost
+    rank: Count  # above all that its giver knew in the room; 0 if it stands in for a lost order, or only repeats one
     retention_s: Seconds | None  # of the meeting, from its close; None keeps it for ever
     for_s: Seconds | None  # what was left of the meeting's hours
     seal: bytes = b""  # shows a proxy that a proxy gave it

@@ -63,6 +63,7 @@ class Giver:
         self._started_at_version = ledger.version
         self._unreconciled: set[str] = set()  # meetings
         self._given: dict[str, list[Order]] = {}  # by each document whose clocks may need their floors
+        self._waited_s: dict[int, float] = {}  # by an order's number: its floor is where the person asked
         self._clocks: dict[str, Sequence[Clock]] = {}  # likewise: those on which it last placed them all
         self._wishes = list[Listen | Stop]()  # all of a person's orders, oldest first
         self._heard: list[Listen] = []  # of others' orders, those that it has learnt of lately
@@ -80,16 +81,20 @@ class Giver:
     ) -> Listen:
         return self._wish(self._listen(id or secrets.token_hex(4), retention_s, for_s, label, date))
 
-    def unmute(self, meeting: Meeting) -> Listen:
+    def unmute(self, meeting: Meeting, waited_s: float = 0.0) -> Listen:
+        """For a person, who asked so long ago. If the room seems to listen, it is noted and changes nothing."""
+        last, self._waited_s[self._count + 1] = meeting.listens[-1], waited_s
+        if self._ledger.live == last == self._sealed(last):
+            return self._give(self._sealed(Listen(*self._head(meeting.id), new_label(), 0, None, None)))
         return self._wish(self._listen_again(meeting))
 
     def stop(self, meeting: Meeting, *, closes: bool, date: float | None = None) -> Stop:
         """For a person."""
         return self._wish(self._give(Stop(*self._head(meeting.id, date), closes)))
 
-    def stop_whatever_listens(self) -> None:
+    def stop_whatever_listens(self) -> Stop:
         """For a person, while no meeting is known to be open and no gateway can say that none is."""
-        self.stop(self._ledger.meeting(secrets.token_hex(4)), closes=False)
+        return self.stop(self._ledger.meeting(secrets.token_hex(4)), closes=False)
 
     def presume(self, meeting: Meeting, *, closes: bool, date: float | None = None) -> Stop:
         return self._give(Stop(*self._head(meeting.id, date), closes, is_presumed=True))
@@ -192,10 +197,11 @@ class Giver:
         """Every stop is obeyed at once. If a person has since asked the room to listen, that is ordered again."""
         ledger, latest = self._ledger, self._ledger.latest
         if latest and not ledger.is_contested and (meeting := ledger.meeting(latest.meeting)).state == "muted":
-            is_the_last_word = not meeting.stops_against(latest) and all(
-                ledger.age_s(it) > ledger.age_s(latest) for it in self._heard_stops if it.meeting != meeting.id
-            )
-            if is_the_last_word and self._sealed(latest) == latest:
+            renewals = [meeting.renewals_after(it, latest) for it in meeting.stops_against(latest)]
+            starts = [latest, *(it for some in renewals for it in some)]
+            others = (it for it in self._heard_stops if it.meeting != meeting.id)
+            is_the_last_word = all(renewals) and all(ledger.age_s(it) > min(map(ledger.age_s, starts)) for it in others)
+            if is_the_last_word and all(self._sealed(it) == it for it in starts):
                 self._listen_again(meeting)
 
     def _carry_others_stops(self) -> None:
@@ -267,13 +273,13 @@ class Giver:
         Another proxy may have had the same request. If that was before the order, the wish is only a repeat. If it
         stopped that very order, nothing need be presumed.
         """
-        ledger, key = self._ledger, self._ledger.meeting(wish.meeting).request_keys.get(wish.id, "")
-        repeats = [it for id in {listen.meeting, *self._last_meetings()} for it in ledger.meeting(id).stops_for(key)]
-        if (wish, listen) in self._overruled or any(
-            ledger.age_s(it) > ledger.age_s(listen) for it in repeats if it != wish
-        ):
+        if (wish, listen) in self._overruled:
             return
         self._overruled.add((wish, listen))
+        ledger, key = self._ledger, self._ledger.meeting(wish.meeting).request_keys.get(wish.id, "")
+        repeats = [it for id in ledger.changed if key for it in ledger.meeting(id).stops_for(key)]
+        if any(ledger.age_s(it) > ledger.age_s(listen) for it in repeats if it != wish):
+            return
         id, name, number, _, date = self._head(listen.meeting, wish.date)
         is_asked = any(it.meeting == id and it.has_seen(listen) for it in repeats)
         stop = Stop(id, name, number, Meeting(id, [listen]).seen, date, closes=False, is_presumed=not is_asked)
@@ -384,7 +390,7 @@ class Giver:
         ledger = self._ledger
         for clock in sorted(clocks, key=lambda it: it.term):
             floors = ledger.meeting(order.meeting).floors(order)
-            at = ledger.reached(clock) - ledger.age_s(order) * (1 + DRIFT)
+            at = ledger.reached(clock) - (ledger.age_s(order) + self._waited_s.get(order.number, 0)) * (1 + DRIFT)
             if at < clock.true_from:
                 at = min(at, max((it for term, it in floors.items() if term < clock.term), default=at))
             if at > floors.get(clock.term, -math.inf) + _WORTH_S:

@@ -65,7 +65,9 @@ class _History:
 
     def __init__(self, orders: list[Order]) -> None:
         self.orders = sorted(orders, key=lambda it: (sum(dict(it.seen).values()), it.id))
-        self.listens = sorted((it for it in orders if isinstance(it, Listen)), key=lambda it: (it.rank, it.label))
+        starts = sorted((it for it in orders if isinstance(it, Listen)), key=lambda it: (it.rank, it.label))
+        self.listens = [it for it in starts if it.rank] or starts
+        self.renewals = starts[: len(starts) - len(self.listens)]  # unmutes of the open meeting, which begin no take
         self._stops = {it: place for place, it in enumerate(self.orders) if isinstance(it, Stop)}
         self.closes = [it for it in self._stops if it.closes]
         self._enders: dict[Listen, list[Stop]] = {}
@@ -163,7 +165,7 @@ class Meeting:
 
     def stops_against(self, listen: Listen) -> list[Stop]:
         """Those that withhold its sound. A stop that was held up on its way ends it too, but withholds none."""
-        if not any(self.precedes(it, listen) for it in self.enders(listen)):
+        if not any(self.precedes(it, listen) or self.renewals_after(it, listen) for it in self.enders(listen)):
             return self.enders(listen)
         return [it for it in self.all(Stop) if not (listen.has_seen(it) or self.precedes(it, listen))]
 
@@ -171,11 +173,22 @@ class Meeting:
         """The two have crossed, but a person surely asked for that listening after they had asked for the stop."""
         if stop.has_seen(listen):
             return False
+        starts = (it for it in self.all(Listen) if it.id in self.request_keys and (it == listen or listen.has_seen(it)))
+        return any(map(listen.has_seen, self.repeats(stop))) or any(self._is_placed_before(stop, it) for it in starts)
+
+    def renewals(self, listen: Listen) -> list[Listen]:
+        """The unmutes that were given while that order seemed to hold."""
+        later = (it for it in self._history.renewals if it.has_seen(listen))
+        return [it for it in later if not any(map(it.has_seen, self.enders(listen)))]
+
+    def renewals_after(self, stop: Stop, listen: Listen) -> list[Listen]:
+        """Those that surely came after the stop, which withholds nothing from then on."""
+        return [it for it in self.renewals(listen) if not stop.has_seen(it) and self._is_placed_before(stop, it)]
+
+    def _is_placed_before(self, stop: Stop, start: Listen) -> bool:
         floors = self.floors(stop)  # one that is above its ceiling shows that a clock has stood still
         latest = {term: max(at, floors.get(term, at)) for term, at in self.ceilings(stop).items()}
-        asked = (it for it in self.listens if it.id in self.request_keys and (it == listen or listen.has_seen(it)))
-        is_later = (at > latest.get(term, math.inf) for it in asked for term, at in self.floors(it).items())
-        return any(map(listen.has_seen, self.repeats(stop))) or any(is_later)
+        return any(at > latest.get(term, math.inf) for term, at in self.floors(start).items())
 
     def repeats(self, stop: Stop) -> list[Stop]:
         """The stops that other proxies have given for the same request. They are all one order."""

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from micmesh.events import plan_id_of
 from micmesh.orders.facts import (
+    FIRST,
     LAST,
     ROOM,
     Ceiling,
@@ -194,9 +195,11 @@ class Recorder:
 
     def _cut_by(self, stop: Stop, listen: Listen, now: float) -> float:
         ceiling, floor = self._ceiling(stop, now), self._ledger.floor(stop, self._term)
-        if not stop.has_seen(listen) and ceiling < self._ceiling(listen, now):  # for `Meeting.precedes`
-            began = Floor(listen.meeting, listen.id, self._term, bounded(self._ledger.floor(listen, self._term)))
-            self._ledger.add(began, Ceiling(stop.meeting, stop.id, self._term, max(ceiling, self._true_from)))
+        for start in (listen, *self._ledger.meeting(listen.meeting).renewals(listen)):
+            if not stop.has_seen(start) and ceiling < self._ceiling(start, now):  # for `Meeting.precedes`
+                began = Floor(start.meeting, start.id, self._term, bounded(self._ledger.floor(start, self._term)))
+                self._ledger.add(Ceiling(stop.meeting, stop.id, self._term, max(ceiling, self._true_from)))
+                self._ledger.add(*[began] * (began.at > FIRST))
         if not self._is_meant_for(stop, listen):
             return self._learnt_at[stop.id]
         if floor > ceiling + SLIVER_S and self._reach.get(listen.label, -math.inf) > ceiling > self._true_from:
@@ -213,11 +216,16 @@ class Recorder:
         return min(cut, self._learnt_at[stop.id])
 
     def _is_meant_for(self, stop: Stop, listen: Listen) -> bool:
-        """It surely came after that order, and nobody presumed it."""
-        if stop.is_presumed or stop.has_seen(listen):
-            return not stop.is_presumed
-        is_later = self._ledger.floor(stop, self._term) > self._ceilings.get(listen.id, math.inf)
-        return is_later and any(it.has_seen(listen) for it in self._ledger.meeting(stop.meeting).repeats(stop))
+        """It surely came after that order and its renewals, and nobody presumed it."""
+        meeting = self._ledger.meeting(stop.meeting)
+
+        def follows(start: Listen) -> bool:
+            is_later = self._ledger.floor(stop, self._term) > self._ceilings.get(start.id, math.inf)
+            return is_later and any(it.has_seen(start) for it in meeting.repeats(stop))
+
+        return not stop.is_presumed and all(
+            stop.has_seen(it) or follows(it) for it in (listen, *meeting.renewals(listen))
+        )
 
     def _was_missed(self, stop: Stop, listen: Listen) -> bool:
         """It came late while no proxy was in touch, and no other gateway has had the nodes erase for it."""

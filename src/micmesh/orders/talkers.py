@@ -77,9 +77,7 @@ def talkers_of(meeting: Meeting, names: Mapping[int, str]) -> dict[int, Talker]:
     talkers, merges = {it.number: it for it in of.values()}, [it for it in meeting.all(Link) if it.merge]
     for talker in talkers.values():
         is_vouched = linked({talker.plans[0]}, merges) >= {*talker.plans}
-        talker.is_guessed = not (
-            talker.erased_by or (is_vouched and len({*map(run_of, talker.streams)}) == len(talker.plans))
-        )
+        talker.is_guessed = not is_vouched or len({*map(run_of, talker.streams)}) > len(talker.plans)
     return dict(sorted(talkers.items()))
 
 

@@ -137,7 +137,7 @@ class Piece:
         ends: list[tuple[Order, float]] = [(it, self._ledger.floor(it, self.term)) for it in stops]
         if self.successor and self.successor_from > -math.inf:
             ends.append((self.successor, self.successor_from))
-        stopped = [self._withheld("stopped", (floor, math.inf), order.id) for order, floor in ends]
+        stopped = [self._withheld("stopped", (floor, self._lifted_at(order)), order.id) for order, floor in ends]
         for delete in self._ledger.meeting(self.successor.meeting).all(Delete) if self.successor else ():
             start = max(self.successor_from, min((floor for _, floor in ends), default=math.inf))
             stopped.append(self._withheld("unseen", (start, math.inf), delete.id, why=delete.why))
@@ -153,6 +153,11 @@ class Piece:
         if not forget.is_a_verdict:
             return ALWAYS if label_of(take) == label_of(self.take) else (0.0, 0.0)
         return (start, stop) if self._ledger.family(term_of_take(take)) == self._ledger.family(self.term) else None
+
+    def _lifted_at(self, order: Order) -> float:
+        renewals = self.meeting.renewals_after(order, self.listen) if self.listen and isinstance(order, Stop) else []
+        floors = (self._ledger.floor(it, self.term) for it in renewals)
+        return min((it for it in floors if it > -math.inf), default=math.inf)
 
     def _later_stops_of_its_take(self) -> list[Stop]:
         """A person's stop holds for a take of its meeting, also in a part that has been given to another meeting."""

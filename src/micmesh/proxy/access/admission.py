@@ -6,7 +6,7 @@ import math
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Container, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import count
 
 from aiohttp import web
@@ -103,6 +103,7 @@ class Attempt:
     grant: Grant | None = None  # once identified, None is the owner, who may do everything
     is_logged: bool = False
     admission: "Admission | None" = None  # once it is admitted
+    arrived_s: float = field(default_factory=lambda: time.monotonic())
     number: int = 0  # of a change, in the access log's drafts
 
     @property

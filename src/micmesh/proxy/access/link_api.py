@@ -18,7 +18,7 @@ from micmesh.proxy.access.token_api import NO_SECRET
 from micmesh.proxy.access.token_book import TokenBook
 from micmesh.proxy.access.tokens import Grant
 from micmesh.proxy.meetings.api import MeetingApi, request_key
-from micmesh.proxy.meetings.holders import Need, pass_on
+from micmesh.proxy.meetings.holders import BOTH, Need, pass_on
 from micmesh.proxy.meetings.room import LINK_KINDS
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import DAY_S, LINK, MeetingView
@@ -74,7 +74,7 @@ class LinkApi:
                     room.notes.write(ROOM, LINK + kind, "", hides=True)
                 elif kind not in room.links(self._book):
                     room.make_link(kind, request[ATTEMPT].grant)
-            await pass_on(parts, ROOM, Need.ARCHIVE)
+            await pass_on(parts, ROOM, *(BOTH if request.method == "DELETE" else [Need.ARCHIVE]))
         site = self._attendee_site(origin_of(request))
         links = {
             kind: link_and_qr(site / LINK_KINDS[kind], room=room.name, token=code)

@@ -8,9 +8,8 @@ import msgspec
 from micmesh.orders.facts import TOKENS, Note
 from micmesh.orders.ledger import Document
 from micmesh.proxy.access.tokens import Grant
-from micmesh.proxy.meetings.holders import Need, pass_on, save
-from micmesh.proxy.meetings.venue import WORD_LASTS_S, Meetings, Parts
-from micmesh.web.access import UnfinishedError
+from micmesh.proxy.meetings.holders import BOTH, pass_on, save
+from micmesh.proxy.meetings.venue import WORD_LASTS_S, Meetings
 
 ISSUED, REVOKED = "issued/", "revoked/"
 _DOCUMENTS = [TOKENS + it for it in "0123456789abcdef"]
@@ -57,19 +56,11 @@ class TokenBook:
         return grant
 
     async def revoke(self, id: str) -> None:
-        """Returns when every gateway and archive that answers has it. Raises UnfinishedError if no archive does."""
+        """Returns when every room's gateway and archive have it. Raises UnfinishedError."""
         self._write(REVOKED, id)
-        failures = list[UnfinishedError]()
-
-        async def tell(parts: Parts) -> None:
-            try:
-                await pass_on(parts, TOKENS + id[0], Need.ARCHIVE)
-            except UnfinishedError as failure:
-                failures.append(failure)
-
-        await asyncio.gather(*map(tell, self._meetings))
-        if len(failures) >= max(len(self._meetings.rooms), 1):
-            raise failures[0]
+        told = (pass_on(it, TOKENS + id[0], *BOTH) for it in self._meetings if it.liaison.has_gateways)
+        for failure in filter(None, await asyncio.gather(*told, return_exceptions=True)):
+            raise failure
 
     async def run(self) -> None:
         while True:

@@ -5,6 +5,7 @@ import math
 import textwrap
 import time
 from collections.abc import Callable
+from itertools import islice
 from typing import Annotated
 
 from aiohttp import web
@@ -18,7 +19,7 @@ from micmesh.outputs.desk import CHANNELS
 from micmesh.proxy.access.admission import ATTEMPT
 from micmesh.proxy.meetings import holders
 from micmesh.proxy.meetings.custodian import describe
-from micmesh.proxy.meetings.holders import Need
+from micmesh.proxy.meetings.holders import BOTH, Need
 from micmesh.proxy.meetings.settings import Opening, Settings
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import EXPIRING, POSTER, PRIVATE, PUBLIC_FROM, TITLE, MeetingView
@@ -28,6 +29,7 @@ from micmesh.web.idempotency import key_of, scoped
 from micmesh.web.server import json_response, read_json
 
 _HOUR_S = 3600
+_LAST_ORDERS, _SAME_TIME_S = 32, 1e-5
 _ALIASES = "current", "latest"
 _SEARCHED_AT_ONCE = 100  # meetings; other requests get a turn in between
 
@@ -122,19 +124,26 @@ class MeetingApi:
 
     async def _unmute(self, request: web.Request, key: str) -> MeetingView:
         """That of an open meeting is noted too, since a mute may be on its way from another proxy."""
-        room, liaison, _ = self._meetings.of(request.match_info["room"])
-        version = room.ledger.version
+        room = self._meetings.of(request.match_info["room"]).room
         if not room.has_done(key):
             await self.catch_up(request, Need.GATEWAY)
         if done := room.done_for(key):
             return await self._apply(_logged(request, done))
         _require_unended(meeting := self.find(request))
-        stops = (it for it in room.ledger.learnt_since(version) if isinstance(it, Stop) and not it.is_presumed)
-        if any(map(room.giver.has_given, stops)):
-            raise RefusalError(409, "nothing was done: the room was muted again while this waited")
-        liaison.require_room_to_listen()
-        room.note_request(meeting.id, key, room.giver.unmute(meeting.facts))
+        self._require_room_to_listen(request)
+        room.note_request(
+            meeting.id, key, room.giver.unmute(meeting.facts, time.monotonic() - request[ATTEMPT].arrived_s)
+        )
         return await self._apply(meeting)
+
+    def _require_room_to_listen(self, request: web.Request) -> None:
+        """A start has waited, and must not undo a stop that anybody has given meanwhile."""
+        room, liaison, _ = self._meetings.of(request.match_info["room"])
+        stops = (it for it in islice(reversed(room.ledger.learnt), _LAST_ORDERS) if isinstance(it, Stop))
+        ages_s = (room.ledger.age_s(it) for it in stops if not (it.is_presumed or it.by_hours))
+        if min(ages_s, default=math.inf) < time.monotonic() - request[ATTEMPT].arrived_s - _SAME_TIME_S:
+            raise RefusalError(409, "nothing was done: the room was told to stop while this waited")
+        liaison.require_room_to_listen()
 
     async def _stop(self, request: web.Request, key: str, closes: bool) -> MeetingView:
         """It waits for nothing, unless it seems to change nothing, or another proxy may have carried it out.
@@ -157,7 +166,8 @@ class MeetingApi:
             return await self._apply(_logged(request, done))
         is_unknown = room.current is None if is_any else room.view(_named(request)) is None
         if is_unknown and (liaison.is_cut_off or (is_any and room.ledger.is_contested)):
-            room.giver.stop_whatever_listens()
+            blind = room.giver.stop_whatever_listens()
+            room.note_request(blind.meeting, key, blind)
             await holders.save(self._meetings.of(room.name))
             problem = f"no such meeting is known to be open in room {room.name!r}, but its gateway does not answer"
             raise UnfinishedError(f"{problem}; if the room listens, it will be muted as soon as that does")
@@ -207,14 +217,14 @@ class MeetingApi:
         return json_response({"meetings": [it for _, it in sorted(found, key=lambda it: -it[0])]})
 
     async def _open(self, request: web.Request) -> web.StreamResponse:
-        room, liaison, _ = self._meetings.of(request.match_info["room"])
+        room = self._meetings.of(request.match_info["room"]).room
         notes = (asked := await read_json(request, Opening)).as_notes()
         if asked.title is None or asked.retention_days is None:
             raise RefusalError(400, "a meeting needs a `title` and its `retention_days`")
         if not room.has_done(key := request_key(request, asked)):
             await self.catch_up(request, Need.GATEWAY)
         if (meeting := room.done_for(key)) is None:
-            liaison.require_room_to_listen()
+            self._require_room_to_listen(request)
             meeting = room.open(notes[TITLE], asked.retention_days, asked.hours * _HOUR_S, key=key, notes=notes)
         return json_response(self.describe(await self._apply(_logged(request, meeting))), 201)
 
@@ -234,7 +244,8 @@ class MeetingApi:
         room = self._meetings.of(meeting.room).room
         if not is_done:
             self._write_change(request, meeting, change, notes)
-        await self.pass_on(meeting, need)
+        hides = (change.private or change.poster is False) and meeting.state != "closed"
+        await self.pass_on(meeting, *(BOTH if hides else [need]))
         meeting = room.fresh(meeting)
         is_too_late = f"{EXPIRING}{meeting.retention_version - 1}" in meeting.notes
         if change.retention_days and (is_too_late or (meeting.facts.is_deleted and not is_done)):
@@ -365,7 +376,7 @@ class MeetingApi:
             if not is_done:
                 room.replace_code(meeting.id, key := request_key(request))
                 room.note_request(meeting.id, key)
-            await self.pass_on(meeting := room.fresh(meeting), Need.ARCHIVE if is_new else Need.ANY)
+            await self.pass_on(meeting := room.fresh(meeting), *BOTH * is_new)
         site, code = self._attendee_site(origin_of(request)), "-".join(textwrap.wrap(meeting.code or "", 3))
         link = link_and_qr(site / "captions", room=meeting.room, token=code)
         return json_response({**link, "site": str(site), "code": code})
@@ -383,8 +394,8 @@ class MeetingApi:
             )
         return meeting
 
-    async def pass_on(self, meeting: MeetingView, need: Need = Need.ANY) -> None:
-        await holders.pass_on(self._meetings.of(meeting.room), meeting.id, need)
+    async def pass_on(self, meeting: MeetingView, *needs: Need) -> None:
+        await holders.pass_on(self._meetings.of(meeting.room), meeting.id, *needs)
 
     async def _save(self, meeting: MeetingView) -> None:
         await holders.save(self._meetings.of(meeting.room))

@@ -26,6 +26,9 @@ class Need(Enum):
     ARCHIVE = auto()  # two of its servers: for all else
 
 
+BOTH = Need.GATEWAY, Need.ARCHIVE  # must have what hides or revokes, since a proxy serves on the word of either
+
+
 async def catch_up(parts: Parts, *needs: Need) -> None:
     """Learns all that those holders have now. Raises RefusalError, and then nothing may be done."""
     custodian, has_gateway = parts.custodian, await _ask_the_gateways(parts, insists=Need.GATEWAY in needs)
@@ -35,7 +38,7 @@ async def catch_up(parts: Parts, *needs: Need) -> None:
             raise RefusalError(503, f"nothing was done, since this proxy may have missed an order: {problem}")
     elif Need.GATEWAY in needs and custodian.is_in_touch:
         await _problem_of(custodian.read(is_seconded=True), _COURTESY_S)
-    if has_gateway and time.monotonic() > asked_at_s + FRESH_S:  # the client may have gone on to another proxy
+    if has_gateway and (Need.GATEWAY in needs or time.monotonic() > asked_at_s + FRESH_S):  # for what came meanwhile
         await _ask_the_gateways(parts, insists=Need.GATEWAY in needs)
 
 
@@ -54,11 +57,15 @@ async def _ask_the_gateways(parts: Parts, *, insists: bool) -> bool:
     return True
 
 
-async def pass_on(parts: Parts, document: str, need: Need) -> None:
+async def pass_on(parts: Parts, document: str, *needs: Need) -> None:
     """Returns when the order outlasts this proxy, and no other can miss it. Raises UnfinishedError."""
-    is_told = await parts.liaison.tell_all()
+    told, problem = await parts.liaison.tell_all(), None
     await save(parts)
-    if (need is Need.ARCHIVE or not is_told) and (problem := await _problem_of(parts.custodian.share_only({document}))):
+    if Need.ARCHIVE in needs or not any(told):
+        problem = await _problem_of(parts.custodian.share_only({document}))
+    if Need.GATEWAY in needs and not all(told):
+        problem = problem or f"a gateway of room {parts.room.name!r} does not answer"
+    if problem:
         raise UnfinishedError(f"the order stands, but another proxy may not know of it yet: {problem}")
 
 

@@ -148,9 +148,9 @@ class Liaison:
         """Whether the gateway that leads now has all the orders, and this proxy all of its."""
         return self._leader is not None and await self._tell(self._gateways.leader(self.room.name))
 
-    async def tell_all(self) -> bool:
-        """Whether any of them now has all the orders."""
-        return any(await asyncio.gather(*map(self._tell, range(len(self._each)))))
+    async def tell_all(self) -> list[bool]:
+        """Whether each of them now has all the orders."""
+        return await asyncio.gather(*map(self._tell, range(len(self._each))))
 
     async def get_in_step(self, *, insists: bool) -> bool:
         """Whether it now has all that the leader has or, while none leads, all that every gateway has.

@@ -89,7 +89,7 @@ class Room:
             self.stopped_at = ledger.version if before[0] != len(meeting.all(Stop)) else self.stopped_at
             if before[1] != erasing:
                 self.erasing_at[meeting.id], is_erasing = ledger.version, True
-            notes = self.notes.of(meeting.id) if meeting.orders or meeting.id == ROOM else {}
+            notes = self.notes.of(meeting.id) if meeting.listens or meeting.id == ROOM else {}
             self._requests |= {it.split("/")[1]: meeting.id for it in notes if it.startswith(REQUEST)}
             if meeting.listens:  # its view is not kept, or a start would keep a year of them
                 self.index.note(view := MeetingView(self.name, meeting, notes))
