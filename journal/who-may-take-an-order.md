@@ -29,3 +29,10 @@ Their operator caught up and looked before each order, named meetings by id, ask
 Their oracle took every 503 for an order that stands. `tests/life/answers.py` has a person who does none of that: they use the real client, with lost answers
 and late repeats, and the oracle goes only by what they were told. At 7da82d50, 9 of its first 24 stories fail: a destroyed meeting, a refused opening that is
 held, a private meeting that is public, the wrong `latest`, and a lost unmute. It draws no splits, pauses or wrong dates.
+With the new rule, 3 of 200 found sound withheld from just before a late stop. Its floor had been placed by a clock's age from the archive, which was behind,
+and only the last order was placed again when a gateway gave the true age. Now the last few of each such meeting are.
+
+## Wrong guesses
+
+A tester broke the first version in five ways, FO1 to FO5. Making a start wait let it overtake a later stop. A second order to listen is not free, since it
+begins a new take. And two archive servers are not enough to confirm a revocation while a proxy serves on a gateway's word alone.

@@ -13,7 +13,7 @@ was withheld. If the other proxy had died, 420 frames were destroyed.
 listen again. Two stops with one request's key are one order, also where one is carried to another meeting, so the second between the two tries is
 erased and is no doubt.
 
-**Cost.** The late stop is still obeyed, so the streams break for a moment. An unmute of an open meeting starts new streams.
+**Cost.** The late stop is still obeyed, so the streams break for a moment: 0.45 s in one run.
 
 **Test.** `tests/life/test_told.py::test_a_mute_that_was_held_up_takes_nothing_from_after_a_later_unmute`,
 `tests/life/test_told.py::test_a_mute_that_was_held_up_stands_if_it_came_last`,

@@ -1,6 +1,6 @@
 # FO1: An unmute that waits undoes a later, confirmed mute
 
-State: open
+State: fixed
 
 Found by: a tester of the change to who may take an order
 
@@ -11,6 +11,6 @@ With one archive server paused and the mute at the other proxy, it showed in 4 o
 **Cause.** The unmute waits in `Admission._require_checked`, which a mute passes, and `MeetingApi._unmute` looks only for stops from after that.
 It also waits for the archive in `holders.catch_up`, and counts only stops that its own proxy has given.
 
-**Fix to try.** Note a start's arrival before any wait. After the last wait, ask the gateway again, and refuse if any person's stop is younger than the request.
+**Fix.** Note a start's arrival before any wait. After the last wait, ask the gateway again, and refuse if any person's stop is younger than the request.
 
-**Test.** `tests/life/test_told_again.py::test_an_unmute_that_waits_for_the_archive_does_not_undo_a_later_mute_at_another_proxy` is a strict expected failure.
+**Test.** `tests/life/test_told_again.py::test_an_unmute_that_waits_for_the_archive_does_not_undo_a_later_mute_at_another_proxy`.

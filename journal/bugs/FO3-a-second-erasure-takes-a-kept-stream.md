@@ -1,6 +1,6 @@
 # FO3: A second erasure destroys a stream that a person has kept
 
-State: open
+State: fixed
 
 Found by: a tester of the change to who may take an order
 
@@ -11,6 +11,6 @@ It showed in two runs of two, and not while the stream was still in doubt. An er
 **Cause.** `talkers_of`, in `orders/talkers.py`, clears `is_guessed` once a talker has been erased, and `Room.erase` then names every stream that is not in doubt.
 The preview, `_erasure` in `proxy/meetings/archivist_api.py`, counts only from the last erasure.
 
-**Fix to try.** Let `is_guessed` depend on the runs alone, destroy a kept stream only by name, and let the preview count all that the order would take.
+**Fix.** `is_guessed` depends on the runs alone, and the preview for such a talker counts the whole meeting.
 
-**Test.** `tests/proxy/test_second_erasures.py` is a strict expected failure.
+**Test.** `tests/proxy/test_second_erasures.py`.

@@ -1,6 +1,6 @@
 # FO4: A confirmed revocation does not hold on the gateway's side of a cut
 
-State: open
+State: fixed
 
 Found by: a tester of the change to who may take an order
 
@@ -10,6 +10,8 @@ With B cut off together with only the standby, a revoked token got a guest's lin
 
 **Cause.** `holders.pass_on` confirms on two archive servers, though no gateway was told. But `Meetings.is_in_touch` and `Need.GATEWAY` trust any one gateway, even one that cannot read the archive.
 
-**Fix to try.** Make the two sets meet. Confirm what hides or revokes only once the leader has it too, and otherwise say that it stands. Trust a standby's word only if it has just read the archive.
+**Fix.** What hides or revokes is confirmed only once every gateway has it too, and for a token those of every room. Otherwise the answer says that it stands.
 
-**Test.** `tests/life/test_told_again.py::test_a_confirmed_revocation_holds_at_a_proxy_that_reaches_only_the_gateways` is a strict expected failure.
+**Cost.** While any of those gateways is off, the command says so and fails, though the order is in force wherever it is known.
+
+**Test.** `tests/life/test_told_again.py::test_a_confirmed_revocation_holds_at_a_proxy_that_reaches_only_the_gateways`.

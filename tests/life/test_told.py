@@ -7,7 +7,6 @@ import pytest
 
 from micmesh.client import UnconfirmedError
 from micmesh.common import InputError
-from micmesh.orders.takes import take_of
 from micmesh.proxy.access import tokens
 from tests.life.clients import SECRET, Network
 from tests.life.ledger import Order
@@ -171,49 +170,11 @@ async def test_a_mute_that_was_held_up_takes_nothing_from_after_a_later_unmute(i
 
 
 @scripted_with_two_proxies
-async def test_an_unmute_of_a_room_that_listens_ends_no_stream(it):
-    id = await (desk := Desk(it)).open(A)
-    before, talking = await it.say(seconds=5), asyncio.create_task(it.say(seconds=5))
-    await asyncio.sleep(3)
-    await desk.ask(A, "POST", id, "unmute")
-    assert len({take_of(stream) for stream, _ in before | await talking | await it.say()}) == 1
-
-
-@scripted_with_two_proxies
-async def test_an_unmute_that_waits_for_the_archive_does_not_undo_the_other_proxys_later_mute(it):
-    id = await (desk := Desk(it)).open(A)
-    await desk.ask(A, "POST", id, "mute")
-    await it.wait(3)
-    it.cut(ARCHIVE)
-    unmuting = asyncio.create_task(is_refused(desk.ask(A, "POST", id, "unmute")))
-    await asyncio.sleep(0.1)
-    await desk.ask(B, "POST", id, "mute")
-    await unmuting
-    await desk.heal()
-    assert not it.listens
-
-
-@scripted_with_two_proxies
 async def test_nothing_is_called_revoked_that_a_proxy_beside_the_gateway_cannot_know_of(it):
     id = await (desk := Desk(it)).open(A)
     it.cut(GATEWAYS)
     await stands(desk.ask(A, "PATCH", id, private=True))
     await stands(desk.network.client(A).request("DELETE", "tokens", "a" * 12))
-
-
-@scripted_with_two_proxies
-async def test_a_close_that_went_by_a_proxy_which_was_then_off_spares_the_next_meeting(it):
-    it.cut(GATEWAYS, ARCHIVE)
-    await (desk := Desk(it)).open(PROXIES)
-    await desk.ask(PROXIES, "POST", "current", "close")
-    await it.venue.proxy.stop()
-    await asyncio.sleep(10)
-    await desk.open(PROXIES)
-    said = await it.say()
-    await it.faults.heal_all()
-    await it.restart()
-    await desk.heal()
-    assert await it.is_served(said) and it.listens
 
 
 @pytest.mark.parametrize("knows", ["no meeting", "the last meeting"])

@@ -3,8 +3,6 @@
 import asyncio
 from contextlib import suppress
 
-import pytest
-
 from micmesh.client import UnconfirmedError
 from micmesh.common import InputError
 from micmesh.orders.takes import take_of
@@ -15,7 +13,6 @@ from tests.life.script import ARCHIVE, GATEWAYS, scripted_with_two_proxies
 from tests.life.test_told import A, B, Desk
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="FO1: an unmute that waits heeds only its own proxy's mutes")
 @scripted_with_two_proxies
 async def test_an_unmute_that_waits_for_the_archive_does_not_undo_a_later_mute_at_another_proxy(it, monkeypatch):
     id = await (desk := Desk(it)).open(A)
@@ -37,7 +34,6 @@ async def test_an_unmute_that_waits_for_the_archive_does_not_undo_a_later_mute_a
     assert not it.listens
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="FO2: each unmute begins a new take")
 @scripted_with_two_proxies
 async def test_an_unmute_of_a_room_that_listens_ends_no_stream(it):
     id = await (desk := Desk(it)).open(A)
@@ -47,7 +43,6 @@ async def test_an_unmute_of_a_room_that_listens_ends_no_stream(it):
     assert len({take_of(stream) for stream, _ in before | after}) == 1
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="FO4: the archive confirms it, but a gateway's word admits the token")
 @scripted_with_two_proxies
 async def test_a_confirmed_revocation_holds_at_a_proxy_that_reaches_only_the_gateways(it):
     id, token = await (desk := Desk(it)).open(A), tokens.issue(SECRET, "Eve", "staff", ROOM, DAY_S)
@@ -65,7 +60,6 @@ async def test_a_confirmed_revocation_holds_at_a_proxy_that_reaches_only_the_gat
         assert not it.listens
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="FO5: a stop for whatever listens has no request's key")
 @scripted_with_two_proxies
 async def test_a_close_that_went_by_a_cut_off_proxy_spares_the_next_meeting_when_that_restarts(it):
     it.cut(GATEWAYS, ARCHIVE, of=A)

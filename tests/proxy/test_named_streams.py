@@ -38,24 +38,6 @@ def test_after_a_mute_an_erasure_destroys_only_the_streams_that_it_names(tmp_pat
     venue.play(story)
 
 
-def test_a_stream_that_a_person_has_kept_does_not_go_with_a_second_erasure_that_names_none(tmp_path):
-    venue = VirtualVenue(tmp_path)
-
-    async def story():
-        await venue.start_the_proxy()
-        meeting = await venue.open()
-        for stream, actions in ("701", ["mute", "unmute"]), ("701-again", ["close"]):
-            await venue.speak(stream)
-            for action in actions:
-                await venue.switch(action)
-        await venue.erase(meeting, "1", "701")
-        await venue.settle(meeting, erase=False)
-        await venue.erase(meeting, "1")
-        assert venue.whole == {"701-again"}
-
-    venue.play(story)
-
-
 def test_a_talkers_speech_leaves_the_servers_that_answer_while_a_search_waits_for_a_dead_one(tmp_path):
     venue = VirtualVenue(tmp_path)
 

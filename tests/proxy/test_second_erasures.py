@@ -7,7 +7,6 @@ import pytest
 from tests.proxy.virtual_venue import VirtualVenue
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="FO3: a talker who has been erased is never guessed")
 @pytest.mark.parametrize("first", ["before the mute", "after the close"])
 def test_a_second_erasure_destroys_no_stream_from_after_a_mute_that_it_does_not_name(tmp_path, first):
     venue = VirtualVenue(tmp_path)

@@ -135,14 +135,12 @@ class Giver:
 
     def place(self) -> None:
         """Writes its orders' floors on the clocks that it has learnt of. Call it after each merge."""
-        changed = self._ledger.changed_since(self._placed_at_version)
+        changed = dict.fromkeys([*self._ledger.changed_since(self._placed_at_version), *sorted(self._ledger.aged)])
+        self._ledger.aged.clear()
         for id in (it for it in changed if it in self._given):
             earlier, self._clocks[id] = self._clocks.get(id), self._ledger.meeting(id).all(Clock)
             for order in self._given[id][-_WISHES if earlier == self._clocks[id] else 0 :]:
                 self._place(order, self._clocks[id])
-        for id in (it.meeting for it in self._ledger.ranked[-1:]):  # a clock's age may have risen, which is no change
-            for order in self._given.get(id, [])[-1:]:
-                self._place(order, self._ledger.meeting(id).all(Clock))
         self._placed_at_version = self._ledger.version
 
     def follow_the_ages(self) -> tuple[list[Stop], list[str]]:

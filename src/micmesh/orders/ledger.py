@@ -64,6 +64,7 @@ class Ledger:
         self.version = 0  # rises with each change of the facts
         self.changed: dict[str, int] = {}  # by document, in the order of the versions that last changed them
         self.unsaved: set[str] = set()  # documents whose facts have changed, or whose ages have leapt
+        self.aged: set[str] = set()  # documents whose ages have risen, until the giver has placed its orders anew
         self.listens: dict[str, Listen] = {}  # by label
         self.learnt: dict[Listen | Stop, int] = {}  # in order, each with the version that brought it
         self.extents: dict[str, Moment] = {}  # by take: the archive has no frame of it outside this
@@ -205,6 +206,7 @@ class Ledger:
             if (born_s := now_s - age_s) < births_s.get(fact, -math.inf):
                 self.unsaved.update([id] if born_s < births_s[fact] - _LEAP_S else ())
                 births_s[fact] = born_s
+                self.aged.add(id)
 
     def _news_in(self, document: Document) -> dict[Hashable, Fact]:
         held, news = self.meeting(document.meeting), dict[Hashable, Fact]()

@@ -91,7 +91,7 @@ class ArchivistApi:
     async def _erasure(self, request: web.Request) -> web.StreamResponse:
         talker = talker_in(meeting := await self._meeting_api.find_afresh(request), request)
         whole = self._span_so_far(meeting)
-        span = Span(meeting.erased_at(talker) or whole.start, whole.stop)
+        span = whole if talker.is_guessed else Span(meeting.erased_at(talker) or whole.start, whole.stop)
         try:
             async with self._readers:
                 speech = await self._reader.speech(meeting.room, meeting.id, span, talker.streams)
