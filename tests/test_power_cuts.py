@@ -121,6 +121,7 @@ def test_a_host_remembers_where_its_archive_went_before_it_removes_its_own_copie
     remembered: list[bytes | None] = []
     with (
         patch.multiple(host._Host, _archive_server=lambda *_: asyncio.sleep(9), _copy_among=AsyncMock()),
+        patch.object(host._Host, "_require_all", AsyncMock()),
         patch.object(shutil, "rmtree", lambda _: remembered.append(platter.read(tmp_path, "hosts"))),
     ):
         asyncio.run(host._Host(arguments)._spread_the_archive(""))

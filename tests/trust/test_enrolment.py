@@ -96,12 +96,10 @@ def test_new_nodes_wait_until_they_are_approved_and_report_their_batteries() -> 
 
 def test_a_new_node_joins_only_the_room_that_its_owner_has_named() -> None:
     venue = Lobby()
-    with pytest.raises(InputError, match="give --trust"):
-        venue.node("one", trust=None)
-    neighbour, node = venue.gateway("birch"), venue.node("one")
-    neighbour.approve([(Identity(b"one").public_key, "one")], venue.now_s)
+    neighbour, node, unnamed = venue.gateway("birch"), venue.node("one"), venue.node("two", trust=None)
+    neighbour.approve([(Identity(it.encode()).public_key, it) for it in ("one", "two")], venue.now_s)
     venue.run(9)
-    assert room_of(node) is None
+    assert room_of(node) is room_of(unnamed) is None
     venue.approve_all(venue.gateway("aspen"))
     assert room_of(node) == "aspen"
 

@@ -50,7 +50,7 @@ from micmesh.protocol.messages import MOST_CARD_DELAY_MS
 from micmesh.protocol.security.identity import fingerprint
 from micmesh.protocol.security.keyring import Keyring
 from micmesh.protocol.security.lobby import HELLO_EVERY_S, TO_NODES
-from micmesh.protocol.security.roster import NodeName
+from micmesh.protocol.security.roster import NodeName, verified
 from micmesh.protocol.station import Tune
 
 _MOST_MICROPHONES = 8
@@ -98,6 +98,8 @@ def run(arguments: argparse.Namespace) -> int:
     lobby = stations.open_radio(arguments, LOBBY, lambda _: 0.0)
     disk, key = _open_disk(arguments.disk), arguments.key or arguments.disk / "node.key"
     identity, roster_file = read_identity(key), RosterFile(key)
+    if not (trusted or verified(roster_file.signed)):
+        raise InputError("this node is new; give --trust with the fingerprint that the page Nodes shows for its room")
     identify = _Identifier(arguments.identify).start
     enrolment = Enrolment(identity, name, __version__, roster_file.signed, SystemRandom(), identify, trusted)
     _lock(arguments.disk)

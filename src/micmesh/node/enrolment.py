@@ -11,7 +11,6 @@ from random import Random
 
 from msgspec.structs import replace
 
-from micmesh.common import InputError
 from micmesh.protocol.security import lobby
 from micmesh.protocol.security.identity import Identity, fingerprint
 from micmesh.protocol.security.keyring import Keyring
@@ -36,7 +35,7 @@ class Enrolment:
         identify: Callable[[], None],
         expected_gateway: str | None,
     ) -> None:
-        """Raises InputError if it has neither a roster nor the fingerprint of a gateway to expect."""
+        """With neither a roster nor the fingerprint of a gateway to expect, it joins no room."""
         self.signed_roster = signed_roster  # for its host to keep
         self.seat: tuple[int, Keyring] | None = None  # its number and keys, while it is in a room
         self.battery_percent: int | None = None
@@ -47,10 +46,6 @@ class Enrolment:
         self._identify = identify
         self._expected_gateway = expected_gateway
         self._roster = verified(signed_roster)
-        if not self._gateway:
-            raise InputError(
-                "this node is new; give --trust with the fingerprint that the page Nodes shows for its room"
-            )
         self._reassembler = lobby.Reassembler()
         self._challenges = deque[int](maxlen=4)
         self._parts: list[RosterPart] = []  # still to be sent
