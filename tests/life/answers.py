@@ -57,7 +57,13 @@ class Answers(Script):
     async def _draw(self):
         self.venue.ledger.note(Order("what was not refused", 0, self._may_go))
         steps = {self._retain: 3, self._hide: 2, self._delete: 1, self._show: 0.5, self._repeat: 2, self._revoke: 0.7}
-        steps |= {self._go_on: 10, self._strike: 4, self.faults.heal_all: 1.5, self.faults.heal_one: 0.6}
+        steps |= {
+            self._go_on: 10,
+            self._think_again: 1.5,
+            self._strike: 4,
+            self.faults.heal_all: 1.5,
+            self.faults.heal_one: 0.6,
+        }
         for _ in range(_STEPS):
             await self._random.choices([*steps], [*steps.values()])[0]()
             await (self.say() if self._random.random() < 0.4 else asyncio.sleep(0))
@@ -116,10 +122,10 @@ class Answers(Script):
     def _a_name(self, alias="latest"):
         return self._random.choice([alias, alias, *[*self._titles][-2:]])
 
-    async def _ask(self, method, *path, body=None, token=SECRET):
+    async def _ask(self, method, *path, body=None, token=SECRET, at=()):
         """The answer if it is done, None if it may stand, and False if it is refused."""
         proxies = self.venue.machines.proxies
-        proxies = self._random.sample(proxies, self._random.choice((1, len(proxies), len(proxies))))
+        proxies = at or self._random.sample(proxies, self._random.choice((1, len(proxies), len(proxies))))
         self._tell(f"{method} {'/'.join(path[2:] or path)} {body or ''} at {', '.join(proxies)}")
         try:
             answer = await self._network.client(*proxies, token=token).request(method, *path, body=body)
@@ -136,7 +142,10 @@ class Answers(Script):
         self._switches.append(switch := _Switch(listens, self._now_s))
         answer = await asking
         self._state = answer["state"] if answer else self._state
-        self._switches[-1:] = [switch._replace(done_s=self._now_s)] if answer else [switch] * (answer is None)
+        place = self._switches.index(switch)
+        self._switches[place : place + 1] = (
+            [switch._replace(done_s=self._now_s)] if answer else [switch] * (answer is None)
+        )
         return answer
 
     async def _go_on(self):
@@ -156,6 +165,16 @@ class Answers(Script):
         answer = await self._switching(action == "unmute", self._ask("POST", *_MEETINGS, "current", action))
         for meeting in self._meant("current").values() if action == "close" and answer is not False else ():
             meeting.closed_s = min(meeting.closed_s, sent_s)
+
+    async def _think_again(self):
+        """A mute, while an unmute may still be waiting at its proxy."""
+        at = [self._random.choice(self.venue.machines.proxies)]
+        self.cut(*[ARCHIVE] * (self._random.random() < 0.5), of=at[0])
+        unmuting = asyncio.create_task(self._switching(True, self._ask("POST", *_MEETINGS, "current", "unmute", at=at)))
+        await asyncio.sleep(0.1)
+        await self._switch("mute")
+        await unmuting
+        await self.say()
 
     async def _retain(self):
         name, kept_s = self._a_name(), self._random.choice(_RETENTIONS_S)
