@@ -161,7 +161,7 @@ def test_a_waiting_stream_is_silent_unless_it_is_doubted_and_then_is_its_microph
         while (now_s := head.step(now_s)) < math.inf:
             pass
     frames = [it for _, it in link.said() if isinstance(it, Frame) and it.stream == 200 and 60 < it.slot < 70]
-    active_percent = 50 if doubts else 0  # so that the gate lets it pass
+    active_percent = 50 if (200, 11) in doubts else 0  # so that the gate lets it pass where it waits
     assert [(it.nodes, it.borrowed, it.active_percent) for it in frames] == [((NODES - 1,), (), active_percent)] * 9
     assert {it for stream, slot, it in head.take_activity() if stream == 200 and 60 < slot < 70} == {active_percent}
     expected = frames_of(mics[NODES - 1])[61:70]
@@ -170,16 +170,18 @@ def test_a_waiting_stream_is_silent_unless_it_is_doubted_and_then_is_its_microph
 
 
 @pytest.mark.parametrize(
-    ("track", "first", "later"), [(11, 50, 0), (10, 0, 0)], ids=["of another stream's place", "of its own"]
+    ("track", "waiting", "first"),
+    [(11, {}, 0), (10, {}, 0), (11, {"waits_at": 11}, 50)],
+    ids=["of another stream's place", "of its own", "of where it waits"],
 )
 def test_a_doubt_that_lasts_keeps_a_stream_open_but_puts_no_words_under_its_name(
-    track: int, first: int, later: int, monkeypatch: pytest.MonkeyPatch
+    track: int, waiting: dict, first: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(TrueTime, "steady", True)
     monkeypatch.setattr(Separator, "speaking_chance", lambda _, track: float(track == 11))
     link, mics = BareLink(0), room(TALKERS, NODES).mics
     plans = PlanFollower(link)
-    plans.adopt(Plan(1, 0, 1, (Group(100, 0, (0,), 0, track=10), Group(101, 0, (1,), 0, track=11))))
+    plans.adopt(Plan(1, 0, 1, (Group(100, 0, (0,), 0, track=10, **waiting), Group(101, 0, (1,), 0, track=11))))
     plans.doubts = ((100, track),)
     head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(), codec.NoiseFloor())
     for slot in range(45, 90):
@@ -190,7 +192,7 @@ def test_a_doubt_that_lasts_keeps_a_stream_open_but_puts_no_words_under_its_name
             pass
     frames = {it.slot: it for _, it in link.said() if isinstance(it, Frame) and it.stream == 100}
     assert all(it.coded for it in frames.values())
-    assert (frames[70].active_percent, frames[85].active_percent) == (first, later)
+    assert (frames[70].active_percent, frames[85].active_percent) == (first, 0)
 
 
 @pytest.mark.parametrize("lost", [{0}, {*range(3, NODES)}], ids=["the reference", "most others"])
@@ -233,6 +235,7 @@ def test_a_resting_stream_carries_its_microphone_while_a_place_sounds_where_its_
         while (now_s := head.step(now_s)) < math.inf:
             pass
     assert any(isinstance(frame, Frame) and frame.slot > 66 and frame.coded for _, frame in link.said()) == bool(doubts)
+    assert ((100, 68, 50) in head.take_activity()) == is_moving  # only then may it pass the gate
 
 
 def test_a_stream_that_is_about_to_change_seats_carries_its_microphone_and_not_its_old_seats_voice(

@@ -107,8 +107,8 @@ class Emitter:
                 estimate = replace(estimate, outlook=None, active=active)
             guard, doubt = self._guards[group.track], self._doubts.of(group)
             guard.note_identity(doubt.is_unsure)
-            decision = self._decide(group, slot, estimate, elsewhere=any(doubt))
-            if doubt.may_have_moved and not (decision and decision.is_silent):  # the filter cannot judge another place
+            decision = self._decide(group, slot, estimate, doubt.may_be_elsewhere)
+            if doubt.passes_the_gate and not (decision and decision.is_silent):
                 estimate = replace(estimate, active=max(estimate.active, UNJUDGED))
             is_published = not (on_probation or group.is_candidate)
             if emits and is_published and self._has_heard_the_room(group, estimates[group.track]):
