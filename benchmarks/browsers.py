@@ -8,6 +8,7 @@ A ninth reads the captions. The bridge starts cold. Give it five cores, and root
 
 import argparse
 import asyncio
+import gc
 import json
 import tempfile
 import time
@@ -167,7 +168,9 @@ def main() -> None:
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
         run_folder.create(run := (folder := arguments.out or Path(scratch)) / "run")
         log_in_later_bridges(taps_log := folder.resolve() / "taps.jsonl")
+        gc.disable()  # a full collection would hold up this recording client for over 0.1 s
         seen = asyncio.run(_meet(scenario, scene, folder, events))
+        gc.enable()
         began_at = seen.pop("began_at")
         with closing(RoomLogs(run, "main", began_at)) as logs:
             for node, at, taps in map(json.loads, taps_log.read_text().splitlines()):
