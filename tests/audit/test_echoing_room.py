@@ -84,5 +84,5 @@ def test_in_the_whole_mesh_each_gets_one_stream(recording: Path, tmp_path: Path)
     """One or two runs in eight have a spare stream (X5). It lasts up to 7 s. The assertion must hold already."""
     most, spare_s = np.array([streams_in_the_mesh(recording, tmp_path, seed) for seed in range(1, 9)]).T
     assert most.min() == TALKERS and spare_s.mean() < 5
-    if most.max() > TALKERS or any(streams_in_the_mesh(recording, tmp_path, it)[0] > TALKERS for it in range(9, 17)):
+    if most.max() > TALKERS or any(streams_in_the_mesh(recording, tmp_path, it)[0] > TALKERS for it in range(9, 49)):
         pytest.fail("a run has a spare stream")
