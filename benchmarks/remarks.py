@@ -83,7 +83,8 @@ def measure(options: argparse.Namespace, seed: int) -> Counter[tuple[str, str]]:
     with tempfile.TemporaryDirectory() as cache, threadpool_limits(1):
         keys = room_keys(seed)
         scene, history = play(script, options.cache or Path(cache), seed, options.speech, options.noises, **keys)
-    found, spoken = fates(script, scene, history), defaultdict[str, Counter[int]](Counter)
+        found = fates(script, scene, history)
+    spoken = defaultdict[str, Counter[int]](Counter)
     for fate in found:
         for file, share in fate.files.items():
             spoken[file][fate.turn.talker] += round(share * (fate.turn.stop - fate.turn.start))
