@@ -35,7 +35,8 @@ An election costs a few more datagrams, of a new kind.
 In seeds 960102 and 880001, 188 and 36 frames were called saved on keepers that had been wiped 2.4 and 5.8 s before. Only the writer counted keepers, and a `saved` can then wait: behind a hole, a link, a search or a slow reader.
 
 They are now counted for each client as its `saved` leaves (`gateway/api/receipts.py`). It names two that have vouched within 0.4 s. If there are none it waits, and the frame is copied again. That holds for 75 s after the saving, and replaces the rules for frames behind a hole.
-So two clients may be told different keepers, and a reader of the last 75 s can cause copying, in the air that is spare.
+So two clients may be told different keepers, and a slow reader can cause copying, in the air that is spare.
+At first a `saved` from before the client came waited too. In seed 581001 a client that kept leaving after 0.3 s thus never got 433 of them. Those are history, and now wait for nothing.
 The test is `tests/gateway/test_receipts.py::test_a_slow_reader_gets_every_saved_and_none_that_names_a_keeper_that_was_wiped_meanwhile`.
 
 What stays open is those 0.4 s, since a wipe can always follow a keeper's last word.

@@ -32,6 +32,7 @@ def test_a_slow_reader_gets_every_saved_and_none_that_names_a_keeper_that_was_wi
         with ServedRoom([], nodes=8, talkers=1, loss=0) as room:
             gateway, got, is_reading = room._room.gateway, list[Saved](), asyncio.Event()
             reading = asyncio.create_task(read())
+            history = sum(isinstance(it, Saved) for it, _ in room.notices)
             await room.serve(3)
             for node in (wiped := {*leader_of(room)._keepers.keepers}):
                 room.strike(do="kill", target=node, disk="empty")
@@ -41,7 +42,7 @@ def test_a_slow_reader_gets_every_saved_and_none_that_names_a_keeper_that_was_wi
             await room.serve(5)
             reading.cancel()
         assert said and [it.seq for it in got][: len(said)] == said
-        assert all(len(it.on) == 2 and wiped.isdisjoint(it.on) for it in got)
+        assert all(len(it.on) == 2 and wiped.isdisjoint(it.on) for it in got[history:])
 
     asyncio.run(story())
 
@@ -123,3 +124,22 @@ def test_a_gateway_does_not_take_a_client_back_that_has_had_a_later_ones_frames(
 
     with pytest.raises(DropError, match="later gateway"):
         asyncio.run(story())
+
+
+@pytest.mark.slow
+def test_a_saved_from_before_a_client_came_waits_for_no_keeper() -> None:
+    """A client that stays only briefly would never get it."""
+
+    async def story() -> None:
+        readers = list[Reader]()
+        with ServedRoom(readers, nodes=4, talkers=1, loss=0) as room:
+            room.run(3)
+            room.strike(do="kill", target="any", count=4)
+            room.run(1)
+            readers.append(reader := Reader(only_from=True))
+            await room.serve(0.5)
+            reader.leave()
+        said = {it.seq for it, _ in room.notices if isinstance(it, Saved)}
+        assert said and said == {it.seq for it in reader.got if isinstance(it, Saved)}
+
+    asyncio.run(story())

@@ -45,7 +45,7 @@ class Core:
     def is_saving(self, stream: str, seq: int) -> bool:
         return stream == "1" and seq in self.saving
 
-    def keepers_of(self, stream: str, seq: int, now_s: float) -> tuple[int, ...] | None:
+    def keepers_of(self, stream: str, seq: int, came_at_s: float, now_s: float) -> tuple[int, ...] | None:
         return self.keepers
 
 

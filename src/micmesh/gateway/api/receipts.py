@@ -15,7 +15,7 @@ _ASKED_AHEAD = 64  # of a stream's, since asking is what has a frame copied agai
 class Receipts:
     def __init__(self, recent: Recent, unix_s: Callable[[], float]) -> None:
         self._recent = recent
-        self._unix_s = unix_s
+        self._unix_s, self._came_at = unix_s, unix_s()
         self._waiting: dict[str, deque[Saved]] = {}  # by stream, in order
 
     @property
@@ -43,7 +43,7 @@ class Receipts:
 
     def _vouched(self, saved: Saved) -> Saved | None:
         saving = None if self._recent.closed else self._recent.saving
-        keepers = saving.keepers_of(saved.stream, saved.seq, self._unix_s()) if saving else None
+        keepers = saving.keepers_of(saved.stream, saved.seq, self._came_at, self._unix_s()) if saving else None
         if keepers is None or keepers == saved.on:
             return saved
         return replace(saved, on=keepers) if keepers else None

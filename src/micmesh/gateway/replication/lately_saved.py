@@ -46,17 +46,19 @@ class LatelySaved:
     def copying(self) -> Iterator[Unsaved]:
         return (it for it in self._copying if it.needs_copies)
 
-    def keepers_of(self, key: tuple[str, int], copy: Callable[[Unsaved], None], now_s: float) -> tuple[int, ...] | None:
-        """Two that have just vouched for it, or none as yet. None if it was not saved lately, and so is history."""
+    def keepers_of(
+        self, key: tuple[str, int], copy: Callable[[Unsaved], None], came_at_s: float, now_s: float
+    ) -> tuple[int, ...] | None:
+        """See `recent.Saving`."""
         if key not in self._frames:
             return None
-        frame = self._frames[key][0]
+        frame, saved_at_s = self._frames[key]
         keepers, vouched_at_s = last_to_vouch(frame.synced_by, self._reported_at_s)
-        if len(keepers) == COPIES:
-            return keepers if now_s - vouched_at_s < _VOUCHED_S else ()
-        if self._is_erased(frame):
+        if len(keepers) == COPIES and now_s - vouched_at_s < _VOUCHED_S:
+            return keepers
+        if saved_at_s < came_at_s or self._is_erased(frame):
             return None
-        if frame not in self._copying:
+        if len(keepers) < COPIES and frame not in self._copying:
             self._copying[frame], frame.is_needless, frame.overheard = None, False, False
             copy(frame)
         return ()
