@@ -45,3 +45,5 @@ and the one after it, and `tests/dsp/test_tracker.py::test_a_track_leaps_to_anot
 `tests/audit/test_changed_seats.py::test_the_same_recording_keeps_the_1_db_promise_as_twins_and_as_one_person_who_changes_seats` (an expected failure): one recording has 0 misses as twins, and 27 as one person, where it had 85.
 
 **Cost.** [The paired rooms](../fixes.md#the-second-batch) have the figures.
+
+**Later,** streams were made to [mute only while they are sure of their talkers](../sure-streams.md), which also traces KN29. In 60 fresh rooms misses went only from 594 to 568. That page lists the kinds that are left.

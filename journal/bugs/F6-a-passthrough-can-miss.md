@@ -1,6 +1,6 @@
 # F6: A passthrough can miss the 1 dB promise
 
-State: partly fixed
+State: fixed
 
 Found by: the review of 0b20f5c, in its part on the 1 dB promise.
 
@@ -18,6 +18,9 @@ went from 173 to 228, leak rose by 0 to 6.7 dB and gain fell by 0.3 to 4.1 dB, w
 In 28 rooms with [the present guard](../purity.md) or an early form of it, 3 passthroughs missed in 67,208 checked frames, two of them at rest, and up to 312 ends would have been marked. So it was taken back.
 
 **Test.** `tests/dsp/test_guard.py::test_a_loud_passthrough_has_fragile_ends_though_the_head_takes_its_talker_for_another`. The rest is
-`tests/dsp/test_guard.py::test_a_loud_rest_that_opens_on_its_risk_alone_has_fragile_ends` (an expected failure).
+`tests/dsp/test_guard.py::test_a_loud_rest_that_opens_on_its_risk_alone_has_fragile_ends`.
 
 **Cost.** By that replay, up to three more degraded frames in a room's two minutes.
+
+**Later,** the marking was put back, except where the loud sound is taken for another's amplified voice. The second test now passes.
+With it and [other changes](../sure-streams.md#fresh-rooms), 20 board rooms leaked -22.0 dB for -26.6, and degraded 1.3% for 1.1%. That is probably this fix's cost, but it was not measured alone.

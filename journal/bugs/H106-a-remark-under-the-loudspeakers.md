@@ -19,3 +19,5 @@ In this room that made a quarter of another stream, and the leak was -23 dB, whe
 The expected failure is `tests/dsp/test_guard.py::test_a_presenter_whom_the_filter_gives_a_little_to_a_questioner_stays_out_of_their_stream`.
 
 **Cost.** That person's next words open another stream, under another name. If they are spoken over the loudspeakers again, their first second or two are not in it, as with any newcomer.
+
+**Later,** such a stream was made to [carry its microphone until it ends](../sure-streams.md#what-is-left), since it may be the presenter's double. That makes this bug worse for a real remark of under 2 s: about 2 s of the presenter follow it, with a low `active`.

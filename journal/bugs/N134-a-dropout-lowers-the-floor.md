@@ -55,3 +55,5 @@ What is left to try is the full training of both nets, compared over a real day.
 The expected failure is `tests/dsp/test_levels.py::test_a_node_has_its_old_floor_at_once_after_any_dropout`.
 
 **Cost.** A microphone whose gain is turned down by over 25 dB counts for little in the tracker for 30 s.
+
+**A later attempt to ship e002823f's weights failed.** With them, the talker of `tests/node/test_places.py::test_a_talker_who_walks_keeps_the_stream_and_the_ranking_follows` gets a second stream. That is a wrong answer, where this bug costs only gain. It was not traced.

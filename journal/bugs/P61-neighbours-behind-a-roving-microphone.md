@@ -1,6 +1,6 @@
 # P61: Neighbours who pass a roving microphone get each other's streams
 
-State: open
+State: partly fixed
 
 Found by: tracing panel 910006 of the real day in [purity.md](../purity.md#fresh-rooms).
 
@@ -26,4 +26,7 @@ A stream that passes 0 dB is the presenter's, with hundreds of misses. Muting on
 
 **Open:** all three. They need a tracker that tells such neighbours apart, or a speaker net that knows a voice through loudspeakers. [A7](A7-the-1-db-promise-is-missed.md) and F4 have the failed attempts at both.
 
-**Test.** `tests/dsp/test_guard.py::test_a_double_under_loudspeakers_carries_its_talker_who_speaks_through_the_other_track`, an expected failure, is the second. The other two have none.
+**Test.** `tests/dsp/test_guard.py::test_a_double_under_loudspeakers_carries_its_talker_who_speaks_through_the_other_track` is the second. The other two have none.
+
+**Later,** the attempt was put back [with a bound](../sure-streams.md): a doubt is muted only to keep a stream its talker's, and no stream waits under loudspeakers. That ends the third cause, and most of the second.
+The first is open, and so is a talker at a new track whom nothing doubts: `tests/dsp/test_talkers.py::test_a_talker_who_takes_the_microphone_at_a_new_place_is_doubted_there`, an expected failure.

@@ -551,6 +551,13 @@ def test_a_presenter_who_sounds_a_little_different_at_another_place_gets_no_seco
     assert [*room.streams.values()] == [FIRST]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P61: only a voice or the tracker raises a doubt")
+def test_a_talker_who_takes_the_microphone_at_a_new_place_is_doubted_there(room: Room) -> None:
+    room.holders = frozenset({1, 3})
+    room.talk({3: ANN}, 3, reported=False)
+    assert room.streams[3] == FIRST or (FIRST, 3) in room.talkers.doubts
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="H103: one segment does not prove a stranger")
 def test_a_leavers_stream_gives_way_at_their_successors_first_segment(room: Room) -> None:
     room.talk({1: CAT}, 0.5)

@@ -1,0 +1,26 @@
+# KN28: A takeover joined two people
+
+State: partly fixed
+
+Found by: the checks of the promises, as P43, in 9 runs of 16.
+
+**How it showed.** A stream and its successor carried different talkers. [shared-places.md](../shared-places.md#wrong-links-under-faults) has the first traces.
+
+**Cause.** In the cases that were traced, one of the two had no filtered speech. Its talker rested, and its only unmarked sound was a bare microphone that had opened for a neighbour.
+
+**Fix.** Until a head has heard a stream's talker for a second, the gateway marks that stream's bare microphone as degraded, unless the head hears the talker in that frame.
+A room of one microphone is excepted, since no head can judge it. A plain link in place of the takeover was not built: a successor is linked before anybody knows what it will carry.
+
+`storm.toml` was played with 32 nodes and 8 talkers for 90 s, on virtual time. Each cell has 7da82d50, and then 3c66152e:
+
+| Seed | `order_takeover` | `wrong_same_talker_by_chain` | Misses of 1 dB | `snr_checked` | Degraded, % | Gain, dB |
+|---|--:|--:|--:|--:|--:|--:|
+| 7301 | 0, 0 | 3, 0 | 22, 0 | 1,296, 1,177 | 19, 27 | 0.5, -1.3 |
+| 7302 | 0, 0 | 1, 0 | 0, 0 | 1,071, 1,088 | 38, 33 | 0.6, 0.1 |
+| 7303 | 0, 0 | 0, 0 | 0, 0 | 1,084, 1,091 | 35, 36 | -1.8, -1.4 |
+
+**Open:** the old code did not break P43 itself in those rooms, and the audit was not run again. The neighbour is still in those frames, which now say so.
+
+**Test.** `tests/gateway/test_splices.py::test_a_stream_marks_what_it_lets_in_until_it_has_carried_its_talker_for_a_second`
+
+**Cost.** More degraded frames in a stream's first second, and in the rests after a takeover.
