@@ -40,7 +40,7 @@ Four of the rooms that got worse were then traced, so those seeds are no longer 
 | Room | Misses | Cause | To try |
 |---|--:|---|---|
 | 900477 | 179 | With no loudspeakers, one wrong doubt of 1 s made a rare talker's stream a loud neighbour's. The rule did not touch that. | Bound every doubt by the stream's purity, and count backfill and fallbacks in it. |
-| 900440, 900411 | 15, 7 | **The rule's own doing.** A real remark of under 2 s is followed by 2 s of the presenter, whose stream it then is. The gate mutes those frames. | Do not open a stream whose head has filtered its talker apart from the loudspeakers. A voiceprint will not do: 900240's double was unlike the presenter. |
+| 900440, 900411 | 15, 7 | **The rule's own doing.** A real remark of under 2 s is followed by 2 s of the presenter, whose stream it then is. The gate mutes those frames. | Do not open a stream whose head has filtered most of its speech. That picks 4 of 27 traced streams, and no double. A voiceprint will not do: 900240's double was unlike the presenter. |
 | 900460 | 27 | A presenter's own voice, sent in doubt, counts as other sound, until doubts are muted again. | Never mute a doubt of a talker who holds the microphone. |
 | 900460, 900411 | | **The rule's own doing.** A double ends with each turn, and is born again under a new id. | Give no new stream to a track whose last one ended so. |
 
