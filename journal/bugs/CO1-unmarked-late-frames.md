@@ -9,7 +9,7 @@ Found by: a tester of the core, with real processes.
 **Cause.** Only the gateway set `late`, as it wrote. The frames then waited in TCP.
 
 **Fix.** The proxy's copier marks them too (`proxy/copier/lateness.py`), which also covers a stall of its own. It does not know the room's clock, so it takes a connection's quickest frame to have come in no time.
-It therefore cannot judge a connection's very first frame.
+It therefore cannot judge a connection's first frames ([FS3](FS3-a-connections-first-frames.md)).
 
 **Cost.** The copier now finds each message's bounds, and matches each frame's labels.
 

@@ -116,3 +116,14 @@ def test_a_clock_that_is_surely_wrong_gives_way_to_the_proxys_after_an_outage_th
     own: float, proxys: float, taken: float
 ) -> None:
     assert OrdersDate(read_at=1000, reached=1005, proxy_now=proxys, unknown_s=16).earliest(own) == taken
+
+
+@pytest.mark.slow
+def test_a_date_that_was_ahead_while_nothing_was_recorded_is_mended_by_a_power_cycle() -> None:
+    with StubbedRoom(nodes=4, talkers=0) as room:
+        for ahead_s in (86_400, 0):
+            room.world.clocks_ahead_s[GATEWAY_ID] = ahead_s
+            room.strike(do="kill", target="gateway", for_s=1)
+            room.strike(do="kill", target="any", count=4, for_s=1)
+            room.run(9)
+            assert room.gateway.leads and room.world.clocks_ahead_s[GATEWAY_ID] == ahead_s

@@ -33,3 +33,9 @@ def test_only_frames_that_were_held_up_are_marked_however_the_bytes_are_cut(seed
         body = passed[-len(message) :]
         assert passed == on_the_wire(body if isinstance(message, bytes) else message)
         assert not isinstance(event, Frame) or from_message(body) == replace(event, late=held_s > 0.16)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FS3: no frame has shown it the room's clock yet")
+def test_a_connections_first_frame_is_marked_too() -> None:
+    burst = [replace(FRAME, captured_at=1.8e9 + at_s - 0.14, emitted_at=1.8e9 + at_s) for at_s in (0, 1.3)]
+    assert b'"late":true' in LateMarker().passed(b"".join(on_the_wire(to_message(it)) for it in burst), 77.0)
