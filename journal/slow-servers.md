@@ -21,9 +21,9 @@ so a reader whose own link is narrow does not fetch everything three times. Surv
 
 | Six nodes, as real processes | Before | After |
 |---|--:|--:|
-| 120 kbit/s: longest time with no `saved` | 7.7 to 15 s | 1.0 s |
-| 120 kbit/s: a reader of 75 s of history is live after | 15 to 37 s | 0.5 s |
+| 120 kbit/s: longest time with no `saved` | 7.7 to 15 s | 0.9 to 1.0 s |
+| 120 kbit/s: a reader of 75 s of history is live after | 15 to 37 s | 0.5 to 1.2 s |
 | 400 kbit/s, and the leader killed: longest time with no frame | 17 to 66 s, for a resuming client | 2.9 s, for a steady one |
 | The same: a reader of history is live after | not in 58 s | 0.6 s |
 
-Each figure after the change is of one run. A survey is still as slow as the slowest server, so keepers hold their frames for longer.
+After the change, the first two rows are of three runs, and the others of one. A survey is still as slow as the slowest server, so keepers hold their frames for longer.

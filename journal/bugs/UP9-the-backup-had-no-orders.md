@@ -11,7 +11,7 @@ Found by: a tester of upgrades, backups and upkeep, with real processes.
 **Fix.** Each mover keeps a sealed copy of every document in its store, and merges it with NATS both ways (`archive/tiers/order_copies.py`). A proxy that finds new servers asks for that merge at its first reading.
 The mover holds one document at a time, since a whole ledger for each room would take about 11 kB a meeting. It counts no time.
 
-**Cost.** An open meeting's document is written to the store every 10 s. An erased name leaves the store within 10 s, and stays in a backup. A backup knows of no later revocation, and the store must be in reach when the proxy starts.
+**Cost.** A meeting is copied only [while it does not listen](FA1-a-restore-switched-the-microphones-on.md). An erased name leaves the store within 10 s, and stays in a backup. A backup knows of no later revocation, and the store must be in reach when the proxy starts.
 
 **Test.** `tests/stored/test_procedures.py::test_a_venue_is_restored_from_its_gateways_key_and_its_store`,
 `tests/archive/test_order_copies.py`

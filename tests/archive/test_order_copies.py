@@ -3,7 +3,7 @@
 import msgspec
 
 from micmesh.archive import scrub
-from micmesh.orders.facts import Note
+from micmesh.orders.facts import Listen, Note, Stop
 from micmesh.orders.ledger import Document
 from tests.archive.erasures import publish, retention
 from tests.archive.memory_store import KEYS
@@ -34,6 +34,20 @@ def test_either_tier_may_be_old_or_empty_and_a_replaced_note_leaves_the_store():
         await (union := venue._union()).look()
         assert union.verdicts.retention_s == 99 and [*union.orders.ledger.meeting(new.meeting).facts] == [new]
         assert len(stored_facts(store)) == 2
+
+
+def test_no_backup_has_an_order_by_which_the_room_would_listen():
+    listen = Listen("0a1b2c3d", "proxy", 1, (), 0.0, "la", 1, None, None)
+    mute = Stop(listen.meeting, "proxy", 2, (("proxy", 1),), 0.0, closes=False)
+    unmute = Listen(listen.meeting, "proxy", 3, (("proxy", 2),), 0.0, "lb", 2, None, None)
+
+    @play
+    async def _(venue):
+        for order, copied in (listen, set()), (mute, {listen, mute}), (unmute, set()):
+            await publish(venue._union(), order)
+            await venue.movers[0].keep_orders()
+            assert {*stored_facts(venue.stores[0])} == copied
+            assert not (await scrub.scrub(venue._union(), repair=False)).flaws
 
 
 def test_a_damaged_or_lost_copy_is_found_and_mended():

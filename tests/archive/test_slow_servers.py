@@ -3,6 +3,7 @@
 import asyncio
 import time
 from contextlib import aclosing
+from functools import partial
 from random import Random
 
 import pytest
@@ -11,16 +12,19 @@ from micmesh.archive import scrub
 from micmesh.archive.exchange import Request
 from micmesh.archive.history import History
 from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.tiers.mover import Mover
+from micmesh.archive.tiers.room_store import RoomStore
 from micmesh.events import Saved
 from micmesh.lab.emulation.memory_archive import MemoryArchive
 from tests.archive.erasures import publish, retention
+from tests.archive.memory_store import KEYS, MemoryFiles, MemoryStore, answer, at_hand
 from tests.archive.tier_races import ROOM, TAKES, _frame, _keys
 
 
 class Link:
     """To a server in memory. The calls that are `held` hang, and never time out."""
 
-    is_connected = True
+    is_connected, delay_s = True, 0
 
     def __init__(self, server, replica):
         self.name, self.held, self.released = replica.name, set(), asyncio.Event()
@@ -40,6 +44,7 @@ class Link:
         async def call(*arguments):
             if self.held & {method, "all"}:
                 await self.released.wait()
+            await asyncio.sleep(self.delay_s)
             return await getattr(self._replica, method)(*arguments)
 
         return call
@@ -83,6 +88,17 @@ def test_saving_orders_and_reading_go_on_without_a_slow_server(slow, play):
         await save(archive, range(3, 6), term=3)
         await publish(archive.union, retention(1, None))
         assert await frames_read() == 6
+
+
+def test_a_slow_servers_store_is_read_if_anothers_is_away(play):
+    @play
+    async def _(archive, servers):
+        for server, link in zip(servers, archive.replicas, strict=True):
+            mover = Mover(link, MemoryFiles(link), RoomStore(store := MemoryStore(), ROOM, KEYS, at_hand), 0)
+            server.movers[ROOM] = partial(answer, mover)
+            await mover.move(0, 0)
+        store.is_away, archive.replicas[0].delay_s = True, 0.3
+        assert await frames_read() == 3
 
 
 @pytest.mark.parametrize("who", ["a reader whose other servers are unsure", "a scrub"])

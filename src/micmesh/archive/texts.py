@@ -11,6 +11,7 @@ from datetime import datetime
 
 from msgspec.structs import replace
 
+from micmesh.archive.pace import is_patient, patiently
 from micmesh.archive.segment import page_of
 from micmesh.archive.tiers.requests import AddTexts, ReadTexts, Reply, Request
 from micmesh.archive.tiers.text_catalogue import Hour, missed_among, read_text_catalogue
@@ -57,6 +58,8 @@ async def read(union: Union, hour: int, since: float = 0.0) -> list[Text]:
     views = dict(union.views)
     reading = _joined(union, hour, await _ask_most(union, ReadTexts(hour)))
     absent = {*union.with_movers(range(len(union.replicas)))} - reading.held.keys()
+    if absent and reading.is_lost and not is_patient():  # a slow server is needed after all
+        return await patiently(read)(union, hour, since)
     if absent:
         steady = await union.unrestarted(reading.witnesses, views)
         if reading.is_lost or union.sure_servers(_first_page(union, hour, since), steady) < union.majority:

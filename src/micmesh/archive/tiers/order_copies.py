@@ -2,6 +2,7 @@
 
 Each document is one sealed object. Documents merge by union, both ways, so either tier may be old or empty. An object
 is deleted only once NATS and another object have all of it, so movers share a store with no lock.
+An open meeting has no copy, since a backup of that would switch the microphones on when it is restored.
 """
 
 import os
@@ -58,11 +59,14 @@ class OrderCopies:
         for draft in drafts:
             await self._store.delete(draft)
         for tag, id in self._ids.items():
-            current = [it for it in names[tag] if self._is_current(it, id)]
-            if kept := max(current) if current else await self._copy(tag, id):
-                self._copied.add(tag)
-                for name in sorted(merged.intersection(names[tag]) - {kept}):
-                    await self._store.delete(self._path(name))
+            kept = max((it for it in names[tag] if self._is_current(it, id)), default=None)
+            if kept is None:
+                if (ledger := await self._from_nats(id)) is None:
+                    continue
+                kept = None if ledger.meeting(id).state == "open" else await self._copy(tag, id, ledger)
+            (self._copied.add if kept else self._copied.discard)(tag)
+            for name in (it for it in names[tag] if it in merged and it != kept):
+                await self._store.delete(self._path(name))
         self._kept_at = view.boot, view.orders_at
 
     async def check(self, picked: int | None = None) -> list[str]:
@@ -117,9 +121,7 @@ class OrderCopies:
         await self._list_nats()
         return is_taken
 
-    async def _copy(self, tag: str, id: str) -> _Name | None:
-        if (ledger := await self._from_nats(id)) is None:
-            return None
+    async def _copy(self, tag: str, id: str, ledger: Ledger) -> _Name:
         path = self._path(name := _Name(tag, self._digest(id), os.urandom(8).hex(), self._keys.current))
         await self._store.put(path, self._keys.seal(ledger.export(id), path), erases=True)
         return name
