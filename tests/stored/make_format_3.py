@@ -14,7 +14,7 @@ from tests.stored.make import Maker, pack
 from tests.stored.venue import ASPEN, FLEET, GATEWAYS, NODES, Venue, lasting, until
 
 
-def make(venue, out):
+def make(venue):
     maker, (leader, standby) = Maker(venue), GATEWAYS[ASPEN]
     venue.start_the_archive()
     venue.start_a_gateway(ASPEN, leader)
@@ -33,13 +33,19 @@ def make(venue, out):
     for step in (maker.mute_name_and_erase, maker.delete_a_meeting, maker.merge_and_take_over):
         step()
     meetings = {what: lasting(venue.ask("GET", it)) for what, it in maker.meetings.items()}
-    manifest = maker.manifest | {"meetings": meetings, "frames": venue.archived(), "roster": venue.roster()}
-    venue.kill(*venue.processes)
-    out.mkdir(parents=True)
-    pack(venue.folder, out / "venue.tar.xz")
+    return maker.manifest | {"meetings": meetings, "frames": venue.archived(), "roster": venue.roster()}
+
+
+def main(make):
+    """Stores the venue that `make` has filled, with the manifest that it returns."""
+    out = Path(sys.argv[1]).resolve()
+    with tempfile.TemporaryDirectory() as folder, Venue(Path(folder), Path(tempfile.mkdtemp("-logs"))) as venue:
+        manifest = make(venue)
+        venue.kill(*venue.processes)
+        out.mkdir(parents=True)
+        pack(venue.folder, out / "venue.tar.xz")
     (out / "manifest.json").write_text(json.dumps(manifest, ensure_ascii=False) + "\n", "utf-8")
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as folder, Venue(Path(folder), Path(tempfile.mkdtemp("-logs"))) as venue:
-        make(venue, Path(sys.argv[1]).resolve())
+    main(make)

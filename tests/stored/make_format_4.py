@@ -3,18 +3,14 @@
 PYTHONPATH=. OLD_VENV/bin/python -m tests.stored.make_format_4 tests/stored/format-4
 """
 
-import json
-import sys
-import tempfile
-from pathlib import Path
-
-from tests.stored.make import Maker, pack
+from tests.stored.make import Maker
+from tests.stored.make_format_3 import main
 from tests.stored.moving import move_everything
 from tests.stored.sound import ADA, BEN
-from tests.stored.venue import ASPEN, GATEWAYS, MEETINGS, Venue, lasting, until
+from tests.stored.venue import ASPEN, GATEWAYS, MEETINGS, lasting, until
 
 
-def make(venue, out):
+def make(venue):
     maker, gateway = Maker(venue), GATEWAYS[ASPEN][0]
     venue.start_the_archive()
     venue.start_the_room(gateway)
@@ -34,19 +30,14 @@ def make(venue, out):
         venue.speak(talker, 4, 2)
     venue.close_a_meeting(path)
     venue.correct(path)
-    manifest = maker.manifest | {
+    return maker.manifest | {
         "meetings": {what: lasting(venue.ask("GET", it)) for what, it in maker.meetings.items()},
         "transcripts": {what: [it[3] for it in venue.transcript(it)["lines"]] for what, it in maker.meetings.items()},
         "tokens": {who: {"id": it["id"], "token": it["token"]} for who, it in tokens.items()},
         "frames": venue.archived(),
         "roster": venue.roster(),
     }
-    venue.kill(*venue.processes)
-    out.mkdir(parents=True)
-    pack(venue.folder, out / "venue.tar.xz")
-    (out / "manifest.json").write_text(json.dumps(manifest, ensure_ascii=False) + "\n", "utf-8")
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as folder, Venue(Path(folder), Path(tempfile.mkdtemp("-logs"))) as venue:
-        make(venue, Path(sys.argv[1]).resolve())
+    main(make)
