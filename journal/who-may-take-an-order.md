@@ -36,3 +36,4 @@ and only the last order was placed again when a gateway gave the true age. Now t
 
 A tester broke the first version in five ways, FO1 to FO5. Making a start wait let it overtake a later stop. A second order to listen is not free, since it
 begins a new take. And two archive servers are not enough to confirm a revocation while a proxy serves on a gateway's word alone.
+The stories then showed (seed 770038) that an unmute must also count from its arrival when its giver weighs a stop that it had missed.

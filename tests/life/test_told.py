@@ -177,6 +177,20 @@ async def test_nothing_is_called_revoked_that_a_proxy_beside_the_gateway_cannot_
     await stands(desk.network.client(A).request("DELETE", "tokens", "a" * 12))
 
 
+@scripted_with_two_proxies
+async def test_a_cut_off_proxys_mute_stands_against_an_earlier_unmute_that_was_still_waiting(it):
+    id = await (desk := Desk(it)).open(A)
+    await desk.ask(A, "POST", id, "mute")
+    it.cut(GATEWAYS, ARCHIVE, of=B)
+    await it.wait(3)
+    it.cut(ARCHIVE)
+    unmuting = asyncio.create_task(desk.ask(A, "POST", id, "unmute"))
+    await asyncio.sleep(0.1)
+    await asyncio.gather(stands(desk.ask(B, "POST", id, "mute")), unmuting)
+    await desk.heal()
+    assert not it.listens
+
+
 @pytest.mark.parametrize("knows", ["no meeting", "the last meeting"])
 @scripted_with_two_proxies
 async def test_a_close_that_went_by_a_cut_off_proxy_leaves_nothing_in_doubt(it, knows):

@@ -38,7 +38,7 @@ class UnavailableError(InputError):
     """A refusal with 503. Another proxy may reach what this one cannot."""
 
 
-class UnconfirmedError(InputError):
+class UnconfirmedError(UnavailableError):
     """An order that has been carried out, or may yet be. After any other error, nothing was done."""
 
     def __init__(self, message: str, *, stands: bool) -> None:

@@ -63,7 +63,7 @@ class Giver:
         self._started_at_version = ledger.version
         self._unreconciled: set[str] = set()  # meetings
         self._given: dict[str, list[Order]] = {}  # by each document whose clocks may need their floors
-        self._waited_s: dict[int, float] = {}  # by an order's number: its floor is where the person asked
+        self._waited_s: dict[int, float] = {}  # by an order's number: the person asked so much earlier
         self._clocks: dict[str, Sequence[Clock]] = {}  # likewise: those on which it last placed them all
         self._wishes = list[Listen | Stop]()  # all of a person's orders, oldest first
         self._heard: list[Listen] = []  # of others' orders, those that it has learnt of lately
@@ -230,7 +230,12 @@ class Giver:
         ledger, is_own = self._ledger, self.has_given(wish)
         if ledger.learnt[other] <= max(ledger.learnt[wish], self._started_at_version):
             return is_own
-        return ledger.has_passed(ledger.age_s(wish) * (1 + DRIFT), other)
+        return ledger.has_passed(self._since_asked_s(wish), other)
+
+    def _since_asked_s(self, order: Order) -> float:
+        """At most, if it is its own."""
+        waited_s = self._waited_s.get(order.number, 0) if self.has_given(order) else 0
+        return (self._ledger.age_s(order) + waited_s) * (1 + DRIFT)
 
     def _review(self, with_a_gateway: bool) -> None:
         """Holds each order to listen that turns up against every wish that missed it, however many have followed.
@@ -388,7 +393,7 @@ class Giver:
         ledger = self._ledger
         for clock in sorted(clocks, key=lambda it: it.term):
             floors = ledger.meeting(order.meeting).floors(order)
-            at = ledger.reached(clock) - (ledger.age_s(order) + self._waited_s.get(order.number, 0)) * (1 + DRIFT)
+            at = ledger.reached(clock) - self._since_asked_s(order)
             if at < clock.true_from:
                 at = min(at, max((it for term, it in floors.items() if term < clock.term), default=at))
             if at > floors.get(clock.term, -math.inf) + _WORTH_S:
