@@ -191,6 +191,19 @@ async def test_a_cut_off_proxys_mute_stands_against_an_earlier_unmute_that_was_s
     assert not it.listens
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="OR6: a restarted proxy cannot place its earlier stop")
+@scripted_with_two_proxies
+async def test_a_stop_at_a_cut_off_proxy_that_restarts_withholds_nothing_from_before_it(it):
+    it.cut(GATEWAYS, ARCHIVE)
+    await (desk := Desk(it)).open(B)
+    said = await it.say()
+    await it.wait(10)
+    await stands(desk.ask(A, "POST", "current", "close"))
+    await it.restart()
+    await desk.heal()
+    assert await it.is_served(said)
+
+
 @pytest.mark.parametrize("knows", ["no meeting", "the last meeting"])
 @scripted_with_two_proxies
 async def test_a_close_that_went_by_a_cut_off_proxy_leaves_nothing_in_doubt(it, knows):
