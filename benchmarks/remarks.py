@@ -2,7 +2,7 @@
 
     python -m benchmarks.remarks FIRST_SEED --rooms 20 --speech DIR --noises DIR [--faults] [--silence-s 910]
 
-Each room has 12 to 60 nodes, and a meeting with 26 remarks of 0.3 to 2 s. Every other room has clatter.
+Each room has 12 to 60 nodes, and a meeting with 25 remarks of 0.3 to 2 s. Every other room has clatter.
 """
 
 import argparse

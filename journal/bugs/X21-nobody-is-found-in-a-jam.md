@@ -45,12 +45,12 @@ Four had no stranger. Two of those were restless and had clatter, and in one the
 The added needless stream repeated one that the levels had made, and that ended 0.2 s too soon. The gateway now allows half a second for that; that room was not run again.
 The second look won, and is kept. The levels stay too, since they outlive a coordinator.
 
-**Open:** a talker who is new, speaks only while the room is blind, and is not found as that ends, has no stream if both ways fail. Their words are then only in the streams of others.
-The levels fail if a known talker is near and as loud all the while. The second look fails if the tracker misses them, if the coordinator is replaced or their nodes reboot, if the gateway is away for the 2 s in which it is told,
-if their best node is one of a known talker's first two, or if they spoke over 40 s before the jam ended. One talker may also get two such streams, or one beside their own. No fix is left to try.
+**Now owed.** That look was lost with its coordinator, or if the gateway was away as it was told. The gateway now keeps the list of slots that nobody has looked at, and asks whoever coordinates until it has the answer ([the decision](../owed-speech.md)).
+
+**Open:** the second look still fails if the tracker misses them ([SP5](SP5-a-remark-that-no-tracker-hears.md)), if their nodes reboot, or if they spoke over 100 s before the air was clear. The last raises an alarm.
 
 **Test.** `tests/gateway/test_blind_rooms.py`, which plays real jams, and `tests/gateway/test_owed_sound.py::test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_rebooted`.
-`tests/gateway/test_blind_rooms.py::test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near` has a scripted second tracker. It is an expected failure if the coordinator dies.
+`tests/gateway/test_blind_rooms.py::test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near` has a scripted second tracker. In one case the coordinator dies.
 
 **Cost.** One more field in the heartbeat, one in the rankings, one in a batch of sketches, and three messages. Such a stream begins 1.5 s later, and then catches up through degraded frames, which may hold only the voices of others.
 A long noise in a jam may get a stream, and one talker two. No link joins those to anybody. After a jam each node sends 4 bytes for each of its seconds, three times.

@@ -1,0 +1,11 @@
+# KN19: Some speech was in no stream after several faults
+
+State: open
+
+Found by: [the independent check of the promises](../promise-checks.md), with the seeds 910001 and 960002.
+
+**How it showed.** Living nodes had eight stretches of up to 10.3 s, and one of 88 s, that no stream had.
+
+**Cause.** Not traced. Both runs were short of processors, and the second ended while its outage was still being fetched.
+
+**Next.** Run both again on free cores, with a calm end, now that [such speech is owed](../owed-speech.md). That has not been done, and no test shows it.
