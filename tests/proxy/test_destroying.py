@@ -699,7 +699,7 @@ def test_a_nameless_stream_from_a_jam_is_withheld_when_a_talker_is_erased(venue:
             await venue.speak(stream)
         await venue.erase(meeting, "701")
         await asyncio.sleep(4)
-        assert nameless in venue.withheld & venue.on_disk and "from a jam" in venue.troubles
+        assert nameless in venue.withheld & venue.on_disk and "it is nameless" in venue.troubles
         assert await venue.settle(meeting, erase=erase) == 200
         await asyncio.sleep(4)
         assert venue.on_disk - {nameless} == {"702"} and (nameless in venue.on_disk) != erase and not venue.troubles
@@ -731,7 +731,7 @@ def test_a_nameless_stream_that_is_published_after_a_talkers_erasure_is_withheld
         venue.room.end(nameless)
         venue.room.store()
         await asyncio.sleep(60)
-        assert nameless in venue.withheld & venue.on_disk and "from a jam" in venue.troubles
+        assert nameless in venue.withheld & venue.on_disk and "it is nameless" in venue.troubles
         assert await venue.settle(meeting, erase=False) == 200
         await asyncio.sleep(30)
         assert not venue.withheld and not venue.troubles
