@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 24
+## Open: 27
 
 | Id | What happened |
 |---|---|
@@ -13,6 +13,9 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [ED6](ED6-split-files.md) | Devices that split their files give false talkers |
 | [ED7](ED7-small-drops.md) | Many small drops on two devices ruin a separation |
 | [ED8](ED8-false-gaps.md) | Steps in time stamps put silence into whole sound |
+| [FA3](FA3-lost-corrections-stop-other-meetings.md) | A refused hour of texts stops other meetings' erasures, and the search |
+| [FA4](FA4-emptied-stores-say-no-audio.md) | Two stores that have lost their sound say that there is none |
+| [FS3](FS3-a-connections-first-frames.md) | A connection's first frames can come late and unmarked |
 | [G10](G10-missed-card-delays.md) | The survey misses some late cards, and fits the rest only roughly |
 | [KN9](KN9-no-live-sound-during-a-search.md) | A client that resumes while an erasure waits gets no live sound |
 | [KN27](KN27-a-booted-node-leads-too-soon.md) | A node that has just booted can lead with an old epoch |
@@ -22,7 +25,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [O311](O311-more-talkers-than-nodes.md) | A talker for whom no node is left has no stream |
 | [O312](O312-a-talker-found-again-after-a-jam.md) | A talker who is found anew after a jam may have the jam's speech twice |
 | [O350](O350-withheld-early-by-every-clock.md) | Sound that every clock dated too early is withheld before the room's retention is over |
-| [P61](P61-neighbours-behind-a-roving-microphone.md) | Neighbours who pass a roving microphone get each other's streams |
+| [OR6](OR6-a-restart-loses-a-stops-floor.md) | A stop at a cut-off proxy that then restarts withholds sound from before it |
 | [PG8](PG8-a-doubt-is-judged-blindly.md) | A person can judge a doubt only blindly |
 | [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
 | [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
@@ -34,7 +37,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [X2](X2-the-plans-before-the-first-frame.md) | A client that asks for the whole history without `epoch=` misses the first plans |
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 
-## Partly fixed: 47
+## Partly fixed: 49
 
 | Id | What happened |
 |---|---|
@@ -50,7 +53,6 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [E7](E7-a-recording-given-twice.md) | A recording that was there twice ruined `micmesh separate` |
 | [ED2](ED2-a-phone-was-carried-out.md) | A phone that was carried out put what it heard there into the meeting |
 | [F4](F4-one-voice-becomes-two-people.md) | One voice that went to and fro became two people |
-| [F6](F6-a-passthrough-can-miss.md) | A passthrough can miss the 1 dB promise |
 | [G2](G2-dropped-samples.md) | After a card dropped samples, 1.6 s of sound were given as another moment's |
 | [G3, A13](G3-A13-clocks-kept-their-errors.md) | A clock kept its error for ever |
 | [G8](G8-the-survey-misfires.md) | The survey took prompt cards for late ones |
@@ -59,17 +61,20 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [H106](H106-a-remark-under-the-loudspeakers.md) | The presenter outweighed a short remark, whose stream then stayed silent |
 | [H107](H107-a-presenter-had-two-streams.md) | A presenter had two streams, each silent at times |
 | [I9](I9-back-to-a-lower-term.md) | Epochs fell when the proxy went back to an older leader |
+| [KN28](KN28-a-takeover-joined-two-people.md) | A takeover joined two people |
 | [L1](L1-neighbours-lose-their-streams.md) | In an echoing hall, people who sit still lose their streams |
 | [L2](L2-late-senders-taken-for-a-queue.md) | A room stayed at congestion level 5 after an overload |
 | [L6](L6-strangers-at-enrolment-and-ports.md) | A stranger could be approved, take new nodes, or race for a port |
 | [L12](L12-over-4-mbps-for-a-second.md) | A room can offer over 4,000 kbps in its worst second |
 | [N62, N66](N62-a-tombstone-on-a-silent-server.md) | A deleted meeting was served while the only server with its tombstone was off |
 | [N134](N134-a-dropout-lowers-the-floor.md) | One microphone that was faint for a second took away the gain of all talkers |
+| [N161](N161-withdrawn-in-an-outage-and-restored.md) | A code that was replaced while the archive was away came back with a restore |
 | [O143](O143-one-of-two-talkers-lost-in-an-outage.md) | Of two people who spoke at once in an outage, one was often not captioned |
 | [O221](O221-a-run-that-ends-just-after-a-long-outage.md) | A run of the lab that ends just after a long outage lacks that outage's sound |
 | [O240](O240-a-click-between-plain-frames.md) | A faint click between two plain frames cost a very clean microphone its 1 dB |
 | [O303](O303-a-starved-venue-ends-unsaved.md) | A starved venue of 1,020 nodes ended with frames unsaved |
 | [OP2, KN12](OP2-no-deletion-without-the-store.md) | No deletion was ordered for sound that could not be read |
+| [P61](P61-neighbours-behind-a-roving-microphone.md) | Neighbours who pass a roving microphone get each other's streams |
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [Q605](Q605-no-close-after-a-long-run-of-faults.md) | After a long run of faults, no client was told that the lab's room had closed |
 | [R202](R202-consecutive-files-were-laid-over-each-other.md) | `micmesh separate` laid short consecutive files over each other |
@@ -94,7 +99,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
 | [O101](O101-a-jump-in-a-calm-room.md) | A stream jumped once in a room with no fault |
 
-## Fixed: 566
+## Fixed: 578
 
 | Id | What happened |
 |---|---|
@@ -172,6 +177,16 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [F1](F1-a-successor-judged-by-its-fallbacks.md) | The checkers gave a successor to the wrong talker |
 | [F2](F2-a-head-in-doubt-muted.md) | The guard muted frames that it knew to be risky |
 | [F3](F3-an-unheard-double-stayed.md) | A double that no head had reported on stayed for ever |
+| [F6](F6-a-passthrough-can-miss.md) | A passthrough can miss the 1 dB promise |
+| [FA1](FA1-a-restore-switched-the-microphones-on.md) | A restored backup switched the microphones on |
+| [FA2](FA2-a-slow-server-was-needed.md) | A slow server was left out, though its store was needed |
+| [FO1](FO1-an-unmute-outlasts-a-later-mute.md) | An unmute that waits undoes a later, confirmed mute |
+| [FO2](FO2-a-needless-unmute-cuts-the-sound.md) | An unmute of a room that listens cuts a hole in its sound |
+| [FO3](FO3-a-second-erasure-takes-a-kept-stream.md) | A second erasure destroys a stream that a person has kept |
+| [FO4](FO4-a-revocation-misses-the-gateways-side.md) | A confirmed revocation does not hold on the gateway's side of a cut |
+| [FO5](FO5-a-restart-mutes-the-next-meeting.md) | A cut-off proxy that restarts mutes the next meeting |
+| [FS1](FS1-historys-saved-waited.md) | History's `saved` waited for keepers that were switched off |
+| [FS2](FS2-an-idle-rooms-wrong-date-stayed.md) | A date that was ahead in an idle room outlasted its mending |
 | [G1, A10](G1-A10-where-the-talker-was.md) | Old sound was fetched from where the talker is now |
 | [G4](G4-the-past-was-misdated.md) | A gateway that had been away misdated the past |
 | [G5](G5-old-blocks-cut-again.md) | A node that was long paused gave sound of the wrong moment |
@@ -224,6 +239,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [KN23](KN23-a-bare-from-missed-saved.md) | A client that resumed with `from=` alone missed a dead gateway's `saved` |
 | [KN24](KN24-a-plan-that-was-told-late.md) | A resume skipped a plan that the archive had been slow to confirm |
 | [KN25](KN25-unmarked-frames-after-a-resume.md) | Frames reached a client that had just resumed late and unmarked |
+| [KN34](KN34-followers-told-of-a-halt-too-late.md) | Followers told a halted time master too late |
+| [KN38](KN38-the-browsers-benchmark-misjudged-its-frames.md) | The benchmark with browsers misjudged its frames |
 | [L3](L3-a-server-takes-all-memory.md) | One flipped bit made an archive server take all memory |
 | [L4](L4-decoded-again.md) | A rescued frame that was decoded again could fail a whole export |
 | [L5](L5-an-idle-rooms-time-went-back.md) | An idle room's time could go back after a blackout |
@@ -301,7 +318,6 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [N146](N146-stays-after-a-rolling-reboot.md) | After a rolling reboot in an outage, speech was saved from a far microphone |
 | [N147](N147-a-restart-as-a-partition-ends.md) | A gateway that restarted as a short partition ended forgot who had spoken beyond its few nodes |
 | [N160](N160-an-adopted-meeting-was-given-an-end.md) | A replaced proxy that adopted its replacement's open meeting destroyed the rest of it |
-| [N161](N161-withdrawn-in-an-outage-and-restored.md) | A code that was replaced while the archive was away came back with a restore |
 | [N162](N162-a-waiting-token-was-dated-by-a-guess.md) | A token of unknown date heard the past if its client was waiting when the gateway first answered |
 | [N163](N163-hours-that-ran-out-with-no-witness.md) | A replaced proxy that got the archive back first destroyed a meeting that no register had |
 | [N175](N175-prompt-cards-taken-for-late.md) | An attempt at G10 took prompt cards in a hall for late ones |
@@ -555,6 +571,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [SA2](SA2-a-second-takeover-released-owed-sound.md) | A second takeover let the nodes delete sound that nobody had fetched |
 | [SA3](SA3-new-speech-was-dated-over-old.md) | After a power cut, a gateway with an old date published new speech over old |
 | [SA4](SA4-a-node-in-two-groups.md) | A fallback named another group's node under that group's epoch |
+| [ST1](ST1-lost-reports-held-saved-up.md) | Lost reports kept a frame from one request to the archive after another |
 | [T1](T1-an-older-plan-after-the-greeting.md) | A fresh client that resumed at once was taken back to an older plan |
 | [T2](T2-owed-sound-from-before-a-client-joined.md) | A resumed client missed owed sound from before it had joined |
 | [T3](T3-saves-of-owed-sound.md) | A client that named only frames missed the `saved` events of owed sound |
