@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 27
+## Open: 31
 
 | Id | What happened |
 |---|---|
@@ -18,6 +18,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [FS3](FS3-a-connections-first-frames.md) | A connection's first frames can come late and unmarked |
 | [G10](G10-missed-card-delays.md) | The survey misses some late cards, and fits the rest only roughly |
 | [KN9](KN9-no-live-sound-during-a-search.md) | A client that resumes while an erasure waits gets no live sound |
+| [KN18](KN18-sound-that-no-node-had-written.md) | Sound that no node had written goes when they all reboot |
+| [KN19](KN19-speech-missing-after-faults.md) | Some speech was in no stream after several faults |
 | [KN27](KN27-a-booted-node-leads-too-soon.md) | A node that has just booted can lead with an old epoch |
 | [KN45](KN45-a-missed-write-is-called-rot.md) | A write that missed a server is called damage |
 | [N520](N520-a-plan-went-back-at-a-second-resume.md) | A client without `epoch=` got an older plan at its second resume |
@@ -30,10 +32,12 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
 | [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
 | [Q604](Q604-islands-found-the-same-talkers.md) | After every node reboots in a jam, some speech comes more than once |
+| [SP5](SP5-a-remark-that-no-tracker-hears.md) | A remark that no tracker hears is still in no stream |
 | [TL7](TL7-late-resends-are-thrown-away.md) | The bridge throws away resent sound if the round trip is over 40 ms |
 | [TO3](TO3-a-dropped-room-never-expires.md) | A dropped room's meetings never expire once the proxy is replaced |
 | [WK1](WK1-a-dead-gateways-missed-mute.md) | Sound from after a missed mute stays if its gateway dies first |
 | [WK37](WK37-a-reading-ends-early.md) | A gateway's reading can end early with no gap |
+| [WK47](WK47-outputs-leave-out-late-speech.md) | An output leaves out speech that is over 300 ms old |
 | [X2](X2-the-plans-before-the-first-frame.md) | A client that asks for the whole history without `epoch=` misses the first plans |
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 
@@ -99,7 +103,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
 | [O101](O101-a-jump-in-a-calm-room.md) | A stream jumped once in a room with no fault |
 
-## Fixed: 578
+## Fixed: 584
 
 | Id | What happened |
 |---|---|
@@ -241,6 +245,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [KN25](KN25-unmarked-frames-after-a-resume.md) | Frames reached a client that had just resumed late and unmarked |
 | [KN34](KN34-followers-told-of-a-halt-too-late.md) | Followers told a halted time master too late |
 | [KN38](KN38-the-browsers-benchmark-misjudged-its-frames.md) | The benchmark with browsers misjudged its frames |
+| [KN41](KN41-a-pause-before-the-pipe-was-open.md) | A node that was paused before it had opened its pipe exited |
 | [L3](L3-a-server-takes-all-memory.md) | One flipped bit made an archive server take all memory |
 | [L4](L4-decoded-again.md) | A rescued frame that was decoded again could fail a whole export |
 | [L5](L5-an-idle-rooms-time-went-back.md) | An idle room's time could go back after a blackout |
@@ -571,6 +576,10 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [SA2](SA2-a-second-takeover-released-owed-sound.md) | A second takeover let the nodes delete sound that nobody had fetched |
 | [SA3](SA3-new-speech-was-dated-over-old.md) | After a power cut, a gateway with an old date published new speech over old |
 | [SA4](SA4-a-node-in-two-groups.md) | A fallback named another group's node under that group's epoch |
+| [SP1](SP1-a-short-remark-was-in-no-stream.md) | A newcomer's short remark was in no stream |
+| [SP2](SP2-a-first-word-was-cut.md) | A new talker's first word was cut |
+| [SP3](SP3-a-moved-talker-was-muted.md) | The export muted a talker who had changed seats |
+| [SP4](SP4-a-dropout-muted-a-vote.md) | A radio dropout muted a known talker's remark |
 | [ST1](ST1-lost-reports-held-saved-up.md) | Lost reports kept a frame from one request to the archive after another |
 | [T1](T1-an-older-plan-after-the-greeting.md) | A fresh client that resumed at once was taken back to an older plan |
 | [T2](T2-owed-sound-from-before-a-client-joined.md) | A resumed client missed owed sound from before it had joined |
@@ -648,6 +657,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [WK28](WK28-the-poster-shows-the-next-meeting.md) | Whoever had scanned a room's poster read every later meeting |
 | [WK29](WK29-host-spoke-plain-http.md) | `micmesh host` took the owner's token over plain HTTP |
 | [WK30](WK30-another-venue-took-new-nodes.md) | Another venue's gateway took new nodes |
+| [WK32](WK32-short-speech-in-an-outage.md) | Under 1.5 s of speech in a gateway's outage was not fetched |
 | [WO1](WO1-the-word-list-changed-the-meaning.md) | A word list replaced rightly heard words |
 | [X1](X1-the-audit-stops-at-a-damaged-export.md) | The audit gives no verdict on a run that has lost frames |
 | [X3](X3-a-kill-is-dated-before-it-lands.md) | The audit blames a gateway for a frame that left while it was being killed |
