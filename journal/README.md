@@ -156,3 +156,17 @@ These designs are gone. Their pages still say what was tried, and why.
 | [protection.md](replaced/protection.md) | The keepers acknowledge a fallback ahead of need, and repairs go only to speech. The gateway's own deafness sets the floor. |
 | [saving.md](replaced/saving.md) | Four keepers overhear and sync every frame, ahead of an archive on JetStream. |
 | [peers.md](replaced/peers.md) | The peers of version 0.2 got perfect clocks, no loss and the truth's help, and were tuned in tidy rooms. |
+
+## Rules that came of the bugs of 0.4
+
+| File | What was decided |
+|---|---|
+| [catalogued-texts.md](catalogued-texts.md) | urrent.*. |
+| [checked-dates.md](checked-dates.md) | urrent.*. |
+| [corrections.md](corrections.md) | Corrections belong to the sound. |
+| [libraries.md](libraries.md) | urrent.*. |
+| [owed-speech.md](owed-speech.md) | urrent.*. |
+| [second-copy.md](second-copy.md) | urrent.*. |
+| [slow-servers.md](slow-servers.md) | urrent.*. |
+| [sure-streams.md](sure-streams.md) | urrent.* It follows [purity.md](purity.md).. |
+| [who-may-take-an-order.md](who-may-take-an-order.md) | Who may take an order. |
