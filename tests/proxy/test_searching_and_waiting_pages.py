@@ -11,6 +11,7 @@ from micmesh.client import Client
 from micmesh.proxy.transcripts.index import terms_of
 from tests.gateway.scripted_room import live_room, venue
 from tests.proxy.chromium import browser, needs_chromium
+from tests.proxy.knowledge import with_an_archive
 from tests.proxy.talking_venue import SECRET
 
 ALIKE = {
@@ -69,6 +70,7 @@ def test_earlier_meetings_are_listed_at_a_press():
 
 @pytest.mark.slow
 @needs_chromium
+@with_an_archive
 def test_a_posters_page_shows_captions_again_after_a_private_meeting():
     is_private = True
 
