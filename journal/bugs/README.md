@@ -5,11 +5,12 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 31
+## Open: 32
 
 | Id | What happened |
 |---|---|
 | [C10](C10-a-plan-that-was-never-told.md) | A client without `epoch=` misses a plan that was stored and never told |
+| [ED3](ED3-phones-lose-an-outage.md) | Speech in an outage of the phones' Wi-Fi is lost |
 | [ED6](ED6-split-files.md) | Devices that split their files give false talkers |
 | [ED7](ED7-small-drops.md) | Many small drops on two devices ruin a separation |
 | [ED8](ED8-false-gaps.md) | Steps in time stamps put silence into whole sound |
