@@ -59,3 +59,6 @@ A meeting is called saved 1 to 3 s later. Captions were not measured.
 - **Telling of skipped slots only after the tracker's next refresh** kept a closed meeting unsaved for 6 s.
 - **Starting a stream with its head's first frame** left a hole of 0.26 s after a blind spell. Such a stream now skips none.
 - The new datagrams shifted a seeded test, and showed that a congested gateway repeated a frame twice without its audio, to a keeper that had said that it lacked that. It now sends the audio.
+- **Keeping sound for hearings that no review had seen yet** made every node spool after a long stall. A second look's hearings are over 20 s old when they come, and an announcement in the 0.25 s before the next review
+  asked for that sound, though a stream had carried it. Only what a review leaves unsettled is kept now, so sound that is really owed is announced up to 0.25 s later.
+  `tests/node/test_starvation.py::test_a_stall_costs_gain_and_nothing_else` showed it.

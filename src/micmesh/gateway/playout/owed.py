@@ -122,6 +122,7 @@ class OwedSound:
         self.remarks = Remarks(self._context, self._playouts)
         self.nameless_until: dict[int, int] = {}  # by node: the slot at which its last nameless stream ends
         self._nameless: list[Speech] = []  # that waits for a place
+        self._left_from = -math.inf  # the first slot of any speech that the last review left unsettled
         self._claimed_until: dict[int, int] = {}  # by plan id: the slot up to which it has tried to fetch what is owed
 
     @property
@@ -146,7 +147,8 @@ class OwedSound:
     def kept_from(self) -> float:
         """From where the nodes must keep their sound, for streams of the past that are yet to open."""
         now_slot = self._playouts.now_slot
-        heard_from = min([self.remarks.heard_from, *(it.first_slot for it in self._nameless)])
+        heard_from = max(self.remarks.heard_from, self._left_from)  # a second look's hearings are old when they come
+        heard_from = min([heard_from, *(it.first_slot for it in self._nameless)])
         heard_from = heard_from if now_slot - heard_from > _LONG_BLIND_SLOTS else math.inf
         return min(self.missed.kept_from(now_slot), self.waiting_from, heard_from)
 
@@ -207,6 +209,7 @@ class OwedSound:
         firsts = [self.missed.kept_from(now_slot), self.waiting_from, unbegun_from]
         firsts += [] if has_stopped else [self.missed.unread_from(now_slot), now_slot - _FIRST_WORDS_SLOTS]
         self._open_nameless([] if self._nameless else self.remarks.take(plan, min(firsts)), now_s)
+        self._left_from = self.remarks.heard_from
 
     def _open_nameless(self, speeches: list[Speech], now_s: float) -> None:
         self._nameless += speeches
