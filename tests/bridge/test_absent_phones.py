@@ -1,0 +1,37 @@
+"""A phone that is known to be out of the room stays out, whatever the other phones do."""
+
+import numpy as np
+import pytest
+
+from micmesh.dsp.primitives.units import RATE_HZ
+from tests.bridge.table import Phone, Table
+
+pytestmark = pytest.mark.slow
+
+
+def carried_out(seat, at_s):
+    def shape(sound):
+        seconds = np.arange(len(sound)) / RATE_HZ
+        outside = np.random.default_rng(50 + seat).normal(0, 0.02, len(sound)) * (seconds % 0.5 < 0.35)
+        return np.where(seconds < at_s, sound, outside + 0.03 * np.roll(outside, RATE_HZ // 4)).astype(np.float32)
+
+    return Phone(seat, shape=shape)
+
+
+def showing_the_bug(value):
+    reason = "FW2: under half of the sounding devices can be absent"
+    return pytest.param(value, marks=pytest.mark.xfail(raises=AssertionError, reason=reason))
+
+
+@pytest.mark.parametrize("stops", [False, showing_the_bug(True)])
+def test_it_stays_out_when_another_phone_stops(stops):
+    table = Table(Phone(0), other := Phone(1), absent := carried_out(2, 5)).run_until(8)
+    other.is_stalled = stops
+    table.run_until(14)
+    assert np.isnan(absent.between(7, 14)).all()
+
+
+@pytest.mark.parametrize("first_leaves_s", [30, showing_the_bug(5)])
+def test_the_second_of_four_to_leave_is_left_out_too(first_leaves_s):
+    Table(Phone(0), Phone(1), carried_out(2, first_leaves_s), second := carried_out(3, 8)).run_until(14)
+    assert np.isnan(second.between(11, 14)).all()
