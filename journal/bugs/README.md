@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 32
+## Open: 34
 
 | Id | What happened |
 |---|---|
@@ -17,6 +17,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [FA3](FA3-lost-corrections-stop-other-meetings.md) | A refused hour of texts stops other meetings' erasures, and the search |
 | [FA4](FA4-emptied-stores-say-no-audio.md) | Two stores that have lost their sound say that there is none |
 | [FS3](FS3-a-connections-first-frames.md) | A connection's first frames can come late and unmarked |
+| [FW1](FW1-good-files-are-sped-up.md) | `separate` speeds up good files to match those with a wrong rate |
+| [FW3](FW3-joined-wavs-with-no-size.md) | Joined WAVs that state no size are noise after the join |
 | [G10](G10-missed-card-delays.md) | The survey misses some late cards, and fits the rest only roughly |
 | [KN9](KN9-no-live-sound-during-a-search.md) | A client that resumes while an erasure waits gets no live sound |
 | [KN18](KN18-sound-that-no-node-had-written.md) | Sound that no node had written goes when they all reboot |
@@ -104,7 +106,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
 | [O101](O101-a-jump-in-a-calm-room.md) | A stream jumped once in a room with no fault |
 
-## Fixed: 584
+## Fixed: 587
 
 | Id | What happened |
 |---|---|
@@ -192,6 +194,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [FO5](FO5-a-restart-mutes-the-next-meeting.md) | A cut-off proxy that restarts mutes the next meeting |
 | [FS1](FS1-historys-saved-waited.md) | History's `saved` waited for keepers that were switched off |
 | [FS2](FS2-an-idle-rooms-wrong-date-stayed.md) | A date that was ahead in an idle room outlasted its mending |
+| [FW2](FW2-an-absent-phone-is-let-back-in.md) | A phone that was carried out is used again when another phone stops |
+| [FW4](FW4-no-one-becomes-a-surname.md) | A word list turns "No one" into a surname |
 | [G1, A10](G1-A10-where-the-talker-was.md) | Old sound was fetched from where the talker is now |
 | [G4](G4-the-past-was-misdated.md) | A gateway that had been away misdated the past |
 | [G5](G5-old-blocks-cut-again.md) | A node that was long paused gave sound of the wrong moment |
@@ -581,6 +585,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [SP2](SP2-a-first-word-was-cut.md) | A new talker's first word was cut |
 | [SP3](SP3-a-moved-talker-was-muted.md) | The export muted a talker who had changed seats |
 | [SP4](SP4-a-dropout-muted-a-vote.md) | A radio dropout muted a known talker's remark |
+| [SP6](SP6-a-partner-was-never-asked.md) | A head's partner was never asked for a frame |
 | [ST1](ST1-lost-reports-held-saved-up.md) | Lost reports kept a frame from one request to the archive after another |
 | [T1](T1-an-older-plan-after-the-greeting.md) | A fresh client that resumed at once was taken back to an older plan |
 | [T2](T2-owed-sound-from-before-a-client-joined.md) | A resumed client missed owed sound from before it had joined |

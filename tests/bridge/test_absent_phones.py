@@ -18,12 +18,7 @@ def carried_out(seat, at_s):
     return Phone(seat, shape=shape)
 
 
-def showing_the_bug(value):
-    reason = "FW2: under half of the sounding devices can be absent"
-    return pytest.param(value, marks=pytest.mark.xfail(raises=AssertionError, reason=reason))
-
-
-@pytest.mark.parametrize("stops", [False, showing_the_bug(True)])
+@pytest.mark.parametrize("stops", [False, True])
 def test_it_stays_out_when_another_phone_stops(stops):
     table = Table(Phone(0), other := Phone(1), absent := carried_out(2, 5)).run_until(8)
     other.is_stalled = stops
@@ -31,7 +26,7 @@ def test_it_stays_out_when_another_phone_stops(stops):
     assert np.isnan(absent.between(7, 14)).all()
 
 
-@pytest.mark.parametrize("first_leaves_s", [30, showing_the_bug(5)])
+@pytest.mark.parametrize("first_leaves_s", [30, 5])
 def test_the_second_of_four_to_leave_is_left_out_too(first_leaves_s):
     Table(Phone(0), Phone(1), carried_out(2, first_leaves_s), second := carried_out(3, 8)).run_until(14)
     assert np.isnan(second.between(11, 14)).all()

@@ -38,7 +38,7 @@ def test_moved_sound_follows_the_archive_to_three_machines_and_is_erased_there(t
     with hosts.switch(), ExitStack() as stack:
         alder, *others = machines = [Machine(stack, name, tmp_path) for name in ADDRESSES]
         alder.type("micmesh host fir")
-        alder.prints("(http://.*)")
+        alder.prints("(#token=)")
         disk = next(alder.home.rglob("archive.token")).parent
         monkeypatch.setenv("MICMESH_ARCHIVE_TOKEN", token := (disk / "archive.token").read_text())
         monkeypatch.setenv("SSL_CERT_FILE", str(shutil.copy(disk / "archive.pem", tmp_path)))
@@ -52,7 +52,7 @@ def test_moved_sound_follows_the_archive_to_three_machines_and_is_erased_there(t
         alder.type(spread := f"micmesh host fir --hosts {','.join(ADDRESSES)}")
         for machine in others:
             machine.type(f"MICMESH_ARCHIVE_TOKEN={token} {spread}")
-        alder.prints("(http://.*)")
+        alder.prints("(#token=)")
         folders = [folder for it in machines for folder in it.home.glob(".local/share/micmesh/archive-?")]
         urls = [f"tls://{address}:4222" for address in ADDRESSES.values()]
         monkeypatch.setenv("SSL_CERT_FILE", str(disk / "archive.pem"))  # which now has the three addresses

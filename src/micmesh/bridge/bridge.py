@@ -160,12 +160,13 @@ class Bridge:
         return sum(it.delays.may_be_held_up for it in placed) > max(len(placed) / 2, 1)
 
     def _find_the_absent(self, placed: list[Device], are_elsewhere: Mapping[int, bool]) -> None:
-        """The room is where most devices are."""
+        """Half of the devices stay, and at least two. Only common sound brings one back."""
         for it in placed:
             if it.is_elsewhere:  # so that it does not give that sound when it returns
                 it.given_until = max(it.given_until, self._next_segment * SEGMENT)
-            others_elsewhere = sum(each.is_elsewhere for each in placed if each is not it)
-            it.is_elsewhere = are_elsewhere.get(it.number, it.is_elsewhere) and others_elsewhere + 1 < len(placed) / 2
+            others_here = sum(not each.is_elsewhere for each in placed if each is not it)
+            may_go = it.is_elsewhere or others_here >= max(len(placed) / 2, 2)
+            it.is_elsewhere = are_elsewhere.get(it.number, it.is_elsewhere) and may_go
 
     def _learn_the_paths(self, date: int, now_s: float) -> None:
         self._paths.learn({it.number: it.sound(date, LESSON) for it in self._sounding(now_s) if it.is_sure})

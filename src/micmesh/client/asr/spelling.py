@@ -28,7 +28,8 @@ def respelt(
         before, after = regex.split(r"\w(?:.*\w)?", _text(words[first:stop]))  # unlike `re`, it takes marks for letters
         word = Word(words[first].start, words[stop - 1].end, before + entry.removesuffix(after) + after)
         heard, new = _text(words), _text([*words[:first], word, *words[stop:]])
-        most_doubt = _MOST_DOUBT if likeness < 1 else _MOST_DOUBT_OF_THE_SAME_LETTERS
+        are_common = all(is_common(bare(it.text)) for it in words[first:stop])
+        most_doubt = _MOST_DOUBT if likeness < 1 or are_common else _MOST_DOUBT_OF_THE_SAME_LETTERS
         if new == heard or log_chance(new) > log_chance(heard) - most_doubt:
             taken.update(span)
             kept = {place: it for place, it in kept.items() if place not in span} | {first: word}
