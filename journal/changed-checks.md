@@ -594,3 +594,28 @@ Every hunk that takes a line out of an old test or of the audit was read. None w
 | The attendee's page | As strict: the words "Machine captions" are demanded by another test in its file. |
 | Reboots in a jam, the explorer, dozing, O362, U11, the tracker's two codes | Stricter. |
 | The rest: paths, arguments, the clip, the correction's marker, the count of commands, the audit's wait for its proxy | As strict. |
+
+## After 0.4
+
+Each group of changes had a second reader who had not written it. They read the diffs, and ran nothing.
+
+These limits are back: 25 s to catch up in each room, one limit for a deletion from full servers, at most seven blind rooms with speech twice, no spare stream in any run of the echoing room (KN50, as an expected failure of X5), and a search's first answer.
+`make audit` has a run with `--heads each`. A skip that is not listed fails `.ci/run` (KN55). The venue's audit has not been run with its stricter search.
+
+All other changes were found as strict or stricter, but for these:
+
+| Check | What is easier | Needed? |
+|---|---|---|
+| `audit/chair.py` | A refused order, but for a mute, is tried for up to 90 s. No judge reads `refused_at`. | The repeats are. Needless refusals should be judged. |
+| 48 tests with `@blindly` | They give orders at a cut-off proxy with its refusal patched out. | Yes. `life/test_told.py` has the shipped path. |
+| `life/staff.py` | An unmute is dated when the proxy takes it, so this oracle cannot see FO1. | `life/answers.py` draws that case. |
+| `proxy/test_lasting_access.py` | A restarted proxy must serve tokens before the gateway is wiped, and not after. | Yes, by X51 |
+| `dsp/test_guard.py`, in doubt | A level of 0.5 is muted at once, where 0.3 was. A new test has 0.3 from its third frame. | Yes, by P61 |
+| `gateway/test_blind_rooms.py` | Its stub drops the known talker's hearings, so it cannot see those fetched twice. | To be put back |
+| `gateway/test_catch_up.py` | It judges after 32 punctual frames. | Yes, by KN25. FS3 is what it then misses. |
+| `gateway/test_receipts.py` | A `saved` from before the client came is not checked for two keepers. | To be put back |
+| `test_stitching.py` | Ids that 0.4 stored are no longer tried with a slower clock. | To be put back |
+| `audit/test_echoing_room.py` | A timeout counts as its expected failure. | It needs an exception of its own. |
+| The tests of FO2, FO3 and FO5 | Those that stayed ask less than those of c8a4a7c4. | To be put back |
+| `benchmarks/browsers.py` | The truth goes through the bridge's levelling, so harm by that is not seen. | Yes, by KN38 |
+| `trust/test_lobby_attacks.py` | Nothing asserts the warning of taken nodes. | Yes: WK30 removed it. |

@@ -15,3 +15,5 @@ Found by: a tester of phones and files, at 7da82d50
 **Test.** `tests/offline/test_odd_recorders.py`
 
 **Rerun.** Both forms of the tester's script no longer showed it.
+
+**What is left** is [FW3](FW3-joined-wavs-with-no-size.md).

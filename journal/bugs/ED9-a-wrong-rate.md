@@ -15,3 +15,5 @@ Found by: a tester of phones and files, at 7da82d50
 **Test.** `tests/offline/test_odd_recorders.py`
 
 **Rerun.** The tester's script no longer showed it.
+
+**What is left** is [FW1](FW1-good-files-are-sped-up.md).

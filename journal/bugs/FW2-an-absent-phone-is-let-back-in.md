@@ -11,4 +11,4 @@ Of four phones, the second to leave was never left out.
 
 **Fix.** The count of devices decides only whether one may be found absent. Only common sound brings it back. The tester's script was not run again.
 
-**Test.** `tests/bridge/test_absent_phones.py`, as strict expected failures.
+**Test.** `tests/bridge/test_absent_phones.py`.

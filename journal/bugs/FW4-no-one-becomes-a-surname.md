@@ -10,4 +10,4 @@ Found by: a tester of the fixes to words, phones and files, at 810e5b2c
 
 **Fix.** Words that are all common are held to the stricter limit. That costs "mic mesh", which scored -3.6 as "micmesh". The tester's script was not run again.
 
-**Test.** `tests/client/test_joined_words.py`, as a strict expected failure.
+**Test.** `tests/client/test_joined_words.py`.

@@ -12,3 +12,5 @@ In 2 more moves a third stream was linked first, and `listen` left out all 16 s 
 **Fix.** Silence does not stand for words that a linked stream has. Those are written late, and the time is made up in later pauses, of which the first second stays. `listen` is that much behind meanwhile.
 
 **Test.** `tests/client/test_whole_talker.py::test_words_from_a_new_seat_are_given_though_the_old_stream_ran_on_in_silence`.
+
+**Rerun.** The tester's script was not run again.

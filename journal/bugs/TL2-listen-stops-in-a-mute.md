@@ -12,3 +12,5 @@ After a close it ran for 30 s, and not the stated 2 s. It then named the next me
 **Fix.** When the wait ends, it asks for the meeting's state. After a mute or an outage the wait begins anew. It may still run on for 30 s after a close.
 
 **Test.** `tests/client/test_whole_talker.py::test_it_waits_through_a_mute_of_any_length`.
+
+**Rerun.** The tester's script was not run again.

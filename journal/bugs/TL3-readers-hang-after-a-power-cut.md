@@ -13,3 +13,5 @@ If the proxy was only killed, ffmpeg went on and the export failed with a reason
 **Fix.** The manual's command has `-rw_timeout`, and every connection of the client has TCP keepalive, so a vanished proxy shows within 10 s. That needs aiohttp 3.12.
 
 **Test.** `tests/client/test_vanished_proxy.py`.
+
+**Rerun.** The tester's script was not run again.

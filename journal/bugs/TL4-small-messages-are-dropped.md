@@ -12,3 +12,5 @@ The devices were mostly listed as `in_step`. With blocks of 480 samples none was
 **Fix.** The least cost of a message follows from the stated 400 a second.
 
 **Test.** `tests/phones/test_stated_rules.py::test_all_sound_is_taken_in_real_time_and_under_400_messages_a_second`.
+
+**Rerun.** The tester's script was not run again.

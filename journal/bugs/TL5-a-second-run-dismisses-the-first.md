@@ -11,3 +11,5 @@ Found by: a tester of the clients and connectors
 **Fix.** Another run on another line is taken only once the present one has been silent for 2 s. A device that restarts and sends by UDP waits that long.
 
 **Test.** `tests/phones/test_stated_rules.py::test_a_second_run_waits_while_the_first_reports`.
+
+**Rerun.** The tester's script was not run again.

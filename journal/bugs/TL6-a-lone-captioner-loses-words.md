@@ -12,3 +12,5 @@ With no fault the line was whole. The transcript got the missing words after the
 **Fix.** A captioner is shunned for 5 s, and for 30 s only if it has failed in the last five minutes too.
 
 **Test.** `tests/proxy/test_lone_captioner.py`.
+
+**Rerun.** The tester's script was not run again.

@@ -12,3 +12,5 @@ The manual says that it "starts once all are done". Nothing is lost, and one mor
 **Fix.** Each run notes the rooms that it has done, and the run that completes them removes the old files.
 
 **Test.** `tests/stored/test_room_by_room.py::test_the_proxy_may_start_once_every_room_is_upgraded`.
+
+**Rerun.** The tester's script was not run again.

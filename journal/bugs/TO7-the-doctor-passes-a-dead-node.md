@@ -11,3 +11,5 @@ Found by: a tester of the operator's tools
 **Fix.** A node that has given no final facts by the end of that wait was away.
 
 **Test.** `tests/gateway/test_doctors_last_seconds.py::test_a_node_that_dies_during_the_check_is_named`.
+
+**Rerun.** The tester's script was not run again.

@@ -13,3 +13,5 @@ Found by: a tester of transcripts, at 7da82d50
 **Cost.** One more note for each meeting that has a transcript.
 
 **Test.** `tests/proxy/test_readings.py::test_a_search_is_not_whole_while_sound_is_owed_and_has_that_read`
+
+**Rerun.** The tester's script was not run again, and the test was not seen to fail without the fix.

@@ -13,3 +13,5 @@ Found by: a tester of transcripts, at 7da82d50
 **Cost.** The index is rebuilt once.
 
 **Test.** `tests/proxy/test_searching_and_waiting_pages.py`
+
+**Rerun.** The tester's script was not run again. The test has its pairs.
