@@ -23,6 +23,8 @@ def make(venue):
     maker.delete_a_meeting()
     venue.correct(maker.meetings["erasure"])
     move_everything(venue)
+    for held in [it for it in venue.folder.glob(f"{ASPEN}-*/**/*") if it.is_file() and ".key" not in it.name]:
+        held.unlink()  # as they would be by then, or the keepers give those frames to NATS again
     venue.start_the_room(gateway)
     meeting = until("a meeting", lambda: venue.ask("POST", MEETINGS, {"title": "In NATS", "retention_days": 20_000}))
     path = maker.meetings["hot"] = f"{MEETINGS}/{meeting['id']}"

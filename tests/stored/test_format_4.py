@@ -37,6 +37,17 @@ def assert_whole(venue, *, has_tokens=True):
 
 
 @pytest.mark.slow
+def test_the_first_meeting_is_only_in_the_stores(tmp_path):
+    with unpacked(tmp_path) as venue:
+        for path in venue.folder.glob("archive-*/store/*/*/[0-9]*"):
+            path.unlink()
+        venue.start_the_archive()
+        closed_at = MANIFEST["meetings"]["erasure"]["closed_at"]
+        cold = {key for key, it in MANIFEST["frames"].items() if it["captured_at"] < closed_at}
+        assert len(cold) > 50 and venue.archived().keys() == MANIFEST["frames"].keys() - cold
+
+
+@pytest.mark.slow
 @pytest.mark.whole_room
 def test_a_venue_of_format_4_opens_whole(tmp_path):
     with unpacked(tmp_path) as venue:
