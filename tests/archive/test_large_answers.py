@@ -1,0 +1,53 @@
+"""An answer that a narrow link takes long to carry is waited for. One that never comes is not."""
+
+import asyncio
+import itertools
+from contextlib import suppress
+from unittest.mock import patch
+
+import nats
+import pytest
+
+from micmesh.archive.nats_replica import NatsReplica
+from micmesh.archive.patient_client import MOST_TIMEOUTS, PatientClient
+from tests.archive.servers import TOKEN, Servers
+
+
+def test_a_busy_link_excuses_no_answer_once_a_ping_has_come_back():
+    async def story():
+        with patch.object(client := PatientClient(), "_counts", lambda: (0, 0, 100_000 * next(turns))):
+            await client.patiently(asyncio.Event().wait(), 0.01)
+
+    turns = itertools.count()
+    with pytest.raises(nats.errors.TimeoutError):
+        asyncio.run(story())
+    assert next(turns) == 1 + MOST_TIMEOUTS
+
+
+@pytest.mark.slow
+def test_a_megabyte_is_read_through_a_link_of_80_kb_a_second(tmp_path):
+    async def carry(reader, writer, bytes_a_second):
+        with suppress(OSError):
+            while data := await reader.read(4096):
+                await asyncio.sleep(len(data) / bytes_a_second)
+                writer.write(data)
+        writer.close()
+
+    async def relay(reader, writer):
+        answers, requests = await asyncio.open_connection(*servers.urls[0].removeprefix("nats://").split(":"))
+        await asyncio.gather(carry(reader, requests, 1e9), carry(answers, writer, 80_000))
+
+    async def story():
+        await servers.restart(0)
+        async with await asyncio.start_server(relay, "127.0.0.1", 0) as link:
+            replica = NatsReplica(f"nats://127.0.0.1:{link.sockets[0].getsockname()[1]}", "fir", TOKEN)
+            await replica.dial()
+            assert await replica.put_note("large", bytes(1_000_000))
+            assert await replica.get_note("large") == bytes(1_000_000)
+            await replica.close()
+
+    servers = Servers(tmp_path)
+    try:
+        asyncio.run(story())
+    finally:
+        servers.kill(0)
