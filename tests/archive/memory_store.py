@@ -28,7 +28,7 @@ class MemoryStore:
 
     async def names(self, folder: str) -> list[str]:
         self._refuse(self.is_away)
-        below = (it.removeprefix(f"{folder}/") for it in self.objects if it.startswith(f"{folder}/"))
+        below = (it.removeprefix(f"{folder}/") for it in self.objects if it.startswith(folder and f"{folder}/"))
         return sorted({it.partition("/")[0] for it in below})
 
     async def get(self, path: str, part: tuple[int, int] | None = None) -> bytes | None:

@@ -1,27 +1,45 @@
 """A server whose catalogue names objects that its store has lost is no witness that there is nothing."""
 
 import math
-from contextlib import suppress
 
 import pytest
 
 from micmesh.archive import scrub
-from micmesh.archive.segment import page_of
+from micmesh.archive.history import History
 from micmesh.archive.union import ArchiveUnreachableError
-from tests.archive.test_store_mishaps import play
-from tests.archive.tier_races import TAKES, _frame
+from tests.archive.test_store_mishaps import FRAMES, play
+from tests.archive.tier_races import ROOM
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="FA4: a store that has lost a page lists it as empty")
+async def short_pages(venue, *, is_greedy):
+    (union := venue._union()).is_greedy = is_greedy
+    return [page async for page in History(union, ROOM).pages() if page.is_short]
+
+
 def test_a_page_that_only_a_silent_server_still_has_is_not_called_empty():
     @play
     async def _(venue):
         await venue.record()
         await scrub.scrub(venue._union(), repair=True)
+        venue.archive.servers[2].answers_from_s = math.inf
         for server in 0, 1:
+            assert len(await venue.read()) == FRAMES
             venue.stores[server].objects.clear()
             venue.start_mover(server)
-        venue.archive.servers[2].answers_from_s = math.inf
-        with suppress(ArchiveUnreachableError):
-            listing = await venue._union().listing(page_of(_frame(TAKES[0], 10).captured_at))
-            assert any(listing.values())
+        with pytest.raises(ArchiveUnreachableError):
+            await venue.read()
+        venue._heal()
+        assert len(await venue.read()) == FRAMES
+
+
+@pytest.mark.parametrize("is_greedy", [False, True])
+def test_a_reading_tells_what_every_store_has_lost_from_what_was_erased(is_greedy):
+    @play
+    async def _(venue):
+        await venue.record()
+        await venue.erase(3, 30)
+        assert not await short_pages(venue, is_greedy=is_greedy)
+        for server in range(3):
+            venue.stores[server].objects.clear()
+            venue.start_mover(server)
+        assert await short_pages(venue, is_greedy=is_greedy)

@@ -10,15 +10,17 @@ from tests.archive.test_store_mishaps import play
 from tests.archive.tier_races import TAKES, _frame
 
 
-@pytest.mark.xfail(raises=ArchiveUnreachableError, reason="FA3: a reading is refused for its whole hour")
-def test_a_later_meeting_of_the_same_hour_can_be_read():
-    frame = _frame(TAKES[0], 60)
-    later = Text("b-1", 0, b"good morning", (Source(frame.stream, frame.captured_at, frame.captured_at),))
-    assert later.hour == LINE.hour
+@pytest.mark.parametrize("seq", [28, 32, 60])
+def test_another_meeting_of_the_same_hour_can_be_read(seq):
+    frame = _frame(TAKES[0], seq)
+    other = Text("b-1", 0, b"good morning", (Source(frame.stream, frame.captured_at, frame.captured_at),))
+    assert other.hour == LINE.hour
 
     @play
     async def _(venue):
         await corrected(venue, is_shared=True)
         harm(venue.stores[0], "is lost")
-        await texts.add(venue._union(), [later])
-        assert await texts.read(venue._union(), later.hour, since=frame.captured_at) == [later]
+        await texts.add(venue._union(), [other])
+        assert await texts.read(venue._union(), other.hour, frame.captured_at, frame.captured_at + 1) == [other]
+        with pytest.raises(ArchiveUnreachableError):
+            await texts.read(venue._union(), LINE.hour, LINE.sources[0].first, LINE.sources[0].first + 1)

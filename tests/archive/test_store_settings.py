@@ -58,7 +58,7 @@ def test_a_server_leaves_no_sound_behind_and_remembers_its_store(tmp_path):
 
 
 @pytest.mark.slow
-def test_moved_sound_outlives_a_change_of_token_and_its_loss_is_told(tmp_path, monkeypatch, capsys):
+def test_moved_sound_outlives_a_change_of_token_and_its_loss_is_told(tmp_path, monkeypatch):
     write_certificate(certificate := tmp_path / "archive.pem", TOKEN, ["127.0.0.1"])
     monkeypatch.setenv("SSL_CERT_FILE", str(certificate))
     (store := tmp_path / "store").mkdir()
@@ -73,10 +73,12 @@ def test_moved_sound_outlives_a_change_of_token_and_its_loss_is_told(tmp_path, m
     servers.token = TOKEN
     with servers:
         assert seqs_read(servers) == [*segments]
-        assert archive_command("verify", servers) == 2 and "copy store.keys" in capsys.readouterr().err
-    shutil.copy(servers.disk(0) / "store.keys", servers.disk(2))
+        assert eventually(lambda: archive_command("scrub", servers) == 0)
+    for index in range(3):
+        shutil.rmtree(servers.disk(index))
     with servers:
         assert eventually(lambda: archive_command("scrub", servers) == 0)
+        assert seqs_read(servers)[:480] == [*range(480)]
         for path in store.glob("fir/*/7083359_*"):  # from 240 s to 480 s
             path.unlink()
         assert archive_command("export", servers, *span(200, 479), "--out", tmp_path / "export") == 1

@@ -331,9 +331,13 @@ def test_what_the_other_gateway_of_a_split_left_in_an_old_page_is_not_taken_for_
 def test_a_copy_that_a_server_has_dropped_by_itself_is_taken_for_rot() -> None:
     rig = _scrubbed_room()
     old = cut(meeting("fir", rig.now - 3600).requests[9].records, None, 0)[0]
-    for replica in rig.union.replicas[:2]:
+    for replica in rig.union.replicas:
         at_once(replica.put(old))
     rig.scrub_for(100)
+    assert rig.scrubber.rot_found_at < 0
+    (handle,) = at_once(replica.labels(old.label.page)) or ()
+    at_once(replica.remove(handle))
+    rig.scrub_for(700)  # until the next pass
     assert rig.scrubber.rot_found_at > 0
 
 

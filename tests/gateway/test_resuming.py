@@ -311,7 +311,7 @@ def test_saves_that_are_recovered_out_of_order_all_come_also_for_frames_that_the
     asyncio.run(story())
 
 
-def test_a_client_resumes_with_one_server_dead_and_two_restarted_and_only_a_stream_with_a_hole_waits() -> None:
+def test_a_client_resumes_with_one_server_dead_and_two_restarted_and_only_the_earlier_stream_waits() -> None:
     async def story() -> None:
         room = ScriptedRoom()
         room.begin("1")
@@ -326,7 +326,7 @@ def test_a_client_resumes_with_one_server_dead_and_two_restarted_and_only_a_stre
         async with connected(room, {"from": "1:3"}) as received:
             await live(room, 4)
             assert seqs(received, "1-2") == list(range(1004))
-            assert seqs(received, "1") == list(range(3, lost.settled[0].first))
+            assert seqs(received, "1") == []
             room.archive_is_up = True
             await live(room, 4)
         assert (seqs(received, "1"), of_kind(received, Gap)) == (list(range(3, 100)), [])

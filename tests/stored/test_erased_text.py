@@ -14,7 +14,7 @@ from micmesh.archive.stores import Servers
 from micmesh.orders.facts import Note
 from micmesh.proxy.meetings.rooms import Rooms
 from micmesh.proxy.meetings.view import TITLE
-from tests.stored.venue import ARCHIVE_SECRET, ASPEN, SECRET, Venue
+from tests.stored.venue import ARCHIVE_SECRET, ASPEN, SECRET, SERVERS, Venue, until
 
 
 @pytest.fixture
@@ -81,4 +81,17 @@ def test_servers_that_have_each_document_in_one_part_lose_no_title_and_overwrite
     with patch.dict(nats_replica._KEPT, orders=1):
         asyncio.run(store_in_one_part())
     assert not files_with_the_title(venue, store_and_delete(venue, share(venue, new_proxy(venue, "second"))))
-    assert share(venue, new_proxy(venue, "third")).view(old.id).title == "The budget"
+    third = share(venue, new_proxy(venue, "third"))
+    assert third.view(old.id).title == "The budget"
+
+    third.delete(third.view(old.id))
+    kept = third.open("The next budget", 30, None)
+    share(venue, third)
+    assert files_with_the_title(venue, old)
+    venue.kill(*SERVERS)
+    for mark in venue.folder.glob("archive-*/*.shed"):  # which format 3 did not make
+        mark.unlink()
+    venue.start_the_archive()
+    until("the old files to go", lambda: not files_with_the_title(venue, old), 30)
+    assert (fourth := share(venue, new_proxy(venue, "fourth"))).view(kept.id).title == "The next budget"
+    assert all(fourth.ledger.meeting(it).digest == third.ledger.meeting(it).digest for it in third.ledger.changed)

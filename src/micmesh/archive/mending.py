@@ -32,10 +32,11 @@ class Diagnosis:
     lost: int = 0  # segments whose every copy is damaged
 
     @property
-    def has_dropped_copy(self) -> bool:
-        """A server has nothing of a segment that two others have. What only one has is of a write that never ended."""
+    def most_missing(self) -> int:
+        """From one server, of segments that two others have. What only one has is of a write that never ended."""
         holders = ((server, {it.server for it in self.intact[lacked.label.name]}) for server, lacked in self.lacking)
-        return any(server not in others and len(others) > 1 for server, others in holders)
+        missing = Counter(server for server, others in holders if server not in others and len(others) > 1)
+        return max(missing.values(), default=0)
 
     def flaws(self) -> Counter[int]:
         return Counter(server for server, _ in self.lacking)

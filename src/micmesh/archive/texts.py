@@ -4,6 +4,7 @@ A correction cannot be made again, and without it the words that it took out com
 correction that was stored, or it fails. Coroutines raise ArchiveUnreachableError.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -15,7 +16,7 @@ from micmesh.archive.pace import is_patient, patiently
 from micmesh.archive.segment import page_of
 from micmesh.archive.tiers.requests import AddTexts, ReadTexts, Reply, Request
 from micmesh.archive.tiers.text_catalogue import Hour, missed_among, read_text_catalogue
-from micmesh.archive.tiers.texts import HOUR_S, NO_TEXTS, Text, digest_of_texts, merged
+from micmesh.archive.tiers.texts import HOUR_S, LONGEST_S, NO_TEXTS, Text, digest_of_texts, merged
 from micmesh.archive.union import UNSURE, ArchiveUnreachableError, Union
 from micmesh.orders.takes import take_of
 from micmesh.orders.verdict import Verdicts
@@ -51,25 +52,25 @@ def loss_of(hour: int) -> str:
     )
 
 
-async def read(union: Union, hour: int, since: float = 0.0) -> list[Text]:
-    """Whatever the verdict on them. It may lack some of the sound before `since`. A server is given what it lacks."""
+async def read(union: Union, hour: int, start: float = 0.0, stop: float = math.inf) -> list[Text]:
+    """Those that reach into that span, whatever the verdict on them. A server is given what it lacks."""
     if not await _has_stores(union):
         return []
     views = dict(union.views)
-    reading = _joined(union, hour, await _ask_most(union, ReadTexts(hour)))
+    reading = _joined(union, hour, await _ask_most(union, ReadTexts(hour)), start, stop)
     absent = {*union.with_movers(range(len(union.replicas)))} - reading.held.keys()
     if absent and reading.is_lost and not is_patient():  # a slow server is needed after all
-        return await patiently(read)(union, hour, since)
+        return await patiently(read)(union, hour, start, stop)
     if absent:
         steady = await union.unrestarted(reading.witnesses, views)
-        if reading.is_lost or union.sure_servers(_first_page(union, hour, since), steady) < union.majority:
+        if reading.is_lost or union.sure_servers(_first_page(union, hour, start - LONGEST_S), steady) < union.majority:
             raise ArchiveUnreachableError("; ".join(filter(None, [UNSURE, union.movers.explain(absent)])))
     elif reading.is_lost:
         raise ArchiveUnreachableError(loss_of(hour))
     for server, lacked in reading.lacked.items():
         if lacked:
             await union.tell({server: _give(union, server, hour, lacked)})
-    return reading.texts
+    return [it for it in reading.texts if it.reaches_into(start, stop)]
 
 
 async def add(union: Union, texts: Iterable[Text]) -> bool:
@@ -115,12 +116,16 @@ def uneven(digests: Sequence[Mapping[int, str]]) -> list[int]:
     return sorted(hour for hour, its in found.items() if len(its) > 1 or not all(its))
 
 
-def _joined(union: Union, hour: int, replies: Mapping[int, Reply]) -> Reading:
+def _joined(
+    union: Union, hour: int, replies: Mapping[int, Reply], start: float = 0.0, stop: float = math.inf
+) -> Reading:
+    """It misses only the corrections that reach into that span."""
     every, verdicts = [*merged(it for reply in replies.values() for it in reply.texts).values()], union.verdicts
     digests = {digest_of_texts(it) for it in (every, *(reply.texts for reply in replies.values()))}
     held, lacked = dict[int, Hour](), dict[int, list[Text]]()
     for server, reply in replies.items():
-        missed = [it for it in missed_among(reply.hour.missed, every) if not it.is_gone(verdicts)]
+        missed = [it for it in missed_among(reply.hour.missed, every) if it.reaches_into(start, stop)]
+        missed = [it for it in missed if not it.is_gone(verdicts)]
         held[server] = replace(reply.hour, texts=reply.texts, missed=missed)
         lacked[server] = [it for it in sorted({*every} - {*reply.texts}) if may_be_stored(it, verdicts)]
     witnesses = {server for server, it in held.items() if digests.issuperset(it.unread) and not it.missed}

@@ -9,7 +9,7 @@ from contextlib import AbstractAsyncContextManager, suppress
 from micmesh import vital
 from micmesh.archive.expiry import Expiry
 from micmesh.archive.jetstream import RoomArchive
-from micmesh.archive.scrub import REST_S, Scrubber
+from micmesh.archive.scrub import REST_S, Scrubber, of_forgotten_stores
 from micmesh.archive.tiers.mending import Tally, scrub_day
 from micmesh.archive.tiers.requests import Status
 from micmesh.archive.union import ArchiveUnreachableError
@@ -105,8 +105,10 @@ def _troubles(archive: RoomArchive, scrubber: Scrubber) -> Iterator[tuple[Alarm,
         yield Alarm.ARCHIVE_DOWN, f"the archive takes no audio: {silence or archive.writer.refusal}"
     elif absent:
         yield Alarm.ARCHIVE_SERVER_DOWN, f"archive server {silence}"
-        if archive.writer.is_surveyed and not union.sure_servers(0, union.views):
-            yield Alarm.ARCHIVE_STALE, f"older history cannot be exported: two archive servers restarted, and {silence}"
+        if archive.writer.is_surveyed and not union.is_sure:
+            yield Alarm.ARCHIVE_STALE, f"older history waits: an archive server has restarted, and {silence}"
+    if forgotten := of_forgotten_stores(union):
+        yield Alarm.STORE_DOWN, forgotten
     for server, lacked in scrubber.behind.items():
         if lacked > _BEHIND_SEGMENTS:
             yield Alarm.ARCHIVE_SERVER_BEHIND, f"archive server {archive.replicas[server].name} is being refilled"

@@ -18,11 +18,15 @@ _ID = re.compile(r"id_[a-f0-9]{16}")
 
 
 class KnownStore:
-    def __init__(self, store: Store, memory: Path, complaint: str) -> None:
-        """The file `memory` has the id."""
-        self.unchecked, self._memory, self._complaint = store, memory, complaint
+    def __init__(self, store: Store, memory: Path, complaint: str, place: str = "") -> None:
+        """The file `memory` has the id. The store has a `place` if it is outside its server's folder."""
+        self.unchecked, self._memory, self._complaint, self._place = store, memory, complaint, place
         self._id = memory.read_text(errors="replace") if memory.exists() else ""
         self._adopting = asyncio.Lock()
+
+    def outer(self) -> tuple[str, str]:
+        """Its id and its place, if it has both."""
+        return (self._id, self._place) if self._id and self._place else ("", "")
 
     async def is_here(self) -> bool:
         """Any place will do until the store has been used. Raises StoreError."""

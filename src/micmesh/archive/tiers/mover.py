@@ -7,7 +7,7 @@ in the catalogue. So a mover can be stopped at any point.
 
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -15,7 +15,7 @@ from typing import NamedTuple, Protocol
 
 import msgspec
 
-from micmesh.archive.replica import FORMAT, Handle, Replica
+from micmesh.archive.replica import FORMAT, Handle, Replica, State
 from micmesh.archive.segment import PAGE_S, Label, Segment
 from micmesh.archive.tiers import notes, requests
 from micmesh.archive.tiers.notes import RefusedError, sure, taken
@@ -76,8 +76,19 @@ class Files(Protocol):
 class Mover:
     """Coroutines raise StoreError. Run one at a time, but for `answer` to one of `requests.READS`."""
 
-    def __init__(self, replica: Replica, files: Files, store: RoomStore, kept_pages: int = RECENT_PAGES) -> None:
-        """The newest `kept_pages` stay in NATS, so that a gateway starts and saves without the store."""
+    def __init__(
+        self,
+        replica: Replica,
+        files: Files,
+        store: RoomStore,
+        kept_pages: int = RECENT_PAGES,
+        outer: Callable[[], tuple[str, str]] = lambda: ("", ""),
+    ) -> None:
+        """The newest `kept_pages` stay in NATS, so that a gateway starts and saves without the store.
+
+        See `KnownStore` for `outer`.
+        """
+        self._outer = outer
         self.problem = ""  # why its own work last failed, for `Status`
         self._replica, self._files, self._store, self._kept_pages = replica, files, store, kept_pages
         self._texts, self._orders = CataloguedTexts(replica, store.texts), store.orders_of(replica)
@@ -187,12 +198,14 @@ class Mover:
 
     async def _start(self) -> None:
         """A server that has lost its disk finds again what its store has."""
-        if (boot := sure(await self._replica.look()).boot) != self._started_for:
+        if (view := sure(await self._replica.look())).boot != self._started_for:
             days, self._copied = await self._store.days(), set()
             due = {*sorted(days)[-_NEWEST_DAYS:], *(days - sure(await self._replica.days()))}
             due.update([it for it in sorted(days - due) if not await self._texts.is_catalogued(it)])
             await self._store.try_each(partial(self._sweep_day, day, Erasures()) for day in sorted(due))
-            self._started_for = boot
+            self._started_for, view = view.boot, sure(await self._replica.look())
+        if view.revision and (state := self._with_its_store(view.state)) != view.state:
+            await self._replica.put_state(view, state)  # or else the next time
 
     async def _newest_pages(self, count: int) -> list[int]:
         pages = list[int]()
@@ -226,10 +239,16 @@ class Mover:
         """An older version would neither read it nor erase it."""
         for _ in range(_TRIES_AT_THE_STATE):
             view = sure(await self._replica.look())
-            state = msgspec.structs.replace(view.state, format=FORMAT, has_store=True)
+            state = self._with_its_store(msgspec.structs.replace(view.state, format=FORMAT, has_store=True))
             if state == view.state or await self._replica.put_state(view, state):
                 return
         taken(False)
+
+    def _with_its_store(self, state: State) -> State:
+        """A server that has its disk leaves a store only if that is empty, or a person has given it up."""
+        id, place = self._outer()
+        rules = state.rules if state.outer_store == id else state.rules.with_store(state.outer_store, "")
+        return msgspec.structs.replace(state, rules=rules.with_store(id, place), outer_store=id)
 
     async def _copy(
         self, block: int, held: Mapping[Handle, Label | None], added: Sequence[Segment] = (), *, believes: bool = False

@@ -13,14 +13,18 @@ from pathlib import Path
 import msgspec
 from nats.aio.msg import Msg
 from nats.js import JetStreamContext
+from nats.js.api import Header
 from nats.js.errors import NotFoundError
 
 from micmesh import durable
 from micmesh.archive.accounts import streams_folder
 from micmesh.archive.nats_replica import TIMEOUT_S, NatsReplica
-from micmesh.archive.replica import Handle
+from micmesh.archive.replica import TEXT, Handle
 from micmesh.archive.segment import Label
 from micmesh.archive.tiers.mover import File
+from micmesh.common import MALFORMED
+from micmesh.orders.facts import is_text
+from micmesh.orders.ledger import Document
 
 _FILE_BYTES = 8 << 20  # NATS begins a new file for a message that would take the last one beyond this
 _RECORD = struct.Struct("<IQ")  # each begins with its length and its sequence
@@ -34,6 +38,9 @@ class NatsFiles(NatsReplica):
         stream = self._stream("segments")
         self._messages = streams_folder(folder, room, token) / stream / "msgs"
         self._begun = folder / f"{stream}.emptying"  # has the numbers of the files that may be partly emptied
+        self._orders = streams_folder(folder, room, token) / self._stream("orders")
+        self._shed = folder / f"{self._orders.name}.shed"  # it is there once `shed_old_orders` has nothing to do
+        self._had_orders = self._orders.exists()
         self._firsts: dict[tuple[str, int], int] = {}  # by a file's name and the time of its last write
         self._growing_since_s: dict[int, float] = {}  # by the last file's number
         self._subscribed: object = None  # the connection
@@ -84,6 +91,31 @@ class NatsFiles(NatsReplica):
         await asyncio.to_thread(durable.replace_file, self._begun, " ".join(map(str, begun)).encode())
         return await self._call(empty, last.boot)
 
+    async def shed_old_orders(self) -> None:
+        """Format 3 overwrote no document, so its files still have erased names. This writes the rest into new ones.
+
+        It waits until each document's text has been parted from it. Raises OSError.
+        """
+
+        async def shed(jetstream: JetStreamContext) -> bool:
+            listed = await self._list(jetstream, "orders", f"{self._room}.orders.*", with_bodies=True)
+            if any(map(_has_text, {it.subject: it for it in listed.values()}.values())):
+                return False
+            boot, filler = self.boot, bytes(_FILE_BYTES)
+            if not (last := await self._publish(f"{self._room}.orders.no.document", filler, None, boot)):
+                return False
+            for is_written in False, True:
+                listed = await self._list(jetstream, "orders", f"{self._room}.orders.*", with_bodies=True)
+                if not (old := [at for at in {it.subject: at for at, it in listed.items()}.values() if at < last]):
+                    return await jetstream.purge_stream(self._orders.name, last + 1)
+                for at in () if is_written else old:
+                    headers = (listed[at].headers or {}) | {Header.EXPECTED_LAST_SUBJECT_SEQUENCE.value: str(at)}
+                    await self._publish(listed[at].subject, listed[at].data, headers, boot)
+            return False
+
+        if not self._shed.exists() and (not self._had_orders or await self._call(shed)):
+            self._shed.touch()
+
     async def _messages_in(self, jetstream: JetStreamContext, first: int, stop: int | None) -> dict[int, Msg]:
         most = None if stop is None else max(stop - first, 1)
         listed = await self._list(jetstream, "segments", f"{self._room}.segments.>", first - 1, most)
@@ -115,6 +147,14 @@ class NatsFiles(NatsReplica):
             self._growing_since_s = {found[0].number: self._growing_since_s.get(found[0].number, time.monotonic())}
             found[0] = found[0]._replace(growing_s=time.monotonic() - self._growing_since_s[found[0].number])
         return found[::-1]
+
+
+def _has_text(message: Msg) -> bool:
+    """Outside the part that is for it."""
+    with suppress(*MALFORMED):
+        facts = msgspec.msgpack.decode(message.data, type=Document).facts
+        return not message.subject.endswith(TEXT) and any(map(is_text, facts))
+    return False
 
 
 def _sequences_in(path: Path) -> Iterator[int]:

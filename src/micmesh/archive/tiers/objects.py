@@ -69,8 +69,12 @@ class Keys:
     """The last one seals, and all of them open."""
 
     def __init__(self, keys: Sequence[bytes]) -> None:
-        self._ciphers = {digest_of(key): AESGCM(key) for key in keys}
-        self.current = digest_of(keys[-1])
+        self.current, self.every = digest_of(keys[-1]), set[bytes]()
+        self.add(keys)
+
+    def add(self, keys: Iterable[bytes]) -> None:
+        self.every.update(keys)
+        self._ciphers = {digest_of(key): AESGCM(key) for key in self.every}
 
     def __contains__(self, id: str) -> bool:
         return id in self._ciphers

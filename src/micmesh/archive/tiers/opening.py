@@ -18,7 +18,7 @@ _KEY_BYTES = 32
 _OWN, _PLACE, _MOUNT, _ID = "store", "store.place", "store.mount", "store.id"  # in the server's folder
 
 
-def open_store(folder: Path, given: str | None, token: str | None) -> Store:
+def open_store(folder: Path, given: str | None, token: str | None) -> KnownStore:
     """The one that is given, or else the last that was, or else one in the server's own folder."""
     memory = folder / _PLACE
     last = os.fsdecode(memory.read_bytes()).strip() if memory.exists() else ""
@@ -48,7 +48,9 @@ def _opened(folder: Path, place: str, *, is_mount: bool = False) -> KnownStore:
         f"{place or path} lacks the file id_... of this server's store: mount its disk, or put back all that it held. "
         f"If it is gone for good, remove {folder / _PLACE}, and restart the server"
     )
-    return KnownStore(Bucket(place) if "://" in place else Folder(path, is_mount=is_mount), folder / _ID, complaint)
+    store = Bucket(place) if "://" in place else Folder(path, is_mount=is_mount)
+    outer = "" if path.is_relative_to(folder.resolve()) else place.encode(errors="replace").decode()
+    return KnownStore(store, folder / _ID, complaint, outer)
 
 
 async def _leave(folder: Path, last: str, place: str) -> None:

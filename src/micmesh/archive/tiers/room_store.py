@@ -81,8 +81,8 @@ class RoomStore:
         lists = {f"{folder}/{it}": it.rpartition("_")[2] for it in listed if it.startswith(_ERASED) and "." not in it}
         if any(key not in self._keys for key in (*lists.values(), *(it.key for it in names))):
             raise StoreError(
-                f"the store's {folder} was written with another archive token; if that was this archive's, copy "
-                "store.keys from a server that ran with it, and restart this one"
+                f"the store's {folder} was written with another archive token; if that was this archive's, start "
+                "this server once with it, or copy store.keys from a server that ran with it"
             )
         for path, key in lists.items():  # one that is damaged is written again, by a server that has a note of it
             if packed := self._keys.open(key, await self._store.get(path) or b"", path):

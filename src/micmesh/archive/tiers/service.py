@@ -19,13 +19,15 @@ from nats.aio.msg import Msg
 
 from micmesh import vital
 from micmesh.archive.nats_replica import NatsReplica, escaped, rooms_of
+from micmesh.archive.tiers.identity import KnownStore
+from micmesh.archive.tiers.keyring import share_keys
 from micmesh.archive.tiers.mover import File, Mover
 from micmesh.archive.tiers.nats_files import NatsFiles
 from micmesh.archive.tiers.notes import NATS_IS_SILENT
 from micmesh.archive.tiers.objects import Keys
 from micmesh.archive.tiers.requests import READS, Reply, Request, Sweep
 from micmesh.archive.tiers.room_store import RoomStore
-from micmesh.archive.tiers.store import Store, StoreError
+from micmesh.archive.tiers.store import StoreError
 from micmesh.common import MALFORMED
 
 _QUIET_S = 300.0  # after a file's last write, its blocks are whole
@@ -49,7 +51,7 @@ class Settings:
     folder: Path
     token: str | None
     certificate: Path | None  # the server's, which alone is trusted
-    store: Store
+    store: KnownStore
     keys: Keys
     hot_s: float  # for how long sound stays in NATS,
     hot_bytes: int  # unless all rooms together have more than this
@@ -61,6 +63,7 @@ class Service:
         self.settings, self._rooms = settings, rooms
         self.files: dict[str, list[File]] = {}  # by room
         self.turns = asyncio.Semaphore(_ROOMS_AT_ONCE)
+        self._keys_due_s = -math.inf
         self.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self.tls.check_hostname, self.tls.verify_flags = False, ssl.VERIFY_X509_PARTIAL_CHAIN
 
@@ -83,6 +86,13 @@ class Service:
                     self.files.pop(room, None)
                 await asyncio.sleep(_DIAL_EVERY_S)
 
+    async def share_the_keys(self) -> None:
+        """With no token, anybody can make the key that would seal them."""
+        if self.settings.token and time.monotonic() >= self._keys_due_s:
+            with suppress(StoreError):  # whatever needs the store says why
+                await share_keys(self.settings.store, self.settings.keys)
+                self._keys_due_s = time.monotonic() + _TEND_EVERY_S
+
     def ages_s(self) -> tuple[float, float]:
         """At which a file is copied, and at which it is emptied. If space is needed, the oldest of all rooms go."""
         settings, files = self.settings, sorted((it.age_s, it.size_bytes) for its in self.files.values() for it in its)
@@ -98,7 +108,7 @@ class _Room:
         self._service, self._room, settings = service, room, service.settings
         self._nats = NatsFiles(settings.url, room, settings.token, settings.folder, service.tls)
         store = RoomStore(settings.store, escaped(room), settings.keys, asyncio.to_thread)
-        self._mover = Mover(self._nats, self._nats, store)
+        self._mover = Mover(self._nats, self._nats, store, outer=settings.store.outer)
         self._lock = asyncio.Lock()
         self._jobs: dict[str, asyncio.Task[Reply]] = {}
 
@@ -119,11 +129,13 @@ class _Room:
             nonlocal tend_at_s
             service.files[self._room] = await self._nats.files()
             is_due = time.monotonic() >= tend_at_s
+            await service.share_the_keys()
             checked = random.getrandbits(32) if is_due and not next(tends) % _TENDS_A_CHECK else None
             kept = await self._guarded(keep_orders(is_due, checked))  # moving may be what makes room for them
             left_bytes = await mover.move(*service.ages_s())
             if is_due:
                 await mover.tend(checked)
+                await self._nats.shed_old_orders()
                 tend_at_s = time.monotonic() + _TEND_EVERY_S * rest_s / _MOVE_EVERY_S
             return Reply(problem=kept.problem, left_bytes=left_bytes)
 

@@ -20,7 +20,7 @@ from micmesh.archive.tiers.slots import Erasures, digest_of
 from micmesh.archive.tiers.store import Store, StoreError
 from micmesh.orders.facts import Seconds
 from micmesh.orders.spans import Moments
-from micmesh.orders.verdict import TOUCH_S, Verdicts
+from micmesh.orders.verdict import FRAME_S, TOUCH_S, Verdicts
 
 HOUR_S = 3600
 LONGEST_S = 120.0  # from a text's first frame to its last
@@ -54,6 +54,9 @@ class Text(Struct, frozen=True, array_like=True, order=True, omit_defaults=True)
     def is_correction(self) -> bool:
         """A person's work, under its line's key, a slash and more. Any other text can be made again from the sound."""
         return "/" in self.key
+
+    def reaches_into(self, start: float, stop: float) -> bool:
+        return any(it.first < stop and it.last + FRAME_S > start for it in self.sources)
 
     def is_gone(self, by: Verdicts | Erasures) -> bool:
         if not self.is_wordless:

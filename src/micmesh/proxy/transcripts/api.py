@@ -106,7 +106,11 @@ class TranscriptApi:
         for name, id in listed[:_MEETINGS_FOUND]:
             room, _, custodian = self._meetings.of(name)
             if meeting := room.view(id):
-                before, lines = meeting.opened_at, (await _or_unavailable(self._library.read(meeting))).script.lines
+                before = meeting.opened_at
+                try:
+                    lines = (await self._library.read(meeting)).script.lines
+                except InputError:
+                    lines, is_whole = [], False
                 is_withheld = id in custodian.doubts or custodian.is_overdue(meeting) or meeting.facts.is_deleted
                 is_whole &= id not in custodian.doubts
                 if not is_withheld and (best := _best(lines, terms)):

@@ -65,8 +65,7 @@ async def stored_script(
     ledger, script, near = verdicts.ledger, Script(is_timed=is_timed), [(span.start - LONGEST_S, span.stop)]
     takes = verdicts.takes_of(ledger.meeting(meeting)) if meeting else map(verdicts.take, ledger.takes)
     for hour in await servers.hours(room, Moments(it for take in takes for it in take.extent & near)):
-        texts = await servers.texts(room, hour, span.start - LONGEST_S)
-        texts = [it for it in texts if any(a < span.stop and b + FRAME_S > span.start for _, a, b in it.sources)]
+        texts = await servers.texts(room, hour, span.start, span.stop)
         script.add(it for it in texts if servers.sight == "all" or is_served(it, verdicts, time.time(), meeting))
     return script
 

@@ -1,0 +1,59 @@
+"""What a server's own disk knew of its store outlasts that disk."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from micmesh.archive.tiers.keyring import share_keys
+from micmesh.archive.tiers.objects import Keys
+from tests.archive.fir import archive_command
+from tests.archive.memory_store import MemoryStore
+from tests.archive.tiered import AT_ONCE, TieredServers, eventually, record
+
+
+def test_the_last_token_and_the_store_give_the_keys_of_all_earlier_ones_and_no_other_does():
+    async def keys_with(*own):
+        await share_keys(store, keys := Keys(own))
+        return keys.every
+
+    store, (first, second, third, strangers) = MemoryStore(), (bytes([it]) * 32 for it in range(4))
+    for change in (first, second), (second, third):
+        asyncio.run(keys_with(*change))
+    assert asyncio.run(keys_with(third)) == {first, second, third}
+    assert [asyncio.run(keys_with(it)) for it in (first, strangers)] == [{first}, {strangers}]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("way_out", ["it is given again", "it is given up"])
+def test_no_deletion_ends_while_a_wiped_server_has_forgotten_its_store(tmp_path, way_out, capsys):
+    def start_anew(*store):
+        servers.kill(0, wipe=True)
+        servers.options = ["--rooms", "fir", *AT_ONCE, *store]
+        asyncio.run(servers.restart(0))
+
+    def run(action, *words):
+        capsys.readouterr()
+        return archive_command(action, servers, *words)
+
+    def fails_for_the_store(*words):
+        assert run(*words)
+        return str(big) in "".join(capsys.readouterr())
+
+    def stored_bytes():
+        return sum(it.stat().st_size for it in big.glob("fir/*/[0-9]*"))
+
+    (big := tmp_path / "big").mkdir()
+    with TieredServers(tmp_path, *AT_ONCE) as servers:
+        start_anew("--store", big)
+        record(servers.urls, seconds=660)
+        assert eventually(lambda: stored_bytes() > 5e6 and run("scrub") == 0)
+        start_anew()
+        for words in ("scrub",), ("verify",), ("delete", "--all", "--yes"):
+            assert eventually(lambda words=words: fails_for_the_store(*words))
+        if way_out == "it is given again":
+            start_anew("--store", big)
+        else:
+            shutil.rmtree(big)
+            run("scrub", "--give-up-stores")
+        assert eventually(lambda: run("scrub") == 0) and stored_bytes() < 1e6
