@@ -3,6 +3,7 @@
 import asyncio
 import json
 import random
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TextIO
@@ -14,6 +15,7 @@ from audit.schedule import QUIET_END_S
 
 _PATIENCE_S = 90  # then an order counts as given, though it is still refused
 _POLL_S = 0.25
+_FIRST_NAMELESS = 10_001  # of the talkers' numbers
 
 
 @dataclass(frozen=True)
@@ -51,7 +53,8 @@ class Chair:
 
     async def _try(self, order: Order, refused: list[float]) -> bool:
         talkers = self._meeting["talkers"]
-        talker = max(talkers, key=int, default="1")  # the newest: an older talker may have no stream left
+        known = (it for it in talkers if int(it) < _FIRST_NAMELESS)
+        talker = max(known, key=int, default="1")  # the newest: an older talker may have no stream left
         method, path, body = {
             "mute": ("POST", "/mute", None),
             "unmute": ("POST", "/unmute", None),
@@ -66,6 +69,16 @@ class Chair:
                 return False
             self._note(line | {"status": answer.status, "answer": await answer.json(), "refused_at": refused})
         return True
+
+    async def settle(self) -> None:
+        """Has the moments erased of which nobody can say whether the erased talker spoke in them."""
+        if ids := [id for id, text in self._meeting.get("doubts", {}).items() if "erased talker's voice" in text]:
+            with suppress(aiohttp.ClientError):
+                async with self._session.post(self._settle_url(), json={"erase": True, "doubts": ids}):
+                    pass
+
+    def _settle_url(self) -> str:
+        return f"{self._url.rpartition('/')[0]}/{self._meeting['id']}/settle"
 
     async def look(self) -> None:
         try:
@@ -87,6 +100,7 @@ async def preside(port: int, room: str, orders: list[Order], folder: Path) -> No
             chair = Chair(f"http://127.0.0.1:{port}/v1/rooms/{room}/meetings/current", session, log)
             while True:
                 await chair.look()
+                await chair.settle()
                 if orders and now() - began_at > orders[0].at_s:
                     await chair.give(orders.pop(0))
                 await asyncio.sleep(_POLL_S)

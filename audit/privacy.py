@@ -14,6 +14,7 @@ _FRAME_S = 0.128
 _SPEAKS = 0.5  # of a frame's `active`
 _MAY_SPEAK = 0.1  # likewise
 _MARGIN_S = 0.5  # on each side of such a frame; moments that are this close are joined, too
+_WORD_S = 0.3
 _SAVING_LAGS_S = 5  # one stream may be saved so far behind another
 _FORGETTING_S = 5  # the documents' 2 s, after 3 s in which to reach the archive again
 
@@ -138,9 +139,12 @@ def check_privacy(record: Record, orders: Orders) -> Iterator[Breach]:
 
 
 def _spoken_at(frames: list[Frame]) -> list[float]:
-    """A frame that no head has judged says 0.5. It counts, unless it repeats a silent one of its own track."""
+    """A microphone that no head has judged says 0.5. That counts if it lasts as long as a word, and does not repeat a
+    silent frame of its own track."""
     silent = _joined((it.captured_at, it.ends_at) for it in frames if it.active < _MAY_SPEAK)
-    unjudged = (it for it in frames if it.active == _SPEAKS)
+    bare = [it for it in frames if it.active == _SPEAKS and it.degraded]
+    runs = [(a, b) for a, b in _joined((it.captured_at, it.ends_at) for it in bare) if b - a >= _WORD_S]
+    unjudged = (it for it in bare if any(a <= it.captured_at < b for a, b in runs))
     doubtful = (
         it for it in unjudged if not any(a - _STAMP_S < it.captured_at and it.ends_at < b + _STAMP_S for a, b in silent)
     )

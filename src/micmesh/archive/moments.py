@@ -1,18 +1,23 @@
 """When a talker spoke. Every microphone hears everyone, so to erase a voice is to erase those moments of the room."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import pairwise
+from typing import NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from micmesh.archive.likeness import Likeness, voiced
 from micmesh.archive.summary import FRAME_S
 from micmesh.events import RATE_HZ, End, Frame, SameTalker, Talkers, is_nameless, plan_id_of
 from micmesh.orders.spans import Moment, Moments
 
 _MAY_SPEAK = 0.1  # of a frame's `active`; journal/erasure.md has what this and the margins cost and save
-_SPEAKS = 0.5
+_UNJUDGED = 0.5  # exactly this says that nobody knows
+_LEAST_DOUBT_S = 0.3  # a shorter run of such frames, as when the radio drops one, cannot hold a remark
+_VOICE_FRAMES = round(30 / FRAME_S)  # of a talker's speech, for their voiceprint
+_UNLINKED_FRAMES = round(2 / FRAME_S)  # with less speech, the mesh links a talker to nobody
 BEFORE_S, AFTER_S = 0.5, 0.5
 _JOINED_WITHIN_S = 0.5
 _SAME_TIME_S = 0.03  # `captured_at` jitters, so a shorter gap is none
@@ -25,13 +30,24 @@ class Speech(Struct):
     own_s: float  # for how long the talker speaks within them
     others_s: float  # and everyone else, added up
     spoken: list[Moment] = []  # the part of the moments that their own frames show
-    linked: list[str] = []  # other streams that were taken for theirs by the voice, which can be wrong, or are nameless
-    guessed: list[Moment] = []  # the part of the moments that follows a stream of theirs whose end is not saved
+    linked: list[str] = []  # other streams that may be theirs by the voice, which can be wrong
+    guessed: list[Moment] = []  # the part of the moments that nobody has judged, or that follows an unsaved end
+    cleared: list[str] = []  # nameless streams that are another's
+
+
+class _Heard(NamedTuple):
+    seq: int
+    start: float
+    stop: float
+    active: float
+    degraded: bool
 
 
 class SpeechFinder:
     def __init__(self) -> None:
-        self._frames = defaultdict[str, list[tuple[int, float, float, float]]](list)  # seq, start, stop and `active`
+        self._frames = defaultdict[str, list[_Heard]](list)
+        self._speech = defaultdict[int, list[Frame]](list)  # by plan id: the first, or all of a nameless stream
+        self._references = defaultdict[int, set[int]](set)  # likewise, of all their speech
         self._last_seqs: dict[str, int] = {}  # of the streams that have ended
 
     @property
@@ -39,8 +55,13 @@ class SpeechFinder:
         return list(self._frames)
 
     def receive(self, frame: Frame) -> None:
-        stop = frame.captured_at + frame.samples / RATE_HZ
-        self._frames[frame.stream].append((frame.seq, frame.captured_at, stop, frame.active))
+        stop, plan_id = frame.captured_at + frame.samples / RATE_HZ, plan_id_of(frame.stream)
+        active = 1.0 if (is_a_remark := is_nameless(frame.stream)) else frame.active
+        self._frames[frame.stream].append(_Heard(frame.seq, frame.captured_at, stop, active, frame.degraded))
+        if active > _UNJUDGED and frame.audio:
+            self._references[plan_id].add(frame.reference)
+            if is_a_remark or len(self._speech[plan_id]) < _VOICE_FRAMES:
+                self._speech[plan_id].append(frame)
 
     def end(self, end: End) -> None:
         self._last_seqs[end.stream] = end.seq
@@ -51,13 +72,19 @@ class SpeechFinder:
         """The archive may have more streams of theirs than these, as from a gateway that was cut off.
 
         Those that go on from them under one plan id are theirs. Those that only a link gives to them may not be.
-        One that no plan named may be anybody's.
+        A short remark may be anybody's, unless its voice says otherwise.
         """
         plan_ids, voices = set(map(plan_id_of, streams)), set(map(talkers.of, streams))
         theirs = [it for it in self._frames if plan_id_of(it) in plan_ids]
         voices |= set(map(talkers.of, theirs))
-        linked = [it for it in self._frames if it not in theirs and (talkers.of(it) in voices or is_nameless(it))]
-        return replace(self.speech_of(theirs, start, stop, talkers.takeovers, erased), linked=linked)
+        speech = [frame for it in sorted(plan_ids) for frame in self._speech[it]]
+        references = {node for it in plan_ids for node in self._references[it]}
+        likeness = Likeness(voiced(speech) if all(map(is_nameless, theirs)) else speech, references)
+        others = [it for it in self._frames if it not in theirs]
+        alike = {*self._remarks_like(likeness, others)}
+        linked = [it for it in others if talkers.of(it) in voices or it in alike]
+        cleared = [it for it in others if is_nameless(it) and it not in linked]
+        return replace(self.speech_of(theirs, start, stop, talkers.takeovers, erased), linked=linked, cleared=cleared)
 
     def speech_of(
         self,
@@ -72,17 +99,16 @@ class SpeechFinder:
         After a fault, frames reach the archive late and in any order. So a moment also counts if nothing of it is saved
         yet, or if it is missing from among the talker's own frames. A takeover shows how long a stream was,
         even if none of it was saved. But where their frames have been `erased` before, or after their stream's end,
-        their absence shows nothing.
+        their absence shows nothing. What nobody has judged is only guessed, so that a person decides.
         """
         links = {link.stream: link for link in takeovers}
         saved = Moments((it[1:3] for frames in self._frames.values() for it in frames), _SAME_TIME_S).spans
         unsaved = Moments((one[1], other[0]) for one, other in pairwise([(start, start), *saved, (stop, stop)]))
-        spoken, found, tracks = list[Moment](), list(unsaved.spans), defaultdict[int, list[Moment]](list)
+        found, tracks = list(unsaved.spans), defaultdict[int, list[Moment]](list)
         whole_until, succeeded = set[float](), {it.earlier for it in links.values()}
         for stream in self._frames.keys() & set(streams):
             frames = self._frames[stream]
-            spoken += [(first - BEFORE_S, last + AFTER_S) for _, first, last, active in frames if active >= _MAY_SPEAK]
-            seq, first, last, _ = min(frames)
+            seq, first, last, *_ = min(frames)
             found.append((first - (seq + self._unsaved_before(stream, links)) * (last - first), first))
             if stream not in succeeded:
                 whole_until.update(it[2] for it in frames if it[0] == self._last_seqs.get(stream))
@@ -93,20 +119,49 @@ class SpeechFinder:
             last = track[-1][1]
             saving_stops = min((first for first, until in unsaved.spans if until > last), default=stop)
             tails += [(last, saving_stops)] if saving_stops < last + _SAVING_LAGS_S and last not in whole_until else []
+        judged, unjudged = self._turns([it for stream in streams for it in self._frames.get(stream, ())])
         # Others' sound between two holes is no pause in their speech.
-        spoken = (Moments(spoken, _JOINED_WITHIN_S) & [(start, stop)]).spans
+        spoken = (_with_margins(judged) & [(start, stop)]).spans
         gone = [(first - FRAME_S, last + FRAME_S) for first, last in erased]
         found = [*(Moments(found) - gone), *spoken]
-        guessed = ((Moments(tails) - gone - found) & [(start, stop)]).spans
-        found += guessed
-        moments = Moments(((max(first, start), min(last, stop)) for first, last in found), _SAME_TIME_S)
+        destroyed = Moments(found)
+        doubted = _with_margins(it for it in unjudged if (destroyed & [it]).spans != [it])
+        guessed = ((((Moments(tails) - gone) | doubted) - found) & [(start, stop)]).spans
+        moments = Moments(((max(first, start), min(last, stop)) for first, last in found + guessed), _SAME_TIME_S)
         speech_s = {
-            stream: sum(it[2] - it[1] for it in frames if it[3] >= _SPEAKS and moments.overlap(it[1], it[2]))
+            stream: sum(it.stop - it.start for it in frames if it.active > _UNJUDGED and destroyed.overlap(*it[1:3]))
             for stream, frames in self._frames.items()
         }
         own_s = sum(seconds for stream, seconds in speech_s.items() if stream in streams)
         others_s = sum(speech_s.values()) - own_s
         return Speech(sorted(streams), moments.spans, round(own_s, 1), round(others_s, 1), spoken, guessed=guessed)
+
+    def _turns(self, frames: Collection[_Heard]) -> tuple[list[Moment], list[Moment]]:
+        """When a talker's frames show them to speak, and the runs of which they show nothing.
+
+        A head half takes a neighbour's remark for its talker's. So there the remark's voice decides, or a person.
+        """
+        nameless = filter(is_nameless, self._frames)
+        remarks = Moments((it[1:3] for stream in nameless for it in self._frames[stream]), _SAME_TIME_S)
+        frames = [it for it in frames if it.active > _UNJUDGED or it.degraded or it.start not in remarks]
+        unjudged = Moments((it[1:3] for it in frames if it.active == _UNJUDGED), _SAME_TIME_S)
+        unjudged -= (it[1:3] for it in frames if it.active != _UNJUDGED)  # a takeover repeats some
+        spoken = [it[1:3] for it in frames if _MAY_SPEAK <= it.active != _UNJUDGED]
+        return spoken, [it for it in unjudged if it[1] - it[0] >= _LEAST_DOUBT_S]
+
+    def _remarks_like(self, likeness: Likeness, streams: Iterable[str]) -> Iterator[str]:
+        """The nameless streams that nothing clears, and the talkers of a few words who sound like that one."""
+        is_short = {it: is_nameless(it) or len(self._speech[plan_id_of(it)]) < _UNLINKED_FRAMES for it in self._frames}
+        long = (frames for stream, frames in self._frames.items() if not is_short[stream])
+        turns = Moments((it[1:3] for frames in long for it in frames if it.active > _UNJUDGED), _SAME_TIME_S)
+        for stream in filter(is_short.get, streams):
+            speech = self._speech[plan_id_of(stream)]
+            verdict = likeness.may_have_said(speech, is_over_another=any(it.captured_at in turns for it in voiced(speech)))
+            if verdict or (is_nameless(stream) and (verdict is None or not self._is_whole(stream))):
+                yield stream
+
+    def _is_whole(self, stream: str) -> bool:
+        return len({it.seq for it in self._frames[stream]}) - 1 == self._last_seqs.get(stream)
 
     def _unsaved_before(self, stream: str, links: Mapping[str, SameTalker]) -> int:
         """The frames of the streams that it took over from, back to one of which something is saved."""
@@ -114,3 +169,7 @@ class SpeechFinder:
         while (link := links.get(stream)) and (stream := link.earlier) not in self._frames:
             frames += link.from_seq or 0
         return frames
+
+
+def _with_margins(spans: Iterable[Moment]) -> Moments:
+    return Moments(((first - BEFORE_S, last + AFTER_S) for first, last in spans), _JOINED_WITHIN_S)

@@ -242,13 +242,18 @@ def filed(records: Sequence[Record]) -> Iterator[tuple[float, Record]]:
         yield captured_at.get((event.stream, event.seq), at) if isinstance(event, Frame | Saved) else at, (at, event)
 
 
+def gap_for(event: Frame | Saved, verdict: Verdict) -> Gap:
+    """Clients know no word but `deleted` for what a search or a person may yet spare, so that is marked `unsure`."""
+    is_unsure = verdict.why == "deleted" and not verdict.is_gone
+    return Gap(event.room, event.stream, event.seq, event.seq, verdict.why, unsure=is_unsure)
+
+
 def redacted(records: Sequence[Record], judge: Callable[[str, float], Verdict | None]) -> tuple[Record, ...]:
     """The records with a gap in place of each frame that has a verdict, and without its `saved`."""
     gaps, kept = dict[tuple[str, int], Gap](), list[Record]()
     for frame in frames_in(records):
         if verdict := judge(frame.stream, frame.captured_at):
-            place = frame.room, frame.stream, frame.seq, frame.seq
-            gaps[frame.stream, frame.seq] = Gap(*place, verdict.why, unsure=verdict.kind == "searched")
+            gaps[frame.stream, frame.seq] = gap_for(frame, verdict)
     if not gaps:
         return tuple(records)
     for at, event in records:

@@ -131,11 +131,21 @@ class OwedSound:
         return self.log_reader.is_waiting or self._lives is not self._context.logs.lives
 
     @property
-    def unsettled_from(self) -> float:
-        """The first slot, in a span of listening that is over, of any speech that may yet get a nameless stream."""
+    def unfetched_from(self) -> float:
+        """The first slot of any speech that may yet get a nameless stream, or is being fetched into one."""
         fetched = (it.published.slot for it in self._playouts if is_nameless(it.stream))
-        slot = min([self.remarks.unsettled_from, *(it.first_slot for it in self._nameless), *fetched])
-        listening = self._context.listening
+        return min([self.remarks.unsettled_from, *(it.first_slot for it in self._nameless), *fetched])
+
+    @property
+    def unfetched_at(self) -> float:
+        """The same, as a Unix time."""
+        time, slot = self._context.time, self.unfetched_from
+        return slot if slot == math.inf else time.local_s(frame_start_s(int(slot))) if time.locked else -math.inf
+
+    @property
+    def unsettled_from(self) -> float:
+        """Likewise a slot, in a span of listening that is over."""
+        listening, slot = self._context.listening, self.unfetched_from
         return slot if listening.state.stop is not None or slot < listening.first_slot else math.inf
 
     @property

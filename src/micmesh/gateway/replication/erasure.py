@@ -58,15 +58,19 @@ class ErasureBroadcast:
                     self._read(take)
             self._place()
 
-    def step(self, now_s: float) -> None:
-        """The latest go first, since those are what a node may still hold."""
+    def step(self, now_s: float, unjudged_from: float = math.inf) -> None:
+        """The latest go first, since those are what a node may still hold.
+
+        Sound that is `unjudged_from` then on may have another's remark. Nodes keep it, unless no stream may have it.
+        """
         self.update()
         if now_s >= self._due_at_s and self._gone:
             frames = self._frames_due = self._frames_due or [it for spans in self._gone.values() for it in spans]
             sound = self._sound_due = self._sound_due or [*self._sound]
             sizes = accumulate(len(msgspec.msgpack.encode(it)) for it in reversed(frames[-_FRAMES_BYTES // 16 :]))
             count = sum(size <= _FRAMES_BYTES for size in sizes)
-            self._link.send(Topic.HEARTBEATS, Erase(tuple(frames[-count:]), tuple(sound[-_MOST_MOMENTS:]), now_s))
+            due = Moments(sound[-_MOST_MOMENTS:]) - (Moments([(unjudged_from, math.inf)]) - self.silenced)
+            self._link.send(Topic.HEARTBEATS, Erase(tuple(frames[-count:]), tuple(due), now_s))
             del frames[-count:], sound[-_MOST_MOMENTS:]
             self._due_at_s = now_s + (_SOON_S if self._urgent_repeats else _REPEAT_S)
             self._urgent_repeats = max(self._urgent_repeats - 1, 0)

@@ -11,7 +11,7 @@ from micmesh.archive.stores import Servers
 from micmesh.common import InputError
 from micmesh.events import is_nameless, plan_id_of
 from micmesh.orders import talkers
-from micmesh.orders.facts import LAST, Erase, Fact, Forget, Link, Release, Suspect, Voice, Withhold
+from micmesh.orders.facts import FIRST, LAST, Erase, Fact, Forget, Link, Release, Suspect, Voice, Withhold
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import take_of
@@ -71,28 +71,33 @@ async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveRe
             room.ledger.add(*(it for it in facts if not lacking or (isinstance(it, Erase) and it.speech_of)))
     if lacking:
         raise InputError(lacking)
-    suspect(room, meeting.id, forget, [it for speech in speeches.values() for it in speech.linked])
+    linked = [it for speech in speeches.values() for it in speech.linked]
+    unclear = talkers.linked({*forget.plans}, meeting.all(Link)) | {plan_id_of(it) for it in linked}
+    for stream in (it for speech in speeches.values() for it in speech.cleared if plan_id_of(it) not in unclear):
+        cause = Suspect(meeting.id, forget.id, plan_id_of(stream)).id  # which another proxy may add at any time
+        room.ledger.add(Release(meeting.id, cause, take_of(stream), ((FIRST, LAST),)))
+    suspect(room, meeting.id, forget, linked)
 
 
 def suspect(room: Room, id: str, forget: Forget, linked: list[str]) -> None:
-    """Unnamed streams from before the order that a link gives to the talker, or that nobody has judged."""
+    """Unnamed streams from before the order that a link gives to the talker, or that nobody has cleared."""
     meeting, view = room.ledger.meeting(id), room.view(id)
-    plans = talkers.linked({*forget.plans}, meeting.all(Link)) | {plan_id_of(it) for it in linked}
+    plans = talkers.linked({*forget.plans}, meeting.all(Link)) | {plan_id_of(it) for it in linked if not is_nameless(it)}
     moment, erased = meeting.moment_of(forget), {plan for it in meeting.all(Forget) for plan in it.plans}
     known = {it.plan for it in meeting.all(Suspect) if it.order in (forget.id, moment.id)}
     named = {plan for it in (view.talkers.values() if view else ()) if it.name for plan in it.plans}
+    given = {it.plan for it in meeting.all(Link) if it.merge and not is_nameless(str(it.into))}  # by staff, to a talker
+    kept = {(it.cause, it.take) for it in meeting.all(Release)}
+    orders = [it.id for it in meeting.all(Forget) if it == moment or {*it.plans} >= {*forget.plans}]
     began = dict.fromkeys(linked, -math.inf) | {it.stream: it.began_at for it in meeting.all(Voice)}
     for stream, at in began.items() if forget.plans else ():
         piece, plan = room.verdicts.take(take_of(stream)).piece_at(at), plan_id_of(stream)
         is_earlier = not (piece.listen and piece.listen.has_seen(moment)) and at < room.ledger.ceiling(
             moment, piece.term
         )
-        if (
-            is_earlier
-            and (plan in plans or is_nameless(stream))
-            and plan >= 0
-            and plan not in {*erased, *known, *named}
-        ):
+        is_anybodys = is_nameless(stream) and plan not in given and not forget.is_a_verdict
+        is_anybodys &= kept.isdisjoint((Suspect(id, it, plan).id, take_of(stream)) for it in orders * is_anybodys)
+        if is_earlier and (is_anybodys or plan in plans) and plan >= 0 and plan not in {*erased, *known, *named}:
             room.ledger.add(Suspect(id, forget.id, plan))
 
 

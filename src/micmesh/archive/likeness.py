@@ -1,0 +1,49 @@
+"""Which short remarks may be an erased talker's, by their voice and by the microphone that heard them best.
+
+A remark is cleared only on evidence. One with too little voice to tell stays in doubt. The limits are measured in
+journal/erasing-remarks.md. No voiceprint leaves this process.
+"""
+
+from collections.abc import Collection, Sequence
+
+import numpy as np
+
+from micmesh.dsp.speaker.embedding import trained_net
+from micmesh.dsp.speaker.scoring import Voiceprint
+from micmesh.events import Frame
+
+_WINDOW_FRAMES = 16  # about a second, as the score was fitted on
+_LEAST_FRAMES = 6
+_VOICED_DB = 15.0  # below a remark's loudest frame
+_ALONE, _OVER_ANOTHER = -2.0, -5.0  # the log likelihood ratios under which a remark from elsewhere is another's
+
+
+class Likeness:
+    def __init__(self, speech: Sequence[Frame], references: Collection[int]) -> None:
+        """`speech` are frames in which the talker speaks, and `references` all the nodes that have served them."""
+        self._voiceprint = sum(_voiceprints(speech), Voiceprint())
+        self._references = references
+
+    def may_have_said(self, remark: Sequence[Frame], *, is_over_another: bool) -> bool | None:
+        """Each second is judged by itself, since a remark may have two voices. None if either sound has no voice."""
+        if not (self._voiceprint.seconds and (windows := _voiceprints(voiced(remark)))):
+            return None
+        ratio = max(float(self._voiceprint.log_likelihood_ratio(it)) for it in windows)
+        is_at_their_place = any(it.reference in self._references for it in remark)
+        return is_at_their_place or ratio > (_OVER_ANOTHER if is_over_another else _ALONE)
+
+
+def voiced(frames: Sequence[Frame]) -> list[Frame]:
+    """Without the pauses."""
+    powers = [float(it.waveform.var()) for it in frames]
+    least = min([max(powers, default=0) * 10 ** (-_VOICED_DB / 10), *sorted(powers)[-_LEAST_FRAMES:]])
+    return [it for it, power in zip(frames, powers, strict=True) if power and power >= least]
+
+
+def _voiceprints(frames: Sequence[Frame]) -> list[Voiceprint]:
+    if len(frames) < _LEAST_FRAMES:
+        return []
+    sound, count = np.concatenate([it.waveform for it in frames]), max(round(len(frames) / _WINDOW_FRAMES), 1)
+    embeddings = map(trained_net().embed, np.array_split(sound, count))
+    seconds = len(frames) / count / _WINDOW_FRAMES
+    return [Voiceprint.of(it.vector, seconds) for it in embeddings if it.speech_log_odds > 0]
