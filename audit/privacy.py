@@ -139,12 +139,13 @@ def check_privacy(record: Record, orders: Orders) -> Iterator[Breach]:
 
 
 def _spoken_at(frames: list[Frame]) -> list[float]:
-    """A microphone that no head has judged says 0.5. That counts if it lasts as long as a word, and does not repeat a
-    silent frame of its own track."""
+    """A frame that no head has judged says 0.5. It counts, unless it repeats a silent one of its own track, or is of a
+    run that is shorter than a word and follows a judged frame, as when the radio drops one."""
     silent = _joined((it.captured_at, it.ends_at) for it in frames if it.active < _MAY_SPEAK)
-    bare = [it for it in frames if it.active == _SPEAKS and it.degraded]
-    runs = [(a, b) for a, b in _joined((it.captured_at, it.ends_at) for it in bare) if b - a >= _WORD_S]
-    unjudged = (it for it in bare if any(a <= it.captured_at < b for a, b in runs))
+    ends = [it.ends_at for it in frames if it.active != _SPEAKS]
+    runs = _joined((it.captured_at, it.ends_at) for it in frames if it.active == _SPEAKS)
+    drops = [(a, b) for a, b in runs if b - a < _WORD_S and any(abs(a - it) < _STAMP_S for it in ends)]
+    unjudged = (it for it in frames if it.active == _SPEAKS and not any(a <= it.captured_at < b for a, b in drops))
     doubtful = (
         it for it in unjudged if not any(a - _STAMP_S < it.captured_at and it.ends_at < b + _STAMP_S for a, b in silent)
     )

@@ -7,13 +7,16 @@ WHOLE = "." * 20
 
 
 def speech(other: str, *own: str, ends: End | None = None) -> Speech:
-    """A character is a frame of a second: # is speech, . is rest, _ is not saved, and a space is no frame at all."""
+    """A character is a frame of a second: # is speech, . is rest, _ is not saved, and a space is no frame at all.
+
+    Nobody has judged a ?, and ~ is probably no speech.
+    """
     finder, streams = SpeechFinder(), {"2": other} | {f"1-{term}": seconds for term, seconds in enumerate(own)}
     for stream, seconds in streams.items():
         for seq, (at, what) in enumerate(it for it in enumerate(seconds) if it[1] != " "):
             if what != "_":
                 labels = stream, seq, 1, (0,), (), 0, False, False, RATE_HZ, ""
-                finder.receive(Frame("aspen", *labels, at, at, active=float(what == "#")))
+                finder.receive(Frame("aspen", *labels, at, at, active={"#": 1, "?": 0.5, "~": 0.3}.get(what, 0)))
     if ends:
         finder.end(ends)
     lengths = [len(seconds.strip()) for seconds in own[:-1]]
@@ -52,3 +55,8 @@ def test_frames_that_wait_on_the_keepers_after_a_takeover_may_be_the_talkers_spe
 def test_a_talkers_first_streams_may_be_their_speech_though_nothing_of_them_was_saved() -> None:
     assert speech(WHOLE, "  ___", "     ...............").moments == [(2, 5)]
     assert speech(WHOLE, "  ___", "     __", "       _............").moments == [(2, 8)]
+
+
+def test_a_head_that_wavers_after_an_outage_destroys_nothing() -> None:
+    found = speech("#" * 20, "..~.......???~......")
+    assert (found.spoken, found.guessed, found.own_s, found.others_s) == ([(1.5, 3.5)], [(9.5, 14.5)], 0, 3)

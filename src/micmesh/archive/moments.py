@@ -146,8 +146,11 @@ class SpeechFinder:
         frames = [it for it in frames if it.active > _UNJUDGED or it.degraded or it.start not in remarks]
         unjudged = Moments((it[1:3] for it in frames if it.active == _UNJUDGED), _SAME_TIME_S)
         unjudged -= (it[1:3] for it in frames if it.active != _UNJUDGED)  # a takeover repeats some
-        spoken = [it[1:3] for it in frames if _MAY_SPEAK <= it.active != _UNJUDGED]
-        return spoken, [it for it in unjudged if it[1] - it[0] >= _LEAST_DOUBT_S]
+        long = Moments(it for it in unjudged if it[1] - it[0] >= _LEAST_DOUBT_S)
+        unsure = Moments((it[1:3] for it in frames if _MAY_SPEAK <= it.active <= _UNJUDGED), _JOINED_WITHIN_S)
+        doubted = Moments(it for it in unsure if long.overlap(*it))  # a head that is just back still wavers
+        sounding = (it for it in frames if _MAY_SPEAK <= it.active != _UNJUDGED)
+        return [it[1:3] for it in sounding if it.active > _UNJUDGED or it.start not in doubted], doubted.spans
 
     def _remarks_like(self, likeness: Likeness, streams: Iterable[str]) -> Iterator[str]:
         """The nameless streams that nothing clears, and the talkers of a few words who sound like that one."""
@@ -156,7 +159,9 @@ class SpeechFinder:
         turns = Moments((it[1:3] for frames in long for it in frames if it.active > _UNJUDGED), _SAME_TIME_S)
         for stream in filter(is_short.get, streams):
             speech = self._speech[plan_id_of(stream)]
-            verdict = likeness.may_have_said(speech, is_over_another=any(it.captured_at in turns for it in voiced(speech)))
+            verdict = likeness.may_have_said(
+                speech, is_over_another=any(it.captured_at in turns for it in voiced(speech))
+            )
             if verdict or (is_nameless(stream) and (verdict is None or not self._is_whole(stream))):
                 yield stream
 

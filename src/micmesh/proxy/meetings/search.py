@@ -82,7 +82,9 @@ async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveRe
 def suspect(room: Room, id: str, forget: Forget, linked: list[str]) -> None:
     """Unnamed streams from before the order that a link gives to the talker, or that nobody has cleared."""
     meeting, view = room.ledger.meeting(id), room.view(id)
-    plans = talkers.linked({*forget.plans}, meeting.all(Link)) | {plan_id_of(it) for it in linked if not is_nameless(it)}
+    plans = talkers.linked({*forget.plans}, meeting.all(Link)) | {
+        plan_id_of(it) for it in linked if not is_nameless(it)
+    }
     moment, erased = meeting.moment_of(forget), {plan for it in meeting.all(Forget) for plan in it.plans}
     known = {it.plan for it in meeting.all(Suspect) if it.order in (forget.id, moment.id)}
     named = {plan for it in (view.talkers.values() if view else ()) if it.name for plan in it.plans}
