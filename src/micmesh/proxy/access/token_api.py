@@ -1,19 +1,24 @@
 """The owner's endpoints, which make links that sign people in, list them, and revoke any one token."""
 
+import asyncio
 import math
+import time
+from collections.abc import AsyncIterator, Container, Mapping
 from typing import Annotated
 
+import msgspec
 from aiohttp import web
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from micmesh.common import printable
+from micmesh.orders.facts import ROOM, Note
 from micmesh.proxy.access import tokens
 from micmesh.proxy.access.admission import ATTEMPT
 from micmesh.proxy.access.token_book import TokenBook
-from micmesh.proxy.access.tokens import EVERY_ROOM, UNKNOWN_LEAD_S, Leads, Role
+from micmesh.proxy.access.tokens import EVERY_ROOM, UNKNOWN_LEAD_S, Grant, Leads, Role
 from micmesh.proxy.meetings.venue import Meetings
-from micmesh.proxy.meetings.view import DAY_S
+from micmesh.proxy.meetings.view import DAY_S, LINK
 from micmesh.proxy.pages import link_and_qr, origin_of
 from micmesh.web.access import RefusalError
 from micmesh.web.idempotency import key_of
@@ -29,6 +34,13 @@ class _Wish(Struct, forbid_unknown_fields=True):
     days: Annotated[float, Meta(gt=0, le=366)] = 90
 
 
+def guests_in(notes: Mapping[str, str], revoked: Container[str]) -> list[Grant]:
+    """Those of a meeting whose links work, oldest first."""
+    noted = (msgspec.json.decode(it, type=Grant) for key, it in notes.items() if key.startswith(LINK))
+    good = (it for it in noted if it.expires_at > time.time() and not it.is_among(revoked))
+    return sorted(good, key=lambda it: it.issued_at)
+
+
 class TokenApi:
     def __init__(self, book: TokenBook, secret: str | None, meetings: Meetings) -> None:
         self._book = book
@@ -39,8 +51,22 @@ class TokenApi:
         revoke = web.delete("/v1/tokens/{token}", self._revoke)
         return [web.get("/v1/tokens", self._list), web.post("/v1/tokens", self._issue), revoke]
 
-    async def _list(self, _: web.Request) -> web.StreamResponse:
-        return json_response({"tokens": self._book.current})
+    async def _list(self, request: web.Request) -> web.StreamResponse:
+        via = request.query.get("via")
+        links = {"links": [it async for it in self._links_via(via)]} if via else {}
+        return json_response({"tokens": self._book.current, **links})
+
+    async def _links_via(self, id: str) -> AsyncIterator[dict[str, str]]:
+        """The rooms' links and the guests' that would end with that token."""
+        for room, *_ in [*self._meetings]:
+            for kind, (_, maker) in room.links(self._book).items():
+                if maker and maker.is_among({id}):
+                    yield {"room": room.name, "kind": kind}
+            for document in [it for it in room.ledger.changed if it != ROOM]:
+                if any(it.key.startswith(LINK) for it in room.ledger.meeting(document).all(Note)):
+                    for guest in (it for it in guests_in(room.notes.of(document), self._book) if id in it.via):
+                        yield {"room": room.name, "kind": "guest", "meeting": guest.meeting, "who": guest.who}
+                    await asyncio.sleep(0)
 
     async def _issue(self, request: web.Request) -> web.StreamResponse:
         if not self._secret:

@@ -1,6 +1,6 @@
 // The owner's page: make a link that signs someone in, or revoke one.
 
-import { askStatus, escaped, order } from "./api.js";
+import { ask, askStatus, escaped, order } from "./api.js";
 import { askPerson, keyed, on, showList } from "./controls.js";
 import { enter, keepRefreshing } from "./frame.js";
 import { fromTemplate, say, when } from "./parts.js";
@@ -13,10 +13,13 @@ let tokens = [];
 
 async function revoke({ sub: who, jti: id }) {
   const others = tokens.filter(({ via }) => via?.includes(id)).map(({ sub }) => sub);
+  const { links } = await ask(escaped`tokens?via=${id}`);
+  const ending = links.map(({ room, kind, who }) => (who ? `${who}’s to a meeting in ${room}` : `the ${kind}’s in ${room}`));
   const isOwn = me.tokens.includes(id);
   const sentences = [
     `Shut ${who} out?`,
     others.length && `Those whom they let in go too: ${others.join(", ")}.`,
+    ending.length && `The links that they made end too: ${ending.join(", ")}.`,
     isOwn && "You are signed in by this link, so you will be shut out yourself.",
     isOwn && "No page can undo that: a new link for the owner comes only from “micmesh token”, or from restarting “micmesh host”.",
   ];
@@ -58,15 +61,16 @@ async function letIn() {
   await refresh();
 }
 
-// A display shows one room.
+// A display shows one room, and only an owner of every room can let others in.
 function limitRooms() {
   const { role, room } = form.elements;
-  room.options[0].disabled = role.value === "captions";
+  for (const it of room.options) it.disabled = role.value === (it.index ? "owner" : "captions");
   if (room.selectedOptions[0].disabled) room.selectedIndex = 1;
+  role.querySelector("[value=owner]").disabled = room.selectedIndex > 0;
 }
 
 form.elements.room.append(...rooms.map(({ room }) => room).sort().map((room) => new Option(room)));
-form.elements.role.onchange = limitRooms;
+form.elements.role.onchange = form.elements.room.onchange = limitRooms;
 limitRooms();
 for (const input of made.querySelectorAll("input")) input.onfocus = () => input.select();
 const refresh = keepRefreshing(POLL_MS, () => askStatus("tokens"), show);
