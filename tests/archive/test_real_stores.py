@@ -12,6 +12,7 @@ import pytest
 from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.nats_replica import NatsReplica
+from micmesh.archive.servers import gateway_token
 from micmesh.archive.spans import stamp
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.archive.tiers.requests import Status
@@ -165,7 +166,7 @@ def test_a_gateway_raises_the_alarms_and_refills_a_wiped_server_without_nats(tmp
 def test_a_room_is_added_and_removed_while_the_servers_run(tmp_path):
     def takes(room):
         async def ask():
-            async with aclosing(RoomArchive(servers.urls, room, TOKEN)) as archive:
+            async with aclosing(RoomArchive(servers.urls, room, gateway_token(TOKEN, room))) as archive:
                 is_stored = (await archive.writer.exchange(Request(1))).stored
                 return is_stored and len(await archive.union.movers.ask(range(3), Status())) == 3
 
@@ -178,7 +179,10 @@ def test_a_room_is_added_and_removed_while_the_servers_run(tmp_path):
         assert not takes("café")
         file.write_bytes("\ufeff# the new wing\r\ncafé = https://gateway:8700\r\n".encode())
         assert eventually(lambda: takes("café") and not takes("fir"))
-        assert asyncio.run(Archivist(servers.urls, TOKEN).rooms()) == ["café"]
+        assert asyncio.run(Archivist(servers.urls, TOKEN).rooms()) == ["café", "fir"]
+        assert seqs_read(servers) == [*segments]
+        assert archive_command("delete", servers, *span(2, 3), "--yes") in (0, 1)
+        assert not servers.files_with(segments.pop(2).body[-1000:])
         file.write_text("fir\ncafé")
         assert eventually(lambda: takes("fir")) and seqs_read(servers) == [*segments]
         assert asyncio.run(Archivist(servers.urls, TOKEN).rooms()) == ["café", "fir"]

@@ -52,7 +52,7 @@ class Site(Machines):
         self.nodes, self.gateways = [f"n{n}" for n in range(nodes)], [f"g{n}" for n in range(gateways)]
         self.machines = [*ARCHIVE, *self.gateways, "door", *self.nodes]
         self._by_name = by_name
-        self._web, self._nats, self._tls = ("https", "tls", self._certify()) if tls else ("http", "nats", [])
+        self._web, self._nats, self._tls = ("https", "tls", self._certify()) if tls else ("http", "nats", ["--no-tls"])
         self.urls = [f"{self._nats}://{address(it)}:4222" for it in ARCHIVE]
         self.door = f"http://{address('door')}:8700"
         self.owner = Client(self.door, SECRET)
@@ -242,7 +242,7 @@ class Site(Machines):
             return [*words, *self._tls, *["--standby"] * (len(self.gateways) > 1)], secrets
         if machine == "door":
             gateways = ",".join(f"{self._web}://{host(it)}:8700" for it in self.gateways)
-            return ["door", f"{ROOM}={gateways}", "--state", disk, "--host", "0.0.0.0", *archive], secrets
+            return ["door", f"{ROOM}={gateways}", "--state", disk, "--host=0.0.0.0", "--no-tls", *archive], secrets
         trust = "--trust", fingerprint_of(self.folder / "g0.key")
         return ["node", machine, "--stdin", "--disk", disk, "--interface", "eth0", *trust], {}
 

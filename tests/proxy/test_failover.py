@@ -223,7 +223,7 @@ def test_a_download_that_is_cut_short_begins_again_at_the_other_proxy():
 
 
 def test_addresses_are_taken_as_people_type_them():
-    assert [*map(str, parse_urls(" alder:8700, https://birch ,"))] == ["http://alder:8700", "https://birch"]
+    assert [*map(str, parse_urls(" alder:8700, https://birch ,"))] == ["https://alder:8700", "https://birch"]
     with pytest.raises(InputError, match="not an address"):
         parse_urls("")
     with pytest.raises(InputError, match=r"cannot reach micmesh at \S+ or "):
@@ -280,9 +280,7 @@ def test_a_lab_of_real_processes_loses_nothing_when_a_proxy_freezes_and_is_kille
     assert lose_a_proxy(tmp_path, freezes=True).keys() == {"clients", "order", "mute", "rtp", "ogg", "captions"}
 
 
-@pytest.mark.parametrize(
-    "typed", ["https://oak:8700,elm:8700", "oak:8700,8702", "oak elm", "oak;elm", "https://oak/ https://elm/"]
-)
+@pytest.mark.parametrize("typed", ["oak:8700,8702", "oak elm", "oak;elm", "https://oak/ https://elm/"])
 def test_a_list_whose_second_proxy_would_never_be_reached_is_refused_at_once(typed):
     with pytest.raises(InputError):
         parse_urls(typed)

@@ -18,8 +18,9 @@ from yarl import URL
 
 from micmesh import vital
 from micmesh.client.probing import probed
-from micmesh.common import InputError
+from micmesh.common import InputError, is_loopback
 from micmesh.names import addresses_of
+from micmesh.passes import showing_passes
 
 T = TypeVar("T")
 
@@ -71,9 +72,9 @@ class Resolver(AbstractResolver):
 class Failover:
     """It stays with one server until that fails. Then it takes the first that answers, in the order of the URLs."""
 
-    def __init__(self, urls: Sequence[URL], pinned: bytes | None = None) -> None:
+    def __init__(self, urls: Sequence[URL], pinned: bytes | None = None, token: str | None = None) -> None:
         self._urls = urls
-        self._pinned = pinned
+        self._pinned, self._token = pinned, token
         self._current: Server | None = None
         self._is_doubted = False
 
@@ -92,7 +93,8 @@ class Failover:
         return [*dict.fromkeys(it for some in await asyncio.gather(*map(of, self._urls)) for it in some)]
 
     def session(self, server: Server) -> aiohttp.ClientSession:
-        tls = aiohttp.Fingerprint(self._pinned) if self._pinned else True
+        usual = showing_passes(self._token) if self._token and server.url.scheme == "https" else True
+        tls = aiohttp.Fingerprint(self._pinned) if self._pinned else usual
         connector = aiohttp.TCPConnector(
             ssl=tls, resolver=Resolver(server.address), socket_factory=lambda it: probed(socket.socket(*it[:3]))
         )
@@ -176,15 +178,14 @@ def parse_urls(addresses: str | Sequence[str]) -> list[URL]:
     """Raises InputError. In a string, commas separate them."""
     written = addresses if isinstance(addresses, str) else ",".join(addresses)
     each = [*filter(None, map(str.strip, written.split(",")))] or [written]
-    urls = [parse_url(it) for it in each]
-    if urls[0].scheme == "https" and (bare := [it for it in each if "://" not in it]):
-        raise InputError(f"write https:// before {bare[0]} too, or http:// if it really has no TLS")
-    return urls
+    return [parse_url(it) for it in each]
 
 
 def parse_url(address: str) -> URL:
+    """With no scheme, another machine is reached by TLS."""
     try:
         url = URL(address if "://" in address else f"http://{address}")
+        url = url if "://" in address or is_loopback(url.host or "") else url.with_scheme("https")
         is_one = url.host and not (url.host.isdecimal() or re.search(r"[\s;]", address.strip()))
         if is_one and url.scheme in ("http", "https", "ws", "wss"):
             return url.with_scheme(url.scheme.replace("ws", "http"))

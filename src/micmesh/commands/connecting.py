@@ -3,15 +3,17 @@
 import argparse
 import os
 import re
+from collections.abc import Iterable
 from pathlib import Path
 
 from micmesh.archive.deliverable.wishes import USUAL_LUFS
-from micmesh.client.failover import DEFAULT_URL
+from micmesh.client.failover import DEFAULT_URL, parse_url
 from micmesh.client.live import Client
-from micmesh.common import InputError
+from micmesh.common import InputError, is_loopback
 from micmesh.web.access import Access
 
 _SHORTEST_SECRET = 20
+_WITH_TLS = {"http": "https", "nats": "tls"}
 
 
 def add_client_arguments(parser: argparse.ArgumentParser) -> None:
@@ -61,16 +63,36 @@ def client_from(arguments: argparse.Namespace) -> Client:
 
 def add_server_arguments(parser: argparse.ArgumentParser) -> None:
     default = Access()
-    parser.add_argument("--host", default=default.host, help="where to listen; any but loopback needs a token")
+    parser.add_argument("--host", default=default.host, help="where to listen; any but loopback needs a token and TLS")
     parser.add_argument("--port", default=default.port, type=int, help="default: %(default)s")
     _add_token(parser)
     add_tls_arguments(parser)
+    add_no_tls(parser)
+
+
+def add_no_tls(parser: argparse.ArgumentParser) -> None:
+    # It spares the certificates, which is no gain that can be measured. It is off since tokens and sound then cross the
+    # network as they are. Turn it on inside a VPN. See journal/bugs/WK29-host-spoke-plain-http.md.
+    parser.add_argument("--no-tls", action="store_true", help="need no TLS between machines, as inside a VPN")
+
+
+def require_tls(arguments: argparse.Namespace, host: str, peers: Iterable[str] = ()) -> None:
+    """Of a server that listens on that host, and sends its secrets to those URLs."""
+    if arguments.no_tls:
+        return
+    way_out = "or give --no-tls if a VPN encrypts that network"
+    if not (arguments.tls_cert or is_loopback(host)):
+        raise InputError(f"listening on {host!r} needs TLS; give --tls-cert (see docs/manual/venue.md), {way_out}")
+    for url in peers:
+        scheme, _, place = url.partition("://")
+        if (safe := _WITH_TLS.get(scheme)) and not is_loopback(parse_url(place).host or ""):
+            raise InputError(f"{url} is another machine, and needs TLS; write it with {safe}://, {way_out}")
 
 
 def add_tls_arguments(parser: argparse.ArgumentParser) -> None:
     # TLS keeps tokens and sound from being read on the network. Frames came as soon with it, in 175 ms against 174, but
-    # a flood of greetings can then delay a mute. It is off since it needs a certificate. Turn it on wherever clients
-    # are on other machines. See journal/floods.md.
+    # a flood of greetings can then delay a mute. It is off since it needs a certificate. A server needs it wherever
+    # clients are on other machines. See journal/floods.md.
     parser.add_argument("--tls-cert", type=Path, metavar="PEM", help="speak TLS, with this certificate")
     parser.add_argument("--tls-key", type=Path, metavar="PEM", help="its key, if that is a file of its own")
 

@@ -6,7 +6,7 @@ MICMESH_ARCHIVE_TOKEN. Any number of proxies may serve one venue at once, each w
 
 example:
   micmesh door aspen=https://aspen.venue:8700 birch=https://birch.venue:8700 --state /var/lib/micmesh \\
-      --archive nats://alder:4222,nats://birch:4222,nats://cedar:4222 --host 0.0.0.0 --tls-cert venue.pem
+      --archive tls://alder:4222,tls://birch:4222,tls://cedar:4222 --host 0.0.0.0 --tls-cert venue.pem
 """
 
 import argparse
@@ -23,7 +23,14 @@ from pathlib import Path
 import uvloop
 
 from micmesh.client.failover import parse_urls
-from micmesh.commands.connecting import access_from, add_recogniser, add_server_arguments, archive_urls, require_strong
+from micmesh.commands.connecting import (
+    access_from,
+    add_recogniser,
+    add_server_arguments,
+    archive_urls,
+    require_strong,
+    require_tls,
+)
 from micmesh.commands.rooms_file import RoomsFile
 from micmesh.common import InputError, log_as_json
 from micmesh.proxy.server import Venue, serve_proxy
@@ -56,38 +63,40 @@ def run(arguments: argparse.Namespace) -> int:
     if bool(arguments.rooms) == bool(arguments.rooms_file):
         raise InputError("give either the rooms, each as ROOM=URL, or --rooms-file")
     file = RoomsFile(arguments.rooms_file) if arguments.rooms_file else None
-    gateways = _gateways(map("=".join, file.rooms.items()) if file else arguments.rooms)
+    gateways = _gateways(arguments, map("=".join, file.rooms.items()) if file else arguments.rooms)
     require_strong(arguments.token)
     archive, token = archive_urls(arguments.archive), os.environ.get("MICMESH_ARCHIVE_TOKEN") or None
     if arguments.recogniser:
         _try_recogniser(arguments.recogniser)
     access, port = access_from(arguments), arguments.attendee_port
+    require_tls(arguments, access.host, archive)
     port, origins = access.port + 10 if port is None else port, _origins(arguments)
     venue = Venue(gateways, arguments.state, archive, token, arguments.recogniser, port, origins=origins)
-    venue = replace(venue, bridges=_gateways(arguments.bridge or ()), is_self_signed=arguments.self_signed)
+    venue = replace(venue, bridges=_gateways(arguments, arguments.bridge or ()), is_self_signed=arguments.self_signed)
     if file:
-        venue = replace(venue, next_gateways=partial(_next_gateways, file))
+        venue = replace(venue, next_gateways=partial(_next_gateways, arguments, file))
     log_as_json()
     uvloop.run(serve_proxy(venue, access))
     return 0
 
 
-def _gateways(items: Iterable[str]) -> dict[str, str]:
+def _gateways(arguments: argparse.Namespace, items: Iterable[str]) -> dict[str, str]:
     gateways: dict[str, str] = {}
     for item in items:
         room, _, url = item.partition("=")
         if not room or not url or room in gateways or "/" in room:
             raise InputError(f"give each room once, as ROOM=URL, not {item!r}")
         gateways[room] = ",".join(map(str, parse_urls(url)))
+        require_tls(arguments, "localhost", gateways[room].split(","))
     return gateways
 
 
-async def _next_gateways(file: RoomsFile) -> dict[str, str]:
+async def _next_gateways(arguments: argparse.Namespace, file: RoomsFile) -> dict[str, str]:
     while True:
         await asyncio.sleep(1)
         try:
             if file.has_changed():
-                return _gateways(map("=".join, file.rooms.items()))
+                return _gateways(arguments, map("=".join, file.rooms.items()))
         except InputError as error:
             _log.warning("the rooms stay as they were: %s", error)
 

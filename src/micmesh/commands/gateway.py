@@ -6,8 +6,8 @@ over at once. A gateway that has been replaced exits, to be restarted. The archi
 MICMESH_ARCHIVE_TOKEN, and the clients' in MICMESH_TOKEN. docs/manual/venue.md is the guide.
 
 example:
-  micmesh gateway aspen --interface wlan0 --host 0.0.0.0 \\
-      --archive nats://alder:4222,nats://birch:4222,nats://cedar:4222
+  micmesh gateway aspen --interface wlan0 --host 0.0.0.0 --tls-cert aspen.pem \\
+      --archive tls://alder:4222,tls://birch:4222,tls://cedar:4222
 """
 
 import argparse
@@ -23,7 +23,7 @@ from micmesh import vital
 from micmesh.archive.replica import OtherFormatError
 from micmesh.archive.stores import Servers
 from micmesh.commands import stations
-from micmesh.commands.connecting import access_from, add_server_arguments, archive_urls
+from micmesh.commands.connecting import access_from, add_server_arguments, archive_urls, require_tls
 from micmesh.common import InputError, log_as_json
 from micmesh.devices.disk import FolderDisk
 from micmesh.devices.keys import RosterFile, read_identity
@@ -57,6 +57,7 @@ def run(arguments: argparse.Namespace) -> int:
     room, urls = stations.room_name(arguments), archive_urls(arguments.archive)
     token = os.environ.get("MICMESH_ARCHIVE_TOKEN")
     access, clock = access_from(arguments), UnixClock()
+    require_tls(arguments, access.host, urls)
     access.tls()  # so that a bad certificate is refused before anything starts
     lobby_radio = stations.open_radio(arguments, LOBBY, clock.local_s)
     lobby_radio.tune(Tune(frozenset({TO_GATEWAYS, TO_NODES}), frozenset()))

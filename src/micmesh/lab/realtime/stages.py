@@ -138,7 +138,7 @@ class ArchiveStage(ProcessStage):
         if self._hot_s is None:
             return partial(run_command, server_command(placement.archive[victim], disk, placement.token, rooms=rooms))
         servers = ",".join(f"{it.host}:{it.port}" for it in placement.archive)
-        words = [sys.executable, "-m", "micmesh", "archive-server", str(victim), "--servers", servers]
+        words = [sys.executable, "-m", "micmesh", "archive-server", str(victim), "--servers", servers, "--no-tls"]
         words += ["--rooms", ",".join(rooms), "--disk", str(disk), "--hot-hours", str(self._hot_s / 3600)]
         return partial(_run_with_token, words, placement.token or "")
 

@@ -48,9 +48,9 @@ class Copier:
             _log.error("the copier has failed", extra={"problem": problem})
             await asyncio.sleep(_RESTART_AFTER_S)
 
-    async def greet(self, client: Connection, accepted: socket.socket, is_known: bool) -> None:
+    async def greet(self, client: Connection, accepted: socket.socket, whose_turns: str, is_known: bool) -> None:
         """Shakes hands by TLS, and then connects the `client`."""
-        transport = await self._open(accepted, Open(next(self._numbers), client.address, is_known))
+        transport = await self._open(accepted, Open(next(self._numbers), whose_turns, is_known))
         transport.set_protocol(client)
         transport.resume_reading()
         client.connection_made(transport)

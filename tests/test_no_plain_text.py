@@ -1,0 +1,42 @@
+"""No server takes a token from another machine, or sends it one, without TLS."""
+
+import pytest
+
+from micmesh.client.failover import parse_urls
+from micmesh.commands.cli import main
+
+NEAR = "--archive nats://127.0.0.1:1"
+DOOR = "door --state state"
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        f"gateway aspen {NEAR} --host 0.0.0.0",
+        "gateway aspen --archive tls://alder:4222,nats://birch:4222",
+        f"{DOOR} aspen=http://127.0.0.1:1 {NEAR} --host 0.0.0.0",
+        f"{DOOR} aspen=http://127.0.0.1:1 {NEAR} --host ::",
+        f"{DOOR} aspen=https://alder:8700,http://birch:8700 {NEAR}",
+        f"{DOOR} --rooms-file rooms {NEAR}",
+        f"{DOOR} aspen=http://127.0.0.1:1 --archive nats://alder:4222",
+        "archive-server 0 --servers alder,birch,cedar --rooms aspen --disk disk",
+    ],
+)
+def test_a_server_refuses_to_start(line, tmp_path, monkeypatch, capsys):
+    def start(*_, **__):
+        raise AssertionError("it has started")
+
+    for what in "door.log_as_json", "gateway.stations.open_radio", "archive_server.Supervisor":
+        monkeypatch.setattr(f"micmesh.commands.{what}", start)
+    for name in "MICMESH_TOKEN", "MICMESH_ARCHIVE_TOKEN":
+        monkeypatch.setenv(name, "only-for-tests-" * 2)
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "rooms").write_text("aspen=http://alder:8700\n")
+    assert main(line.split()) == 2 and "TLS" in capsys.readouterr().err
+    with pytest.raises(AssertionError, match="it has started"):
+        main([*line.split(), "--no-tls"])
+
+
+def test_an_address_with_no_scheme_means_tls_unless_it_is_this_machines():
+    urls = parse_urls("oak.venue:8700,192.0.2.7,localhost:8700,127.0.0.1,[::1]:8700,http://elm")
+    assert [it.scheme for it in urls] == ["https"] * 2 + ["http"] * 4
