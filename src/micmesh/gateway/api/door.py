@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from aiohttp import WSCloseCode
 
 from micmesh.archive.exchange import Holds
+from micmesh.archive.segment import gap_for
 from micmesh.archive.summary import Record
 from micmesh.events import Event, Frame, Gap, Groups, Saved
 from micmesh.gateway.api.bookmark import YOUNG_S
@@ -58,7 +59,7 @@ class Door:
             if (captured_at := recent.captured_at(event)) is not None:
                 verdict = self._verdicts.of(event.stream, captured_at, date, at)
                 if verdict and verdict.kind != "searched":
-                    screened[place] = at, Gap(event.room, event.stream, event.seq, event.seq, verdict.why)
+                    screened[place] = at, gap_for(event, verdict)
                 elif verdict and type(event) is Frame:
                     self.note(event)
         return screened
@@ -73,10 +74,9 @@ class Door:
                 yield rest.popleft()
 
     def awaits_a_search(self, run: Iterable[Event]) -> bool:
-        """Whether some frame that was fetched late would be an `unsure` gap, which a live client never gets back."""
+        """Whether some frame that was fetched late has yet to be searched. A live client would never get it back."""
         late = (it for it in run if type(it) is Frame and it.emitted_at > it.captured_at + _FETCHED_S)
-        gaps = (self._gap_for(it) for it in late if it.emitted_at > self._came_at - _JUST_NOW_S)
-        return any(it and it.unsure for it in gaps)
+        return any(self._is_unsearched(it) for it in late if it.emitted_at > self._came_at - _JUST_NOW_S)
 
     def write(self, frame: Frame) -> Frame:
         """Call it with no wait between this and the socket. Raises DropError if an order has overtaken the frame."""
@@ -101,7 +101,7 @@ class Door:
         events, places = list[Event](), dict[str, tuple[int, Gap]]()  # by stream, the gap that may yet grow
         for event in run:
             if type(event) is Frame and (gap := self._gap_for(event)):
-                if gap.unsure and self._is_history(gap, event.emitted_at, wants_history):
+                if self._is_unsearched(event) and self._is_history(gap, event.emitted_at, wants_history):
                     raise _overtaken()
                 self._passed_over.add(event.stream, range(event.seq, event.seq + 1))
                 place = len(events)
@@ -113,6 +113,10 @@ class Door:
                 if type(event) is Groups:
                     places.clear()
         return events
+
+    def _is_unsearched(self, frame: Frame) -> bool:
+        gap, verdict = self._gap_for(frame), self._verdict(frame.stream, frame.captured_at)
+        return bool(gap and gap.unsure and verdict and verdict.kind == "searched")
 
     def _has_had_a_gap_for(self, saved: Saved) -> bool:
         captured_at = self._never_served.get((saved.stream, saved.seq))
@@ -132,7 +136,7 @@ class Door:
         if is_anothers or frame.captured_at < limit.since:
             return Gap(*place, "expired", withheld=True)
         verdict = self._verdict(frame.stream, frame.captured_at)
-        return verdict and Gap(*place, verdict.why, unsure=verdict.kind == "searched")
+        return verdict and gap_for(frame, verdict)
 
 
 def _overtaken() -> DropError:
