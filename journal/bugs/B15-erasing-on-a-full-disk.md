@@ -25,3 +25,8 @@ takes the reserve's room in the moment that it is free, four times over. No fix 
 The expected failure is `tests/node/test_keeper.py::test_an_erased_frame_leaves_a_keepers_disk_that_refuses_every_write`.
 
 **Cost.** 1 MB on the disk of each station that writes, and a write every 10 s while the disk refuses.
+
+**Since then.** If the disk refuses the new file, the old one is removed as soon as the archive has its other frames, and not three minutes later
+(`tests/node/test_keeper.py::test_an_erased_frame_leaves_a_disk_that_refuses_every_write_once_the_archive_has_the_rest_of_its_file`). That keeper then has those frames only in memory.
+What is left needs such a disk and an outage of the archive, or a disk that removes nothing. In the first, the file has one of only two copies of saved frames. In the second, the bits cannot change,
+and a key that was kept elsewhere would make the copy depend on another machine.
