@@ -17,7 +17,7 @@ from micmesh.devices.bridged_sound import host_s
 from micmesh.phones.device import Device, Line, Record
 from micmesh.phones.nodes import NodePool
 from micmesh.phones.wire import ID_BYTES, KEY_BYTES, Report, Token
-from micmesh.web.access import RefusalError
+from micmesh.web.access import RefusalError, UnfinishedError
 
 FULL = f"this room has {MOST_DEVICES} devices already, which is all that it takes; try again when one has left"
 _YIELDS_AFTER_S = 15.0  # a device that is away for so long loses its seat to a newcomer, in a full room
@@ -110,7 +110,7 @@ class Table:
                 try:
                     await asyncio.to_thread(durable.replace_file, self._file, content)
                 except OSError as error:
-                    raise RefusalError(503, f"that is in force, but cannot be stored: {error.strerror}") from None
+                    raise UnfinishedError(f"that is in force, but cannot be stored: {error.strerror}") from None
                 self._saved = content
 
     async def run(self) -> None:

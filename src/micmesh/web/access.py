@@ -19,7 +19,7 @@ HISTORY_OF = "Micmesh-History-Of"  # another: the one meeting whose past may be 
 
 
 class RefusalError(Exception):
-    """A request that will not be served. The client gets the status, and the message as JSON."""
+    """The client gets the status, and the message as JSON. Unless it is of a subclass, nothing was done."""
 
     def __init__(self, status: int, message: str) -> None:
         super().__init__(message)
@@ -28,11 +28,19 @@ class RefusalError(Exception):
 
 
 class UnfinishedError(RefusalError):
-    """An order that is kept, and will be carried out. Every other refusal means that nothing was done."""
+    """An order that is kept, and will be carried out."""
 
     def __init__(self, message: str) -> None:
         super().__init__(503, message)
         self.body["stands"] = True
+
+
+class UnansweredError(RefusalError):
+    """An order was passed on to a server that has not answered, and so may have carried it out."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(503, message)
+        self.body["may_stand"] = True
 
 
 class DropError(Exception):

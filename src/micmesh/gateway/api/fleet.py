@@ -18,7 +18,7 @@ from micmesh.gateway.registrar import Registrar
 from micmesh.protocol.security.identity import fingerprint
 from micmesh.protocol.security.lobby import HELLO_EVERY_S, Hello
 from micmesh.protocol.security.roster import NodeName, PublicKey
-from micmesh.web.access import RefusalError
+from micmesh.web.access import RefusalError, UnfinishedError
 from micmesh.web.alarms import Alarm
 from micmesh.web.idempotency import RecentKeys
 from micmesh.web.server import json_response, read_json
@@ -163,7 +163,7 @@ class FleetApi:
             raise RefusalError(400, str(error)) from None
         _log.info("roster changed", extra={"request": f"{request.method} {request.path}"})
         if not await asyncio.shield(self._save(self._lobby)):
-            raise RefusalError(503, "the change is in force, but the gateway could not write it to its disk")
+            raise UnfinishedError("the change is in force, but the gateway could not write it to its disk")
         return await self._list(request)
 
     async def _save(self, lobby: Lobby) -> bool:

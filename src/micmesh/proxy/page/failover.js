@@ -48,7 +48,8 @@ export async function fetchFromAny(path, { key = newKey(), ...options }) {
     const once = isOrder ? { "Idempotency-Key": key, "Micmesh-Try": all.length - untried.size } : {};
     const response = await fetchWatched(origin, path, { ...options, headers: { ...options.headers, ...once } });
     if (response?.ok) return response;
-    if (response && (await bodyOf(response)).stands) standing = response;
+    const { stands, may_stand } = response ? await bodyOf(response) : {};
+    if (stands || (may_stand && !standing)) standing = response;
     isUnanswered ||= isOrder && !response;
     refusal = response ?? refusal;
     if (response && response.status !== 503) break;

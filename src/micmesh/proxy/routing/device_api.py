@@ -25,8 +25,5 @@ class DeviceRelay:
         if room not in self._bridges:
             raise RefusalError(404, f"room {room!r} takes no phones; a room that `micmesh host` runs does")
         asked = request.method, room, request.rel_url.parts[4:], await request.read(), key_of(request)
-        try:
-            status, answer = await self._gateways.relay(*asked, to=URL(self._bridges[room]))
-        except RefusalError:
-            raise RefusalError(503, f"the bridge of room {room!r} does not answer; try again") from None
+        status, answer = await self._gateways.relay(*asked, to=URL(self._bridges[room]))
         return web.Response(status=status, body=answer, content_type="application/json")

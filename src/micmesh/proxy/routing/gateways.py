@@ -15,7 +15,7 @@ from yarl import URL
 from micmesh.common import IDEMPOTENCY_KEY, MALFORMED, InputError, room_secret
 from micmesh.orders.exchange import MOST_DOCUMENT_BYTES
 from micmesh.proxy.files import read_file, write_through
-from micmesh.web.access import RefusalError
+from micmesh.web.access import RefusalError, UnansweredError
 from micmesh.web.status import ListeningReport
 
 T = TypeVar("T")
@@ -115,15 +115,18 @@ class Gateways:
     ) -> tuple[int, bytes]:
         """The gateway's own answer, refusals too. It acts once on requests that have the same `key`.
 
-        `to` is another server that has its secret.
+        `to` is the room's bridge, which has the same secret.
         """
+        server = f"the {'bridge' if to else 'gateway'} of room {room!r}"
         url = (to or self.url(room)).joinpath("v1", "rooms", room, *resource)
         try:
             status, answer = await self._exchange(method, room, url, body, _CHANGE_WITHIN, key)
-        except (aiohttp.ClientError, TimeoutError):
-            raise RefusalError(503, f"the gateway of room {room!r} does not answer; try again") from None
+        except (aiohttp.ClientError, TimeoutError) as error:
+            if method == "GET" or isinstance(error, aiohttp.ClientConnectorError):
+                raise RefusalError(503, f"{server} does not answer; try again") from None
+            raise UnansweredError(f"{server} does not answer, and may have done it; try again") from None
         if status == 401:
-            raise RefusalError(503, f"the gateway of room {room!r} has another secret than the proxy expects")
+            raise RefusalError(503, f"{server} has another secret than the proxy expects")
         return status, answer
 
     async def ask(
