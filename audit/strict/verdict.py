@@ -3,14 +3,14 @@
 from collections import defaultdict
 
 from audit.record import Breach
-from audit.strict import joins, labels, lateness, readers, saving, speech
+from audit.strict import joins, labels, lateness, readers, refusals, saving, speech
 from audit.strict.evidence import Evidence
 
 _CHECKS = (
     *(labels.check_labels, labels.check_epochs, labels.check_groups, labels.check_booted_leaders),
     *(labels.check_contents, saving.check_saved_is_true, saving.check_saved_order, saving.check_all_is_saved),
     *(readers.check_order, readers.check_resuming, readers.check_stitched, readers.check_clear, joins.check_joins),
-    *(lateness.check_marks, lateness.check_withholding, lateness.check_recovery),
+    *(lateness.check_marks, lateness.check_withholding, lateness.check_recovery, refusals.check_refusals),
 )
 _BY_THE_TRUTH = (
     *(speech.check_privacy, speech.check_speech_is_kept, speech.check_fallbacks),

@@ -152,6 +152,7 @@ PLANTS: dict[str, Plant] = {
     "muted_heard": order("mute", 503),
     "muted_kept": order("mute", 200),
     "erased_served": order("erase", 200),
+    "refused_needlessly": order("unmute", 503),
     "speech_missing": drop(seqs=range(SEQ, SEQ + 33)),
     "fallback_not_best": change(seqs=_LAST_S, degraded=True, reference=3),
     "link_two_people": change(kind="same_talker", **{"as": "2-a"}),  # type: ignore[arg-type]
@@ -180,6 +181,20 @@ def test_a_saved_may_pass_over_only_frames_that_it_counts_and_the_archive_lacks(
     if not is_archived:
         drop("archive")(room)
     assert ("saved_order" in judge(room)) == (is_archived or not skips)
+
+
+@pytest.mark.parametrize(
+    ("target", "servers", "explained"),
+    [("gateway", [], {"unmute", "erase"}), ("archive", [0], set()), ("archive", [0, 1], {"erase"})],
+)
+def test_a_refusal_is_needless_unless_that_order_lacks_a_holder(
+    target: str, servers: list[int], explained: set[str]
+) -> None:
+    for kind in ("mute", "unmute", "erase"):
+        both(kill(0, "kept"), order(kind, 200))(room := honest_room())
+        room.struck[-1].update(target=target, servers=servers, nodes=[])
+        room.chair[-1]["refused_at"] = [AT - 1]
+        assert ("refused_needlessly" in judge(room)) == (kind not in explained)
 
 
 def test_every_kind_of_breach_is_planted() -> None:
