@@ -2,6 +2,8 @@
 
 State: fixed
 
+Also: WK3
+
 Found by: the seeded stories of whole meetings, and a reader of the journal and the documents
 
 **How it showed.** The meeting's sound was erased for an earlier stop (KN4, WK3, the rest of O348), or expired with the meeting before once the folder

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Also: KN6, WK4, WK51
+
 Found by: a tester of N131's fix.
 
 **How it showed.** The proxy's folder was backed up, the archive went, and the attendees' code was replaced. The folder was restored. Once the archive was back, the old code let its holders in.
@@ -21,3 +23,7 @@ No fix is possible: every disk that knew of the order is gone. To refuse the ord
 
 **Since then.** A revocation is confirmed only once two archive servers have it ([AC8](AC8-confirmed-and-told-to-nobody.md)), so no restore of a folder undoes a confirmed one.
 One that was answered 503 is still lost if every disk that has it is, and no rule can help that.
+
+The same holds for a close or a mute that a cut-off proxy answers with `stands` (KN6, WK4). If that one folder is lost before any other holder is in reach, every disk is as if the order had not been given,
+so the meeting ends by its hours and expires that much later. Refusing such a stop would only leave the room listening for certain. The client is told that it is not confirmed.
+The documents said without exception that a restored folder brings no token back (WK51), and now say that of confirmed revocations.

@@ -13,3 +13,7 @@ The room kept sound for a minute, and the archive withheld 24 frames 26 s early.
 Then the sound must be withheld. Serving it until its age is over would serve expired sound after every outage. A longer `archive retain` serves it again.
 
 **Test.** The expected failure is `tests/life/test_found.py::test_sound_that_every_clock_dated_too_early_is_served_for_the_rooms_whole_retention`.
+
+**No fix is possible.** In one room, every clock is 400 s behind while sound is stored. All is switched off, and comes on 300 s later with right dates. In another, the clocks are right and all is off for 700 s.
+With a retention of 600 s, the first must serve the sound and the second must not, and every disk and clock is the same in both. A holder that stays on sees its date step,
+but cannot tell a date that is put right from the end of a pause in which its steady clock stood still.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Also: WK11
+
 Found by: [the seeded stories of whole meetings](../life.md), with `--redundant`
 
 **How it showed.** Seed 600288. A cut-off proxy closed a meeting and opened another. The room then split. The other proxy closed the first meeting, and answered 200, while the standby's side went on recording.

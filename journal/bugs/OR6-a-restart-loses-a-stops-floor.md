@@ -1,6 +1,6 @@
 # OR6: A stop at a cut-off proxy that then restarts withholds sound from before it
 
-State: open
+State: fixed
 
 Found by: [the seeded stories with the real client](../who-may-take-an-order.md)
 
@@ -9,6 +9,9 @@ to listen. Nothing was destroyed. In each, a cut-off proxy kept a stop, and rest
 
 **Cause.** From reading: only a stop's giver knows its exact age, and so can write its floor. After a restart nobody can, and a stop with no floor withholds the whole take.
 
-**Next fix.** Not tried. Keep the machine's boot id and monotonic time with the stop, so that a restart of the process alone loses nothing.
+**Fix.** The note of a stop's request has the machine's boot id and its monotonic time (`proxy/meetings/stamps.py`). A later process on that boot so knows the exact age, and places the stop as its giver would have.
+If the machine itself has rebooted while cut off, no clock has counted the time. Its date may have been set meanwhile, and a floor that is too late would serve muted sound. So that take still waits for a person.
 
-**Test.** `tests/life/test_told.py::test_a_stop_at_a_cut_off_proxy_that_restarts_withholds_nothing_from_before_it`, a strict expected failure.
+**Cost.** About 30 bytes a stop. An older note has no text, and is read as before.
+
+**Test.** `tests/life/test_told.py::test_a_stop_at_a_cut_off_proxy_that_restarts_withholds_nothing_from_before_it`. The three seeds pass.

@@ -1,6 +1,6 @@
 # PG8: A person can judge a doubt only blindly
 
-State: open
+State: fixed
 
 Found by: a tester of the pages
 
@@ -9,6 +9,7 @@ transcript and export were withheld, and a guest who pressed Download was told t
 
 **Cause.** Only the archive's own token reads withheld sound, and `settle_for_reading` refuses a whole meeting for any doubt.
 
-**Next fix.** Not tried. Name each doubt's talkers, let `archive` hear a doubt's clip, and tell a guest only that the meeting is not ready.
+**Fix.** A doubt names its streams' talkers. Whoever may settle it may hear it, a minute at a time, with **Hear** or `GET M/doubts/ID/audio`, and the access log has that. They could already release it, and then hear it.
+A guest is told only that an archivist has yet to decide. The export still waits, since it would lack sound that may be kept.
 
-**Test.** `tests/proxy/test_named_streams.py::test_a_doubt_says_whose_stream_it_is_about`, a strict expected failure.
+**Test.** `tests/proxy/test_named_streams.py::test_a_doubt_says_whose_stream_it_is_about` and `test_an_archivist_hears_what_is_in_doubt_and_a_guest_is_not_told_of_it` there.

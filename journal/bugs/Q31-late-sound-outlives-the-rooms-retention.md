@@ -1,6 +1,6 @@
 # Q31: Sound that keepers hand over late outlives the room's retention
 
-State: open
+State: partly fixed
 
 Found by: [the seeded stories of whole meetings](../life.md); who played them was not recorded.
 
@@ -19,3 +19,7 @@ It now raises the alarm `erasure_held`, `retain` exits with 1 and names it, and 
 The expected failure is `tests/archive/test_wrong_clocks.py::test_sound_that_keepers_hand_over_a_year_late_expires_by_its_own_date`, which has the same archive as the passing test before it.
 
 **Cost.** The alarm also stays for one retention if the sound is new, and its date was wrong.
+
+**Since then.** Those two rooms are alike only if the gateway's clock was never compared with the servers'. While a room has a retention, its gateways now note within 15 s that the recording clock is not behind.
+Sound of such a term is withheld, and taken by `retain --yes`, by its own date however late it is stored (`Verdicts.dated_at`; `tests/life/test_late_expiries.py`).
+For a term that never reached the archive while it recorded, the argument above stands, and so does the expected failure.

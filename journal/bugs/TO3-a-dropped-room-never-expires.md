@@ -1,6 +1,8 @@
 # TO3: A dropped room's meetings never expire once the proxy is replaced
 
-State: open
+State: fixed
+
+Also: WK53
 
 Found by: a tester of the operator's tools
 
@@ -9,6 +11,8 @@ Three retentions later all 94 frames were on the servers, in two runs of two. Wi
 
 **Cause.** `Rooms`, in `proxy/meetings/rooms.py`, has the rooms that it is given and those in its folder. It never asks the archive, and only a proxy expires a meeting.
 
-**Fix to try.** List the archive's rooms at the start, and now and then. Serve each unknown one as a retired room.
+**Fix.** A proxy lists the archive's rooms at its start and once a minute, and looks after each unknown one as a retired room.
+While a room has no gateway, the proxy also applies the room's own retention, which only `retain --yes` did (half of WK41).
+The manual no longer says that a meeting which is left open in such a room never closes (WK53): [N441](N441-a-retired-rooms-open-meeting.md) had mended that.
 
-**Test.** `tests/proxy/test_rooms_of_the_archive.py::test_a_dropped_rooms_meeting_expires` is a strict expected failure with an empty folder.
+**Test.** `tests/proxy/test_rooms_of_the_archive.py::test_a_dropped_rooms_meeting_expires` and `tests/life/test_late_expiries.py::test_a_room_with_no_gateway_keeps_its_retention`.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+Also: WK22
+
 Found by: [the independent check of the promises](../promise-checks.md#the-new-stories-from-d13e6eb-to-3472f33), in its new stories.
 
 **How it showed.** With real processes, the folder was backed up, a `staff` token was revoked, and the attendees were given a new code. After a restore,
@@ -35,3 +37,5 @@ A proxy that starts while the archive and every gateway are away serves older to
 
 **The rest, fixed later.** After a start, only the archive's word counts, or that of a gateway which has read the archive since its own start. A wiped gateway has not. So a mere restart
 still serves every token. The cost: if proxy and gateway both restart while the archive is away, older tokens and codes wait for it.
+
+From a copied folder, old tokens wait for the archive and not for a gateway too (WK22). That is enough, since no revocation is confirmed before two servers have it.

@@ -40,6 +40,20 @@ async def alongside(*work: Coroutine[None, None, object]) -> AsyncIterator[None]
         raise failures.exceptions[0] from failures.exceptions[0].__cause__
 
 
+async def first_of(*work: Awaitable[T]) -> T:
+    """The result of the first to end, or of the earlier of two that end together. It cancels the others."""
+    import asyncio
+
+    tasks = [asyncio.ensure_future(each) for each in work]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return next(it for it in tasks if it.done()).result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+
 async def within(work: Awaitable[T], seconds: float) -> T:
     """As `asyncio.wait_for`. In Python 3.11 that swallows a cancellation which meets the work's end, and so hangs
     whoever waits for the cancelled task."""

@@ -20,6 +20,7 @@ from tests.life.script import ARCHIVE, GATEWAYS, Script
 
 _STEPS = 45
 _EDGE_S = 0.3
+_TIE_S = 0.1
 _RETENTIONS_S = 25, 60, 30 * DAY_S, 3650 * DAY_S
 _MEETINGS = "rooms", ROOM, "meetings"
 
@@ -103,9 +104,14 @@ class Answers(Script):
 
     def _is_surely(self, at_s, *, listening):
         for switch in (it for it in reversed(self._switches) if it.sent_s < at_s + _EDGE_S):
-            if switch.listens != listening or switch.done_s < at_s - _EDGE_S:
+            if switch.listens != listening or (switch.done_s < at_s - _EDGE_S and not self._is_tied(switch)):
                 return switch.listens == listening
         return False
+
+    def _is_tied(self, start: _Switch):
+        """With a stop that no gateway had. No clock can show which came first, so the stop may win."""
+        waiting = (it for it in self._switches if not it.listens and it.done_s == math.inf)
+        return start.listens and any(0 <= start.sent_s - it.sent_s < _TIE_S for it in waiting)
 
     def _may_go(self, sound: Sound):
         it = self._meetings.get(self._titles.get(sound.heard_for))

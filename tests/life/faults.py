@@ -178,6 +178,7 @@ class Faults:
         for server in venue.servers:
             server.switch_off()
         self._machines.true_s += off_s
+        self._machines.boots += 1
         venue.room.nodes.boot()
         venue.ledger.cut_the_power()
         await self.switch_on()

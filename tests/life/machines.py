@@ -36,6 +36,7 @@ class Machines:
         self.is_redundant = is_redundant
         self.proxies, self.gateways = PROXIES[: 1 + is_redundant], GATEWAYS[: 1 + is_redundant]
         self.true_s = 0.0  # since the story began; only the oracle may take it for a date
+        self.boots = 0  # they all boot together
         self.wrong: tuple[str, float] = "", 0.0  # whose date is out, and by how much
         self.cut: set[tuple[str, str]] = set()  # who cannot reach what
 

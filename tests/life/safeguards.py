@@ -61,10 +61,8 @@ def _place_only_its_own(recorder: Recorder, take: str, span: Span, reach: float,
         write(recorder, take, span, reach)
 
 
-def _erase_to_the_end(
-    recorder: Recorder, span: Span, _: list[Span], now: float, write: Any = Recorder._write_take
-) -> None:
-    write(recorder, span, [], now)
+def _erase_to_the_end(recorder: Recorder, span: Span, _: list[Span], write: Any = Recorder._write_take) -> None:
+    write(recorder, span, [])
 
 
 def _unless(kind: str) -> Callable[..., Cover]:

@@ -11,9 +11,12 @@ from tests.life.staff import IN_DOUBT
 from tests.proxy.knowledge import blindly
 
 
-async def _miss_a_close_and_an_opening(it: Script, *, gateway_dies: bool) -> tuple[str, set[Key], set[Key], set[Key]]:
+async def _miss_a_close_and_an_opening(
+    it: Script, *, gateway_dies: bool, proxy_restarts: bool = False
+) -> tuple[str, set[Key], set[Key], set[Key]]:
     """Returns the first meeting, and what was said in it, between the two, and in the second."""
     first, own = await it.open(), await it.say()
+    await (it.restart() if proxy_restarts else asyncio.sleep(0))
     async with it.without(GATEWAYS, ARCHIVE):
         await it.order("close")
         between = await it.say()
@@ -79,13 +82,17 @@ async def test_a_gateway_that_has_missed_an_erasure_is_told_before_it_serves_a_c
     assert said.isdisjoint(await it.venue.proxy.read_live())
 
 
+@pytest.mark.parametrize("proxy_restarts", [False, True])
 @pytest.mark.parametrize("ahead_s", [0, DAY_S])
 @blindly
 @scripted
-async def test_nobody_gets_what_a_dead_gateway_recorded_after_a_close(it: Script, ahead_s: float) -> None:
+async def test_nobody_gets_what_a_dead_gateway_recorded_after_a_close(
+    it: Script, ahead_s: float, proxy_restarts: bool
+) -> None:
+    """After a restart, two proxies seem to have shown the meeting, so the successor cannot be sure."""
     it.faults.misdate("proxy", ahead_s)
-    _, _, between, _ = await _miss_a_close_and_an_opening(it, gateway_dies=True)
-    assert await it.is_withheld(between)
+    _, _, between, later = await _miss_a_close_and_an_opening(it, gateway_dies=True, proxy_restarts=proxy_restarts)
+    assert (await it.is_withheld(between) if proxy_restarts else it.is_gone(between)) and it.is_whole(later)
 
 
 @pytest.mark.parametrize("server", range(3))

@@ -22,7 +22,7 @@ _RULES_BY_STORY = {
         "no date alone expires a room",
         "dates withhold",
     ],
-    partial(rules.test_nobody_gets_what_a_dead_gateway_recorded_after_a_close, ahead_s=86_400): [
+    partial(rules.test_nobody_gets_what_a_dead_gateway_recorded_after_a_close, ahead_s=86_400, proxy_restarts=True): [
         "no date places an order",
         "a stop withholds from its floor",
         "the archive's reader judges each frame",

@@ -191,7 +191,6 @@ async def test_a_cut_off_proxys_mute_stands_against_an_earlier_unmute_that_was_s
     assert not it.listens
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="OR6: a restarted proxy cannot place its earlier stop")
 @scripted_with_two_proxies
 async def test_a_stop_at_a_cut_off_proxy_that_restarts_withholds_nothing_from_before_it(it):
     it.cut(GATEWAYS, ARCHIVE)
@@ -234,7 +233,6 @@ async def test_a_close_that_comes_again_at_a_cut_off_proxy_spares_the_next_meeti
     assert await it.is_served(said) and it.listens
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WK1: only a take's own gateway erases it for a stop")
 @scripted
 async def test_a_missed_mute_is_erased_though_its_gateway_has_died(it):
     await it.open()

@@ -3,6 +3,8 @@
 import asyncio
 from contextlib import suppress
 
+import pytest
+
 from micmesh.client import UnconfirmedError
 from micmesh.common import InputError
 from micmesh.orders.takes import take_of
@@ -10,7 +12,14 @@ from micmesh.proxy.access import tokens
 from tests.life.clients import SECRET
 from tests.life.machines import DAY_S, PROXIES, ROOM
 from tests.life.script import ARCHIVE, GATEWAYS, scripted_with_two_proxies
-from tests.life.test_told import A, B, Desk
+from tests.life.test_told import A, B, Desk, is_refused, stands
+
+
+def part_the_archive_from_the_gateways(it):
+    """The first proxy is on the archive's side."""
+    it.cut(GATEWAYS, of=A)
+    for machine in (B, GATEWAYS):
+        it.cut(ARCHIVE, of=machine)
 
 
 @scripted_with_two_proxies
@@ -37,19 +46,17 @@ async def test_an_unmute_that_waits_for_the_archive_does_not_undo_a_later_mute_a
 @scripted_with_two_proxies
 async def test_an_unmute_of_a_room_that_listens_ends_no_stream(it):
     id = await (desk := Desk(it)).open(A)
-    before = await it.say()
+    before, talking = await it.say(seconds=5), asyncio.create_task(it.say(seconds=5))
+    await asyncio.sleep(3)
     await desk.ask(A, "POST", id, "unmute")
-    after = await it.say()
-    assert len({take_of(stream) for stream, _ in before | after}) == 1
+    assert len({take_of(stream) for stream, _ in before | await talking | await it.say()}) == 1
 
 
 @scripted_with_two_proxies
 async def test_a_confirmed_revocation_holds_at_a_proxy_that_reaches_only_the_gateways(it):
     id, token = await (desk := Desk(it)).open(A), tokens.issue(SECRET, "Eve", "staff", ROOM, DAY_S)
     await desk.ask(A, "POST", id, "mute")
-    it.cut(GATEWAYS, of=A)
-    for machine in (B, GATEWAYS):
-        it.cut(ARCHIVE, of=machine)
+    part_the_archive_from_the_gateways(it)
     await asyncio.sleep(5)
     with suppress(UnconfirmedError):
         await desk.network.client(A).request("DELETE", "tokens", tokens.id_in(token))
@@ -60,8 +67,12 @@ async def test_a_confirmed_revocation_holds_at_a_proxy_that_reaches_only_the_gat
         assert not it.listens
 
 
+@pytest.mark.parametrize("is_healed_first", [False, True])
+@pytest.mark.parametrize("reboots", [False, True])
 @scripted_with_two_proxies
-async def test_a_close_that_went_by_a_cut_off_proxy_spares_the_next_meeting_when_that_restarts(it):
+async def test_a_close_that_went_by_a_cut_off_proxy_spares_the_next_meeting_when_that_restarts(
+    it, reboots, is_healed_first
+):
     it.cut(GATEWAYS, ARCHIVE, of=A)
     await asyncio.sleep(3)
     await (desk := Desk(it)).open(B)
@@ -70,7 +81,66 @@ async def test_a_close_that_went_by_a_cut_off_proxy_spares_the_next_meeting_when
     await it.venue.proxies[0].stop()
     await asyncio.sleep(5)
     await desk.open(B)
-    await asyncio.sleep(20)
-    await it.venue.proxies[0].start()
+    said = await it.say()
+    await (it.faults.heal_all() if is_healed_first else asyncio.sleep(20))
+    it.venue.machines.boots += reboots
+    await it.restart()
     await desk.heal()
-    assert it.listens
+    assert await it.is_served(said) and it.listens
+
+
+@scripted_with_two_proxies
+async def test_a_proxy_that_reaches_only_the_archive_does_not_take_the_meeting_before_for_the_latest(it):
+    await (desk := Desk(it)).hold(A)
+    part_the_archive_from_the_gateways(it)
+    latest = await desk.open(B)
+    assert (await desk.ask(PROXIES, "GET", "latest"))["id"] == latest
+
+
+@scripted_with_two_proxies
+async def test_a_cut_off_proxy_serves_no_token_whose_revocation_is_confirmed(it):
+    token = tokens.issue(SECRET, "Eve", "staff", ROOM, DAY_S)
+    id, _ = await (desk := Desk(it)).hold(A)
+    it.cut(GATEWAYS, ARCHIVE)
+    await desk.network.client(B).request("DELETE", "tokens", tokens.id_in(token))
+    await is_refused(desk.ask(A, "GET", id, token=token))
+
+
+@scripted_with_two_proxies
+async def test_of_the_titles_and_names_that_are_given_on_two_sides_of_a_cut_the_last_stands(it):
+    id, _ = await (desk := Desk(it)).hold(A)
+    part_the_archive_from_the_gateways(it)
+    for at, text in (B, "First"), (B, "Second"), (A, "Last"):
+        await desk.ask(at, "PATCH", id, title=text)
+        await desk.ask(at, "PATCH", id, "talkers", "1", name=text)
+        await asyncio.sleep(2)
+    await desk.heal()
+    meeting = await desk.ask(B, "GET", id)
+    assert meeting["title"] == meeting["talkers"]["1"]["name"] == "Last"
+
+
+@pytest.mark.parametrize("unmutes", [False, True])
+@scripted_with_two_proxies
+async def test_a_successor_erases_nothing_for_a_missed_mute_if_another_proxy_showed_the_room_listening(it, unmutes):
+    id = await (desk := Desk(it)).open(A)
+    await it.wait(3)
+    it.cut(GATEWAYS, ARCHIVE)
+    await stands(desk.ask(A, "POST", id, "mute"))
+    await (desk.ask(B, "POST", id, "unmute") if unmutes else asyncio.sleep(0))
+    said = await it.say()
+    await it.replace_the_gateway()
+    await desk.heal()
+    assert it.is_whole(said)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@scripted_with_two_proxies
+async def test_one_proxys_wrong_date_closes_no_meeting_while_it_cannot_hear_the_gateway(it, restarts):
+    id = await (desk := Desk(it)).open(B)
+    it.faults.misdate(A, DAY_S)
+    await it.wait(3)
+    it.cut(GATEWAYS)
+    await (it.restart() if restarts else it.wait(4))
+    await it.wait(4)
+    await desk.heal()
+    assert (await desk.ask(B, "GET", id))["state"] == "open" and it.listens

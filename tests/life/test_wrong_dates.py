@@ -216,7 +216,7 @@ async def test_a_forgotten_meeting_expires_though_the_next_was_opened_blindly_an
     it: Script,
 ) -> None:
     _, kept = await it.hold()
-    backup, _, said = await it.back_up(), await it.open(days=_MINUTE_DAYS), await it.say()
+    backup, _, said = await it.back_up(), await it.open(days=_MINUTE_DAYS, hours=0.01), await it.say()
     async with it.without(GATEWAYS, ARCHIVE):
         await it.restart(backup)
         await it.open()

@@ -45,6 +45,7 @@ class Venue:
             patch("micmesh.devices.ledger_file.in_a_thread", self._write),
             patch("micmesh.devices.ledger_file._SCHEMA", ledger_file._SCHEMA.replace("EXTRA", "OFF")),
             patch("micmesh.proxy.meetings.room_file._stamp", self._stamp),
+            patch("micmesh.proxy.meetings.stamps.clock_id", lambda: f"{HERE.get()}/{self.machines.boots}"),
             patch("secrets.token_hex", lambda size: self._random.randbytes(size).hex()),
         ):
             yield

@@ -54,3 +54,28 @@ def test_a_secret_that_is_changed_back_brings_back_no_title(tmp_path):
             room.notes.write(id, TITLE, "After")
         room.file.save_now()
     assert start(tmp_path, "old").latest.title == "After"
+
+
+def test_titles_come_back_with_the_old_secret_though_no_folder_was_kept_at_its_change(tmp_path):
+    (holder := start(tmp_path / "lost", "old")).open("Board", 30, None)
+    for secret, is_read in ("new", False), ("old", True), ("new", True), ("new", True):
+        (room := start(tmp_path / "empty", secret)).ledger.merge(holder.ledger.export(holder.latest.id))
+        room.file.save_now()
+        assert is_read == (room.latest.title == "Board")
+
+
+def test_a_proxy_that_restarts_before_it_has_caught_up_still_reads_what_the_old_secret_sealed(tmp_path):
+    start(tmp_path / "behind", "old")
+    (holder := start(tmp_path / "other", "old")).open("Board", 30, None)
+    start(tmp_path / "behind", "new")
+    meet(holder, restarted := start(tmp_path / "behind", "new"))
+    assert restarted.latest.title == "Board"
+
+
+def test_a_rooms_links_end_with_the_secret(tmp_path):
+    (room := start(tmp_path, "old")).make_link("screen", None)
+    room.file.save_now()
+    room = start(tmp_path, "new")
+    assert not room.links(())
+    room.make_link("screen", None)
+    assert room.links(())

@@ -142,7 +142,8 @@ def test_history_a_long_answer_and_a_link_are_right_with_tls_on_both_sides(tmp_p
             listener = await session.ws_connect(f"{LIVE}?from=&since=0", ssl=tls)
             frames = (from_message(it.data) async for it in listener if it.type is aiohttp.WSMsgType.BINARY)
             assert [(await anext(frames)).seq for _ in range(300)] == [*range(300)]
-            current = "/v1/rooms/aspen/meetings/current"
+            (meeting,) = (await (await session.get("/v1/meetings", ssl=tls)).json())["meetings"]
+            current = f"/v1/rooms/aspen/meetings/{meeting['id']}"
             assert await (await session.get(f"{current}/talkers/1/audio", ssl=tls)).read() == sound
             assert (await (await session.get(f"{current}/invitation", ssl=tls)).json())["url"].startswith("https://")
 

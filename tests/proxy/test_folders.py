@@ -5,6 +5,7 @@ import shutil
 from unittest.mock import patch
 
 from micmesh.proxy.meetings.notes import key_from
+from micmesh.proxy.meetings.rooms import key_file_of
 from tests.proxy.two_proxies import SecondProxy
 from tests.proxy.virtual_venue import DAY_S, VirtualVenue
 
@@ -39,6 +40,7 @@ def test_a_new_secret_keeps_the_titles_that_the_folder_lacked(tmp_path):
             await venue.start_the_proxy()
             await asyncio.sleep(30)
             await venue.start_the_proxy()
+        assert key_file_of(venue.folder).read_bytes() == key_from("another secret")
         return venue.view(meeting).title
 
     assert venue.play(story) == "Board"

@@ -123,6 +123,9 @@ def test_erasing_streams_that_were_joined_by_voice_asks_first_and_is_settled_on_
 
             await expect(page.locator("#doubts li")).to_contain_text(["703"])
             await look_at(page, "doubt")
+            async with page.expect_response(lambda it: "/doubts/" in it.url) as clip:
+                await page.locator("#doubts").get_by_role("button", name="Hear").click()
+            assert (await clip.value).ok
             await page.locator("#doubts").get_by_role("button", name=verdict).click()
             await answer(page, verdict)
             await expect(page.locator("#doubts")).to_be_hidden()

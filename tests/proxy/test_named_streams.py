@@ -2,10 +2,13 @@
 
 import asyncio
 import math
+from io import BytesIO
 
 import pytest
+import soundfile
 
 from micmesh.client import Client, UnconfirmedError
+from micmesh.common import InputError
 from micmesh.events import Frame
 from tests.proxy.talking_venue import SECRET, hall, servers
 from tests.proxy.virtual_venue import ROOM, VirtualVenue
@@ -82,7 +85,6 @@ def test_a_line_that_staff_gave_to_another_outlasts_the_erasure_of_its_streams_t
     asyncio.run(story())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PG8: a doubt gives only times and streams' ids")
 def test_a_doubt_says_whose_stream_it_is_about(tmp_path):
     venue = VirtualVenue(tmp_path)
 
@@ -98,3 +100,55 @@ def test_a_doubt_says_whose_stream_it_is_about(tmp_path):
         assert venue.names(meeting)["702"] in doubt
 
     venue.play(story)
+
+
+@pytest.mark.parametrize("erase", [False, True])
+def test_while_a_stream_is_in_doubt_its_speech_is_withheld_in_the_others_too(tmp_path, erase):
+    venue = VirtualVenue(tmp_path)
+
+    async def story():
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        for action in ("mute", "unmute"):
+            await venue.switch(action)
+        await venue.speak("701-again", "702")
+        await venue.speak("703")
+        await venue.switch("close")
+        await asyncio.sleep(3)
+        assert venue.left_a_doubt(await venue.erase(meeting, "1", "701")) and len(venue.doubts(meeting)) == 1
+        assert venue.served == {"703"} and venue.whole == {"701-again", "702", "703"}
+        assert await venue.settle(meeting, erase=erase) == 200 and not (venue.doubts(meeting) or venue.withheld)
+        assert venue.on_disk == venue.whole == ({"703"} if erase else {"701-again", "702", "703"})
+
+    venue.play(story)
+
+
+@pytest.mark.slow
+def test_an_archivist_hears_what_is_in_doubt_and_a_guest_is_not_told_of_it(hall):
+    async def story():
+        async with hall.running(), hall.proxy() as url:
+            await hall.open(client := Client(url, SECRET))
+            await hall.say("701")
+            for action in ("mute", "unmute"):
+                await client.request("POST", *hall.meeting, action)
+            await hall.wait(8)
+            await hall.say("701")
+            await hall.close(client)
+            guest = Client(url, (await client.request("POST", *hall.meeting, "guests", body={"who": "Acme"}))["token"])
+            with pytest.raises(UnconfirmedError, match="only withheld"):
+                await client.request("DELETE", *hall.meeting, "talkers", "1")
+            path = *hall.meeting, "doubts", next(iter((await client.request("GET", *hall.meeting))["doubts"])), "audio"
+            await client.download(clip := BytesIO(), *path)
+            sound, rate_hz = soundfile.read(BytesIO(clip.getvalue()))
+            assert 2.5 < len(sound) / rate_hz < 4 and sound.any()
+            for asking, why in (
+                (client.download(BytesIO(), *path, minute="1"), "the end of the sound"),
+                (guest.download(BytesIO(), *path), "needs a token for archive"),
+                (guest.download(BytesIO(), *hall.meeting, "export"), "^(?!.*erased).*archivist has yet to decide"),
+            ):
+                with pytest.raises(InputError, match=why):
+                    await asking
+            assert "erased talker" not in str(await guest.request("GET", *hall.meeting))
+
+    asyncio.run(story())

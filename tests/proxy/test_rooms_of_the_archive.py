@@ -11,11 +11,10 @@ from tests.gateway import scripted_room
 from tests.proxy.earlier import Meeting, kept_on_disk, room_of
 
 LOOKS = 100
-LOST = pytest.mark.xfail(reason="TO3: a proxy never asks the archive for its rooms")
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("has_its_folder", [True, pytest.param(False, marks=LOST)])
+@pytest.mark.parametrize("has_its_folder", [True, False])
 def test_a_dropped_rooms_meeting_expires(has_its_folder, tmp_path):
     due = Meeting("a1", "fir", "Board", BEGINS_AT - 1, 1, closed_at=BEGINS_AT + 10, age_s=2 * 86_400)
     (state := tmp_path / "proxy").mkdir()

@@ -26,6 +26,6 @@ def test_a_second_erasure_destroys_no_stream_from_after_a_mute_that_it_does_not_
             await venue.erase(meeting, "1", "701")
             await venue.settle(meeting, erase=False)
         await venue.erase(meeting, "1")
-        assert "701-again" in venue.on_disk
+        assert venue.whole == venue.on_disk == {"701-again"}
 
     venue.play(story)

@@ -47,17 +47,18 @@ async def first_message(screen):
 
 
 @pytest.mark.slow
-def test_what_was_said_in_private_stays_off_the_rooms_links_once_the_meeting_is_public(hall):
+@pytest.mark.parametrize("hidden", [{"private": True}, {"poster": False}], ids=["private", "off the poster"])
+def test_what_was_said_in_private_stays_off_the_rooms_links_once_the_meeting_is_public(hall, hidden):
     async def story():
         async with hall.running(), hall.proxy() as url:
-            await hall.open(client := Client(url, SECRET), private=True, poster=True)
+            await hall.open(client := Client(url, SECRET), **{"poster": True} | hidden)
             page = URL((await client.request("PUT", "rooms", hall.name, "links", "poster"))["links"]["poster"]["url"])
             feed = page.with_path(f"/v1/rooms/{hall.name}/captions").with_query(page.fragment)
             async with vital.alongside((staff := Screen(hall.name, url)).follow()):
                 await eventually(lambda: hall.room.monitor.clients)
                 await hall.say("701")
                 await eventually(lambda: staff.lines)
-                await client.request("PATCH", *hall.meeting, body={"private": False})
+                await client.request("PATCH", *hall.meeting, body={key: not it for key, it in hidden.items()})
                 assert (await eventually(lambda: first_message(feed)))["lines"] == []
                 await hall.wait(16)
                 await hall.say("702")

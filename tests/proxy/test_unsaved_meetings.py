@@ -56,16 +56,22 @@ async def save_a_phrase(room: ScriptedRoom, stream: str, url: str) -> None:
         await write_all(archive, [Request(room.requests[-1].term)])
 
 
+async def by_its_id(client: Client) -> tuple[str, ...]:
+    """`latest` needs the gateway."""
+    return *LATEST[:-1], (await client.request("GET", "meetings"))["meetings"][0]["id"]
+
+
 async def transcript(client: Client, lines: int, *, whole: bool) -> dict[str, Any]:
+    path = await by_its_id(client)
     async with asyncio.timeout(60):
-        while len((it := await client.request("GET", *LATEST, "transcript"))["lines"]) < lines or it["whole"] < whole:
+        while len((it := await client.request("GET", *path, "transcript"))["lines"]) < lines or it["whole"] < whole:
             assert whole or not it["whole"]
             await asyncio.sleep(0.2)
     return it
 
 
 async def is_exported_whole(client: Client) -> bool:
-    await client.download(file := BytesIO(), *LATEST, "export")
+    await client.download(file := BytesIO(), *await by_its_id(client), "export")
     with ZipFile(file) as packed:
         return bool(
             json.loads(packed.read(next(it for it in packed.namelist() if it.endswith("export.json"))))["whole"]

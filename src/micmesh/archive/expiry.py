@@ -26,6 +26,7 @@ class Expiry:
         if math.isinf(union.verdicts.retention_s):
             return
         await union.look()
+        retention.check_the_clock(union.verdicts, union.servers_told)
         erasures = union.orders.erasures
         if is_ordered:
             await self._expire_before(union.date - union.verdicts.retention_s)
@@ -47,8 +48,9 @@ class Expiry:
         """Each take goes as far as its first sound that some clock shows to be newer."""
         old, new = dict[str, list[float]](), dict[str, float]()
         async for label in sound_before(self._union, date):
-            for take in map(take_of, label.audible):
-                if label.dated_at <= date:
+            for stream in label.audible:
+                take = take_of(stream)
+                if self._union.verdicts.dated_at(stream, label.latest, label.stored_at) <= date:
                     old.setdefault(take, []).append(label.latest + FRAME_S / 2)
                 else:
                     new[take] = min(new.get(take, math.inf), label.earliest)

@@ -67,7 +67,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         if action in ("show", "name", "merge", "export", "change", "transcript", "correct", "share"):
             add("--id", default="latest", help="of the meeting (default: the room's latest)")
         if action in ("erase", "delete"):
-            add("--id", help="of the meeting; --yes needs it (default: the one that is open)")
+            add("--id", default="latest", help="of the meeting; --yes needs it (default: the room's latest)")
             add("--yes", action="store_true", help="do it; this cannot be undone")
         if action == "open":
             add("--hours", type=float, default=12, help="after which it closes by itself (default: %(default)g)")
@@ -197,8 +197,13 @@ async def _what_would_go(
     listed = (it for number, it in meeting["talkers"].items() if talker[1] in (number, *it["streams"]))
     guessed = next((",".join(it["streams"]) for it in listed if it.get("is_guessed")), None)
     care = f" (their streams {guessed} were joined by a guess, so those not named with --streams are only withheld)"
+    numbers = ", ".join(map(str, cost["withheld_talkers"]))
+    unsure = [f"{cost['withheld_s']:.0f} s in which they may have spoken"] * bool(cost["withheld_s"])
+    unsure += [f"the remarks under the numbers {numbers}, which may be theirs"] * bool(numbers)
+    held = f"; it would also withhold {' and '.join(unsure)}, and there is no export until you settle that"
     return (
-        f"{theirs} from {title!r} for good, and with it {others}, who spoke at the same moments{care * bool(guessed)}"
+        f"{theirs} from {title!r} for good, and with it {others}, who spoke at the same moments"
+        f"{care * bool(guessed)}{held * bool(unsure)}"
     )
 
 

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from micmesh.orders.facts import Erase, Fact, Release, Stop, Why, bounded
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import Moment, Moments
+from micmesh.orders.takes import BESIDE
 from micmesh.orders.verdict import FRAME_S, Cover, Piece, Take, Verdicts, touched_by
 
 _REASONS = {
@@ -47,7 +48,8 @@ def candidates(verdicts: Verdicts, meeting: Meeting) -> list[Doubt]:
     for take, piece in (it for it in verdicts.pieces_of(meeting) if it[0].extent):
         by_streams = defaultdict[str, list[tuple[str, str, Moments]]](list)
         for reason, cover in _doubtful(take, piece):
-            by_streams[cover.only].append((reason, cover.cause, take.left_of(cover) & [piece.span]))
+            part = reason, cover.cause, take.left_of(cover) & [piece.span]
+            by_streams[cover.only.removeprefix(BESIDE)].append(part)
         for only, parts in sorted(by_streams.items()):
             places = Moments(span for *_, its in parts for span in its) - _sliver(piece)
             edges = _edges(verdicts, piece) if places else []

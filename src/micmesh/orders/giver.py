@@ -1,4 +1,4 @@
-"""Gives orders, and places them. A giver lasts as long as its process, so it alone knows its orders' exact ages.
+"""Gives orders, and places them. Only the machine on which an order was given can know its exact age.
 
 A proxy may be behind when a person gives it a stop, and in a split room also when they give it a start. One rule
 settles what then crosses: the order overrules all that surely came before it. If anything else turns up, it switches
@@ -58,7 +58,7 @@ class Giver:
     ) -> None:
         """`name` is new for each start. `note_request` is given a meeting's id, a key, and the stop for that."""
         self._note_request = note_request
-        self._ledger, self._name, self._date, self._sealed = ledger, name, date, sealed
+        self._ledger, self.name, self._date, self._sealed = ledger, name, date, sealed
         self._count = self._placed_at_version = self._aged_at_version = self._reconciled_at_version = 0
         self._started_at_version = ledger.version
         self._unreconciled: set[str] = set()  # meetings
@@ -66,6 +66,7 @@ class Giver:
         self._waited_s: dict[int, float] = {}  # by an order's number: the person asked so much earlier
         self._clocks: dict[str, Sequence[Clock]] = {}  # likewise: those on which it last placed them all
         self._wishes = list[Listen | Stop]()  # all of a person's orders, oldest first
+        self._recalled: set[Order] = set()  # of those, an earlier process's whose exact ages it knows
         self._heard: list[Listen] = []  # of others' orders, those that it has learnt of lately
         self._heard_stops: list[Stop] = []  # likewise, the youngest that a person has asked for
         self._heard_at_version = ledger.version
@@ -116,8 +117,11 @@ class Giver:
         self.presume(self._ledger.meeting(listen.meeting), closes=True)
         return listen
 
-    def recall(self) -> None:
-        """After a restart: takes up a person's last stops, if no gateway had them. Call it before any exchange."""
+    def recall(self, exact_age_s: Callable[[Stop], float | None] = lambda _: None) -> None:
+        """After a restart: takes up a person's last stops, if no gateway had them. Call it before any exchange.
+
+        Their ages have lost the time for which it was off. So it places only those that have an `exact_age_s`.
+        """
         ledger, stops, ended = self._ledger, list[Stop](), 0
         for meeting in map(ledger.meeting, list(ledger.changed)[-4 * _WISHES :]):
             stops += () if meeting.listens else meeting.all(Stop)
@@ -128,10 +132,15 @@ class Giver:
                 stops += (it for it in its if not (it.is_presumed or it.by_hours))
             elif (ended := ended + 1) == _WISHES:
                 break
+        for stop in stops:
+            if (age_s := exact_age_s(stop)) is not None and age_s * (1 + DRIFT) + _WORTH_S > ledger.age_s(stop):
+                ledger.add(stop, age_s=age_s)
+                self._recalled.add(stop)
+                self._follow_the_clocks(stop, stop.meeting)
         self._wishes += sorted(dict.fromkeys(stops), key=ledger.age_s, reverse=True)
 
     def has_given(self, order: Order) -> bool:
-        return order.giver == self._name
+        return order.giver == self.name
 
     def place(self) -> None:
         """Writes its orders' floors on the clocks that it has learnt of. Call it after each merge."""
@@ -232,6 +241,9 @@ class Giver:
             return is_own
         return ledger.has_passed(self._since_asked_s(wish), other)
 
+    def _knows_the_age(self, order: Order) -> bool:
+        return self.has_given(order) or order in self._recalled
+
     def _since_asked_s(self, order: Order) -> float:
         """At most, if it is its own."""
         waited_s = self._waited_s.get(order.number, 0) if self.has_given(order) else 0
@@ -288,9 +300,9 @@ class Giver:
         stop = Stop(id, name, number, Meeting(id, [listen]).seen, date, closes=False, is_presumed=not is_asked)
         if is_asked:
             self._note_request(id, key, stop)
-        if self.has_given(wish):
+        if self._knows_the_age(wish):
             self._give(stop, ledger.age_s(wish))
-        else:  # its age has lost the time of a restart, so no floor can be worked out any more
+        else:  # its age has lost the time of a reboot, so no floor can be worked out any more
             floors = ledger.meeting(wish.meeting).floors(wish).items()
             ledger.add(stop, *(Floor(id, stop.id, *it) for it in floors), age_s=ledger.age_s(wish))
 
@@ -301,7 +313,7 @@ class Giver:
             return True
         ended_at = min((it.date for it in meeting.enders(listen) if not it.is_presumed), default=math.inf)
         is_apart = ended_at < math.inf and not listen.date - _APART_S < wish.date < ended_at + _APART_S
-        is_exact = isinstance(wish, Stop) and self.has_given(wish)
+        is_exact = isinstance(wish, Stop) and self._knows_the_age(wish)
         return is_apart and not is_exact and any(it.stop < LAST for it in meeting.placements(listen))
 
     def _insist_or_yield(self, wish: Listen) -> None:
@@ -366,7 +378,7 @@ class Giver:
     def _head(self, id: str, date: float | None = None) -> tuple[str, str, int, tuple[tuple[str, int], ...], float]:
         self._count += 1
         date = min(date, self._latest_date(id)) if date else self._date()
-        return id, self._name, self._count, self._ledger.meeting(id).seen, float(max(date, 0))
+        return id, self.name, self._count, self._ledger.meeting(id).seen, float(max(date, 0))
 
     def _latest_date(self, id: str) -> float:
         """A close is dated no later, so that one clock that is ahead cannot put off the meeting's expiry."""

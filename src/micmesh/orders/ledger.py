@@ -44,7 +44,7 @@ T = TypeVar("T")
 DRIFT = 100e-6  # of one steady clock against another, at most
 _FREE_RANKS = 2**20
 _NEAR_RANKS = 64
-_IN_STEP_S = 0.2  # two clocks of one family agree so well
+IN_STEP_S = 0.2  # two clocks of one family agree so well
 MOST_VOICES = 6000  # and links, of one meeting, so that its document fits one message
 _LEAP_S = 5.0
 
@@ -260,7 +260,7 @@ class Ledger:
     def _bound(self, by_term: Mapping[int, float], term: int, side: int) -> float:
         """The tightest, of that term's own and those that its family lends."""
         family = self.family(term)
-        bounds = (side * at + _IN_STEP_S * (it != term) for it, at in by_term.items() if self.family(it) == family)
+        bounds = (side * at + IN_STEP_S * (it != term) for it, at in by_term.items() if self.family(it) == family)
         return side * min(bounds, default=math.inf)
 
 

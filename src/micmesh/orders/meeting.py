@@ -31,6 +31,7 @@ F = TypeVar("F", bound=Fact)
 
 NAME = "name/"
 REQUEST = "request/"  # and the key of one that has been carried out. For a start or a stop, `/` and its id follow.
+SHOWN = "shown/"  # and the giver's name of a proxy that has shown the meeting as listening
 BY_DATE = "date"  # as the cause of a `Release`: the meeting's dates were wrong, and count from its span's
 _FEW = 6
 
@@ -202,6 +203,10 @@ class Meeting:
         """By the id of each start and stop that a person has asked for. A key is empty if the client sent none."""
         named = (it.key.split("/") for it in self.all(Note) if it.key.startswith(REQUEST))
         return {it[2]: it[1] for it in named if len(it) == 3}
+
+    @cached_property
+    def shown_by(self) -> set[str]:
+        return {it.key.removeprefix(SHOWN) for it in self.all(Note) if it.key.startswith(SHOWN)}
 
     @cached_property
     def _stops_by_key(self) -> dict[str, list[Stop]]:

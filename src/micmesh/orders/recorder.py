@@ -1,7 +1,8 @@
 """A leading gateway's part: it places the orders on its own clock, and erases what it recorded against a stop.
 
-An age is never too great, so the present less an order's age is never too early. Only the gateway that made a take
-destroys any of it for a stop, since only it knows whether some proxy was still showing the room as listening.
+An age is never too great, so the present less an order's age is never too early. Nothing is destroyed for a stop
+while some proxy was still showing the room as listening. The gateway that made a take knows when one was. A successor
+knows only which proxies ever have.
 """
 
 import math
@@ -30,7 +31,7 @@ from micmesh.orders.facts import (
     Withhold,
     bounded,
 )
-from micmesh.orders.ledger import DRIFT, Ledger
+from micmesh.orders.ledger import DRIFT, IN_STEP_S, Ledger
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import UNLABELLED, UNORDERED, label_of, take_for, take_of, term_of_take
 from micmesh.orders.talkers import number_for
@@ -59,7 +60,7 @@ class Recorder:
         self._ledger, self._verdicts = ledger, Verdicts(ledger)
         self._term, self._in_step_with, self._horizon_s = term, in_step_with, horizon_s
         self._version, self._step_at, self._true_from = -1, -math.inf, -math.inf
-        self._revise_at = -math.inf
+        self._revise_at, self._began_at = -math.inf, math.inf
         self._learnt_at: dict[str, float] = {}  # these three are by order
         self._ceilings: dict[str, float] = {}
         self._erased_from: dict[str, float] = {}  # a stop's ceiling, when it was last sure and a proxy had spoken
@@ -104,7 +105,7 @@ class Recorder:
         """Call it after each merge, and before anything is served. It is cheap while nothing has changed."""
         if self._version == self._ledger.version and now < self._step_at:
             return
-        self._true_from = true_from
+        self._true_from, self._began_at = true_from, min(self._began_at, now)
         self._ledger.add(*self._readings(now, [it.meeting for it in self._ledger.ranked[-1:]] or [ROOM]))
         is_late = any(self._ledger.age_s(it) > SLIVER_S for it in self._ledger.learnt_since(self._version))
         settled = {it: index for index, it in enumerate(self.spans[:-_NEW_SPANS])}
@@ -118,7 +119,8 @@ class Recorder:
         meetings = list(dict.fromkeys(it.listen.meeting for it in self.spans))
         self._ledger.add(*self._readings(now, meetings))
         for index, span in enumerate(new):
-            self._write_take(span, new[index + 1 :], now)
+            self._write_take(span, new[index + 1 :])
+            self._erase_for_predecessors(span, next(iter(new[index + 1 :]), None))
         for forget in (it for id in meetings for it in self._ledger.meeting(id).all(Forget)):
             self._ledger.add(Ceiling(forget.meeting, forget.id, self._term, max(self._ceiling(forget, now), true_from)))
         self._list_talkers(now)
@@ -265,7 +267,7 @@ class Recorder:
     def _follows_another(self, listen: Listen) -> bool:
         return self._ledger.ranked[0] != listen
 
-    def _write_take(self, span: Span, later: list[Span], now: float) -> None:
+    def _write_take(self, span: Span, later: list[Span]) -> None:
         """If it missed orders, its take has run on through their pauses and their spans."""
         take, reach = take_for(self._term, span.listen.label), self._reach.get(span.listen.label, -math.inf)
         self._write(take, span, max(reach, span.stop))
@@ -274,11 +276,25 @@ class Recorder:
                 self._write(take, one, reach)
             if one.stop >= reach:
                 return
-            resumes = min(following.start, self._ledger.floor(following.listen, self._term)) if following else math.inf
-            erased = Moments(part for it in self._ledger.of_take(take, Erase) if not it.only for part in it.spans)
-            missed = Moments([(one.stop, min(resumes, reach, self._briefed_at))]) - erased
-            if missed and self._is_against_a_stop(one):
-                self._ledger.add(Erase(one.listen.meeting, take, tuple(missed)))
+            self._erase_the_pause(take, one, following, reach)
+
+    def _erase_for_predecessors(self, span: Span, following: Span | None) -> None:
+        """For those that died before they learnt of the stop, if no proxy but its giver has shown the meeting."""
+        ledger, meeting = self._ledger, self._ledger.meeting(span.listen.meeting)
+        for take in (it.take for it in meeting.placements(span.listen) if it.stop == LAST):
+            is_in_step = (term := term_of_take(take)) < self._term and ledger.family(term) == ledger.family(self._term)
+            if is_in_step and meeting.shown_by == {it.giver for it in self._stops_of(span.listen)[:1]} != set():
+                self._erase_the_pause(take, span, following, self._began_at, IN_STEP_S)
+
+    def _erase_the_pause(
+        self, take: str, span: Span, following: Span | None, reach: float, margin_s: float = 0.0
+    ) -> None:
+        """What the take has after the span. Its clock agrees with this one within `margin_s`."""
+        resumes = min(following.start, self._ledger.floor(following.listen, self._term)) if following else math.inf
+        erased = Moments(part for it in self._ledger.of_take(take, Erase) if not it.only for part in it.spans)
+        until = min(min(resumes, self._briefed_at) - margin_s, reach + margin_s)
+        if (missed := Moments([(span.stop + margin_s, until)]) - erased) and self._is_against_a_stop(span):
+            self._ledger.add(Erase(span.listen.meeting, take, tuple(missed)))
 
     def _is_against_a_stop(self, span: Span) -> bool:
         """Whether what follows the span is. A place that only a predecessor chose may be of a stop that it presumed.

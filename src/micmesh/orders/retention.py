@@ -1,13 +1,24 @@
 """The whole room's retention. Sound is destroyed when a fact that was written after it has grown old enough."""
 
 import math
+from operator import attrgetter
 
-from micmesh.orders.facts import Extent, Horizon, Mark
-from micmesh.orders.verdict import Verdicts
+from micmesh.orders.facts import Clock, Extent, Horizon, Mark
+from micmesh.orders.verdict import Verdicts, on_time
 
 AHEAD_S = 15.0  # of the newest frame, an `Extent` reaches at most
 _MARK_EVERY_S = 3600.0
 _MARKS_A_RETENTION = 10
+_ON_TIME_S = 2.0
+_TERM = attrgetter("term")
+
+
+def check_the_clock(verdicts: Verdicts, date: float) -> None:
+    """Of the gateway that is recording, against the `date` of the archive's servers."""
+    ledger = verdicts.ledger
+    for clock in sorted(ledger.meeting(ledger.live.meeting).all(Clock), key=_TERM)[-1:] if ledger.live else ():
+        if ledger.reached(clock) > date - _ON_TIME_S:
+            ledger.add(on_time(clock.term))
 
 
 def expire(verdicts: Verdicts) -> None:

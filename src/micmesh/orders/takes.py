@@ -14,6 +14,7 @@ from micmesh.terms import term_of
 
 UNORDERED = "x"  # the label of nodes that listen from their boot, as the lab's do
 UNLABELLED = ""  # the label and the take of all that format 2 stored
+BESIDE = "+"
 _LABELLED = re.compile(r"[0-9]+-([a-z0-9]+-[a-z][a-z0-9]*)(-[0-9]+)?")
 
 
@@ -34,6 +35,11 @@ def term_of_take(take: str) -> int:
     return term_of(f"-{take}")
 
 
+def beside(plan_id: int) -> str:
+    """As an `only`: every stream, for as long as that plan id's are in doubt."""
+    return f"{BESIDE}{plan_id}-*"
+
+
 def is_named(stream: str, only: str) -> bool:
-    """`only` is a stream's id, or a plan id and `-*`, or empty for every stream."""
-    return only in ("", stream, f"{stream.partition('-')[0]}-*")
+    """`only` is a stream's id, or a plan id and `-*`, or empty for every stream. See also `beside`."""
+    return only in ("", stream, f"{stream.partition('-')[0]}-*") or only.startswith(BESIDE)

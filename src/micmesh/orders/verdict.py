@@ -24,6 +24,7 @@ from micmesh.orders.facts import (
     Forget,
     Horizon,
     Listen,
+    Note,
     Order,
     Placement,
     Release,
@@ -36,7 +37,7 @@ from micmesh.orders.facts import (
 from micmesh.orders.ledger import Ledger
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import ALWAYS, Moment, Moments
-from micmesh.orders.takes import UNLABELLED, UNORDERED, is_named, label_of, take_of, term_of_take
+from micmesh.orders.takes import BESIDE, UNLABELLED, UNORDERED, is_named, label_of, take_of, term_of_take
 
 FRAME_S = 1024 / RATE_HZ
 SLIVER_S = 1.0  # an order's floor and ceiling are so close unless something has failed
@@ -240,6 +241,8 @@ class Take:
         found = []
         for it in self._ledger.of_take(self.id, Withhold):
             released = _released(self._ledger.meeting(it.meeting), self.id, it.id)
+            if it.only.startswith(BESIDE):  # no doubt is left where those streams are gone
+                released += (span for gone in self.erased if BESIDE + gone.only == it.only for span in gone.places)
             found.append(
                 (it, Cover(Verdict("held"), Moments(map(frames_touching, it.spans)) - released, it.only, it.id))
             )
@@ -292,9 +295,19 @@ class Verdicts:
         covers = (*take.erased, *piece.covers, *(it for _, it in take.held))
         if verdicts := [it.verdict for it in covers if captured_at in it.places and it.is_for(stream)]:
             return min(verdicts, key=lambda it: (not it.is_gone, it.kind == "searched"))
-        if date > max(captured_at + FRAME_S, stored_at) + self.retention_s:
+        if date > self.dated_at(stream, captured_at, stored_at) + self.retention_s:
             return Verdict("outdated", "expired")
         return Verdict("overdue", "expired") if date > piece.overdue_after else None
+
+    def dated_at(self, stream: str, captured_at: float, stored_at: float) -> float:
+        """From when the room's retention counts. A frame that was stored late may be new, if its clock was behind."""
+        if stored_at and self.is_on_time(term := term_of_take(take := take_of(stream))):
+            clocks = (it for id in self.ledger.documents_of(take) for it in self.ledger.meeting(id).all(Clock))
+            stored_at *= not any(it.term == term and it.true_from <= captured_at for it in clocks)
+        return max(captured_at + FRAME_S, stored_at)
+
+    def is_on_time(self, term: int) -> bool:
+        return self.ledger.meeting(ROOM).in_the_slot_of(on_time(term)) is not None
 
     def gone(self, stream: str, first: float = -math.inf, last: float = math.inf) -> list[tuple[float, float, Why]]:
         """In order, the places from `first` to `last` in which that stream's frames are gone."""
@@ -367,6 +380,11 @@ class Verdicts:
         is_reranked, self._listens = self._listens != len(ledger.listens), len(ledger.listens)
         kept = () if is_reranked else (it for it in self._takes.values() if it.pieces[0].meeting.id not in changed)
         self._takes = {it.id: it for it in kept if changed.isdisjoint(it.documents)}
+
+
+def on_time(term: int) -> Note:
+    """That term's clock has been seen not to be behind the archive's."""
+    return Note(ROOM, f"on-time/{term}", 0, b"")
 
 
 def every_stream_of(plan_id: int) -> str:

@@ -27,8 +27,8 @@ from micmesh.common import MALFORMED, InputError
 from micmesh.orders.facts import ROOM, TOKENS, Extent, Horizon, Mark, Note, Retention
 from micmesh.orders.spans import Moment
 from micmesh.orders.takes import UNLABELLED
-from micmesh.proxy.access.token_book import ISSUED, REVOKED
-from micmesh.proxy.meetings.notes import Seals, key_from
+from micmesh.proxy.access.token_book import REVOKED
+from micmesh.proxy.meetings.notes import ISSUED, Seals, key_from
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.rooms import key_file_of, path_of
 from micmesh.upgrade import format_2

@@ -53,6 +53,7 @@ _RULES: dict[str, tuple[tuple[AnyRole, ...], str | None]] = {
     f"PATCH {_MEETING}": (_STAFF, "change a meeting"),
     f"DELETE {_MEETING}": (("archive",), "delete"),
     f"POST {_MEETING}/settle": (("archive",), "settle a doubt"),
+    f"GET {_MEETING}/doubts/{{doubt}}/audio": (("archive",), "hear a doubt"),
     f"GET {_MEETING}/export": (_READERS, "export"),
     f"GET {_MEETING}/transcript": (_READERS, "read the transcript"),
     f"PATCH {_MEETING}/transcript/{{line}}": (("archive",), "correct the transcript"),

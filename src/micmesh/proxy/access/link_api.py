@@ -71,7 +71,7 @@ class LinkApi:
             if not room.has_done(key):
                 room.note_request(ROOM, key)
                 if request.method == "DELETE":
-                    room.notes.write(ROOM, LINK + kind, "", hides=True)
+                    room.notes.write(ROOM, LINK + kind, "", overrules=True)
                 elif kind not in room.links(self._book):
                     room.make_link(kind, request[ATTEMPT].grant)
             await pass_on(parts, ROOM, *(BOTH if request.method == "DELETE" else [Need.ARCHIVE]))

@@ -9,9 +9,10 @@ from micmesh.orders.facts import TOKENS, Note
 from micmesh.orders.ledger import Document
 from micmesh.proxy.access.tokens import Grant
 from micmesh.proxy.meetings.holders import BOTH, pass_on, save
+from micmesh.proxy.meetings.notes import ISSUED
 from micmesh.proxy.meetings.venue import WORD_LASTS_S, Meetings
 
-ISSUED, REVOKED = "issued/", "revoked/"
+REVOKED = "revoked/"
 _DOCUMENTS = [TOKENS + it for it in "0123456789abcdef"]
 _EVERY_S = 0.25
 _DATED_WITHIN_S = 1.0

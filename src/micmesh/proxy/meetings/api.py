@@ -17,6 +17,7 @@ from micmesh.orders.facts import Stop
 from micmesh.orders.talkers import Talker
 from micmesh.outputs.desk import CHANNELS
 from micmesh.proxy.access.admission import ATTEMPT
+from micmesh.proxy.access.tokens import Grant
 from micmesh.proxy.meetings import holders
 from micmesh.proxy.meetings.custodian import describe
 from micmesh.proxy.meetings.holders import BOTH, Need
@@ -31,6 +32,7 @@ from micmesh.web.server import json_response, read_json
 _HOUR_S = 3600
 _LAST_ORDERS, _SAME_TIME_S = 32, 1e-5
 _ALIASES = "current", "latest"
+_UNDECIDED = "an archivist has yet to decide about a part of it"  # a guest is not told why
 _SEARCHED_AT_ONCE = 100  # meetings; other requests get a turn in between
 
 
@@ -81,7 +83,7 @@ class MeetingApi:
             "unmuted_nodes": report.unmuted_nodes if report else {},
             "erasing": custodian.is_erasing(meeting),
             "doubt": custodian.doubt(meeting),
-            "doubts": {id: describe(it) for id, it in custodian.doubts.get(meeting.id, {}).items()},
+            "doubts": {id: describe(it, meeting.names) for id, it in custodian.doubts.get(meeting.id, {}).items()},
         }
 
     def find(self, request: web.Request, *, or_being_erased: bool = False) -> MeetingView:
@@ -101,7 +103,11 @@ class MeetingApi:
         return await self.find_to_read(request)
 
     async def catch_up(self, request: web.Request, *needs: Need) -> None:
-        """See `holders.catch_up`. The token is then checked against knowledge that is as fresh."""
+        """See `holders.catch_up`. The token is then checked against knowledge that is as fresh.
+
+        An opening is confirmed once the gateway has it, so only that can tell what `latest` or `current` means.
+        """
+        needs += (Need.GATEWAY,) * (request.match_info.get("meeting") in _ALIASES)
         await holders.catch_up(self._meetings.of(request.match_info["room"]), *needs)
         request[ATTEMPT].require_current()
 
@@ -114,7 +120,7 @@ class MeetingApi:
         if room.has_done(key) or (need is None and room.view(_named(request))):
             await liaison.catch_up()
         else:
-            await self.catch_up(request, need or Need.ANY, *[Need.GATEWAY] * (_named(request) in _ALIASES))
+            await self.catch_up(request, need or Need.ANY)
         return (_logged(request, done), True) if (done := room.done_for(key)) else (self.find(request), False)
 
     async def switch(self, request: web.Request, action: str, client_key: str = "") -> MeetingView:
@@ -152,10 +158,8 @@ class MeetingApi:
         """
         room, liaison, _ = self._meetings.of(request.match_info["room"])
         asked_at_s, is_any = time.monotonic(), _named(request) in _ALIASES
-
-        def stop(meeting: MeetingView) -> None:
-            room.note_request(meeting.id, key, room.giver.stop(meeting.facts, closes=closes, date=max(room.dates)))
-
+        if closes:
+            await holders.renew_the_date(self._meetings.of(room.name))
         current = room.current if room.current and (is_any or _named(request) == room.current.id) else None
         is_surely_new = not key or (request.headers.get(TRY_NUMBER) == "1" and liaison.is_fresh)
         if not (current and current.state == "open" and is_surely_new):
@@ -166,14 +170,13 @@ class MeetingApi:
             return await self._apply(_logged(request, done))
         is_unknown = room.current is None if is_any else room.view(_named(request)) is None
         if is_unknown and (liaison.is_cut_off or (is_any and room.ledger.is_contested)):
-            blind = room.giver.stop_whatever_listens()
-            room.note_request(blind.meeting, key, blind)
+            room.stop(None, key, closes=closes)
             await holders.save(self._meetings.of(room.name))
             problem = f"no such meeting is known to be open in room {room.name!r}, but its gateway does not answer"
             raise UnfinishedError(f"{problem}; if the room listens, it will be muted as soon as that does")
         meeting = self.find(request)
         if meeting.state != "closed" or (current and current.id == meeting.id):  # another may just have displaced it
-            stop(meeting)
+            room.stop(meeting, key, closes=closes)
         elif not closes:
             _require_unended(meeting)
         meeting = await self._apply(meeting)
@@ -183,11 +186,11 @@ class MeetingApi:
             and other.id != meeting.id
             and room.ledger.age_s(other.facts.listens[0]) > time.monotonic() - asked_at_s
         ):
-            stop(_logged(request, other))
+            room.stop(_logged(request, other), key, closes=closes)
             return await self._apply(other)
-        return meeting
+        return _logged(request, room.latest) if is_any and room.latest and not other else meeting
 
-    async def settle_for_reading(self, meeting: MeetingView) -> MeetingView:
+    async def settle_for_reading(self, meeting: MeetingView, reader: Grant | None = None) -> MeetingView:
         """A reader follows the archive's copy of the orders, and is refused what it could give only in part."""
         room, _, custodian = self._meetings.of(meeting.room)
         try:
@@ -201,8 +204,10 @@ class MeetingApi:
         if meeting.facts.is_deleted or custodian.is_overdue(meeting):
             raise RefusalError(409, f"the meeting is withheld: {custodian.doubt(meeting) or 'it has expired'}")
         if meeting.id in custodian.doubts:
-            doubt = custodian.doubt(meeting)
-            raise RefusalError(409, f"the meeting is withheld until `micmesh meeting settle` has decided this: {doubt}")
+            why = f" until `micmesh meeting settle` has decided this: {custodian.doubt(meeting)}"
+            raise RefusalError(
+                409, "the meeting is withheld" + (f": {_UNDECIDED}" if reader and reader.meeting else why)
+            )
         return meeting
 
     async def _search(self, request: web.Request) -> web.StreamResponse:
@@ -231,8 +236,8 @@ class MeetingApi:
     async def _get(self, request: web.Request) -> web.StreamResponse:
         meeting, grant = await self.find_to_read(request, or_being_erased=True), request[ATTEMPT].grant
         shown = self.describe(meeting) | {"erased": meeting.erased}
-        if grant and grant.meeting:  # a guest: the list may name other clients, or a talker who has been erased
-            shown["words"] = []
+        if grant and grant.meeting:  # a guest: these may name other clients, or a talker who has been erased
+            shown |= {"words": [], "doubt": shown["doubt"] and _UNDECIDED, "doubts": {}}
         return json_response(shown)
 
     async def _change(self, request: web.Request) -> web.StreamResponse:
@@ -266,14 +271,18 @@ class MeetingApi:
                 raise RefusalError(403, "once a meeting has ended, its retention needs a token for archive")
             if change.retention_days < (meeting.retention_days or math.inf):
                 raise RefusalError(403, "a shorter retention needs a token for archive")
-        if meeting.is_private and change.private is False and meeting.state != "closed":
+        shows_more = (meeting.is_private and change.private is False) or (
+            change.poster and not meeting.is_for_the_poster
+        )
+        if shows_more and meeting.state != "closed":
             if liaison.ahead_s is None:
                 raise RefusalError(503, f"nothing was done: the gateway of room {room.name!r} has yet to tell its time")
             notes[PUBLIC_FROM] = str(time.time() + liaison.ahead_s)
         if change.retention_days:
             room.retain(meeting, change.retention_days)
         for name, text in notes.items():
-            room.notes.write(meeting.id, name, text, hides=name in ((PRIVATE, PUBLIC_FROM) if text else (POSTER,)))
+            shows = name == (POSTER if text else PRIVATE)  # so it yields to a change that it has crossed
+            room.notes.write(meeting.id, name, text, overrules=not shows)
         room.note_request(meeting.id, request_key(request, change))
 
     async def _switch(self, request: web.Request) -> web.StreamResponse:

@@ -16,6 +16,7 @@ from micmesh.archive import spans
 from micmesh.archive.moments import Speech, SpeechFinder
 from micmesh.archive.stores import Servers
 from micmesh.archive.tiers.texts import Text
+from micmesh.archive.union import Sight
 from micmesh.client.lines import Vocabulary
 from micmesh.common import InputError
 from micmesh.events import Frame, plan_id_of
@@ -78,9 +79,11 @@ class ArchiveReader:
         )
         return msgspec.json.decode(output, type=Found)
 
-    async def clip(self, room: str, meeting: str, span: spans.Span, streams: Sequence[str]) -> bytes:
+    async def clip(
+        self, room: str, meeting: str, span: spans.Span, streams: Sequence[str], sight: Sight = "served"
+    ) -> bytes:
         """These streams together, as a WAV file."""
-        return await self._clips.ask(Clip(room, meeting, span, streams))
+        return await self._clips.ask(Clip(room, meeting, span, streams, sight))
 
     async def aclose(self) -> None:
         await self._clips.aclose()

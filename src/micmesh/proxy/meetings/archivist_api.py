@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections.abc import Awaitable
 from functools import partial
 
 from aiohttp import web
@@ -12,6 +13,7 @@ from micmesh.common import InputError
 from micmesh.proxy.access.admission import ATTEMPT, Admission
 from micmesh.proxy.meetings.api import MeetingApi, talker_in
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
+from micmesh.proxy.meetings.custodian import span_of
 from micmesh.proxy.meetings.exporting import Exporter
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import MeetingView
@@ -48,6 +50,7 @@ class ArchivistApi:
             web.get(f"{meeting}/export", self._export),
             web.get(f"{meeting}/talkers/{{talker}}/audio", self._audio),
             web.get(f"{meeting}/talkers/{{talker}}/erasure", self._erasure),
+            web.get(f"{meeting}/doubts/{{doubt}}/audio", self._doubted_audio),
         ]
 
     def _watch(self, request: web.Request, meeting: MeetingView) -> EditionWatch:
@@ -57,7 +60,7 @@ class ArchivistApi:
     async def _export(self, request: web.Request) -> web.StreamResponse:
         meeting = await self._meeting_api.find_afresh(request)
         await self._meetings.of(meeting.room).liaison.await_saving(meeting)
-        meeting = await self._meeting_api.settle_for_reading(meeting)
+        meeting = await self._meeting_api.settle_for_reading(meeting, request[ATTEMPT].grant)
         try:
             return await self._exporter.send(request, meeting, self._watch(request, meeting))
         finally:
@@ -74,19 +77,38 @@ class ArchivistApi:
             raise RefusalError(
                 400, f"give start and stop as Unix times in the meeting, at most {_LONGEST_CLIP_S} s apart"
             )
-        meeting = await self._meeting_api.settle_for_reading(meeting)
+        meeting = await self._meeting_api.settle_for_reading(meeting, request[ATTEMPT].grant)
         span = Span(max(start, whole.start), min(stop, whole.stop, meeting.span[1]))
         if span.start >= span.stop:
             raise RefusalError(409, "the room was muted then")
         watch = self._watch(request, meeting)
+        clip = await self._clip(watch, self._reader.clip(meeting.room, meeting.id, span, talker.streams))
+        watch.require_allowed()
+        return web.Response(body=clip, content_type="audio/wav")
+
+    async def _doubted_audio(self, request: web.Request) -> web.StreamResponse:
+        """So that whoever may release or destroy that sound need not do so unheard."""
+        meeting, minute = await self._meeting_api.find_afresh(request), request.query.get("minute", "0")
+        doubts = self._meetings.of(meeting.room).custodian.doubts
+        if (doubt := doubts.get(meeting.id, {}).get(request.match_info["doubt"])) is None:
+            raise RefusalError(404, "the meeting has no such doubt now; `micmesh meeting show` lists them")
+        if not (minute.isascii() and minute.isdecimal() and len(minute) < 7):
+            raise RefusalError(400, "give `minute` as a whole number, from 0")
+        if (start := (whole := span_of(doubt)).start + _LONGEST_CLIP_S * int(minute)) >= whole.stop:
+            raise RefusalError(416, "that is the end of the sound in doubt")
+        span, watch = Span(start, min(start + _LONGEST_CLIP_S, whole.stop)), self._watch(request, meeting)
+        clip = await self._clip(watch, self._reader.clip(meeting.room, meeting.id, span, doubt.streams, "doubted"))
+        watch.require_unchanged()
+        return web.Response(body=clip, content_type="audio/wav")
+
+    async def _clip(self, watch: EditionWatch, cutting: Awaitable[bytes]) -> bytes:
         try:
             async with self._readers, watch.watching():
-                clip = await self._reader.clip(meeting.room, meeting.id, span, talker.streams)
+                wav = await cutting
         except InputError as error:
             raise RefusalError(503, str(error)) from None
         await watch.look()
-        watch.require_allowed()
-        return web.Response(body=clip, content_type="audio/wav")
+        return wav
 
     async def _erasure(self, request: web.Request) -> web.StreamResponse:
         talker = talker_in(meeting := await self._meeting_api.find_afresh(request), request)
@@ -99,9 +121,12 @@ class ArchivistApi:
             raise RefusalError(503, str(error)) from None
         if speech.lacking:
             raise RefusalError(503, speech.lacking)
-        return json_response(
-            {key: getattr(speech, key) for key in ("streams", "moments", "own_s", "others_s", "linked")}
-        )
+        cost = {key: getattr(speech, key) for key in ("streams", "moments", "own_s", "others_s", "linked")}
+        doubted = [
+            number for number, it in meeting.talkers.items() if not it.name and {*it.streams} <= {*speech.linked}
+        ]
+        withheld_s = round(sum(stop - start for start, stop in speech.guessed), 1)
+        return json_response(cost | {"withheld_s": withheld_s, "withheld_talkers": doubted})
 
     def _span_so_far(self, meeting: MeetingView) -> Span:
         now = time.time() + (self._meetings.of(meeting.room).liaison.ahead_s or 0.0)

@@ -21,6 +21,7 @@ from msgspec import Struct
 
 from micmesh.archive import spans
 from micmesh.archive.stores import Servers
+from micmesh.archive.union import Sight
 from micmesh.children import child
 from micmesh.common import RATE_HZ, InputError, Samples, to_pcm16
 from micmesh.events import Frame, plan_id_of
@@ -38,6 +39,7 @@ class Clip(Struct):
     meeting: str
     span: spans.Span
     streams: Sequence[str]
+    sight: Sight = "served"
 
 
 class _Answer(Struct):
@@ -122,7 +124,7 @@ def _main(urls: Sequence[str]) -> None:
 
 
 async def _answer(servers: Servers, clip: Clip) -> None:
-    servers.meeting = clip.meeting
+    servers.meeting, servers.sight = clip.meeting, clip.sight
     try:
         answer = _Answer(await cut(clip, (frame async for frame, _ in spans.frames_of(servers, clip.room, clip.span))))
     except InputError as error:

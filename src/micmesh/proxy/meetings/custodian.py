@@ -5,7 +5,7 @@ import logging
 import math
 import time
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 
 from micmesh import vital
@@ -14,6 +14,7 @@ from micmesh.archive.stores import Servers
 from micmesh.common import InputError
 from micmesh.devices.ledger_file import COUNT_EVERY_S
 from micmesh.events import plan_id_of
+from micmesh.orders import retention
 from micmesh.orders.doubts import Doubt, candidates
 from micmesh.orders.facts import ROOM, Extent, Forget, Release
 from micmesh.orders.ledger import DRIFT
@@ -21,7 +22,7 @@ from micmesh.orders.meeting import BY_DATE, Meeting
 from micmesh.orders.takes import UNLABELLED, UNORDERED, label_of, take_of
 from micmesh.orders.verdict import FRAME_S, TOUCH_S, every_stream_of, touched_by
 from micmesh.proxy.access.log import AccessLog
-from micmesh.proxy.meetings import search
+from micmesh.proxy.meetings import overheard, search
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.meetings.liaison import Liaison
 from micmesh.proxy.meetings.view import EXPIRING, MeetingView
@@ -53,9 +54,11 @@ class Custodian:
         self._watched: dict[str, None] = {}  # in turn: meetings in which sound may be withheld
         self._overdue: set[str] = set()
         self._turns: list[str] = []
+        self._dated_at_s, self._ahead_s = -math.inf, _own_date_ahead_s()  # when it last read the servers' date
         self._searching = defaultdict[str, asyncio.Lock](asyncio.Lock)  # by meeting
         self._waiting: dict[str, tuple[float, str]] = {}  # by meeting: since when its erasure has waited, and why
         archive.hold(room.name, room.ledger)
+        liaison.on_closed = self._log_a_close
 
     @property
     def is_shared(self) -> bool:
@@ -66,6 +69,11 @@ class Custodian:
         """Those that were silent. The room's gateway sweeps them when they are back."""
         return self._archive.unswept_servers[self.room.name]
 
+    @property
+    def has_stepped(self) -> bool:
+        """This machine's date has been set since it read the servers', so theirs may have been too."""
+        return abs(_own_date_ahead_s() - self._ahead_s) > _STEP_S
+
     def is_erasing(self, meeting: MeetingView) -> bool:
         erasing_at = self.room.erasing_at.get(meeting.id, -1)
         return erasing_at > self._swept_at or (erasing_at >= 0 and any(self._unsearched(meeting.id)))
@@ -74,9 +82,11 @@ class Custodian:
         """By every date it has expired, so it is withheld until enough time has been counted."""
         return min(self.room.dates) > meeting.overdue_after
 
-    def doubt(self, meeting: MeetingView) -> str | None:
-        if doubts := [*map(describe, self.doubts.get(meeting.id, {}).values())]:
-            return doubts[0] + f", and {len(doubts) - 1} more such" * (len(doubts) > 1)
+    def doubt(self, meeting: MeetingView, *, with_names: bool = True) -> str | None:
+        if doubts := [*self.doubts.get(meeting.id, {}).values()]:
+            return describe(doubts[0], meeting.names if with_names else {}) + f", and {len(doubts) - 1} more such" * (
+                len(doubts) > 1
+            )
         if self._is_held_up(meeting.facts):
             return "by the date it has expired, but no proxy or gateway has seen so much time pass"
         return None
@@ -85,14 +95,18 @@ class Custodian:
         """What is neither erased nor let be, so that a person must look at it."""
         for meeting in filter(None, map(self.room.view, sorted({*self.doubts, *self._overdue, *self._waiting}))):
             since_s, why = self._waiting.get(meeting.id, (math.inf, ""))
-            if doubt := self.doubt(meeting):
+            if doubt := self.doubt(meeting, with_names=False):  # whoever may listen sees the troubles
                 yield f"meeting {meeting.id} awaits `micmesh meeting settle`: {doubt}"
             elif time.monotonic() > since_s + _PATIENCE_S:
                 yield f"an erasure of meeting {meeting.id} is held up: {why}"
 
     async def run(self, pacer: Pacer) -> None:
         async with vital.alongside(
-            self._keep_sharing(pacer), self._keep_sweeping(), self._keep_watching(), self._keep_expiring()
+            self._keep_sharing(pacer),
+            self._keep_sweeping(),
+            self._keep_watching(),
+            self._keep_expiring(),
+            self._keep_the_rooms_retention(),
         ):
             while True:
                 self._follow_the_ages()
@@ -137,6 +151,12 @@ class Custodian:
         finally:
             self.room.follow()
 
+    async def read_the_date(self) -> None:
+        """Raises InputError."""
+        ahead_s, told = _own_date_ahead_s(), await self._archive.agreed_unix_s(self.room.name)
+        self._dated_at_s, self._ahead_s = time.monotonic(), ahead_s
+        self.room.giver.servers_ahead_s = told and told - self._dated_at_s
+
     async def carry_out(self, id: str) -> None:
         """Searches for the meeting's erased talkers, and shares the result. Raises InputError."""
         async with self._searching[id]:
@@ -144,6 +164,7 @@ class Custodian:
                 await self.share()
             for forget in self._unsearched(id):
                 await self._require_saved(id, forget)
+                await overheard.withhold(self.room, forget, self._reader, self._archive)
                 await search.search(self.room, self.room.ledger.meeting(id), forget, self._reader, self._archive)
                 self.room.follow()
                 await self._liaison.catch_up()
@@ -180,11 +201,14 @@ class Custodian:
         closes, expired = room.giver.follow_the_ages()
         self._expiring.update(expired)
         for close in closes:
-            self._access_log.write("proxy", "close", room=room.name, meeting=close.meeting)
+            self._log_a_close(close.meeting)
         self._turns = self._turns or list(room.ledger.changed)
         some, self._turns = self._turns[:_IN_A_TURN], self._turns[_IN_A_TURN:]
         self._overdue = {it for it in (*some, *self._overdue) if self._is_held_up(room.ledger.meeting(it))}
         room.follow()
+
+    def _log_a_close(self, id: str) -> None:
+        self._access_log.write("proxy", "close", room=self.room.name, meeting=id)
 
     async def _keep_expiring(self) -> None:
         while True:
@@ -192,6 +216,20 @@ class Custodian:
             with suppress(InputError):
                 await self._expire(due)
             await asyncio.sleep(_STEP_S / 4)
+
+    async def _keep_the_rooms_retention(self) -> None:
+        """While the room has no gateway to do that."""
+        room, is_swept = self.room, False
+        while True:
+            await asyncio.sleep(_AGAIN_S)
+            if self._liaison.report is None and math.isfinite(room.verdicts.retention_s):
+                with suppress(InputError):
+                    await self.read()
+                    version = room.ledger.version
+                    retention.expire(room.verdicts)
+                    if not (is_swept := is_swept and version == room.ledger.version):
+                        await self._archive.sweep(room.name)
+                        is_swept = not self.unswept_servers
 
     async def _expire(self, ids: list[str]) -> None:
         """It first tells the archive that it is about to, and then reads that. A change of retention does the same.
@@ -226,23 +264,19 @@ class Custodian:
         return overdue_s > 0 and left_s > 0 and overdue_s + left_s > _PATIENCE_S
 
     async def _keep_sharing(self, pacer: Pacer) -> None:
-        looked_at_s = dated_at_s = -math.inf
-        refusals, ahead_s = 0, time.time() - time.monotonic()
+        looked_at_s, refusals = -math.inf, 0
         while True:
-            if abs(time.time() - time.monotonic() - ahead_s) > _STEP_S:  # the servers' dates may have been set too
-                ahead_s, looked_at_s, dated_at_s = time.time() - time.monotonic(), -math.inf, -math.inf
             is_calm, now_s = self._liaison.report is not None and not self.room.current, time.monotonic()
             has_news = self._shared_at < self.room.ledger.version
-            if has_news or now_s > looked_at_s + _LOOK_EVERY_S[is_calm]:
+            if has_news or self.has_stepped or now_s > looked_at_s + _LOOK_EVERY_S[is_calm]:
                 await pacer.turn()
                 try:
                     await (self.share() if has_news else self.share_only(set()))
                     refusals = 0
-                    self._follow_the_archive()
                     looked_at_s = time.monotonic()
-                    if looked_at_s > dated_at_s + _AGAIN_S:
-                        told, dated_at_s = await self._archive.agreed_unix_s(self.room.name), looked_at_s
-                        self.room.giver.servers_ahead_s = told and told - time.monotonic()
+                    if self.has_stepped or looked_at_s > self._dated_at_s + _AGAIN_S:
+                        await self.read_the_date()
+                    self._follow_the_archive()
                 except InputError:
                     refusals = await self._back_off(refusals, now_s)
             await asyncio.sleep(_STEP_S / 4)
@@ -350,8 +384,19 @@ class Custodian:
         return doubt._replace(places=places, streams=streams) if places[0] < places[1] else None
 
 
-def describe(doubt: Doubt) -> str:
-    listed, span = ", ".join(doubt.streams[:_STREAMS_NAMED]), Span(doubt.places[0], doubt.places[1] + FRAME_S)
+def _own_date_ahead_s() -> float:
+    """Of the steady clock."""
+    return time.time() - time.monotonic()
+
+
+def span_of(doubt: Doubt) -> Span:
+    return Span(doubt.places[0], doubt.places[1] + FRAME_S)
+
+
+def describe(doubt: Doubt, names: Mapping[str, str]) -> str:
+    """`names` are by stream."""
+    streams = (f"{it} ({names[it]})" if it in names else it for it in doubt.streams[:_STREAMS_NAMED])
+    listed, span = ", ".join(streams), span_of(doubt)
     more = f" and {len(doubt.streams) - _STREAMS_NAMED} more" * (len(doubt.streams) > _STREAMS_NAMED)
     if doubt.only:
         return f"stream {listed}{more} from {span} {doubt.reason}"

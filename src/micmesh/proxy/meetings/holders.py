@@ -11,7 +11,7 @@ from typing import Any
 
 from micmesh.common import InputError
 from micmesh.proxy.meetings.liaison import FRESH_S
-from micmesh.proxy.meetings.venue import Parts
+from micmesh.proxy.meetings.venue import WORD_LASTS_S, Parts
 from micmesh.web.access import RefusalError, UnfinishedError
 
 _ARCHIVE_WITHIN_S = 2.5  # a paused server holds a request up for 1.5 s
@@ -42,6 +42,12 @@ async def catch_up(parts: Parts, *needs: Need) -> None:
         await _ask_the_gateways(parts, insists=Need.GATEWAY in needs)
 
 
+async def renew_the_date(parts: Parts) -> None:
+    """Before a close, from whose date a meeting is withheld once its retention is over."""
+    if parts.custodian.has_stepped and parts.custodian.is_in_touch:
+        await _problem_of(parts.custodian.read_the_date(), _AGAIN_S)
+
+
 async def _ask_the_gateways(parts: Parts, *, insists: bool) -> bool:
     """Whether the proxy now knows all that the leader does. If it `insists`, it waits for a takeover, or refuses."""
     room, liaison, custodian = parts
@@ -67,6 +73,8 @@ async def pass_on(parts: Parts, document: str, *needs: Need) -> None:
         problem = problem or f"a gateway of room {parts.room.name!r} does not answer"
     if problem:
         raise UnfinishedError(f"the order stands, but another proxy may not know of it yet: {problem}")
+    if needs == BOTH:
+        await asyncio.sleep(WORD_LASTS_S)  # by then every other proxy has heard of it, or has stopped serving
 
 
 async def save(parts: Parts) -> None:

@@ -13,6 +13,7 @@ from micmesh import vital
 from micmesh.orders.exchange import Peer, Reply
 from micmesh.orders.facts import LAST, Placement
 from micmesh.orders.ledger import DRIFT
+from micmesh.orders.meeting import SHOWN
 from micmesh.orders.takes import term_of_take
 from micmesh.protocol.messages.listening import MOST_SPANS
 from micmesh.protocol.timing import SPOOL_S
@@ -52,6 +53,8 @@ class Liaison:
     def __init__(self, room: Room, gateways: Gateways) -> None:
         self.room = room
         self.read_at_s = -math.inf  # this proxy has all that the archive had then, on the steady clock
+        self.on_closed: Callable[[str], None] = lambda _: None  # takes a meeting whose hours have passed
+        self._clock_ahead_s = math.inf  # of the steady one: the clock of the last gateway that answered
         self._has_a_witness = False  # it has been in step with a gateway that had read the archive
         self._gateways = gateways
         places = len(gateways.terms(room.name)) if room.name in gateways else 0
@@ -238,6 +241,8 @@ class Liaison:
 
     async def _exchange(self, at: int, live: str) -> bool:
         gateway, room = self._each[at], self.room
+        if live and room.giver.name not in (meeting := room.ledger.meeting(room.ledger.listens[live].meeting)).shown_by:
+            room.notes.keep(meeting.id, SHOWN + room.giver.name)
         (offer, receipt), asked_at_s = gateway.peer.offer(), time.monotonic()
         sent_at = time.monotonic() + gateway.ahead_s if gateway.report else 0.0
         telling = Telling(offer, live, sent_at, max(min(room.dates), 0))
@@ -271,23 +276,26 @@ class Liaison:
             room.giver.reconcile()
         if (live := room.ledger.live) and not room.seals.is_genuine(live):
             room.giver.presume(room.ledger.meeting(live.meeting), closes=False)
-        self.close_if_overdue(report.now)
+        self._clock_ahead_s = report.now - time.monotonic()
+        self.close_if_overdue()
         if report is self.report and (latest := room.latest) and latest.state != "open" and self.is_in_effect(latest):
             room.notes.keep(latest.id, CONFIRMED + latest.label)
         if report.leads:
             room.assign_channels(report.live_streams)
             self._follow_saving(report)
 
-    def close_if_overdue(self, room_date: float | None = None) -> None:
+    def close_if_overdue(self) -> None:
         """Its hours may have passed while every holder was off. Dates only stop the room, and must all agree."""
         room, meeting, self._is_overdue = self.room, self.room.current, False
         if meeting is None or (last := meeting.facts.listens[-1]).for_s is None or room.giver.has_given(last):
             return
         placed = [it.start for it in meeting.facts.all(Placement) if it.listen == last.label and it.start > 0]
-        passed_s = [time.time() - last.date, *([room_date - min(placed)] if room_date and placed else ())]
+        passed_s = [date - last.date for date in room.dates]
+        passed_s += [time.monotonic() + self._clock_ahead_s - min(placed)] if placed else ()
         self._is_overdue = min(passed_s) > last.for_s * (1 + 2 * DRIFT) + _HOURS_SLACK_S
         if self._is_overdue and time.monotonic() > self._started_at_s + _UNCOUNTED_S:
             room.giver.presume(meeting.facts, closes=True, date=last.date + last.for_s)
+            self.on_closed(meeting.id)
 
     def _follow_saving(self, report: ListeningReport) -> None:
         room, until = self.room, min(it for it in (report.now, report.behind_from, report.owed_from) if it is not None)

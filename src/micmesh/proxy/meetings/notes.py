@@ -13,7 +13,10 @@ from msgspec.structs import replace
 
 from micmesh.orders.facts import Fact, Listen, Note
 from micmesh.orders.ledger import Ledger
+from micmesh.proxy.meetings.view import LINK
 
+ISSUED = "issued/"  # and a token's id
+_END_WITH_THE_SECRET = ISSUED, LINK  # as its tokens do
 _LAST_VERSION = 2**62 - 1
 _SEAL_BYTES = 8
 _CROSSED = 1024  # changes of one note that a proxy may have missed
@@ -25,10 +28,10 @@ def key_from(secret: str | None) -> bytes:
 
 
 class Seals:
-    def __init__(self, key: bytes, former_key: bytes | None = None) -> None:
-        """It also reads what was sealed with the `former_key`, from before the venue's secret was changed."""
-        self._key, self.has_a_former_key = key, former_key is not None
-        self._ciphers = [AESSIV(it) for it in (key, former_key) if it]
+    def __init__(self, key: bytes, *former_keys: bytes) -> None:
+        """It also reads what was sealed with the `former_keys`, from before the venue's secret was changed."""
+        self._key, self.has_a_former_key = key, bool(former_keys)
+        self._ciphers = [AESSIV(it) for it in (key, *former_keys)]
         self.id = self.derived("id", "key")[:3].hex()
         self._opened = lru_cache(2**16)(self._open)
 
@@ -56,7 +59,7 @@ class Seals:
         return self._opened(note)[1]
 
     def _open(self, note: Note) -> tuple[str | None, bool]:
-        for cipher in self._ciphers:
+        for cipher in self._ciphers[: 1 if note.key.startswith(_END_WITH_THE_SECRET) else None]:
             with suppress(InvalidTag, ValueError):
                 text = cipher.decrypt(note.sealed, [_bytes(replace(note, sealed=b""))])[1:].decode()
                 return text, cipher is self._ciphers[0]
@@ -92,11 +95,11 @@ class Notes:
         read.sort(key=lambda it: (-it[1].version, it[1].version and not seals.is_present(it[1]), it[0]), reverse=True)
         return {_key_of(it): text for text, it in read}
 
-    def write(self, document: str, key: str, text: str, *, hides: bool = False) -> None:
-        """One that `hides` something also wins against the changes that this proxy has missed."""
+    def write(self, document: str, key: str, text: str, *, overrules: bool = False) -> None:
+        """One that `overrules` also wins against the changes that this proxy has missed, but for a later such."""
         notes, own = self._under(document, key), self._own_key(document, key)
         version = max((it.version for it in notes if it.key == own or it.version < _LAST_VERSION // 2), default=0)
-        version = max(version + _CROSSED, round(1000 * time.time())) if hides else version + 1
+        version = max(version + _CROSSED, round(1000 * time.time())) if overrules else version + 1
         self.ledger.add(self._seals.note(document, own, min(version, _LAST_VERSION), text))
 
     def keep(self, document: str, key: str, text: str = "") -> None:

@@ -35,6 +35,7 @@ from micmesh.orders.talkers import Talker, renumbered, run_of
 from micmesh.orders.verdict import Verdicts
 from micmesh.outputs.desk import CHANNELS
 from micmesh.proxy.access.tokens import Grant
+from micmesh.proxy.meetings import stamps
 from micmesh.proxy.meetings.index import Index
 from micmesh.proxy.meetings.notes import Notes, Seals
 from micmesh.proxy.meetings.room_file import RoomFile
@@ -71,7 +72,7 @@ class Room:
         self._counts: dict[str, tuple[int, int]] = {}  # by meeting, of those two kinds of fact
         self._requests: dict[str, str] = {}  # by key, the document in which any proxy has carried that out
         self._followed_at = 0
-        self.giver.recall()
+        self.giver.recall(self._exact_age_s)
         if self.file.is_a_copy and self.current:  # every holder that knew its code to be withdrawn may be gone
             self.replace_code(self.current.id)
         self.follow()
@@ -147,10 +148,22 @@ class Room:
         """The meeting to which that request is bound. It may have been deleted."""
         return self.view(self._requests[key]) if self.has_done(key) else None
 
-    def note_request(self, id: str, key: str, order: Order | None = None) -> None:
+    def note_request(self, id: str, key: str, order: Order | None = None, text: str = "") -> None:
         """It goes in the same document as what the request did, so whoever learns of the one learns of the other."""
         if key or order:
-            self.notes.keep(id, REQUEST + key + (f"/{order.id}" if order else ""))
+            self.notes.keep(id, REQUEST + key + (f"/{order.id}" if order else ""), text)
+
+    def stop(self, meeting: MeetingView | None, key: str, *, closes: bool) -> None:
+        """With no meeting, it mutes whichever turns out to be open."""
+        if meeting:
+            stop = self.giver.stop(meeting.facts, closes=closes, date=max(self.dates))
+        else:
+            stop = self.giver.stop_whatever_listens()
+        self.note_request(stop.meeting, key, stop, stamps.stamp(self.ledger.age_s(stop)))
+
+    def _exact_age_s(self, stop: Stop) -> float | None:
+        key = self.ledger.meeting(stop.meeting).request_keys.get(stop.id, "")
+        return stamps.age_s(self.notes.of(stop.meeting).get(f"{REQUEST}{key}/{stop.id}", ""))
 
     def open(
         self,
@@ -179,7 +192,7 @@ class Room:
         """45 bits, so that guessing needs no limit, which would let one guesser lock out a hall."""
         derived = (_CODE_LETTERS[it % len(_CODE_LETTERS)] for it in self.seals.derived("code", key)[:9])
         self.own_code = "".join(derived)
-        self.notes.write(id, CODE, self.own_code, hides=CODE in self.notes.of(id))
+        self.notes.write(id, CODE, self.own_code, overrules=CODE in self.notes.of(id))
 
     def links(self, revoked: Container[str]) -> dict[str, RoomLink]:
         """By kind, those that work. None outlives the token that made it."""
@@ -207,7 +220,7 @@ class Room:
 
     def rename(self, meeting: MeetingView, talker: Talker, name: str) -> None:
         for plan in talker.plans:
-            self.notes.write(meeting.id, meeting.facts.name_key(plan), name)
+            self.notes.write(meeting.id, meeting.facts.name_key(plan), name, overrules=True)
 
     def merge(self, meeting: MeetingView, talker: Talker, into: Talker) -> None:
         count = max((it.merge for it in meeting.facts.all(Link)), default=0) + 1
@@ -216,12 +229,12 @@ class Room:
             self.rename(meeting, talker, name)
             self.rename(meeting, into, name)
 
-    def put_on_channel(self, meeting: MeetingView, talker: Talker, channel: int) -> None:
+    def put_on_channel(self, meeting: MeetingView, talker: Talker, channel: int, *, is_asked: bool = True) -> None:
         """Whoever had it gets this talker's old one."""
         others = (meeting.talkers[number] for number, it in meeting.channels.items() if it == channel)
         for one, new in (*((it, meeting.channels.get(talker.number)) for it in others), (talker, channel)):
             for plan in one.plans:
-                self.notes.write(meeting.id, f"{CHANNEL}{plan}", str(new or ""))
+                self.notes.write(meeting.id, f"{CHANNEL}{plan}", str(new or ""), overrules=is_asked)
 
     def assign_channels(self, live_streams: Collection[str]) -> None:
         """A talker keeps their channel. Only when none is free does a newcomer take that of one who has no stream."""
@@ -234,7 +247,7 @@ class Room:
             number, channel = min(present - meeting.channels.keys(), default=None), next(free, None) or next(idle, None)
             if number is None or channel is None:
                 return
-            self.put_on_channel(meeting, meeting.talkers[number], channel)
+            self.put_on_channel(meeting, meeting.talkers[number], channel, is_asked=False)
 
     def erase(self, meeting: MeetingView, talker: Talker, named: Collection[str] = ()) -> None:
         """If streams are named, it destroys no other. If none is, it destroys none that is guessed, or in doubt."""

@@ -31,15 +31,20 @@ class Rooms(Mapping[str, Room]):
         if is_of_format_2(state):
             raise InputError(f"{state} is of an earlier version; run `micmesh upgrade`")
         (folder := state / "orders").mkdir(mode=0o700, parents=True, exist_ok=True)
-        key, key_file = key_from(secret), key_file_of(state)
-        former = key_file.read_bytes() if key_file.exists() else None
-        self.seals = Seals(key, former if former != key and len(former or b"") == len(key) else None)
+        self._key = key = key_from(secret)
+        stored = file.read_bytes() if (file := key_file_of(state)).exists() else b""
+        keys = dict.fromkeys([key, *(stored[at - len(key) : at] for at in range(len(key), len(stored) + 1, len(key)))])
+        self.seals = Seals(*keys)
         held = (path.name.removesuffix(_SUFFIX) for path in sorted(folder.glob(f"*{_SUFFIX}")))
         self._state, self._rooms = state, dict[str, Room]()
         for name in (*names, *held):
             self.add(name)
-        if former != key:
-            self._take_the_new_key(key_file, key)
+        if stored != b"".join(keys):
+            self._store_keys(b"".join(keys))
+
+    def drop_former_keys(self) -> None:
+        """Once no holder can have a note that it has not sealed anew. Raises InputError."""
+        self._store_keys(self._key)
 
     def add(self, name: str) -> Room:
         """Unless it has that one."""
@@ -56,12 +61,10 @@ class Rooms(Mapping[str, Room]):
     def __len__(self) -> int:
         return len(self._rooms)
 
-    def _take_the_new_key(self, file: Path, key: bytes) -> None:
+    def _store_keys(self, keys: bytes) -> None:
         """Titles and names outlast a change of the venue's secret, if one proxy has kept its folder."""
+        file = key_file_of(self._state)
         try:
-            for room in self._rooms.values():
-                if room.ledger.unsaved:
-                    room.file.save_now()
-            durable.replace_file(file, key)
+            durable.replace_file(file, keys)
         except OSError as error:
             raise InputError(f"cannot write to {file.parent} ({error})") from None

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from micmesh import vital
 from micmesh.archive.stores import Servers
+from micmesh.common import InputError
 from micmesh.proxy.access.log import AccessLog
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.meetings.custodian import Custodian
@@ -36,7 +37,7 @@ class Meetings:
     ) -> None:
         self.rooms: dict[str, Parts] = {}
         self._gateways, self._archive, self._reader, self._access_log = gateways, archive, reader, access_log
-        self._started_at_s = time.monotonic()
+        self._folder, self._started_at_s = rooms, time.monotonic()
         self._knew_the_past = False
         for room in rooms.values():
             self.serve(room)
@@ -61,7 +62,22 @@ class Meetings:
         async with vital.alongside(
             *(it for parts in self for it in (parts.liaison.run(telling), parts.custodian.run(sharing)))
         ):
+            while self._folder.seals.has_a_former_key and not await self._drop_former_keys():
+                await asyncio.sleep(WORD_LASTS_S)
             await asyncio.Future()
+
+    async def _drop_former_keys(self) -> bool:
+        """Whether it could, since it has all that the other holders have, and the archive has that sealed anew."""
+        try:
+            for _, liaison, custodian in self:
+                if not all(await liaison.tell_all()):
+                    return False
+                await custodian.read()
+                await custodian.share()
+            self._folder.drop_former_keys()
+        except InputError:
+            return False
+        return True
 
     @property
     def knows_the_past(self) -> bool:

@@ -11,6 +11,7 @@ from micmesh.proxy.meetings.view import MeetingView
 from micmesh.web.access import RefusalError
 
 _LOOK_EVERY_S = 0.5
+_CHANGED = "some of the meeting was erased while this was being made; ask again"
 
 
 class EditionWatch:
@@ -34,12 +35,18 @@ class EditionWatch:
 
     def require_allowed(self) -> None:
         """Raises RefusalError."""
+        self.require_unchanged()
+        if self._meeting.id in self._custodian.doubts:
+            raise RefusalError(409, _CHANGED)
+
+    def require_unchanged(self) -> None:
+        """As `require_allowed`, but the meeting may be in doubt."""
         self._require_current()
         if self._version != self._room.ledger.version:
             self._version = self._room.ledger.version
             self._has_changed |= self._edition != self._edition_now()
-        if self._has_changed or self._meeting.id in self._custodian.doubts or self._custodian.is_overdue(self._meeting):
-            raise RefusalError(409, "some of the meeting was erased while this was being made; ask again")
+        if self._has_changed or self._custodian.is_overdue(self._meeting):
+            raise RefusalError(409, _CHANGED)
 
     def _edition_now(self) -> str:
         return self._room.verdicts.edition(self._room.ledger.meeting(self._meeting.id))

@@ -77,18 +77,23 @@ export class Reading {
     this.#playing = undefined;
   }
 
-  async play(button, { stream, start, end }) {
+  play(button, { stream, start, end }) {
+    return this.playClip(button, escaped`/talkers/${stream}/audio?start=${start - MARGIN_S}&stop=${end + MARGIN_S}`);
+  }
+
+  // Gives its length in seconds, if it has begun to play.
+  async playClip(button, path) {
     const isAgain = this.#playing === button;
     this.stop();
     if (isAgain) return;
     (this.#playing = button).ariaPressed = true;
     try {
-      const path = this.#path + escaped`/talkers/${stream}/audio?start=${start - MARGIN_S}&stop=${end + MARGIN_S}`;
-      const clip = await (await request(path, { token: this.#token })).blob();
+      const clip = await (await request(this.#path + path, { token: this.#token })).blob();
       if (this.#playing !== button) return;
       URL.revokeObjectURL(this.#audio.src);
       this.#audio.src = URL.createObjectURL(clip);
       await this.#audio.play();
+      return this.#audio.duration;
     } catch (error) {
       if (this.#playing !== button) return;
       this.stop();
