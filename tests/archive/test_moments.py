@@ -58,5 +58,9 @@ def test_a_talkers_first_streams_may_be_their_speech_though_nothing_of_them_was_
 
 
 def test_a_head_that_wavers_after_an_outage_destroys_nothing() -> None:
-    found = speech("#" * 20, "..~.......???~......")
-    assert (found.spoken, found.guessed, found.own_s, found.others_s) == ([(1.5, 3.5)], [(9.5, 14.5)], 0, 3)
+    found = speech("." * 6 + "#" * 14, "..~.......???~......")
+    assert (found.spoken, found.guessed, found.own_s, found.others_s) == ([(1.5, 3.5)], [(9.5, 14.5)], 0, 0)
+
+
+def test_a_head_that_half_takes_a_neighbour_for_its_talker_destroys_none_of_their_speech() -> None:
+    assert speech("..###...............", "...~~~.......~......").moments == [(12.5, 14.5)]

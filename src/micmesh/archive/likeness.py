@@ -4,10 +4,12 @@ A remark is cleared only on evidence. One with too little voice to tell stays in
 journal/erasing-remarks.md. No voiceprint leaves this process.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
+from typing import Self
 
 import numpy as np
 
+from micmesh.common import Floats
 from micmesh.dsp.speaker.embedding import trained_net
 from micmesh.dsp.speaker.scoring import Voiceprint
 from micmesh.events import Frame
@@ -16,6 +18,7 @@ _WINDOW_FRAMES = 16  # about a second, as the score was fitted on
 _LEAST_FRAMES = 6
 _VOICED_DB = 15.0  # below a remark's loudest frame
 _ALONE, _OVER_ANOTHER = -2.0, -5.0  # the log likelihood ratios under which a remark from elsewhere is another's
+_LIKELIER = 3.0  # or by which it must be more like somebody who has spoken from its place
 
 
 class Likeness:
@@ -24,13 +27,20 @@ class Likeness:
         self._voiceprint = sum(_voiceprints(speech), Voiceprint())
         self._references = references
 
-    def may_have_said(self, remark: Sequence[Frame], *, is_over_another: bool) -> bool | None:
+    def may_have_said(self, remark: Sequence[Frame], others: Iterable[Self], *, is_over_another: bool) -> bool | None:
         """Each second is judged by itself, since a remark may have two voices. None if either sound has no voice."""
-        if not (self._voiceprint.seconds and (windows := _voiceprints(voiced(remark)))):
+        if not (self._voiceprint.seconds and (windows := _voiceprints(remark))):
             return None
-        ratio = max(float(self._voiceprint.log_likelihood_ratio(it)) for it in windows)
-        is_at_their_place = any(it.reference in self._references for it in remark)
-        return is_at_their_place or ratio > (_OVER_ANOTHER if is_over_another else _ALONE)
+        least = np.full(len(windows), _OVER_ANOTHER if is_over_another else _ALONE)
+        for ratios in (it._ratios(windows) for it in others if it._has_the_place(remark)):
+            least = np.where(ratios > 0, np.maximum(least, np.minimum(ratios - _LIKELIER, 0)), least)
+        return self._has_the_place(remark) or bool(np.any(self._ratios(windows) > least))
+
+    def _has_the_place(self, remark: Sequence[Frame]) -> bool:
+        return any(it.reference in self._references for it in remark)
+
+    def _ratios(self, windows: Sequence[Voiceprint]) -> Floats:
+        return np.array([self._voiceprint.log_likelihood_ratio(it) for it in windows])
 
 
 def voiced(frames: Sequence[Frame]) -> list[Frame]:

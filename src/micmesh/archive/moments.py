@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -15,6 +15,7 @@ from micmesh.orders.spans import Moment, Moments
 
 _MAY_SPEAK = 0.1  # of a frame's `active`; journal/erasure.md has what this and the margins cost and save
 _UNJUDGED = 0.5  # exactly this says that nobody knows
+_SURE = 0.7  # a neighbour's speech reaches 0.6
 _LEAST_DOUBT_S = 0.3  # a shorter run of such frames, as when the radio drops one, cannot hold a remark
 _VOICE_FRAMES = round(30 / FRAME_S)  # of a talker's speech, for their voiceprint
 _UNLINKED_FRAMES = round(2 / FRAME_S)  # with less speech, the mesh links a talker to nobody
@@ -77,11 +78,8 @@ class SpeechFinder:
         plan_ids, voices = set(map(plan_id_of, streams)), set(map(talkers.of, streams))
         theirs = [it for it in self._frames if plan_id_of(it) in plan_ids]
         voices |= set(map(talkers.of, theirs))
-        speech = [frame for it in sorted(plan_ids) for frame in self._speech[it]]
-        references = {node for it in plan_ids for node in self._references[it]}
-        likeness = Likeness(voiced(speech) if all(map(is_nameless, theirs)) else speech, references)
         others = [it for it in self._frames if it not in theirs]
-        alike = {*self._remarks_like(likeness, others)}
+        alike = {*self._remarks_like(plan_ids, others)}
         linked = [it for it in others if talkers.of(it) in voices or it in alike]
         cleared = [it for it in others if is_nameless(it) and it not in linked]
         return replace(self.speech_of(theirs, start, stop, talkers.takeovers, erased), linked=linked, cleared=cleared)
@@ -102,7 +100,7 @@ class SpeechFinder:
         their absence shows nothing. What nobody has judged is only guessed, so that a person decides.
         """
         links = {link.stream: link for link in takeovers}
-        saved = Moments((it[1:3] for frames in self._frames.values() for it in frames), _SAME_TIME_S).spans
+        saved = _times(it for frames in self._frames.values() for it in frames).spans
         unsaved = Moments((one[1], other[0]) for one, other in pairwise([(start, start), *saved, (stop, stop)]))
         found, tracks = list(unsaved.spans), defaultdict[int, list[Moment]](list)
         whole_until, succeeded = set[float](), {it.earlier for it in links.values()}
@@ -119,7 +117,7 @@ class SpeechFinder:
             last = track[-1][1]
             saving_stops = min((first for first, until in unsaved.spans if until > last), default=stop)
             tails += [(last, saving_stops)] if saving_stops < last + _SAVING_LAGS_S and last not in whole_until else []
-        judged, unjudged = self._turns([it for stream in streams for it in self._frames.get(stream, ())])
+        judged, unjudged = self._turns(streams)
         # Others' sound between two holes is no pause in their speech.
         spoken = (_with_margins(judged) & [(start, stop)]).spans
         gone = [(first - FRAME_S, last + FRAME_S) for first, last in erased]
@@ -136,34 +134,48 @@ class SpeechFinder:
         others_s = sum(speech_s.values()) - own_s
         return Speech(sorted(streams), moments.spans, round(own_s, 1), round(others_s, 1), spoken, guessed=guessed)
 
-    def _turns(self, frames: Collection[_Heard]) -> tuple[list[Moment], list[Moment]]:
-        """When a talker's frames show them to speak, and the runs of which they show nothing.
+    def _turns(self, streams: Collection[str]) -> tuple[list[Moment], list[Moment]]:
+        """When a talker's frames show them to speak, and the runs in which they may, for a person to decide.
 
-        A head half takes a neighbour's remark for its talker's. So there the remark's voice decides, or a person.
+        A head half takes a neighbour for its talker, so such a frame destroys nobody else's speech. In a nameless
+        remark it counts for nothing, since the voice decides there.
         """
-        nameless = filter(is_nameless, self._frames)
-        remarks = Moments((it[1:3] for stream in nameless for it in self._frames[stream]), _SAME_TIME_S)
-        frames = [it for it in frames if it.active > _UNJUDGED or it.degraded or it.start not in remarks]
-        unjudged = Moments((it[1:3] for it in frames if it.active == _UNJUDGED), _SAME_TIME_S)
-        unjudged -= (it[1:3] for it in frames if it.active != _UNJUDGED)  # a takeover repeats some
-        long = Moments(it for it in unjudged if it[1] - it[0] >= _LEAST_DOUBT_S)
-        unsure = Moments((it[1:3] for it in frames if _MAY_SPEAK <= it.active <= _UNJUDGED), _JOINED_WITHIN_S)
-        doubted = Moments(it for it in unsure if long.overlap(*it))  # a head that is just back still wavers
-        sounding = (it for it in frames if _MAY_SPEAK <= it.active != _UNJUDGED)
-        return [it[1:3] for it in sounding if it.active > _UNJUDGED or it.start not in doubted], doubted.spans
+        others = self._frames.keys() - {*streams}
+        remarks, anothers = self._speaking(filter(is_nameless, others)), self._speaking(others)
+        frames = [it for stream in streams for it in self._frames.get(stream, ())]
+        sure = _times(it for it in frames if it.active >= _SURE)
+        unsure = [it for it in frames if _MAY_SPEAK <= it.active < _SURE]
+        unsure = [it for it in unsure if it.degraded or it.active > _UNJUDGED or it.start not in remarks]
+        unjudged = _times(it for it in unsure if it.active == _UNJUDGED)
+        unjudged -= _times(it for it in frames if it.active != _UNJUDGED)  # a takeover repeats some
+        outages = Moments(it for it in unjudged if it[1] - it[0] >= _LEAST_DOUBT_S)
+        runs, turns = Moments(_times(unsure), _JOINED_WITHIN_S), _with_margins(sure)
+        apart = (it for it in runs if not turns.overlap(*it) and anothers.overlap(it[0] - BEFORE_S, it[1] + AFTER_S))
+        shared = Moments([*apart, *(it for it in runs if outages.overlap(*it))])
+        alone = [it[1:3] for it in unsure if it.active != _UNJUDGED and it.start not in shared]
+        likely = (outages | _times(it for it in unsure if it.active > _UNJUDGED)) - turns
+        return [*sure, *alone], [it for it in shared if likely.overlap(*it)]
 
-    def _remarks_like(self, likeness: Likeness, streams: Iterable[str]) -> Iterator[str]:
+    def _speaking(self, streams: Iterable[str]) -> Moments:
+        return _times(it for stream in streams for it in self._frames.get(stream, ()) if it.active > _UNJUDGED)
+
+    def _remarks_like(self, plan_ids: Collection[int], streams: Collection[str]) -> Iterator[str]:
         """The nameless streams that nothing clears, and the talkers of a few words who sound like that one."""
         is_short = {it: is_nameless(it) or len(self._speech[plan_id_of(it)]) < _UNLINKED_FRAMES for it in self._frames}
-        long = (frames for stream, frames in self._frames.items() if not is_short[stream])
-        turns = Moments((it[1:3] for frames in long for it in frames if it.active > _UNJUDGED), _SAME_TIME_S)
+        turns = self._speaking(it for it in self._frames if not is_short[it])
+        theirs = self._likeness(plan_ids)
+        others = [self._likeness([it]) for it in {plan_id_of(it) for it in streams if not is_short[it]}]
         for stream in filter(is_short.get, streams):
-            speech = self._speech[plan_id_of(stream)]
-            verdict = likeness.may_have_said(
-                speech, is_over_another=any(it.captured_at in turns for it in voiced(speech))
+            speech = voiced(self._speech[plan_id_of(stream)])
+            verdict = theirs.may_have_said(
+                speech, others, is_over_another=any(it.captured_at in turns for it in speech)
             )
             if verdict or (is_nameless(stream) and (verdict is None or not self._is_whole(stream))):
                 yield stream
+
+    def _likeness(self, plan_ids: Collection[int]) -> Likeness:
+        speeches = (voiced(self._speech[it]) if is_nameless(str(it)) else self._speech[it] for it in sorted(plan_ids))
+        return Likeness([*chain(*speeches)], {node for it in plan_ids for node in self._references[it]})
 
     def _is_whole(self, stream: str) -> bool:
         return len({it.seq for it in self._frames[stream]}) - 1 == self._last_seqs.get(stream)
@@ -174,6 +186,10 @@ class SpeechFinder:
         while (link := links.get(stream)) and (stream := link.earlier) not in self._frames:
             frames += link.from_seq or 0
         return frames
+
+
+def _times(frames: Iterable[_Heard]) -> Moments:
+    return Moments((it[1:3] for it in frames), _SAME_TIME_S)
 
 
 def _with_margins(spans: Iterable[Moment]) -> Moments:
