@@ -131,6 +131,7 @@ def _quality(outcomes: Sequence[Outcome], violations: int) -> Figures:
         "active_false_share": _share("active_false", "rated_out_of_turn", counts),
         "leak_db": _over(mean, (talker.leak_db for talker in talkers)),
         "talkers_found_share": _over(mean, (bool(talker.streams) for talker in speakers)),
+        **{name: counts[name] for name in ("remarks", "remarks_missing", "remarks_muted")},
         "ghost_streams": sum(len(outcome.ghosts) for outcome in outcomes),
         "stream_changes": sum(len(talker.streams[1:]) for talker in talkers),
         "unlinked_stream_changes": counts["unlinked_changes"],

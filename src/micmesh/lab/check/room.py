@@ -24,6 +24,7 @@ from micmesh.lab.check.labels import check_epochs, check_frame_labels, flag
 from micmesh.lab.check.left_out import check_nobody_left_out
 from micmesh.lab.check.order import check_order
 from micmesh.lab.check.presence import find_presence
+from micmesh.lab.check.remarks import remark_counts
 from micmesh.lab.check.run import Run
 from micmesh.lab.check.saved import check_content, check_saved, first_saved_s
 from micmesh.lab.check.search import search
@@ -123,6 +124,7 @@ def judge(evidence: Evidence, findings: Findings) -> Outcome:
     counts.update(clear_counts(run, name, [(sound, speech_frames(sound, truth)) for sound in sounds]))
     counts.update(_link_counts(evidence, talkers))
     counts.update(identity_counts(sounds, truth, presence, history.identity))
+    counts.update(remark_counts(sounds, truth.scene, damage) if truth.scene else ())
     ghosts = {sound.stream.id for sound in sounds if sound.talker is None}.union(*(t.doubles for t in talkers))
     return Outcome(
         name=name,

@@ -42,6 +42,8 @@ SECTIONS = {
         "wrong_talker_share": "speech under another talker",
         "intrusion_s": "another talker in a stream, s a room",
         "talkers_found_share": "found",
+        "remarks_missing": "remarks or first words in no stream",
+        "remarks_muted": "and those that the gate mutes",
         "ghost_streams": "streams of nobody, or doubles",
         "stream_changes": "changes of stream",
         "unlinked_stream_changes": "of those, with no same_talker event",
