@@ -1,6 +1,8 @@
 """A scripted meeting in a simulated room, with the real tracker and filters, and what became of each remark in it."""
 
+import asyncio
 import math
+import tempfile
 from collections import defaultdict
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -9,10 +11,13 @@ from pathlib import Path
 from unittest.mock import patch
 
 import numpy as np
+from msgspec.structs import replace
 
+from micmesh.archive.export import export
+from micmesh.archive.spans import Kept, Span
+from micmesh.archive.tracks import Track
 from micmesh.common import RATE_HZ
-from micmesh.events import Frame, SameTalker, Talkers, is_nameless
-from micmesh.gate import Gate
+from micmesh.events import Frame, SameTalker, Saved, Talkers, is_nameless
 from micmesh.lab.check.remarks import pieces_in, voiced_pieces
 from micmesh.lab.emulation.equipment import SoundCard
 from micmesh.lab.emulation.microphone import LabMicrophone
@@ -24,7 +29,6 @@ from micmesh.lab.simulator.room import VirtualRoom
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.node import Node
 from micmesh.node.settings import NodeSettings
-from micmesh.stitching import Stitcher
 from tests.gateway.staff import SimulatedStaff
 
 _HOP = 320
@@ -93,11 +97,8 @@ def play(
 
 def fates(script: Script, scene: Scene, history: list) -> list[Fate]:
     talkers, found = Talkers(it for it in history if isinstance(it, SameTalker)), []
-    saved, exported = by_stream(history), {}
-    stitcher = Stitcher(talkers.takeovers)
-    for stream, frames in by_stream(it for it in history if isinstance(it, Frame) and stitcher.push(it)).items():
-        gate = Gate()
-        exported[stream] = [*(passed for it in frames for passed in gate.push(it)), *gate.flush()]
+    saved = by_stream(history)
+    exported = as_exported(history, talkers)
     for (kind, *_), turn in zip(sorted(script.said, key=lambda it: it[2]), scene.turns, strict=True):
         voiced = voiced_pieces(scene, turn)
         kept, given = (
@@ -110,6 +111,34 @@ def fates(script: Script, scene: Scene, history: list) -> list[Fate]:
         copies, nameless = sum(given.values(), none), sum((given[it] for it in given if is_nameless(it)), none)
         shares = sum(kept.values(), none) > 0, copies > 0, (copies > 1) & (nameless > 0)
         found.append(Fate(kind, turn, *(float(it.mean()) for it in shares), dict(files)))
+    return found
+
+
+def as_exported(history: list, talkers: Talkers) -> dict[str, list[Frame]]:
+    """Each stream's frames, with the audio that the real export puts into their talker's file."""
+
+    async def kept():
+        for frame in frames:
+            yield Kept(frame, Saved(frame.room, frame.stream, frame.seq, frame.digest, ()))
+
+    def read_back(_room, _people, tracks, *_rest):
+        own = {stream: it.without_others() for stream, it in tracks.items()}
+        heard = (
+            replace(it, audio=own[it.stream].read(at, at + it.samples, repeats=False).tobytes()) for it, at in laid
+        )
+        found.update(by_stream(it if any(it.audio) else replace(it, audio=b"") for it in heard))
+
+    def note(track: Track, frame: Frame, *where: int) -> int:
+        laid.append((frame, at := add(track, frame, *where)))
+        return at
+
+    frames, found, laid, add = [it for it in history if isinstance(it, Frame)], {}, [], Track.add
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        patch.object(Track, "add", note),
+        patch("micmesh.archive.export._write_streams", read_back),
+    ):
+        asyncio.run(export("room", Span(STARTED_AT - 1, STARTED_AT + 1e4), kept(), Path(folder, "out"), {}, talkers))
     return found
 
 

@@ -18,6 +18,7 @@ from micmesh.gate import LOOK_AHEAD, Gate, muted
 from micmesh.stitching import Forks, Stitcher
 
 _PROVENANCE = b'%b,"saved_on":%b,"first_sample":%d,"trimmed":%d}\n'
+_UNJUDGED = 0.5
 _encode = msgspec.json.Encoder().encode
 
 
@@ -75,7 +76,10 @@ class Layout:
         if is_repeat:
             track.repeats.append(range(max(at, written), track.length))
         if frame.degraded and frame.is_anybodys:
-            track.unsure.append(range(written, track.length))
+            track.unsure.append(range(max(at, written), track.length))
+        elif frame.active > _UNJUDGED:
+            goes_on = track.spoken and track.spoken[-1].stop == at
+            track.spoken.append(range(track.spoken.pop().start if goes_on else at, track.length))
         self._provenance.write(_PROVENANCE % (labels(frame)[:-1], _encode(kept.saved.on), at, max(written - at, 0)))
         if (before or gain) and (twin := self.clear_tracks[stream]) is not track:
             if kept.coded_clear is not None:
@@ -88,5 +92,5 @@ class Layout:
         track = self.tracks[stream] = Track(self._folder / f"{stream}.pcm")
         if self.clear_tracks is not self.tracks:
             twin = self.clear_tracks[stream] = Track(self._folder / f"{stream}.clear.pcm")
-            twin.repeats = track.repeats
+            twin.repeats, twin.overheard = track.repeats, track.overheard
         return track

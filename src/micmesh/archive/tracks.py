@@ -3,6 +3,7 @@
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from copy import copy
 from operator import call
 from pathlib import Path
 from typing import TypeVar
@@ -35,7 +36,9 @@ class Track:
         self.stop = 0  # the one after the last such
         self.length = 0
         self.repeats: list[range] = []  # samples whose moment another stream of its talker's has too
+        self.overheard: list[range] = []  # samples that are mostly another talker's, whose microphone is nearer
         self.unsure: list[range] = []  # samples that may be anybody's
+        self.spoken: list[range] = []  # samples in which a head has heard its talker
         self._last_seq: int | None = None
         self._unwritten: list[tuple[int, bytes]] = []  # with the sample at which each starts
 
@@ -66,9 +69,16 @@ class Track:
         samples = np.zeros(stop - start, "<i2")
         with self.path.open("rb", buffering=0) as file:
             os.preadv(file.fileno(), [samples.data], 2 * start)
-        for repeat in () if repeats else self.repeats:
+        for repeat in (it for it in self.repeats * (not repeats) if it.start < stop and start < it.stop):
             samples[max(repeat.start - start, 0) : max(repeat.stop - start, 0)] = 0
         return samples
+
+    def without_others(self) -> "Track":
+        """For its talker's file. A mix keeps what was `overheard`, since a fainter voice may be in nothing else."""
+        if self._unwritten:
+            self._flush()
+        (own := copy(self)).repeats = [*self.repeats, *self.overheard]
+        return own
 
     def powers(self, length: int) -> NDArray[np.float32]:
         """The mean square of each `HOP` samples."""

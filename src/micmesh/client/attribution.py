@@ -13,23 +13,18 @@ from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.ndimage import uniform_filter1d
 
+from micmesh.archive.same_sound import SAME_SOUND, WINDOW, is_from_one_place, is_one_talker, magnitudes_of, pattern_of
 from micmesh.client.asr.engine import bare
 from micmesh.client.lines import Word
 from micmesh.common import RATE_HZ, Floats, Samples
 from micmesh.events import Frame
 
-_WINDOW = 1024
 _KEPT_FRAMES = 160
 _KEPT_CLAIMS = 1024  # phrases: more than fit in 45 minutes, the longest outage that can be fetched
 _LEAST_LEFT_S = 0.4  # of a phrase whose other words were shown already
 _FEWEST_REPEATED = 3  # words in a row. Two people who speak at once may well say fewer alike
 _SAME_MOMENT_S = 2.5  # a word's time is only guessed, from its place in its phrase
-_PITCH_BINS = slice(6, 160)  # 100 to 2,500 Hz, where harmonics tell two voices apart
-_SAME_SOUND = 0.5  # correlation of two spectrograms
-_ONE_PLACE_DB = 3.0  # the most by which the balance of two microphones varies for one talker, 29 times in 30
-_BALANCE_WINDOWS = 5  # over which levels are smoothed, since echoes blur them
 _SAME_LEAD = 0.7  # the correlation of only their first windows. At 0.6 a second person's words were sometimes lost
 _SHORTEST_LEAD = 8  # windows
 _LIKENESS_A_WINDOW = 0.001  # prefers the longer of two leads that are about as alike
@@ -46,7 +41,7 @@ class Spectrograms:
         if samples.any():
             frames = self._frames.setdefault(frame.stream, deque(maxlen=_KEPT_FRAMES))
             middle_at = frame.captured_at + frame.samples / RATE_HZ / 2
-            frames.append((middle_at, frame.active, _magnitudes(samples), frame.is_anybodys))
+            frames.append((middle_at, frame.active, magnitudes_of(samples), frame.is_anybodys))
 
     def remove(self, stream: str) -> None:
         self._frames.pop(stream, None)
@@ -60,11 +55,11 @@ class Spectrograms:
         if len(times) < 2:
             return False
         likelihood, own, is_bare = self._describe(stream, times)
-        pattern = _pattern(own)
+        pattern = pattern_of(own)
         for other in self._frames.keys() - {stream}:
             its_likelihood, its, is_bare_too = self._describe(other, times)
-            is_alike = its_likelihood > likelihood and pattern @ _pattern(its) > _SAME_SOUND
-            if is_alike and (not (is_bare and is_bare_too) or _is_from_one_place(own, its)):
+            is_alike = its_likelihood > likelihood and pattern @ pattern_of(its) > SAME_SOUND
+            if is_alike and (not (is_bare and is_bare_too) or is_from_one_place(own, its)):
                 return True
         return False
 
@@ -86,15 +81,15 @@ class Claims:
         self._claims = deque[tuple[Floats, NDArray[np.float16]]](maxlen=_KEPT_CLAIMS)  # windows' starts, magnitudes
 
     def add(self, start: float, samples: Samples) -> None:
-        windows = samples[: len(samples) // _WINDOW * _WINDOW].reshape(-1, _WINDOW)
+        windows = samples[: len(samples) // WINDOW * WINDOW].reshape(-1, WINDOW)
         if len(rows := np.flatnonzero(windows.any(axis=1))):
-            self._claims.append((start + rows * _WINDOW / RATE_HZ, _magnitudes(windows[rows]).astype(np.float16)))
+            self._claims.append((start + rows * WINDOW / RATE_HZ, magnitudes_of(windows[rows]).astype(np.float16)))
 
     def unclaimed(self, start: float, samples: Samples) -> tuple[float, Samples]:
         """Mutes what is claimed of a phrase, and the scraps that this leaves. Gives the rest, with its start."""
         if not (claimed := sorted(self._claimed(start, samples))):
             return start, samples
-        between = (slice(last + _WINDOW, first) for last, first in pairwise([-_WINDOW, *claimed, len(samples)]))
+        between = (slice(last + WINDOW, first) for last, first in pairwise([-WINDOW, *claimed, len(samples)]))
         kept, left = [it for it in between if it.stop - it.start >= _LEAST_LEFT_S * RATE_HZ], np.zeros_like(samples)
         for piece in kept:
             left[piece] = samples[piece]
@@ -105,8 +100,8 @@ class Claims:
         for starts, magnitudes in self._claims:
             if starts[-1] >= start and starts[0] <= start + len(samples) / RATE_HZ:
                 firsts = np.round((starts - start) * RATE_HZ).astype(int)
-                if (is_shared := (firsts >= 0) & (firsts <= len(samples) - _WINDOW)).sum() > 1:
-                    own = _magnitudes(samples[firsts[is_shared, None] + np.arange(_WINDOW)])
+                if (is_shared := (firsts >= 0) & (firsts <= len(samples) - WINDOW)).sum() > 1:
+                    own = magnitudes_of(samples[firsts[is_shared, None] + np.arange(WINDOW)])
                     yield from firsts[is_shared][: _alike_windows(own, magnitudes[is_shared].astype(float))].tolist()
 
 
@@ -136,27 +131,9 @@ class ShownWords:
 
 def _alike_windows(one: Floats, other: Floats) -> int:
     """How many are the same sound: all, or those before a second person joined in, or none."""
-    if _pattern(one) @ _pattern(other) > _SAME_SOUND and _is_from_one_place(one, other):
+    if is_one_talker(one, other):
         return len(one)
-    likeness = {count: _pattern(one[:count]) @ _pattern(other[:count]) for count in range(_SHORTEST_LEAD, len(one))}
+    likeness = {count: pattern_of(one[:count]) @ pattern_of(other[:count]) for count in range(_SHORTEST_LEAD, len(one))}
     lead = max(likeness, key=lambda count: likeness[count] + _LIKENESS_A_WINDOW * count, default=0)
     is_alike = lead and likeness[lead] > _SAME_LEAD
-    return lead if is_alike and _is_from_one_place(one[:lead], other[:lead]) else 0
-
-
-def _is_from_one_place(one: Floats, other: Floats) -> bool:
-    """The ratio of two microphones' levels is steady for one talker, and swings between two."""
-    energies = np.square([one, other]).sum(axis=2)
-    energies = uniform_filter1d(energies[:, energies.all(axis=0)], _BALANCE_WINDOWS, axis=1) + 1e-12
-    weights = (energies / energies.sum(axis=1, keepdims=True)).mean(axis=0)
-    ratios_db = 10 * np.log10(energies[0] / energies[1])
-    return bool(weights @ (ratios_db - weights @ ratios_db) ** 2 < _ONE_PLACE_DB**2)
-
-
-def _magnitudes(windows: Samples) -> Floats:
-    return np.asarray(abs(np.fft.rfft(windows * np.hanning(windows.shape[-1]), _WINDOW)[..., _PITCH_BINS]), float)
-
-
-def _pattern(magnitudes: Floats) -> Floats:
-    pattern = (np.sqrt(magnitudes) - np.sqrt(magnitudes).mean(axis=0)).ravel()
-    return np.asarray(pattern / (np.linalg.norm(pattern) + 1e-20))
+    return lead if is_alike and is_from_one_place(one[:lead], other[:lead]) else 0

@@ -33,7 +33,8 @@ def write_folder(
     ]
     for stem, (name, tracks) in zip(stems, people, strict=True):
         about = one_line(f"{name}: {wanted.title}")
-        jobs.append(partial(write_bwf, folder / f"{stem}.wav", upsampled(summed(tracks, length)), start, about))
+        own = [it.without_others() for it in tracks]
+        jobs.append(partial(write_bwf, folder / f"{stem}.wav", upsampled(summed(own, length)), start, about))
     lufs, *_ = in_parallel(jobs)
     if utterances is not None:
         when = f"{start:%Y-%m-%d, %H:%M:%S} (UTC{start:%z}). Times count from then, as do the sound files."
