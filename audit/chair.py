@@ -74,15 +74,16 @@ class Chair:
         """Has the moments erased of which nobody can say whether the erased talker spoke in them."""
         if ids := [id for id, text in self._meeting.get("doubts", {}).items() if "erased talker's voice" in text]:
             with suppress(aiohttp.ClientError):
-                async with self._session.post(self._settle_url(), json={"erase": True, "doubts": ids}):
+                async with self._session.post(f"{self._by_its_id()}/settle", json={"erase": True, "doubts": ids}):
                     pass
 
-    def _settle_url(self) -> str:
-        return f"{self._url.rpartition('/')[0]}/{self._meeting['id']}/settle"
+    def _by_its_id(self) -> str:
+        """`current` needs the gateway, and a look that waited for a dead one would put the next order off."""
+        return f"{self._url.rpartition('/')[0]}/{self._meeting.get('id', 'current')}"
 
     async def look(self) -> None:
         try:
-            async with self._session.get(self._url) as answer:
+            async with self._session.get(self._by_its_id()) as answer:
                 if answer.ok and (meeting := await answer.json()) != self._meeting:
                     self._meeting = meeting
                     self._note({"type": "meeting", "answer": meeting})
