@@ -62,6 +62,11 @@ class Gate:
         return muted(*self.judge())
 
 
+def faded_percent(active_percent: int) -> int:
+    """The `active` of a next frame that no head judged. Speech fades in about a second, and only a judgement mutes."""
+    return 50 + int(0.95 * max(active_percent - 50, 0))
+
+
 def muted(frame: Frame, before: float, gain: float) -> Frame:
     if not frame.audio or before == gain == 1:
         return frame

@@ -2,6 +2,7 @@
 
 import asyncio
 from functools import cache
+from itertools import accumulate
 from pathlib import Path
 
 import numpy as np
@@ -9,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh.events import Frame, Gap, digest, to_audio
+from micmesh.gate import faded_percent
 from micmesh.lab.rooms.synthetic import synthetic_readers
 from micmesh.protocol.plan import nameless_id
 from tests.proxy.virtual_venue import VirtualVenue
@@ -122,5 +124,16 @@ def test_a_neighbours_vote_stays_though_the_erased_talkers_head_half_took_it_for
         await hall.speak(hall.cast(f"{ADA}-later", BOB, 1, (0.5, 0.5, *[0.3] * 14)), hall.remark(BOB, 9))
         await hall.erase_ada(meeting)
         assert hall.on_disk == hall.whole == {REMARK} and not hall.withheld
+
+    hall.play(story)
+
+
+def test_an_outage_at_the_end_of_a_turn_does_not_destroy_the_next_speakers_words(hall: Hall) -> None:
+    async def story() -> None:
+        meeting, fading = await hall.begin(), accumulate(range(14), lambda it, _: faded_percent(it), initial=99)
+        actives = (*(it / 100 for it in fading), 0.7)
+        await hall.speak(hall.cast(f"{ADA}-later", BOB, 1, actives, degraded=True), hall.cast(BOB, BOB, 2))
+        await hall.erase_ada(meeting)
+        assert hall.frames_on_disk(BOB) == 7 and BOB in hall.withheld  # all but the turn's margin
 
     hall.play(story)

@@ -1,5 +1,6 @@
 """When a talker spoke. Every microphone hears everyone, so to erase a voice is to erase those moments of the room."""
 
+import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from itertools import chain, pairwise
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from micmesh.archive.likeness import Likeness, voiced
 from micmesh.archive.summary import FRAME_S
 from micmesh.events import RATE_HZ, End, Frame, SameTalker, Talkers, is_nameless, plan_id_of
+from micmesh.gate import faded_percent
 from micmesh.orders.spans import Moment, Moments
 
 _MAY_SPEAK = 0.1  # of a frame's `active`; journal/erasure.md has what this and the margins cost and save
@@ -142,7 +144,7 @@ class SpeechFinder:
         """
         others = self._frames.keys() - {*streams}
         remarks, anothers = self._speaking(filter(is_nameless, others)), self._speaking(others)
-        frames = [it for stream in streams for it in self._frames.get(stream, ())]
+        frames = [it for stream in streams for it in _as_judged(sorted(self._frames.get(stream, ())))]
         sure = _times(it for it in frames if it.active >= _SURE)
         unsure = [it for it in frames if _MAY_SPEAK <= it.active < _SURE]
         unsure = [it for it in unsure if it.degraded or it.active > _UNJUDGED or it.start not in remarks]
@@ -186,6 +188,20 @@ class SpeechFinder:
         while (link := links.get(stream)) and (stream := link.earlier) not in self._frames:
             frames += link.from_seq or 0
         return frames
+
+
+def _as_judged(frames: Iterable[_Heard]) -> Iterator[_Heard]:
+    """In an outage `active` only fades from the last judgement, and a head that is just back has lost the thread.
+
+    A stream's first words fade too, but the coordinator has judged those.
+    """
+    before, are_first_words, unjudged_s, back_at = 100, True, 0.0, -math.inf
+    for it in frames:
+        is_faded = it.degraded and round(100 * it.active) == faded_percent(before)
+        before, are_first_words = round(100 * it.active), are_first_words and is_faded
+        unjudged_s = (unjudged_s + it.stop - it.start) * (is_faded and not are_first_words)
+        back_at = it.stop + _LEAST_DOUBT_S if unjudged_s >= _LEAST_DOUBT_S else back_at
+        yield it._replace(active=min(it.active, _UNJUDGED)) if unjudged_s or it.start < back_at else it
 
 
 def _times(frames: Iterable[_Heard]) -> Moments:

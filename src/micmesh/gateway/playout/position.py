@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S
+from micmesh.gate import faded_percent
 from micmesh.gateway.versions import Version
 from micmesh.protocol.messages import Frontier
 from micmesh.protocol.timesync.timekeeper import Timekeeper
@@ -44,8 +45,8 @@ class Position(Struct, frozen=True):
 
     @property
     def expected_active_percent(self) -> int:
-        """For a next frame that no head judged. Speech fades in about a second, and only a judgement mutes."""
-        return _UNKNOWN_PERCENT + int(0.95 * max(self.active_percent - _UNKNOWN_PERCENT, 0))
+        """For a next frame that no head judged."""
+        return faded_percent(self.active_percent)
 
 
 def rebased(frontier: Frontier, time: Timekeeper) -> Frontier:
