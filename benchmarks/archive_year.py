@@ -104,7 +104,7 @@ class Bench:
         words += ["--port", str(self._port), "--attendee-port", str(reserved_port())]
         with subprocess.Popen([*MICMESH, "door", *words], env=ENVIRONMENT, stderr=subprocess.DEVNULL) as proxy:
             try:
-                latest = f"rooms/{ROOMS[0]}/meetings/latest"
+                latest = f"rooms/{ROOMS[0]}/meetings/{self._venue.hot[0][0]}"
                 timed("the proxy starts", lambda: eventually(lambda: self._ask("GET", latest) == 200))
                 timed("its first search", lambda: str(self._ask("GET", f"meetings?q={self._venue.hot[0][0]}")))
                 time.sleep(20)

@@ -98,8 +98,10 @@ def command(action: str, urls: str, *options: str) -> str:
 
 
 def through_a_proxy(folder: Path, urls: str, times: int) -> None:
+    (meeting,) = Rooms(folder / "proxy", [], SECRET)[ROOMS[0]]
+
     def download() -> str:
-        url, size = f"http://127.0.0.1:{port}/v1/rooms/{ROOMS[0]}/meetings/latest/export", 0
+        url, size = f"http://127.0.0.1:{port}/v1/rooms/{ROOMS[0]}/meetings/{meeting.id}/export", 0
         with build_opener(ProxyHandler({})).open(Request(url, headers={"Authorization": f"Bearer {SECRET}"})) as answer:
             buffer = bytearray(2**20)
             while count := answer.readinto(buffer):
