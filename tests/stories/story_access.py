@@ -34,8 +34,8 @@ def test_a_revocation_ends_a_links_connections_within_a_second_whatever_has_fail
         hall.freeze(*frozen)
         if "disk" in failed:
             hall.fill("door")
-        await hall.call("DELETE", f"/v1/tokens/{maker['id']}")
         revoked_at = time.time()
+        await hall.call("DELETE", f"/v1/tokens/{maker['id']}")
         await sleep(1.5)
         left = [path for path, it in connections.items() if it.closed_at > revoked_at + 1]
         hall.expect(not left, f"a revocation ends connections within a second, with {failed}", *left)

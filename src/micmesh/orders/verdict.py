@@ -241,7 +241,8 @@ class Take:
         found = []
         for it in self._ledger.of_take(self.id, Withhold):
             released = _released(self._ledger.meeting(it.meeting), self.id, it.id)
-            if it.only.startswith(BESIDE):  # no doubt is left where those streams are gone
+            if it.only.startswith(BESIDE):  # it ends with their doubt, and other streams' frames begin between theirs
+                released = [(start - FRAME_S, stop + FRAME_S) for start, stop in released]
                 released += (span for gone in self.erased if BESIDE + gone.only == it.only for span in gone.places)
             found.append(
                 (it, Cover(Verdict("held"), Moments(map(frames_touching, it.spans)) - released, it.only, it.id))
