@@ -292,3 +292,9 @@ def test_a_recorders_offset_is_not_in_the_first_words_of_a_talker_who_is_found_l
     with patch.object(programme, "_rehearsal", lambda _: range(0)):
         voices = micmesh.separate(recorded(RATE_HZ)[:, : 6 * RATE_HZ] + 0.02, rate_hz=RATE_HZ)
     assert len(voices) and abs(voices.reshape(len(voices), -1, RATE_HZ // 4).mean(axis=2)).max() < 0.001
+
+
+def test_nor_does_it_click_where_the_recordings_begin_and_end() -> None:
+    sound = recorded(RATE_HZ)[:, : 6 * RATE_HZ]
+    plain, offset = (micmesh.separate(sound + it, rate_hz=RATE_HZ) for it in (0, 0.05))
+    assert abs(plain).max() > 0.01 and abs(offset - plain)[:, np.r_[:2000, -2000:0]].max() < 0.001

@@ -12,7 +12,6 @@ from tests.offline.test_folder import edit, mics
 __all__ = ["edit", "mics"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="FW3: the next WAV is sought only at the stated size")
 def test_joined_wavs_that_state_no_size_are_one_sound(tmp_path):
     with (tmp_path / "joined").open("wb") as joined:
         for half in np.array_split(SOUND, 2):
@@ -24,7 +23,6 @@ def test_joined_wavs_that_state_no_size_are_one_sound(tmp_path):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(raises=AssertionError, reason="FW1: the quicker side is believed")
 def test_good_files_are_not_sped_up_to_match_files_that_state_too_high_a_rate(tmp_path, edit, mics):
     for device, sound in enumerate(cut(mics[:4], (0, 30))):
         if device < 2:

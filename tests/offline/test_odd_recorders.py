@@ -25,6 +25,10 @@ def wrongly_rated(path, sound, _):
     soundfile.write(path.with_suffix(".wav"), sound, round(RATE_HZ * 44.1 / 48))
 
 
+def pulled_up(path, sound, _):
+    wav(path.with_suffix(".wav"), sound, ppm=1000)
+
+
 def split(path, sound, device):
     for number, part in enumerate(np.split(sound, range(device * RATE_HZ // 2, len(sound), 3 * RATE_HZ))):
         wav(path / f"part-{number}.wav", part)
@@ -39,30 +43,28 @@ def falsely_stamped(path, sound, device):
     coded(path.with_suffix(".mkv"), sound, stamp=lambda at_s: at_s + 0.032 * ((max(at_s, 0) + device) // 4))
 
 
-def still_open(recorder, reason):
-    return pytest.param(recorder, marks=pytest.mark.xfail(raises=AssertionError, reason=reason))
-
-
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "recorder",
-    [
-        wrongly_rated,
-        still_open(split, "ED6: each file is placed by itself"),
-        still_open(dropping, "ED7: slips are sought by the second"),
-        still_open(falsely_stamped, "ED8: every step of the stamps is believed"),
-    ],
-)
+@pytest.mark.parametrize("recorder", [wrongly_rated, pulled_up, split, dropping, falsely_stamped])
 def test_each_microphone_that_is_used_is_whole_and_stays_in_step(tmp_path, edit, mics, recorder):
     for device, sound in enumerate(sounds := cut(mics[:4], (0, 30))):
         recorder(tmp_path / f"d{device}", sound, device) if device > 1 else wav(tmp_path / f"d{device}.wav", sound)
     programme = edit().programme
     assert len(programme.microphones) == 4 and len(programme.span) == pytest.approx(30 * RATE_HZ, rel=0.01)
     starts = range(2 * RATE_HZ, 28 * RATE_HZ, RATE_HZ)
+    rows = np.argsort([programme.recordings[its[0]].name for its in programme.microphones])
     lags = np.array(
         [
             [lag(programme.read(row, programme.span.start + at, RATE_HZ), sound[at : at + RATE_HZ]) for at in starts]
-            for row, sound in enumerate(sounds)
+            for row, sound in zip(rows, sounds, strict=True)
         ]
     )
     assert np.ptp(lags - lags[0], axis=1).max() < 8
+
+
+@pytest.mark.slow
+def test_a_short_file_of_another_time_is_not_joined_to_its_devices_series(tmp_path, edit, mics):
+    for device, sound in enumerate(cut(mics[:3], (0, 21))):
+        wav(tmp_path / f"d{device}.wav", sound) if device < 2 else split(tmp_path / "phone", sound, 6)
+    wav(tmp_path / "phone/part-7.wav", cut(mics[2], (40, 43)))
+    assert (it := edit()).left_out.keys() == {"phone/part-7.wav"}
+    it.assert_at("phone/part-0.wav", [[0, 21]])

@@ -8,6 +8,7 @@ import numpy as np
 
 from micmesh.dsp.primitives.units import RATE_HZ, Samples
 from micmesh.offline.alignment import Advance, Alignment, align, leading_tracks
+from micmesh.offline.following import course_of, unsteady
 from micmesh.offline.programme import Programme
 from micmesh.offline.recording import Recording
 from micmesh.offline.redundancy import coded_copies, redundant
@@ -34,9 +35,16 @@ class Clip:
 def in_step_and_mended(pieces: Sequence[Piece], advance: Advance) -> tuple[list[Piece], Alignment]:
     """A piece is cut where it seems to have slipped. If that was a mistake, its parts come to lie end to end again."""
     alignment = align(pieces, lambda share: advance(share / 2))
+    if followed := unsteady(pieces, alignment.pairs):
+        alignment = align(pieces, lambda _: None, followed)
     if any(slips := find_slips(leading_tracks(pieces), alignment)):
-        pieces = [part for piece, its in zip(pieces, slips, strict=True) for part in _cut(piece, its)]
-        alignment = align(pieces, lambda _: None)
+        parts = [(row, part) for row, piece in enumerate(pieces) for part in _cut(piece, slips[row])]
+        pieces, followed = [part for _, part in parts], {new for new, (row, _) in enumerate(parts) if row in followed}
+        alignment = align(pieces, lambda _: None, followed)
+    for row in sorted(followed):
+        steady = [it for it in range(len(pieces)) if it not in followed or it in alignment.courses]
+        if course := course_of(row, pieces, alignment, steady):
+            alignment = replace(alignment, courses={**alignment.courses, row: course})
     advance(1 / 2)
     return [*pieces], alignment
 
@@ -57,7 +65,8 @@ def assemble(pieces: Sequence[Piece], advance: Advance) -> tuple[list[Clip], Ali
     pieces, alignment = in_step_and_mended(pieces, advance)
     rows = [row for row, piece in enumerate(pieces) for _ in piece.take.tracks]
     clips = [Clip(piece, channel, piece.track(channel)) for piece in pieces for channel in piece.take.tracks]
-    alignment = Alignment(alignment.knots, alignment.positions[rows])
+    courses = {new: alignment.courses[row] for new, row in enumerate(rows) if row in alignment.courses}
+    alignment = Alignment(alignment.knots, alignment.positions[rows], courses=courses)
     for rows in _by_microphone(clips):
         for before, after in pairwise(rows):
             ends = alignment.position(after, alignment.common(before, clips[before].piece.stop))

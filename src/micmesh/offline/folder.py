@@ -4,8 +4,9 @@ import os
 import re
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import replace
 from difflib import SequenceMatcher
+from itertools import groupby
 from pathlib import Path
 
 from micmesh.common import InputError
@@ -15,36 +16,19 @@ from micmesh.offline.assembly import Clip, assemble, programme_of
 from micmesh.offline.files import Stream, decode, files_in
 from micmesh.offline.programme import Programme
 from micmesh.offline.rates import sped_up, wrong_rates
-from micmesh.offline.recording import MOST_RECORDINGS, Recording
+from micmesh.offline.recording import MOST_RECORDINGS
 from micmesh.offline.redundancy import among_channels
-from micmesh.offline.takes import Piece, Take, is_steady
+from micmesh.offline.series import COUNTERS, Part, Place, confirmed, suggested
+from micmesh.offline.takes import Piece, Take
 from micmesh.offline.tape import Scratch
 from micmesh.offline.threads import for_each
-from micmesh.offline.timeline import timelines
+from micmesh.offline.timeline import timelines, unbroken
+from micmesh.offline.tracks import Track, tracks_in
 
-_LEAST_TRACK_S = 2
 _LEAST_SHARED_S = 5
 _MOST_OVERLAP = 2 * RATE_HZ  # of two files of one device
 _LIKE_NAMES = 0.6
 _MOST_NAMED = 3  # tracks, in a refusal
-
-
-@dataclass(eq=False)
-class Track:
-    """One channel of a file, or a file that has none, and what became of it."""
-
-    file: str
-    name: str
-    channel: int = 0
-    stream: Stream | None = None
-    recording: Recording | None = None
-    left_out: str = ""  # why
-    remarks: list[str] = field(default_factory=list)
-    rows: list[int] = field(default_factory=list)  # its clips, which are also the programme's recordings
-
-    @property
-    def length(self) -> int:
-        return len(self.stream.channels[0]) if self.stream else 0
 
 
 class Folder:
@@ -55,15 +39,22 @@ class Folder:
         self.clips: list[Clip] = []
         self._source, self._scratch = source, scratch
         self._tracks_of: dict[Take, dict[int, Track]] = {}  # in the order of their files
+        self._parts: dict[str, Part] = {}
 
     def read(self, advance: Advance) -> None:
         found = [*files_in(self._source)]
         for file, problem in found:
             name = printable(file.name if file == self._source else file.relative_to(self._source))
-            self.tracks += [Track(name, name, left_out=problem)] if problem else _tracks(file, name, self._scratch)
+            self.tracks += [Track(name, name, left_out=problem)] if problem else self._decode(name, file)
             advance(1 / len(found))
         self._leave_out_the_redundant()
         self._make_takes()
+
+    def _decode(self, name: str, file: Path, *sequels: Path) -> list[Track]:
+        if len((decoded := decode(file, self._scratch, *sequels)).streams) == 1:
+            ((form, stream),) = decoded.streams.items()
+            self._parts[name] = Part(name, (file, *sequels), form, len(stream.channels[0]))
+        return tracks_in(decoded, name)
 
     def _make_takes(self) -> None:
         by_stream = defaultdict[Stream | None, dict[int, Track]](dict)
@@ -79,7 +70,10 @@ class Folder:
     def edit(self, advance: Advance) -> Programme:
         self._require(len(self._usable()) >= 2)
         found = timelines([*self._tracks_of])
-        if ratios := wrong_rates(found):
+        for counter in COUNTERS:
+            found = self._with_series_joined(found, counter)
+        streams = {take: self._first_track(take).stream for take in self._tracks_of}
+        if ratios := wrong_rates(found, {take: it.form.rate_hz for take, it in streams.items() if it}):
             self._put_right(ratios)
             found = timelines([*self._tracks_of])
         pieces = self._with_devices(self._end_to_end(found))
@@ -100,6 +94,39 @@ class Folder:
         programme = programme_of(self.clips, alignment)
         self._require((programme.attendance >= 2).sum() >= _LEAST_SHARED_S)
         return programme
+
+    def _with_series_joined(self, found: list[list[Piece]], counter: re.Pattern[str]) -> list[list[Piece]]:
+        """Joins all that the names suggest, and then only what the other recordings bear out."""
+        places = dict[str, Place]()
+        for number, pieces in enumerate(its for its in found if len({piece.take for piece in its}) > 1):
+            for piece in sorted(pieces, key=lambda it: it.begins):
+                file = self._first_track(piece.take).file
+                places[file] = Place(number, places.get(file, piece).begins, piece.ends)
+        if not (guesses := suggested([*self._parts.values()], counter, places)):
+            return found
+        before = self.tracks, self._tracks_of, {**self._parts}
+        tried = self._join(guesses)
+        takes = {self._first_track(take).file: take for take in self._tracks_of}
+        heard = [series for series in guesses if series[0].name in takes]
+        sure = [it for series in heard for it in confirmed(series, unbroken(takes[series[0].name], tried))]
+        if sure == guesses:
+            return tried
+        self.tracks, self._tracks_of, self._parts = before
+        return self._join(sure) if sure else found
+
+    def _join(self, series: Sequence[Sequence[Part]]) -> list[list[Piece]]:
+        by_file = {file: [*tracks] for file, tracks in groupby(self.tracks, lambda track: track.file)}
+        for first, *rest in series:
+            by_file[first.name] = self._decode(first.name, *(path for it in (first, *rest) for path in it.paths))
+            for track in by_file[first.name]:
+                count = len(self._parts[first.name].paths)
+                track.remarks.append(f"it is {count} files joined, up to {rest[-1].name}")
+            for part in rest:
+                del by_file[part.name], self._parts[part.name]
+        self.tracks = [replace(track) for tracks in by_file.values() for track in tracks]
+        self._leave_out_the_redundant()
+        self._make_takes()
+        return timelines([*self._tracks_of])
 
     def _put_right(self, ratios: Mapping[Take, float]) -> None:
         for take, ratio in ratios.items():
@@ -197,33 +224,6 @@ def printable(path: Path | str) -> str:
     """A name from another system may be no UTF-8, and any may hold a terminal's control codes."""
     text = os.fsencode(path).decode(errors="backslashreplace")
     return re.sub(r"[\x00-\x1f\x7f-\x9f]", lambda code: f"\\x{ord(code[0]):02x}", text)
-
-
-def _tracks(file: Path, name: str, scratch: Scratch) -> list[Track]:
-    decoded, tracks = decode(file, scratch), []
-    # Damage makes scraps of other forms.
-    streams = [it for it in decoded.streams.values() if len(it.channels[0]) >= _LEAST_TRACK_S * RATE_HZ]
-    if not streams:
-        problem = f"it holds under {_LEAST_TRACK_S} s of sound"
-        return [Track(name, name, left_out=f"no sound can be read ({decoded.problem})" if decoded.problem else problem)]
-    for number, stream in enumerate(streams, 1):
-        remarks = [f"damaged in {decoded.failures} place(s)"] * bool(decoded.failures)
-        remarks += [f"gaps of {stream.missing_s:.2f} s in its time stamps"] * bool(stream.missing_s)
-        remarks += [f"the rest cannot be read ({decoded.problem})"] * bool(decoded.problem)
-        for channel, samples in enumerate(stream.channels, 1):
-            label = (
-                name + f", stream {number}" * (len(streams) > 1) + f", channel {channel}" * (stream.form.channels > 1)
-            )
-            tracks.append(track := Track(name, label, channel, stream, remarks=[*remarks]))
-            if not (recording := Recording.of(label, samples)):
-                track.left_out = "it is silent"
-            elif is_steady(recording):
-                track.left_out = "it has only a steady noise, as a dead input has"
-            else:
-                for hole in stream.holes:
-                    recording = recording.without(hole.start, hole.stop)
-                track.recording = recording
-    return tracks
 
 
 def _worth(track: Track) -> tuple[bool, int]:

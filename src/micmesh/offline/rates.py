@@ -1,6 +1,7 @@
 """Finds files whose header names another sampling rate than they were recorded at, by matching their sound."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 import soxr
@@ -11,14 +12,17 @@ from micmesh.offline.takes import Piece, Take
 from micmesh.offline.tape import Tape
 from micmesh.offline.timeline import matches
 
-_RATIOS = [it**sign for it in (48 / 44.1, 2, 48 / 32, 3, 44.1 / 16) for sign in (1, -1)]  # true rates, over the stated
+# True rates, over the stated. Recorders for video have a setting that is 0.1% off.
+_RATIOS = [it**sign for it in (48 / 44.1, 1.001, 2, 48 / 32, 3, 44.1 / 16) for sign in (1, -1)]
+_COMMON_HZ = {8000, 11025, 12000, 16000, 22050, 24000, 32000, 44100, 48000, 88200, 96000, 176400, 192000}
 _EXCERPT = 30 * RATE_HZ
 
 
-def wrong_rates(found: Sequence[Sequence[Piece]]) -> dict[Take, float]:
+def wrong_rates(found: Sequence[Sequence[Piece]], stated_hz: Mapping[Take, int]) -> dict[Take, float]:
     """The ratios at which timelines that share no sound with the largest do match it.
 
-    Sound cannot tell which side has the right rate, so the one with more microphones is believed, or else the quicker.
+    Sound cannot tell which side has the right rate. If only one would then have a common rate, that one is changed.
+    Otherwise the side with more microphones is believed, or else the quicker.
     """
     main, *others = sorted(found, key=lambda its: (-round(_microphones(its)), _length(its)))
     ratios = dict[Take, float]()
@@ -30,7 +34,13 @@ def wrong_rates(found: Sequence[Sequence[Piece]]) -> dict[Take, float]:
             if (tried := Recording.of("", soxr.resample(excerpt, ratio, 1))) and matches(Take.of({0: tried}), main):
                 ratios |= dict.fromkeys((it.take for it in pieces), ratio)
                 break
-    return ratios
+
+    def oddities(of_main: float) -> int:
+        return sum(round(rate_hz * ratios.get(it, 1) * of_main) not in _COMMON_HZ for it, rate_hz in rates_hz.items())
+
+    rates_hz = {take: stated_hz[take] for take in (*ratios, *(it.take for it in main))}
+    of_main = min([1, *(1 / it for it in ratios.values())], key=oddities)
+    return {take: ratio for take in rates_hz if not math.isclose(ratio := ratios.get(take, 1) * of_main, 1)}
 
 
 def sped_up(recording: Recording, ratio: float, tape: Tape) -> Recording:

@@ -26,6 +26,7 @@ class Recording:
     samples: Sound  # as recorded
     gain: float
     spans: Sequence[range]  # of the samples that are to be heard, in order
+    offset: float = 0.0  # its steady part, which would be a click wherever the sound begins or ends
 
     @classmethod
     def of(cls, name: str, samples: Sound) -> Self | None:
@@ -33,7 +34,8 @@ class Recording:
         for step in BLOCK * max(1, len(samples) // BLOCK // _EXCERPTS), BLOCK:
             starts = range(0, len(samples) - 1, step)
             if levels := [*filter(None, (_level(samples[at : at + BLOCK]) for at in starts))]:
-                return cls(name, samples, _USUAL_RMS / 3 / float(np.median(levels)), [range(len(samples))])
+                offset = float(np.median([it.mean() for at in starts if np.ptp(it := samples[at : at + BLOCK])]))
+                return cls(name, samples, _USUAL_RMS / 3 / float(np.median(levels)), [range(len(samples))], offset)
         return None
 
     def __len__(self) -> int:
@@ -53,7 +55,7 @@ class Recording:
             return np.zeros(count, np.float32)
         heard = np.zeros(stop - first, np.float32)
         for span in spans:
-            heard[span.start - first : span.stop - first] = self.samples[span.start : span.stop]
+            heard[span.start - first : span.stop - first] = self.samples[span.start : span.stop] - self.offset
         return read_at(heard * np.float32(self.gain), start - first, step, count)
 
 

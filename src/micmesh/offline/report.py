@@ -4,9 +4,12 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
 
+import numpy as np
+
 from micmesh.dsp.primitives.units import RATE_HZ
-from micmesh.offline.folder import Folder, Track
+from micmesh.offline.folder import Folder
 from micmesh.offline.programme import Programme
+from micmesh.offline.tracks import Track
 
 _LEAST_SLIP = RATE_HZ // 1000
 _MOST_SHOWN = 6
@@ -78,13 +81,17 @@ def _spans_s(track: Track, programme: Programme) -> list[list[float]]:
 
 
 def _slips(track: Track, folder: Folder, programme: Programme) -> list[dict[str, float]]:
-    slips = []
+    alignment, slips = programme.alignment, list[tuple[float, float]]()
     for before, after in pairwise(track.rows):
         position = folder.clips[after].piece.first
-        missing = programme.alignment.common(after, position) - programme.alignment.common(before, position)
-        if abs(missing) >= _LEAST_SLIP:
-            slips.append({"at_s": round(position / RATE_HZ), "missing_ms": round(1000 * missing / RATE_HZ, 1)})
-    return slips
+        slips.append((position, alignment.common(after, position) - alignment.common(before, position)))
+    for knots, positions in (alignment.courses[row] for row in track.rows if row in alignment.courses):
+        slips += zip(positions.tolist(), np.diff(knots - positions).tolist(), strict=False)
+    return [
+        {"at_s": round(position / RATE_HZ), "missing_ms": round(1000 * missing / RATE_HZ, 1)}
+        for position, missing in sorted(slips)
+        if abs(missing) >= _LEAST_SLIP
+    ]
 
 
 def _clock(seconds: float) -> str:

@@ -76,6 +76,9 @@ class Piece:
     def position(self, time: float) -> float:
         return time - float(np.interp(time, self.marks + self.offsets, self.offsets))
 
+    def positions(self, times: Floats) -> Floats:
+        return times - np.interp(times, self.marks + self.offsets, self.offsets)
+
     def track(self, channel: int) -> Recording:
         return self.take.tracks[channel].within(self.first, self.stop)
 
@@ -84,8 +87,7 @@ class Piece:
 
     def onsets(self, first: int, stop: int) -> Floats:
         """As the take's, by the timeline's frames."""
-        times = np.arange(first, stop) * HOP
-        frames = np.rint((times - np.interp(times, self.marks + self.offsets, self.offsets)) / HOP).astype(int)
+        frames = np.rint(self.positions(np.arange(first, stop, dtype=float) * HOP) / HOP).astype(int)
         is_inside = (frames >= self.first // HOP) & (frames < self.stop // HOP)
         onsets: Floats = self.take.onsets(frames.min(), frames.max() + 1)[frames - frames.min()]
         return onsets * is_inside[:, None]

@@ -81,6 +81,12 @@ def matches(take: Take, timeline: Sequence[Piece]) -> bool:
     return _Timeline([*timeline]).add(take)
 
 
+def unbroken(take: Take, found: Sequence[Sequence[Piece]]) -> list[range]:
+    """The samples of each stretch that matches the rest of its timeline with no time missing."""
+    rest = [it for its in found if any(it.take is take for it in its) for it in its if it.take is not take]
+    return [range(run.first * HOP, run.stop * HOP) for run in _Timeline(rest).runs(take)] if rest else []
+
+
 class _Timeline:
     def __init__(self, pieces: list[Piece]) -> None:
         self.pieces = pieces
@@ -88,7 +94,7 @@ class _Timeline:
 
     def add(self, take: Take) -> bool:
         """Returns whether any of it matches."""
-        if not ((runs := self._runs(take)) and self._is_enough(take, runs)):
+        if not ((runs := self.runs(take)) and self._is_enough(take, runs)):
             return False
         pieces, first, steps, inserted = [], 0, runs[0].steps, 0
         for before, after in pairwise(runs):
@@ -138,7 +144,7 @@ class _Timeline:
         theirs = np.maximum(energies[len(seed) :] - energies[: -len(seed)], energy / 4)
         return np.asarray(products / (np.sqrt(theirs * energy) + 1e-9))
 
-    def _runs(self, take: Take) -> list[_Run]:
+    def runs(self, take: Take) -> list[_Run]:
         """In order, and in no conflict with each other."""
         frames, runs = len(take) // HOP, list[_Run]()
         for length in _SEEDS:
