@@ -158,11 +158,10 @@ def test_the_transcript_of_a_span_has_no_words_from_outside_it(hall):
 
             middle = (line["start"] + line["end"]) / 2
             assert await words(line["start"] - 1, middle + 0.2) == "3 seconds"
-            await client.request(
-                "PATCH", *hall.meeting, "transcript", line["id"], body={"text": "a secret and no more"}
-            )
-            assert await words(middle + 0.1, line["end"] + 1) == "no more"
-            assert await words(line["start"] + 0.1, line["end"] - 0.1) == "a secret and no more"
+            for text, late in ("a very, very long secret seconds no more", "no more"), ("a secret and no more", ""):
+                await client.request("PATCH", *hall.meeting, "transcript", line["id"], body={"text": text})
+                assert await words(middle + 0.1, line["end"] + 1) == late
+                assert await words(line["start"] + 0.1, line["end"] - 0.1) == text
 
     asyncio.run(story())
 

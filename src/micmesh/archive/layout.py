@@ -92,5 +92,5 @@ class Layout:
         track = self.tracks[stream] = Track(self._folder / f"{stream}.pcm")
         if self.clear_tracks is not self.tracks:
             twin = self.clear_tracks[stream] = Track(self._folder / f"{stream}.clear.pcm")
-            twin.repeats, twin.overheard = track.repeats, track.overheard
+            twin.repeats, twin.overheard, twin.unsure = track.repeats, track.overheard, track.unsure
         return track

@@ -73,12 +73,24 @@ class Track:
             samples[max(repeat.start - start, 0) : max(repeat.stop - start, 0)] = 0
         return samples
 
+    def without(self, spans: Iterable[range]) -> "Track":
+        """The same sound, in which those samples count as repeats."""
+        self._flush()
+        (other := copy(self)).repeats = [*self.repeats, *spans]
+        return other
+
     def without_others(self) -> "Track":
         """For its talker's file. A mix keeps what was `overheard`, since a fainter voice may be in nothing else."""
-        if self._unwritten:
-            self._flush()
-        (own := copy(self)).repeats = [*self.repeats, *self.overheard]
-        return own
+        return self.without(self.overheard)
+
+    def only(self, spans: Iterable[range]) -> "Track":
+        """For the file of whoever is known to have spoken then."""
+        gaps, reached = [], 0
+        for span in sorted(spans, key=lambda it: it.start):
+            gaps.append(range(reached, span.start))
+            reached = max(reached, span.stop)
+        (part := self.without([*gaps, range(reached, self.stop)])).overheard = []
+        return part
 
     def powers(self, length: int) -> NDArray[np.float32]:
         """The mean square of each `HOP` samples."""

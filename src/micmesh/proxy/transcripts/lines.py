@@ -9,6 +9,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from difflib import SequenceMatcher
 from typing import Literal, NamedTuple, TypeAlias
 
 import msgspec
@@ -48,17 +49,25 @@ class Line(Caption):
         return Text(self.id, self.revision, msgspec.msgpack.encode(replace(self, sources=())), self.sources)
 
     def within(self, start: float, stop: float) -> "Line":
-        """With only the words of that span. Those of a corrected line have no times, and share out the line's."""
+        """With only the words of that span."""
         if start - _EDGE_S <= self.start and self.end <= stop + _EDGE_S:
             return self
-        pace_s = (self.end - self.start) / max(len(self.text), 1)
-        words = self.words or [
-            Word(self.start + pace_s * it.start(), self.start + pace_s * it.end(), it[0])
-            for it in re.finditer(r" ?\S+", self.text)
-        ]
+        words = self.words or [Word(self.start, self.end, self.text)]
         kept = tuple(it for it in words if start - _EDGE_S <= it.start < stop and start < it.end <= stop + _EDGE_S)
         text = "".join(it.text for it in kept).strip()
         return replace(self, start=max(self.start, start), end=min(self.end, stop), text=text, words=kept)
+
+    def reworded(self, text: str) -> "Line":
+        """A word that stays keeps its time. A new one has all the time of those that it replaces, or lies between."""
+        new = re.findall(r" ?\S+", text) if self.words else []
+        plain = [[re.sub(r"\W", "", it).casefold() for it in its] for its in ((it.text for it in self.words), new)]
+        words = list[Word]()
+        for kind, first, stop, new_first, new_stop in SequenceMatcher(None, plain[0], plain[1], False).get_opcodes():
+            old = self.words[first:stop] or self.words[max(first - 1, 0) : stop + 1]
+            for index, word in enumerate(new[new_first:new_stop]):
+                begins, ends = (old[index], old[index]) if kind == "equal" else (old[0], old[-1])
+                words.append(Word(begins.start, ends.end, word))
+        return replace(self, text=text, words=tuple(words))
 
     def repeats(self, other: "Line") -> bool:
         """As when both sides of a split have captioned the room."""
@@ -98,7 +107,7 @@ class Correction(NamedTuple):
         if self.value is None:
             return line
         if self.field == "text":
-            return replace(line, text=self.value, words=())
+            return line.reworded(self.value)
         return replace(line, voice=self.value, sure=bool(self.value))
 
 
