@@ -29,7 +29,7 @@ from micmesh.lab.realtime.placement import LOOPBACK, is_free, on_one_machine, re
 from micmesh.lab.rooms import render
 from micmesh.lab.rooms.workers import job_limit
 from micmesh.lab.runs.run_folder import Job
-from micmesh.lab.runs.shortage import shortage_warning
+from micmesh.lab.runs.shortage import first_stop_s, shortage_warning
 from micmesh.lab.scenario import Scenario
 from micmesh.node.settings import NodeSettings
 from micmesh.orphans import die_with_parent
@@ -92,6 +92,10 @@ def _report_aside(folder: Path, parent_pid: int) -> None:
 
 
 def _report(folder: Path) -> None:
+    if (stopped_s := first_stop_s(folder)) is not None:
+        why = "it compares the streams with all that was said"
+        print(f"\nThe room was muted or closed after {stopped_s:.0f} s. So there is no report: {why}.", flush=True)
+        return
     report = check_run(folder)
     print(f"\nHear the best microphone and our stream, side by side:\n{(folder / 'report.html').resolve().as_uri()}\n")
     print("\n".join(f"{value:>10}  {meaning}" for value, meaning in headlines(report)))
