@@ -242,7 +242,7 @@ paths:
   /v1/rooms/{room}/meetings/{meeting}:
     parameters: &of_a_meeting
       - *room
-      - &meeting { name: meeting, in: path, required: true, description: Its id or `current`., schema: { type: string } }
+      - &meeting { name: meeting, in: path, required: true, description: "Its id, `current` or `latest`.", schema: { type: string } }
     get:
       summary: One meeting.
       responses: &the_meeting { "200": *one_meeting, default: *refused }
@@ -366,15 +366,15 @@ paths:
     get:
       summary: A meeting's corrected transcript, as far as it is made. Ask again until it is whole.
       parameters: [{ name: details, in: query, description: Adds `details` with each line's id., schema: { type: string } }]
-      responses: { "200": { description: '`{"whole", "saving", "lines": [[STREAM, START, END, TEXT]]}`. A line has a fifth item, `true`, if its words may be those of anybody.', content: { application/json: {} } }, default: *refused }
+      responses: { "200": { description: '`{"whole", "saving", "lacking", "lines": [[STREAM, START, END, TEXT]]}`. A line has a fifth item, `true`, if its words may be those of anybody.', content: { application/json: {} } }, default: *refused }
     post:
       summary: Have a closed meeting transcribed again. Corrected lines stay.
       responses: { "200": { description: As for `GET`., content: { application/json: {} } }, default: *refused }
   /v1/rooms/{room}/meetings/{meeting}/transcript/{line}:
     parameters: [*room, *meeting, { name: line, in: path, required: true, schema: { type: string } }]
     patch:
-      summary: Correct a line. Talker 0 is nobody, and null undoes a correction.
-      requestBody: { required: true, content: { application/json: { schema: { type: object, properties: { text: { type: [string, "null"], maxLength: 2000 }, talker: { type: [integer, string, "null"] } } } } } }
+      summary: Correct a line. Talker 0 is nobody, and null undoes a correction. With `was`, it is refused if the line no longer has those words.
+      requestBody: { required: true, content: { application/json: { schema: { type: object, properties: { text: { type: [string, "null"], maxLength: 2000 }, was: { type: string }, talker: { type: [integer, string, "null"] } } } } } }
       responses: &any_json { "200": { description: As in http-api.md., content: { application/json: {} } }, default: *refused }
   /v1/transcripts:
     get:
@@ -412,7 +412,7 @@ paths:
   /v1/rooms/{room}/outputs/{source}.ogg:
     parameters:
       - *room
-      - &source { name: source, in: path, required: true, description: "`mix`, `talker-N` or `channel-N`, perhaps followed by `-ungated`.", schema: { type: string } }
+      - &source { name: source, in: path, required: true, description: "`mix`, `talker-N` or `channel-N`, perhaps followed by `-clear`, `-ungated` or both.", schema: { type: string } }
     get:
       summary: A source as endless Ogg/Opus.
       responses: { "200": { description: The stream., content: { audio/ogg: {} } }, default: *refused }

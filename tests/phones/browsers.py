@@ -8,11 +8,9 @@ from contextlib import asynccontextmanager, contextmanager, suppress
 import psutil
 import soundfile
 from playwright.async_api import async_playwright
-from yarl import URL
 
 from micmesh import vital
 from micmesh.client import Client
-from micmesh.commands.host_parts import succeeds
 from micmesh.common import RATE_HZ, InputError
 from micmesh.proxy.programs import MICMESH
 from tests.field import hosts
@@ -46,11 +44,7 @@ class Host:
         return await self.owner.request(method, "rooms", "main", *path, body=body)
 
     async def captions_link(self):
-        """Of the open meeting, once the attendees' process has been told its code."""
-        link = URL((await self.ask("GET", "meetings", "current", "invitation"))["url"])
-        attendee = Client(str(link.origin()), link.with_query(link.fragment).query["token"])
-        await eventually(lambda: succeeds(attendee.request("GET", "room")))
-        return str(link)
+        return (await self.ask("GET", "meetings", "current", "invitation"))["url"]
 
     async def shows(self, resource, condition):
         async def look():

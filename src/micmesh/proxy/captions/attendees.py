@@ -8,14 +8,16 @@ import asyncio
 import hmac
 import socket
 import sys
+import time
 from collections import defaultdict
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 import uvloop
 from aiohttp import web
-from msgspec import Struct
+from msgspec import Struct, field
 
 from micmesh import vital
 from micmesh.common import log_as_json
@@ -28,6 +30,7 @@ from micmesh.web.server import admit_all, http_protocol, json_response
 _MOST_STRANGERS = 2048
 _MOST_READERS = 6000
 _LONGEST_LINE_BYTES = 2**26
+_MOST_WAIT_S = 6.0  # for the proxy's word on a code that is not known
 _AS_MEANT = str.maketrans("OIL", "011", "- ")
 
 
@@ -38,6 +41,7 @@ class Bulletin(Struct, array_like=True):
     must_wait: bool = False  # the code may have been replaced in a time that a restored folder does not know of
     links: dict[str, bool] = {}  # the codes that follow the room's meetings, and whether each shows the open one
     knows_the_links: bool = True
+    made_at_s: float = field(default_factory=time.monotonic)
 
 
 class _Hall:
@@ -46,6 +50,7 @@ class _Hall:
         self._rooms: dict[str, Bulletin] = {}  # these three are by room
         self._snapshots: dict[str, bytes] = {}
         self._readers = defaultdict[str, Readers](Readers)
+        self._news = asyncio.Condition()
 
     def routes(self, origins: Sequence[str]) -> list[web.RouteDef]:
         parts = "captions.[cj]*", "screen.[cj]*", "failover.js", "feed.js", "socket.js"
@@ -61,17 +66,35 @@ class _Hall:
         self._snapshots |= {room: it.snapshot.encode() for room, it in bulletins.items() if it.snapshot}
         for room, it in bulletins.items():
             await self._readers[room].send(it.change.encode() if it.change else None, self._snapshots[room])
+        async with self._news:
+            self._news.notify_all()
         print(msgspec.json.encode({room: len(it) for room, it in self._readers.items()}).decode(), flush=True)
 
     async def _room(self, request: web.Request) -> web.StreamResponse:
         code = _code_in(request)
-        return json_response({"room": self._require(code, *self._rooms)})
+        return json_response({"room": await self._admit(code, *self._rooms)})
 
     async def _captions(self, request: web.Request) -> web.StreamResponse:
         code, connection = _code_in(request), connection_of(request)
-        room = self._require(code, request.match_info["room"])
+        room = await self._admit(code, request.match_info["room"])
         connection.take_seat(self._seats, connection.address)
         return await self._readers[room].serve(request, lambda: self._require(code, room, is_new=False))
+
+    async def _admit(self, code: bytes, *rooms: str) -> str:
+        """A code may have been made since the last bulletin, so only a later one can refuse it."""
+        asked_at_s = time.monotonic()
+
+        def is_told() -> bool:
+            return all(self._rooms[it].made_at_s > asked_at_s for it in rooms if it in self._rooms)
+
+        with suppress(RefusalError):
+            return self._require(code, *rooms)
+        try:
+            async with asyncio.timeout(_MOST_WAIT_S), self._news:
+                await self._news.wait_for(is_told)
+        except TimeoutError:
+            raise RefusalError(503, "this code cannot be checked just now; try again") from None
+        return self._require(code, *rooms)
 
     def _require(self, code: bytes, *rooms: str, is_new: bool = True) -> str:
         """The one of these rooms that has that code, for its meeting or as a link."""

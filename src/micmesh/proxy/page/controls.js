@@ -146,4 +146,4 @@ export class SavedField {
   }
 }
 
-addEventListener("beforeunload", (event) => document.querySelector("[data-unsaved][aria-invalid]") && event.preventDefault());
+addEventListener("beforeunload", (event) => document.querySelector("[data-unsaved]") && event.preventDefault());

@@ -23,9 +23,9 @@ async function askAndSave(question, yes, fields, save) {
 }
 
 // Only what differs is sent, so that a colleague's other changes stand.
-async function patch(path, before, after) {
+async function patch(path, before, after, conditions) {
   const changed = Object.entries(after).filter(([key, value]) => JSON.stringify(value) !== JSON.stringify(before[key]));
-  if (changed.length) await order(path, "PATCH", Object.fromEntries(changed));
+  if (changed.length) await order(path, "PATCH", { ...Object.fromEntries(changed), ...conditions });
 }
 
 export function changeSettings(path, meeting) {
@@ -64,7 +64,7 @@ export function correctLine(path, meeting, line, number) {
   if (line.heard !== undefined) fields.push(field(`Undo all corrections, back to “${line.heard}”`, "input", { name: "undo", type: "checkbox" }));
   return askAndSave("Correct this line", "Save", fields, ({ text, talker, undo }) => {
     const after = undo?.checked ? { text: null, talker: null } : { text: text.value, talker: Number(talker.value) };
-    return patch(`${path}/transcript/${encodeURIComponent(line.id)}`, { text: line.text, talker: number }, after);
+    return patch(`${path}/transcript/${encodeURIComponent(line.id)}`, { text: line.text, talker: number }, after, after.text === line.text ? {} : { was: line.text });
   });
 }
 

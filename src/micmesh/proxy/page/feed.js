@@ -10,7 +10,7 @@ export function troubleOf(meeting) {
 }
 
 export class CaptionFeed {
-  meeting = null;
+  meeting; // null while none is open
   names = {};
   drafts = new Map(); // what each stream's talker is saying now
 

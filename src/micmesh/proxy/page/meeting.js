@@ -58,6 +58,7 @@ export class MeetingBar {
     hideUnlessInUse(this.#find("form"), isOpen);
     this.#find(".controls").hidden = !isOpen;
     say(this.#find(".controls h2"), meeting?.title ?? "");
+    this.#find(".private").hidden = !meeting?.private;
     this.#find("[data-do=unmute]").disabled = meeting?.state !== "muted";
     this.#showSilent(status.nodes.filter(({ node, alive }) => !alive && meeting?.unmuted_nodes[node]));
     this.#invitation.closeUnlessOf(isOpen && meeting);

@@ -28,6 +28,7 @@ function showSaid(latest) {
   say(said.querySelector("small"), found.whole === false ? "some transcripts have yet to be indexed, so there may be more" : "");
   showList(said.querySelector("ol"), keyed(found.meetings, ({ id }) => id), makeCard, (item, meeting) => {
     showCard(item, meeting);
+    item.querySelector("a").href += `&${new URLSearchParams({ q: search.value })}`;
     item.querySelector(".names").replaceChildren(...meeting.lines.map(([, , , text]) => {
       const quote = Object.assign(element("blockquote"), { dir: "auto" });
       quote.append(...marked(text, wordsOf(search.value)));

@@ -32,6 +32,7 @@ class _Change(Struct, forbid_unknown_fields=True):
 
     text: Annotated[str, Meta(max_length=2000)] | UnsetType | None = UNSET
     talker: int | str | UnsetType | None = UNSET  # a number or a stream; 0 is nobody
+    was: str | None = None  # the words that its maker saw
 
 
 class TranscriptApi:
@@ -85,7 +86,8 @@ class TranscriptApi:
             corrections.append(Correction(id, "voice", talker.streams[0]))
         if not corrections:
             raise RefusalError(400, "give the line's text, its talker, or both")
-        script = await _or_unavailable(self._library.correct(meeting, corrections), "the correction is not saved: ")
+        saving = self._library.correct(meeting, corrections, change.was)
+        script = await _or_unavailable(saving, "the correction is not saved: ")
         if not (room := self._meetings.of(meeting.room).room).fresh(meeting).facts.is_deleted:
             room.note_request(meeting.id, key)
         await self._meeting_api.pass_on(meeting)

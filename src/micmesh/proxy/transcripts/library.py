@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from weakref import WeakValueDictionary
 
 from micmesh import vital
 from micmesh.archive.spans import Span
@@ -82,6 +83,7 @@ class Library:
         self._meetings, self._archive, self._reader = meetings, archive, reader
         self._key = TEXT + secrets.token_hex(4)
         self._kept: dict[str, Transcript] = {}  # by meeting
+        self._correcting = WeakValueDictionary[str, asyncio.Lock]()  # likewise
         self._owed = asyncio.Queue[tuple[Transcript, Moments, object]]()
 
     async def run(self) -> None:
@@ -137,12 +139,19 @@ class Library:
             note_whole_at(self._room(meeting), meeting, it.edition if it.is_stored else "")
         return it
 
-    async def correct(self, meeting: MeetingView, corrections: Sequence[Correction]) -> Script:
-        """Of one line. Returns once they are stored. Raises InputError, and RefusalError."""
+    async def correct(self, meeting: MeetingView, corrections: Sequence[Correction], was: str | None = None) -> Script:
+        """Of one line, if it reads as it `was`. Returns once they are stored. Raises InputError, and RefusalError."""
+        async with self._correcting.setdefault(meeting.id, asyncio.Lock()):
+            return await self._correct(meeting, corrections, was)
+
+    async def _correct(self, meeting: MeetingView, corrections: Sequence[Correction], was: str | None) -> Script:
         id, kept = corrections[0].line, await self.read(meeting, afresh=True)
         script, room = kept.script, self._room(meeting)
         if (line := script.heard.get(id)) is None or not line.stream:
             raise RefusalError(404, f"the transcript has no line {id[:40]!r}; an erasure may have taken it")
+        words = script.corrected(id).text
+        if was not in (None, words) and Correction(id, "text", words) not in corrections:
+            raise RefusalError(409, "somebody has corrected this line meanwhile; cancel, and begin from their words")
         version = max(script.version + 1, int(1000 * time.time()))  # above every confirmed one, whatever the clocks
         texts = [script.text_of(id)]
         for correction in (it._replace(is_sure=line.sure) for it in corrections):
