@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
 from functools import partial
 
@@ -63,8 +63,15 @@ class _Removal(Struct):
 
 class FleetApi:
     def __init__(
-        self, registrar: Registrar, lobby: Lobby | None, monitor: Monitor, unix_s: Callable[[], float]
+        self,
+        registrar: Registrar,
+        lobby: Lobby | None,
+        monitor: Monitor,
+        unix_s: Callable[[], float],
+        archived: Callable[[], Awaitable[bool]] | None = None,
     ) -> None:
+        """`archived` merges the roster with the archive's, and says whether that has worked."""
+        self._archived = archived
         self._registrar = registrar
         self._lobby = lobby
         self._monitor = monitor
@@ -127,11 +134,16 @@ class FleetApi:
 
     async def _approve(self, request: web.Request) -> web.StreamResponse:
         nodes = [(it.public_key, it.name) for it in (await read_json(request, _Approval)).nodes]
+        if self._lobby and self._archived and not await self._archived():
+            raise RefusalError(503, "nothing was done: the archive does not answer, and may know of a revoked node")
         return await self._change(request, lambda now: self._registrar.approve(nodes, now))
 
     async def _remove(self, request: web.Request) -> web.StreamResponse:
         to = (await read_json(request, _Removal)).to
-        return await self._change(request, lambda now: self._registrar.remove(request.match_info["node"], now, to))
+        answer = await self._change(request, lambda now: self._registrar.remove(request.match_info["node"], now, to))
+        if self._archived and not await self._archived():
+            raise UnfinishedError("the change is in force, but the archive has yet to take it")
+        return answer
 
     async def _identify(self, request: web.Request) -> web.StreamResponse:
         try:
