@@ -1080,19 +1080,12 @@ def test_a_deletion_is_carried_out_again_if_the_only_servers_that_had_it_lose_th
     venue.play(story)
 
 
-@pytest.mark.parametrize(
-    "proxy",
-    [
-        "on",
-        pytest.param("off", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="N62: nobody has it")),
-    ],
-)
-def test_an_archivists_deletion_holds_while_the_only_server_that_has_it_is_off(venue: VirtualVenue, proxy: str) -> None:
+def test_an_archivists_deletion_holds_while_the_only_server_that_has_it_is_off(venue: VirtualVenue) -> None:
+    """`gateway/test_unvouched_history.py` has the case in which no proxy has heard of it."""
+
     async def story() -> None:
         await venue.start_the_proxy()
         await venue.hold("701")
-        if proxy == "off":
-            await venue.stop_the_proxy()
         await leave_a_deletion_on_a_silent_server(venue, lambda: venue.archive.delete(ROOM, 0, math.inf))
         assert not venue.served and not venue.frames_of("701")
 

@@ -1,6 +1,5 @@
 """The endpoints for links that last: a room's own, which follow its meetings, and a guest's to one meeting."""
 
-import time
 from collections.abc import Callable
 from typing import Annotated
 
@@ -14,7 +13,7 @@ from micmesh.common import printable
 from micmesh.orders.facts import ROOM
 from micmesh.proxy.access import tokens
 from micmesh.proxy.access.admission import ATTEMPT
-from micmesh.proxy.access.token_api import NO_SECRET
+from micmesh.proxy.access.token_api import NO_SECRET, guests_in
 from micmesh.proxy.access.token_book import TokenBook
 from micmesh.proxy.access.tokens import Grant
 from micmesh.proxy.meetings.api import MeetingApi, request_key
@@ -75,12 +74,16 @@ class LinkApi:
                 elif kind not in room.links(self._book):
                     room.make_link(kind, request[ATTEMPT].grant)
             await pass_on(parts, ROOM, *(BOTH if request.method == "DELETE" else [Need.ARCHIVE]))
-        site = self._attendee_site(origin_of(request))
-        links = {
-            kind: link_and_qr(site / LINK_KINDS[kind], room=room.name, token=code)
-            | {"made_by": maker and maker.who, "expires_at": maker and maker.expires_at}
-            for kind, (code, maker) in room.links(self._book).items()
-        }
+        site, viewer = self._attendee_site(origin_of(request)), request[ATTEMPT].grant
+        links = dict[str, dict[str, object]]()
+        for each, (code, maker) in room.links(self._book).items():
+            links[each] = {"made_by": maker and maker.who, "expires_at": maker and maker.expires_at}
+            # Anybody else could use it after their own revocation. A poster hangs on a wall anyway.
+            if each == "poster" or viewer is None or (maker and maker.is_among({viewer.id})):
+                links[each].update(link_and_qr(site / LINK_KINDS[each], room=room.name, token=code))
+            elif each == kind and request.method == "PUT":
+                who = maker.who if maker else "the owner"
+                raise RefusalError(409, f"{who} has made that link; ask them for it, or revoke it and make your own")
         return json_response({"links": links})
 
     async def _list_guests(self, request: web.Request) -> web.StreamResponse:
@@ -97,7 +100,7 @@ class LinkApi:
         grant = replace(grant, meeting=meeting.id, id=key_of(request, maker, meeting.id, wish)[:12] or grant.id)
         if is_done and (noted := meeting.notes.get(LINK + grant.id)):
             grant = msgspec.json.decode(noted, type=Grant)
-        elif meeting.facts.is_deleted or len(self._guests(meeting)) >= _MOST_GUESTS:
+        elif meeting.facts.is_deleted or len(guests_in(meeting.notes, self._book)) >= _MOST_GUESTS:
             raise RefusalError(409, f"the meeting is deleted, or has {_MOST_GUESTS} links already")
         else:
             room.notes.write(meeting.id, LINK + grant.id, msgspec.json.encode(grant).decode())
@@ -116,15 +119,13 @@ class LinkApi:
         return self._listed(request, meeting)
 
     def _listed(self, request: web.Request, meeting: MeetingView) -> web.StreamResponse:
-        return json_response({"guests": [self._described(request, it) for it in self._guests(meeting).values()]})
-
-    def _guests(self, meeting: MeetingView) -> dict[str, Grant]:
-        """By id, those whose links work."""
-        noted = (msgspec.json.decode(it, type=Grant) for key, it in meeting.notes.items() if key.startswith(LINK))
-        good = (it for it in noted if it.expires_at > time.time() and not it.is_among(self._book))
-        return {it.id: it for it in sorted(good, key=lambda it: it.issued_at)}
+        return json_response({"guests": [self._described(request, it) for it in guests_in(meeting.notes, self._book)]})
 
     def _described(self, request: web.Request, grant: Grant) -> dict[str, object]:
+        """Whoever is shown another's link gets a copy that ends with their own token too."""
+        if (viewer := request[ATTEMPT].grant) and viewer.id not in grant.via:
+            via = *grant.via, viewer.id, *viewer.via
+            grant = replace(grant, via=tuple(dict.fromkeys(via)), expires_at=min(grant.expires_at, viewer.expires_at))
         token = tokens.signed(self._secret or "", grant)
         url = link_to(origin_of(request) / "guest", room=grant.room, id=grant.meeting, key=token)
         return {"id": grant.id, "who": grant.who, "expires_at": grant.expires_at, "token": token, "url": url}

@@ -14,7 +14,9 @@ const cards = document.querySelectorAll("[data-kind]");
 function show({ links = {} }) {
   for (const card of cards) {
     const [label, input, make, print, revoke] = card.querySelectorAll("label, input, button"), link = links[card.dataset.kind];
-    [label.hidden, revoke.hidden, make.hidden, print.hidden] = [!link, !link, Boolean(link), !link || link !== links.poster];
+    [label.hidden, revoke.hidden, make.hidden, print.hidden] = [!link?.url, !link, Boolean(link), !link || link !== links.poster];
+    const anothers = link && !link.url && `${link.made_by ?? "The owner"} has made this link. Ask them for it, or revoke it and make your own.`;
+    say(card.querySelector("small"), anothers || "");
     if (input.value !== (link?.url ?? "")) input.value = link?.url ?? "";
   }
   document.querySelector("#poster").hidden = !links.poster;
