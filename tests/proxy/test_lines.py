@@ -119,12 +119,12 @@ def test_words_are_found_in_any_script(said, asked, is_found):
     assert (terms_of(asked) <= terms_of(said)) == is_found
 
 
-def test_the_words_times_are_stored_for_subtitles_until_the_words_are_corrected():
+def test_the_words_times_are_stored_for_subtitles_and_a_corrected_word_has_those_that_it_replaces():
     line = replace(heard(Run({}), "one", 0, 50), words=(Word(at(1), at(9), "one"),))
     (script := Script(is_timed=True)).add([line.packed()])
     assert script.lines == [line] and script_of(line.packed()).lines == [replace(line, words=())]
     script.add([Correction(line.id, "text", "two").packed(1, line.sources)])
-    assert script.lines == [replace(line, text="two", words=())]
+    assert script.lines == [replace(line, text="two", words=(Word(line.words[0].start, line.words[-1].end, "two"),))]
 
 
 @pytest.mark.parametrize("damage", [{"start": math.inf}, {"end": math.nan}, {"text": "a" * 99_999}, {"stream": 7}])
