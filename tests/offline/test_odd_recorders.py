@@ -66,5 +66,6 @@ def test_a_short_file_of_another_time_is_not_joined_to_its_devices_series(tmp_pa
     for device, sound in enumerate(cut(mics[:3], (0, 21))):
         wav(tmp_path / f"d{device}.wav", sound) if device < 2 else split(tmp_path / "phone", sound, 6)
     wav(tmp_path / "phone/part-7.wav", cut(mics[2], (40, 43)))
-    assert (it := edit()).left_out.keys() == {"phone/part-7.wav"}
+    it = edit()
+    assert it.left_out.keys() == {"phone/part-7.wav"}
     it.assert_at("phone/part-0.wav", [[0, 21]])

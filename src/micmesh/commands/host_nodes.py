@@ -131,6 +131,8 @@ class Nodes:
         self._enrol(numbers := self._numbers.assign(ready, present))
         for number, card in zip(numbers, ready, strict=True):
             say(f"{self._machine}-{number} is {card.model}, at {card.place}.")
+            if self._numbers.is_removed(number):
+                say(f"{self._machine}-{number} was revoked, and is not heard until it is approved on the page Nodes.")
             self._running[card.place] = asyncio.create_task(self._run(number, card.place))
 
     async def _stop(self, *places: str) -> None:
