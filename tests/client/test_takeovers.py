@@ -21,6 +21,7 @@ from micmesh.commands import listen
 from micmesh.common import InputError
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Talkers
 from micmesh.proxy.meetings import clips
+from micmesh.proxy.transcripts.run import Run
 from micmesh.proxy.transcripts.whole import recognised
 from tests.gateway.scripted_room import ScriptedRoom
 from tests.gateway.test_resuming import connected, live, no_waiting, of_kind, seqs
@@ -165,7 +166,9 @@ def test_the_pages_transcript_has_a_takeovers_repeat_once(monkeypatch: pytest.Mo
             yield spans.Kept(frame, Mock())
 
     async def texts():
-        found = recognised(Mock(), "aspen", span, [(span.start, span.stop)], {}, None, Vocabulary(), spans.Missing())
+        found = recognised(
+            Mock(), "aspen", span, [(span.start, span.stop)], Run({}), None, Vocabulary(), spans.Missing()
+        )
         return [line.text async for lines in found for line in lines if line.text]
 
     monkeypatch.setattr(spans, "kept_of", kept)

@@ -347,7 +347,8 @@ def test_the_page_on_a_phone(monkeypatch: pytest.MonkeyPatch) -> None:
 
             await owner.request("POST", *CURRENT, "close")
             await until(page, "document.querySelector('#state').textContent.includes('has ended')")
-            assert len(await texts(page, "#lines p")) == 30
+            *finished, cut_short = await texts(page, "#lines p")
+            assert len(finished) == 30 and cut_short.endswith("And now …")
 
     asyncio.run(story())
 

@@ -219,6 +219,7 @@ def test_a_line_in_a_proxys_memory_goes_as_soon_as_it_is_older_than_the_rooms_re
             await Servers(hall.servers.urls, hall.servers.token).retain(hall.name, 3600)
             assert texts_of(await hall.transcript(client)) == texts_of(await hall.transcript(client)) == [HEARD]
             monkeypatch.setattr(time, "time", lambda now=time.time: now() + 7200)
+            monkeypatch.setattr(Servers, "date", lambda *_: asyncio.sleep(0, time.time()))
             assert (await client.request("GET", *hall.meeting, "transcript"))["lines"] == []
 
     asyncio.run(story())

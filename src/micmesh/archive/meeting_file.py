@@ -14,3 +14,4 @@ class MeetingFile(Struct):
     title: str = ""
     languages: tuple[str, ...] = ("en",)
     words: tuple[str, ...] = ()
+    generation: int = 0  # of its transcript

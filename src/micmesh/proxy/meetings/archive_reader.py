@@ -28,6 +28,8 @@ from micmesh.proxy import programs
 from micmesh.proxy.meetings.clips import Clip, ClipProcesses
 from micmesh.proxy.meetings.view import MeetingView
 from micmesh.proxy.transcripts.lines import Read
+from micmesh.proxy.transcripts.run import Run
+from micmesh.proxy.transcripts.script import Script
 from micmesh.proxy.transcripts.whole import recognised, stored_script
 
 _Kind: TypeAlias = Literal["speech", "transcript"]
@@ -61,6 +63,7 @@ class _Owed(Struct):
     spans: list[Moment]
     read: Read
     vocabulary: Vocabulary
+    generation: int
 
 
 class ArchiveReader:
@@ -89,12 +92,13 @@ class ArchiveReader:
         await self._clips.aclose()
 
     async def transcribe(
-        self, meeting: MeetingView, owed: list[Moment], read: Read, take: Callable[[list[Text]], Awaitable[None]]
+        self, meeting: MeetingView, owed: list[Moment], script: Script, take: Callable[[list[Text]], Awaitable[None]]
     ) -> bool:
         """Gives lines as they are recognised. False if some sound is damaged, or on a silent server."""
         job = self._job("transcript", meeting.room, meeting.id, spans.Span(*meeting.span), (), None)
         rest, has_all = b"", True
-        async with aclosing(self._run(job, _Owed(owed, read, meeting.vocabulary))) as pieces:
+        generation = max(meeting.generation, script.generation)
+        async with aclosing(self._run(job, _Owed(owed, script.read, meeting.vocabulary, generation))) as pieces:
             async for piece in pieces:
                 *whole, rest = (rest + piece).split(b"\n")
                 has_all &= _LACKING not in whole
@@ -180,7 +184,8 @@ async def _reassigned(job: _Job) -> tuple[list[Moment], list[Moment]]:
 
 
 async def _transcribe(job: _Job, it: _Owed, missing: spans.Missing) -> None:
-    found = recognised(_servers(job), job.room, job.span, it.spans, it.read, job.recogniser, it.vocabulary, missing)
+    run = Run(it.read, it.generation)
+    found = recognised(_servers(job), job.room, job.span, it.spans, run, job.recogniser, it.vocabulary, missing)
     async for lines in found:
         print(f"\n{(_TEXTS + msgspec.json.encode([line.packed() for line in lines])).decode()}", flush=True)
 

@@ -88,6 +88,7 @@ class Exporter:
             numbers,
             meeting.is_saving,
             meeting.title,
+            generation=meeting.generation,
             **vars(meeting.vocabulary),
         )
         try:

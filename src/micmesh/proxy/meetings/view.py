@@ -23,6 +23,7 @@ _PLAIN_LETTERS = str.maketrans(dict(zip("łøđħŧ\u0131ðæœ", [*"lodhtid", "
 
 DAY_S = 86_400
 # The keys of a meeting's notes. A plan id, a label or a token's id follows the slash.
+GENERATION = "generation"  # how often the meeting has been transcribed again
 TITLE, CODE, CHANNEL, SAVED, CONFIRMED, FIRST_USE = "title", "code", "channel/", "saved/", "confirmed/", "used/"
 EXPIRING = "expiring/"  # and the version of the retention by which a proxy is about to destroy the meeting
 LANGUAGES, WORDS, PRIVATE, POSTER = "languages", "words", "private", "poster"
@@ -55,6 +56,10 @@ class MeetingView:
     def is_shown_on(self, kind: str) -> bool:
         """By that one of the room's links. Whoever has once been in the room may have kept the poster's."""
         return not self.is_private and (kind != POSTER or self.is_for_the_poster)
+
+    @cached_property
+    def generation(self) -> int:
+        return int(self.notes.get(GENERATION, 0))
 
     @cached_property
     def vocabulary(self) -> Vocabulary:

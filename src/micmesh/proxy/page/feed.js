@@ -9,9 +9,12 @@ export function troubleOf(meeting) {
   if (meeting.recogniser_failed) return "Captions have stopped. Please tell a technician.";
 }
 
+const MOST_LINES = 200;
+
 export class CaptionFeed {
   meeting; // null while none is open
   names = {};
+  lines = []; // the latest, as they now stand
   drafts = new Map(); // what each stream's talker is saying now
 
   // Returns the message, whose `lines` are the phrases that have just been finished, and whose `revised` replace some.
@@ -20,6 +23,9 @@ export class CaptionFeed {
     if (message.reset) [this.names, this.drafts] = [{}, new Map()];
     if ("meeting" in message) this.meeting = message.meeting;
     Object.assign(this.names, message.names);
+    this.lines = [...(message.reset ? [] : this.lines), ...message.lines];
+    for (const [old, revised] of message.revised) this.lines = this.lines.map((it) => (String(it) === String(old) ? revised : it));
+    this.lines = this.lines.filter(([, , text]) => text).slice(-MOST_LINES);
     for (const [stream] of message.lines) this.drafts.delete(stream);
     for (const [stream, [kept, rest]] of Object.entries(message.drafts ?? {})) {
       this.drafts.set(stream, [...(this.drafts.get(stream) ?? "")].slice(0, kept).join("") + rest);

@@ -22,7 +22,6 @@ export class Lane {
   #name = this.row.querySelector("input");
   #canvas = this.row.querySelector("canvas");
   #frames = [];
-  #said = "";
   #colour; #field;
 
   constructor(saveName, onHear) {
@@ -46,9 +45,9 @@ export class Lane {
     while (this.#frames[0].at < at - SHOWN_S) this.#frames.shift();
   }
 
-  caption(finished, draft, isReset) {
-    this.#said = [isReset ? "" : this.#said, ...finished].join(" ").slice(-CAPTION_CHARACTERS);
-    this.row.querySelector(".caption").replaceChildren(element("i", this.#said), element("span", ` ${draft}`));
+  caption(finished, draft) {
+    const said = finished.join(" ").slice(-CAPTION_CHARACTERS);
+    this.row.querySelector(".caption").replaceChildren(element("i", said), element("span", ` ${draft}`));
   }
 
   draw(now, loudestDb) {

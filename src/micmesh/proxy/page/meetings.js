@@ -25,7 +25,7 @@ function showSaid(latest) {
   said.hidden = !found.meetings.length && found.whole !== false;
   said.querySelector("button").hidden = !found.before;
   empty.hidden ||= found.meetings.length > 0;
-  say(said.querySelector("small"), found.whole === false ? "some transcripts have yet to be indexed, so there may be more" : "");
+  say(said.querySelector("small"), found.whole === false ? "some transcripts have yet to be made or indexed, so there may be more" : "");
   showList(said.querySelector("ol"), keyed(found.meetings, ({ id }) => id), makeCard, (item, meeting) => {
     showCard(item, meeting);
     item.querySelector("a").href += `&${new URLSearchParams({ q: search.value })}`;

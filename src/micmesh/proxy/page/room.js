@@ -188,18 +188,18 @@ export class RoomView {
   #toggleCaptions() {
     const on = !this.#stopCaptions;
     this.#stopCaptions?.();
-    for (const lane of this.#lanes.values()) lane.caption([], "", true); // no erasure could reach them
-    this.#stopCaptions = on ? follow(`${this.#path}/captions`, (text) => this.#caption(this.#feed.apply(text))) : null;
+    for (const lane of this.#lanes.values()) lane.caption([], ""); // no erasure could reach them
+    this.#stopCaptions = on ? follow(`${this.#path}/captions`, (text) => (this.#feed.apply(text), this.#caption())) : null;
     this.#find("[data-do=captions]").ariaPressed = on;
     sessionStorage.captions = on ? "on" : "off";
   }
 
-  #caption({ lines, reset }) {
+  #caption() {
     for (const [planId, lane] of this.#lanes) {
       // A lane has its talker's name, so it shows no words that may be anybody's.
-      const finished = lines.filter((line) => planIdOf(line[0]) === planId && !line[3]).map((line) => line[2]);
+      const finished = this.#feed.lines.filter((line) => planIdOf(line[0]) === planId && !line[3]).map((line) => line[2]);
       const draft = [...this.#feed.drafts].findLast(([stream]) => planIdOf(stream) === planId);
-      lane.caption(finished, draft?.[1] ?? "", reset);
+      lane.caption(finished, draft?.[1] ?? "");
     }
   }
 

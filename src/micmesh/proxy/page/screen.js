@@ -13,7 +13,7 @@ const [title, state, words] = ["h1", "header p", "main div"].map((selector) => d
 const asked = new URLSearchParams(location.hash.slice(1));
 const path = `/v1/rooms/${encodeURIComponent(asked.get("room"))}/captions?token=${encodeURIComponent(asked.get("token"))}`;
 const feed = new CaptionFeed();
-let lines = [], quietTimer;
+let quietTimer;
 
 function draw(said) {
   const names = said.map(([stream, , , isAnybodys]) => (!isAnybodys && feed.names[stream]) || "Someone");
@@ -28,10 +28,7 @@ function draw(said) {
 }
 
 function show(message) {
-  lines = [...(message.reset ? [] : lines), ...message.lines];
-  for (const [old, revised] of message.revised) lines = lines.map((it) => (String(it) === String(old) ? revised : it));
-  lines = lines.filter(([, , text]) => text).slice(-MOST_LINES);
-  draw([...lines, ...[...feed.drafts].filter(([, text]) => text).map(([stream, text]) => [stream, 0, text])]);
+  draw([...feed.lines.slice(-MOST_LINES), ...[...feed.drafts].filter(([, text]) => text).map(([stream, text]) => [stream, 0, text])]);
   title.textContent = feed.meeting?.title ?? "Captions";
   state.textContent = troubleOf(feed.meeting) ?? "";
   const news = [...(message.reset ? [] : message.lines), ...Object.values(message.drafts ?? {})];
@@ -48,7 +45,7 @@ function connect() {
     const answer = await fetchFromAny(path, { signal: AbortSignal.timeout(4 * RECONNECT_MS) }).catch(() => null);
     const refusal = { 401: "This link does not work. It may have been revoked.", 409: "This meeting is private." }[answer?.status];
     if (refusal) [title.textContent, state.textContent] = ["Captions", refusal];
-    draw((lines = [])); // no erasure could reach them
+    draw([]); // no erasure could reach them
     setTimeout(connect, RECONNECT_MS);
   });
 }

@@ -13,7 +13,7 @@ from micmesh.common import InputError, printable
 from micmesh.proxy.access.admission import ATTEMPT
 from micmesh.proxy.meetings.api import MeetingApi, request_key, talker_of
 from micmesh.proxy.meetings.venue import Meetings
-from micmesh.proxy.meetings.view import REQUEST, folded
+from micmesh.proxy.meetings.view import REQUEST, MeetingView, folded
 from micmesh.proxy.transcripts.index import Index, terms_of
 from micmesh.proxy.transcripts.library import Library
 from micmesh.proxy.transcripts.lines import Correction, Line
@@ -71,24 +71,20 @@ class TranscriptApi:
     async def _correct(self, request: web.Request) -> web.StreamResponse:
         change, id = await read_json(request, _Change), request.match_info["line"]
         meeting = await self._meeting_api.settle_for_reading(await self._meeting_api.find_afresh(request))
-        if REQUEST + (key := request_key(request, change)) in meeting.notes:
-            if id not in (script := (await _or_unavailable(self._library.read(meeting))).script).heard:
+        key, room = request_key(request, change), self._meetings.of(meeting.room).room
+
+        async def corrected() -> Script:
+            async with self._library.correcting(meeting) as (kept, version):
+                # Only now that it has its version: another proxy may have made it, and later ones, while this stalled.
+                await self._meetings.of(meeting.room).liaison.catch_up()
+                if REQUEST + key not in room.fresh(meeting).notes:
+                    return await self._library.correct(kept, version, _corrections(meeting, id, change), change.was)
+            if id not in (script := (await self._library.read(meeting)).script).heard:
                 raise RefusalError(404, "that correction was made, and an erasure has since taken its line")
-            return json_response(_detailed(script.corrected(id), script))
-        corrections = list[Correction]()
-        if change.text is not UNSET:
-            corrections.append(Correction(id, "text", change.text and printable(change.text)))
-        if change.talker is None or change.talker in (0, "0"):
-            corrections.append(Correction(id, "voice", None if change.talker is None else ""))
-        elif change.talker is not UNSET:
-            if (talker := talker_of(meeting, str(change.talker))).erased_by:
-                raise RefusalError(409, "that talker is erased; erase this line's sound with `micmesh archive delete`")
-            corrections.append(Correction(id, "voice", talker.streams[0]))
-        if not corrections:
-            raise RefusalError(400, "give the line's text, its talker, or both")
-        saving = self._library.correct(meeting, corrections, change.was)
-        script = await _or_unavailable(saving, "the correction is not saved: ")
-        if not (room := self._meetings.of(meeting.room).room).fresh(meeting).facts.is_deleted:
+            return script
+
+        script = await _or_unavailable(corrected(), "the correction is not saved: ")
+        if not room.fresh(meeting).facts.is_deleted:
             room.note_request(meeting.id, key)
         await self._meeting_api.pass_on(meeting)
         return json_response(_detailed(script.corrected(id), script))
@@ -129,6 +125,21 @@ class TranscriptApi:
                 with suppress(InputError):  # it is then still owed
                     await self._library.complete(meeting)
         return bool(owed)
+
+
+def _corrections(meeting: MeetingView, id: str, change: _Change) -> list[Correction]:
+    corrections = list[Correction]()
+    if change.text is not UNSET:
+        corrections.append(Correction(id, "text", change.text and printable(change.text)))
+    if change.talker is None or change.talker in (0, "0"):
+        corrections.append(Correction(id, "voice", None if change.talker is None else ""))
+    elif change.talker is not UNSET:
+        if (talker := talker_of(meeting, str(change.talker))).erased_by:
+            raise RefusalError(409, "that talker is erased; erase this line's sound with `micmesh archive delete`")
+        corrections.append(Correction(id, "voice", talker.streams[0]))
+    if not corrections:
+        raise RefusalError(400, "give the line's text, its talker, or both")
+    return corrections
 
 
 async def _or_unavailable(work: Awaitable[T], heading: str = "") -> T:

@@ -5,8 +5,8 @@ import math
 import os
 import secrets
 import time
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
 
@@ -21,16 +21,17 @@ from micmesh.orders.spans import Moments
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.venue import Meetings
-from micmesh.proxy.meetings.view import TEXT, MeetingView
+from micmesh.proxy.meetings.view import GENERATION, TEXT, MeetingView
 from micmesh.proxy.transcripts.lines import Correction, Line, is_served
 from micmesh.proxy.transcripts.script import Script
 from micmesh.proxy.transcripts.whole import extents_of, owed_in, stored_script
-from micmesh.web.access import RefusalError
+from micmesh.web.access import RefusalError, UnansweredError
 
 _COMPLETED = "transcribed/"  # and a label, as a note: every saved segment has once been held against the lines
 _WHOLE_AT = "whole at"  # a note: the edition for which the stored lines lack nothing, or empty while sound is owed
 _KEPT_S = 900.0  # a transcript stays in memory for so long after it was last asked for
 _MOST_KEPT = 32
+_CLOCK_MS = 2**42
 _FRESH_S = 60.0  # `micmesh archive export` adds lines, and tells nobody
 _TEND_EVERY_S = 0.2
 _SAVED_WITHIN_S = HOUR_S  # or else a transcript is completed only when it is asked for
@@ -61,8 +62,9 @@ def stamp_of(room: Room, meeting: MeetingView) -> str:
 
 
 def is_owed(room: Room, meeting: MeetingView) -> bool:
-    """Whether its transcript has been begun, and may lack something. Any proxy can complete it."""
-    return _WHOLE_AT in meeting.notes and meeting.notes[_WHOLE_AT] != _edition(room, meeting)
+    """Whether its transcript may lack something, or all. Any proxy can complete it."""
+    has_sound = (bool(meeting.talkers) or _WHOLE_AT in meeting.notes) and not meeting.facts.is_deleted
+    return has_sound and meeting.notes.get(_WHOLE_AT) != _edition(room, meeting)
 
 
 def note_whole_at(room: Room, meeting: MeetingView, edition: str) -> None:
@@ -112,7 +114,7 @@ class Library:
                 if it.read_at_s < asked_at_s - _FRESH_S * is_settled or self._has_aged(it):
                     began_at_s, stamp, span = time.monotonic(), stamp_of(room, meeting), Span(*meeting.span)
                     script = await stored_script(self._archive, room.name, span, room.verdicts, meeting.id)
-                    script.add(text for text in it.made if is_served(text, room.verdicts, time.time()))
+                    script.add(text for text in it.made if is_served(text, room.verdicts, script.date))
                     it.meeting, it.script, it.stamp, it.read_at_s = meeting, script, stamp, began_at_s
             if self._is_current(it):
                 return it
@@ -139,26 +141,39 @@ class Library:
             note_whole_at(self._room(meeting), meeting, it.edition if it.is_stored else "")
         return it
 
-    async def correct(self, meeting: MeetingView, corrections: Sequence[Correction], was: str | None = None) -> Script:
-        """Of one line, if it reads as it `was`. Returns once they are stored. Raises InputError, and RefusalError."""
-        async with self._correcting.setdefault(meeting.id, asyncio.Lock()):
-            return await self._correct(meeting, corrections, was)
+    @asynccontextmanager
+    async def correcting(self, meeting: MeetingView) -> AsyncIterator[tuple[Transcript, int]]:
+        """A fresh reading, and the version for one correction of it. Raises InputError.
 
-    async def _correct(self, meeting: MeetingView, corrections: Sequence[Correction], was: str | None) -> Script:
-        id, kept = corrections[0].line, await self.read(meeting, afresh=True)
-        script, room = kept.script, self._room(meeting)
+        Versions count up, so one that is delayed loses to those that others make meanwhile. The clock breaks ties.
+        """
+        async with self._correcting.setdefault(meeting.id, asyncio.Lock()):
+            kept = await self.read(meeting, afresh=True)
+            yield kept, (kept.script.version // _CLOCK_MS + 1) * _CLOCK_MS + int(1000 * time.time()) % _CLOCK_MS
+
+    async def correct(
+        self, kept: Transcript, version: int, corrections: Sequence[Correction], was: str | None
+    ) -> Script:
+        """Of one line, if it reads as it `was`. Returns once they are stored. Raises InputError, and RefusalError."""
+        id, meeting, script, room = corrections[0].line, kept.meeting, kept.script, self._room(kept.meeting)
         if (line := script.heard.get(id)) is None or not line.stream:
             raise RefusalError(404, f"the transcript has no line {id[:40]!r}; an erasure may have taken it")
+        if not self._is_current(kept):
+            raise InputError("the meeting has just changed; try again")
         words = script.corrected(id).text
         if was not in (None, words) and Correction(id, "text", words) not in corrections:
             raise RefusalError(409, "somebody has corrected this line meanwhile; cancel, and begin from their words")
-        version = max(script.version + 1, int(1000 * time.time()))  # above every confirmed one, whatever the clocks
         texts = [script.text_of(id)]
         for correction in (it._replace(is_sure=line.sure) for it in corrections):
             texts += correction.packed(version, line.sources), correction.marker(version, line.sources)
         if not may_be_stored(texts[0], room.verdicts):
             raise InputError("that line's sound is not in the archive")
-        if not await self._archive.add_texts(meeting.room, texts):
+        try:
+            has_stores = await self._archive.add_texts(meeting.room, texts)
+        except InputError as error:  # one server may have it, and any reading then gives it to the others
+            self.note_a_change(meeting)
+            raise UnansweredError(f"the correction may or may not be saved; look, or give it again: {error}") from None
+        if not has_stores:
             raise InputError("the archive's servers have no store; start them with `micmesh archive-server`")
         given_up = script.given_up
         for each in (script, kept.script):  # it may have been read again meanwhile
@@ -176,9 +191,13 @@ class Library:
         if (it := await self.read(meeting, afresh=True)).is_growing or meeting.state != "closed":
             raise RefusalError(409, "wait until the meeting has ended, and its transcript is whole")
         texts = [Correction(line.id, "again", None).packed(0, line.sources) for line in it.script.replaceable]
-        note_whole_at(self._room(meeting), meeting, "")
+        note_whole_at(room := self._room(meeting), meeting, "")
+        if not (meeting := room.fresh(meeting)).facts.is_deleted:
+            room.notes.write(meeting.id, GENERATION, str(max(meeting.generation, it.script.generation) + 1))
         try:
             await self._archive.add_texts(meeting.room, texts)
+        except InputError as error:
+            raise UnansweredError(f"some of the meeting may be transcribed again; ask once more: {error}") from None
         finally:
             self._kept.pop(meeting.id, None)
             self.note_a_change(meeting)
@@ -220,7 +239,7 @@ class Library:
                 stores = it.is_stored = False
 
         try:
-            has_all = await self._reader.transcribe(meeting, owed.spans, it.script.read, take)
+            has_all = await self._reader.transcribe(meeting, owed.spans, it.script, take)
         except (InputError, *MALFORMED) as error:
             it.problem = f"cannot make the transcript: {error}"
         else:

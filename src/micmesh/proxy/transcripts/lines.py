@@ -36,6 +36,7 @@ class Line(Caption):
 
     sources: tuple[Source, ...] = ()  # of a final line
     revision: int = 0
+    generation: int = 0  # how often its meeting had been transcribed again when its run began
 
     @property
     def run(self) -> str:

@@ -19,11 +19,11 @@ _RENAMED_AMONG = 5000  # of the last lines
 
 
 class Run:
-    def __init__(self, read: Read) -> None:
+    def __init__(self, read: Read, generation: int = 0) -> None:
         """It leaves out what earlier runs have `read`."""
         run = f"{int(1000 * time.time()):011x}{secrets.token_hex(2)}"
         self._ids = (f"{run}-{number}" for number in count(1))
-        self._read = read
+        self.read, self._generation = read, generation
         self._read_of: dict[str, Moments] = {}  # by stream
         self._anybodys = Moments(read.get(ANYBODYS, ()))
         self._skipped: set[tuple[int, float]] = set()  # frames by plan id and place, which stitching does not change
@@ -34,7 +34,7 @@ class Run:
     def note(self, frame: Frame) -> None:
         """Each one as it was published, before the recogniser gets it."""
         if frame.stream not in self._read_of:
-            self._read_of[frame.stream] = read_of(frame.stream, self._read)
+            self._read_of[frame.stream] = read_of(frame.stream, self.read)
         is_read = frame.captured_at in self._read_of[frame.stream]
         if is_read or (frame.is_anybodys and frame.captured_at in self._anybodys):  # the latter go into a silence
             self._skipped.add((plan_id_of(frame.stream), frame.captured_at))
@@ -56,7 +56,7 @@ class Run:
                 sources += _sources(stream, its)
         if not caption.text:  # its frames are in no line and no silence, and so are still owed
             return Line(**vars(caption))
-        line = self._lines[caption.id] = replace(Line(**vars(caption)), id=next(self._ids), sources=tuple(sources))
+        line = self._lines[caption.id] = self._numbered(caption, sources)
         if len(self._lines) > _RENAMED_AMONG:
             del self._lines[next(iter(self._lines))]
         return line
@@ -78,7 +78,10 @@ class Run:
             del places[: len(settled)]
             if not places:
                 del self._unsettled[stream]
-        return [Line(it.first, it.last, "", "", True, "", id=next(self._ids), sources=(it,)) for it in sources]
+        return [self._numbered(Caption(it.first, it.last, "", "", True, ""), [it]) for it in sources]
+
+    def _numbered(self, caption: Caption, sources: Iterable[Source]) -> Line:
+        return replace(Line(**vars(caption)), id=next(self._ids), sources=tuple(sources), generation=self._generation)
 
 
 def _sources(stream: str, places: Iterable[float]) -> Iterator[Source]:

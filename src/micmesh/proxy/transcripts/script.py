@@ -49,6 +49,7 @@ class Script:
         self._corrections: dict[str, Correction] = {}  # and their markers, by their texts' keys
         self._again: set[str] = set()  # ids of lines
         self.first_at = math.inf  # the place of its oldest line's first frame
+        self.date = math.inf  # by which its texts had not expired
 
     def add(self, texts: Iterable[Text]) -> None:
         for text in texts:
@@ -73,6 +74,10 @@ class Script:
     def version(self) -> int:
         """That of its latest correction."""
         return max((self._texts[key].version for key in self._corrections), default=0)
+
+    @property
+    def generation(self) -> int:
+        return max((it.generation for it in self.heard.values()), default=0)
 
     def is_corrected(self, id: str) -> bool:
         return bool(self._in_force(id))
@@ -109,14 +114,17 @@ class Script:
 
     @property
     def given_up(self) -> set[str]:
-        """The ids of the lines whose sound is to be read again."""
-        return {id for id in self._again if not (self._own(id, "text") or self._own(id, "voice"))}
+        """The ids of the lines whose sound is to be read again. A run that was under way at that order may add some."""
+        generation = self.generation
+        skipped = Moments(at for it in self._every_edit() if not it.line.sure for at in it.line.moments)
+        older = {it.id for it in self.heard.values() if it.generation < generation and _is_read_anew(it, skipped)}
+        return {id for id in self._again | older if not (self._own(id, "text") or self._own(id, "voice"))}
 
     @property
     def replaceable(self) -> list[Line]:
         """What transcribing again gives up. A nameless line beside a corrected one stays, since it is not read anew."""
         given_up, skipped = self.given_up, self._anybodys()
-        return [it for it in self.heard.values() if it.id not in given_up and (it.sure or not skipped & it.moments)]
+        return [it for it in self.heard.values() if it.id not in given_up and _is_read_anew(it, skipped)]
 
     def _anybodys(self) -> Moments:
         """The moments of corrected lines that no head has judged. Every unjudged stream may have their words."""
@@ -189,6 +197,10 @@ class Script:
             if not any(it.repeats(line) for it in _beside(line, kept)):
                 insort(kept, line, key=_start)
         return kept + [it for it in standing if not it.stream]
+
+
+def _is_read_anew(line: Line, skipped: Moments) -> bool:
+    return line.sure or not skipped & line.moments
 
 
 def _beside(line: Line, ordered: Sequence[Line]) -> Iterator[Line]:

@@ -15,14 +15,16 @@ from micmesh.archive.tiers.texts import LONGEST_S
 from micmesh.client.lines import Renaming, Vocabulary
 from micmesh.common import InputError
 from micmesh.events import Event, Frame
-from micmesh.orders.facts import Voice
+from micmesh.orders.facts import Note, Voice
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.verdict import FRAME_S, TOUCH_S, Verdicts
+from micmesh.proxy.meetings.view import LANGUAGES
 from micmesh.proxy.transcripts.lines import Line, Read, is_served, read_of
 from micmesh.proxy.transcripts.run import Run
 from micmesh.proxy.transcripts.script import Script
 from micmesh.stitching import Stitcher
 
+_SEALED_LANGUAGES = "only a proxy can read which languages that meeting has; use `micmesh meeting export`"
 _AROUND_S = 2.0  # of sound that is owed, so that its copies in other streams are known
 _JOINED_WITHIN_S = 30.0  # the archive is read by the page
 _SUMMARISED_WITHIN_S = 60.0
@@ -33,13 +35,15 @@ async def whole_transcript(
     room: str,
     span: Span,
     recogniser: str | None,
-    vocabulary: Vocabulary,
+    vocabulary: Vocabulary | None,
     missing: Missing,
     *,
     keeps: bool = False,
+    generation: int = 0,
 ) -> list[Line]:
     """Corrected, and in order. If it `keeps` its new lines, the span must cut no phrase. Raises InputError."""
     script, owed, own = Script(), Moments([(span.start, span.stop)]), Missing()
+    verdicts = None
     if isinstance(store, Servers):
         verdicts = await store.orders(room)
         try:
@@ -48,14 +52,22 @@ async def whole_transcript(
             missing.unread = str(error)
             return []
         owed = owed_in(span, await extents_of(store, room, span), script.read, verdicts, store.meeting)
-    async for lines in recognised(store, room, span, owed, script.read, recogniser, vocabulary, own):
+    run = Run(script.read, max(generation, script.generation))
+    async for lines in recognised(store, room, span, owed, run, recogniser, vocabulary or Vocabulary(), own):
+        if verdicts and not vocabulary and (guessed := {it for it in lines if _has_own_languages(it, verdicts)}):
+            lines, missing.unread = [it for it in lines if it not in guessed], _SEALED_LANGUAGES
         script.add(it.packed() for it in lines)
         if keeps and isinstance(store, Servers):
             keeps = False
             with suppress(InputError):  # they are made again when they are next needed
                 keeps = await store.add_texts(room, [it.packed() for it in lines if not it.provisional])
-    missing.unread = own.unread  # the caller counts the gaps as it reads the sound
+    missing.unread = own.unread or missing.unread  # the caller counts the gaps as it reads the sound
     return [cut for it in script.lines if (cut := it.within(span.start, span.stop)).text]
+
+
+def _has_own_languages(line: Line, verdicts: Verdicts) -> bool:
+    meeting = verdicts.meeting_of(*line.sources[0][:2])
+    return bool(meeting and any(it.key.startswith(LANGUAGES) for it in verdicts.ledger.meeting(meeting).all(Note)))
 
 
 async def stored_script(
@@ -64,9 +76,10 @@ async def stored_script(
     """Of the texts that this reader may have, and that reach into that span. Raises InputError."""
     ledger, script, near = verdicts.ledger, Script(is_timed=is_timed), [(span.start - LONGEST_S, span.stop)]
     takes = verdicts.takes_of(ledger.meeting(meeting)) if meeting else map(verdicts.take, ledger.takes)
+    script.date = await servers.date(room)
     for hour in await servers.hours(room, Moments(it for take in takes for it in take.extent & near)):
         texts = await servers.texts(room, hour, span.start, span.stop)
-        script.add(it for it in texts if servers.sight == "all" or is_served(it, verdicts, time.time(), meeting))
+        script.add(it for it in texts if servers.sight == "all" or is_served(it, verdicts, script.date, meeting))
     return script
 
 
@@ -100,20 +113,20 @@ async def recognised(
     room: str,
     span: Span,
     owed: Iterable[Moment],
-    read: Read,
+    run: Run,
     recogniser: str | None,
     vocabulary: Vocabulary,
     missing: Missing,
 ) -> AsyncIterator[list[Line]]:
     """The lines of what is owed, a few at a time. Raises InputError."""
-    if read and isinstance(store, Servers):
-        owed = [*owed, *await _unannounced(store, room, span, read)]
+    if run.read and isinstance(store, Servers):
+        owed = [*owed, *await _unannounced(store, room, span, run.read)]
     parts = Moments(((a - _AROUND_S, b + _AROUND_S) for a, b in owed), _JOINED_WITHIN_S) & [(span.start, span.stop)]
     if not parts:
         return
     from micmesh.client.transcript import NoModelError, Transcript  # only this needs the extra `captions`
 
-    run, lines, given_at_s = Run(read), list[Line](), time.monotonic()
+    lines, given_at_s = list[Line](), time.monotonic()
     try:
         transcript = Transcript(recogniser, lambda it: lines.append(run.line_of(it)), vocabulary, run.is_read)
     except NoModelError as error:

@@ -1,0 +1,167 @@
+"""Corrections, readings and searches that are delayed, cut off, or made where less is known."""
+
+import asyncio
+import re
+import time
+from dataclasses import replace
+
+import aiohttp
+import pytest
+from playwright.async_api import expect
+
+from micmesh.archive.spans import Missing, Span
+from micmesh.archive.stores import Servers
+from micmesh.client import Client, UnconfirmedError
+from micmesh.common import InputError
+from micmesh.proxy.transcripts import library
+from micmesh.proxy.transcripts.lines import read_of
+from micmesh.proxy.transcripts.whole import stored_script, whole_transcript
+from tests.proxy.chromium import needs_chromium
+from tests.proxy.knowledge import with_an_archive
+from tests.proxy.recognisers import script_captions
+from tests.proxy.talking_venue import RECOGNISER, SECRET, eventually, hall, servers
+from tests.proxy.test_attendee import CURRENT
+from tests.proxy.test_lines import at, script_of
+from tests.proxy.test_pages_under_faults import site
+from tests.proxy.test_readings import edit, line
+
+__all__ = ["hall", "servers"]
+
+
+async def one_line(hall, client, **settings):
+    await hall.open(client, **settings)
+    await hall.say("701")
+    await hall.close(client)
+
+
+def archive_of(hall):
+    return Servers(hall.servers.urls, hall.servers.token)
+
+
+@pytest.mark.slow
+def test_a_correction_that_the_archive_did_not_confirm_is_not_called_unsaved(hall, monkeypatch):
+    add_texts = Servers.add_texts
+
+    async def unconfirmed(*arguments):
+        await add_texts(*arguments)
+        raise InputError("no answer")
+
+    async def story():
+        async with hall.running(), hall.proxy() as url:
+            await one_line(hall, client := Client(url, SECRET))
+            (said,) = await hall.transcript(client)
+            monkeypatch.setattr(Servers, "add_texts", unconfirmed)
+            with pytest.raises(UnconfirmedError, match="may or may not"):
+                await client.request("PATCH", *hall.meeting, "transcript", said["id"], body={"text": "budget"})
+            assert [it["text"] for it in await hall.transcript(client)] == ["budget"]
+
+    asyncio.run(story())
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("stalls", ["before reading", "after reading"])
+def test_a_proxy_that_stalled_with_a_correction_does_not_undo_a_later_one(hall, monkeypatch, stalls):
+    read, has_stalled, goes_on = library.Library.read, asyncio.Event(), asyncio.Event()
+
+    async def stalling(self, meeting, *, afresh=False):
+        if not afresh or has_stalled.is_set():
+            return await read(self, meeting, afresh=afresh)
+        kept = stalls == "after reading" and await read(self, meeting, afresh=True)
+        has_stalled.set()
+        await goes_on.wait()
+        return kept or await read(self, meeting, afresh=True)
+
+    async def story():
+        async with hall.running(), hall.proxy() as one, hall.proxy() as other, aiohttp.ClientSession() as session:
+            await one_line(hall, client := Client(other, SECRET))
+            path = "/".join(["v1", *hall.meeting, "transcript", (await hall.transcript(client))[0]["id"]])
+
+            async def correct(url, text):
+                headers = {"Authorization": f"Bearer {SECRET}", "Idempotency-Key": f"the key of {text!r}"}
+                async with session.patch(f"{url}/{path}", json={"text": text}, headers=headers) as answer:
+                    assert answer.ok
+
+            monkeypatch.setattr(library.Library, "read", stalling)
+            first = asyncio.create_task(correct(one, "a password"))
+            await has_stalled.wait()
+            await correct(other, "a password")
+            await correct(other, "")
+            goes_on.set()
+            await first
+            for url in (one, other):
+                assert [it["text"] for it in await hall.transcript(Client(url, SECRET))] == [""]
+
+    asyncio.run(story())
+
+
+def test_lines_that_an_earlier_run_stores_after_transcribing_again_are_given_up():
+    late, left, corrected = line("a", "English", 0, 50), line("a", "more", 60, 90), line("a", "typo", 100, 120)
+    anew = replace(line("b", "Deutsch", 0, 50), generation=1)
+    script = script_of(*(it.packed() for it in (anew, late, left, corrected)), *edit(corrected, "text", "right", 1))
+    assert [it.text for it in script.lines] == ["Deutsch", "right"] and at(70) not in read_of(left.stream, script.read)
+
+
+@pytest.mark.slow
+def test_transcribing_again_begins_a_generation_and_texts_expire_by_the_same_date_as_sound(hall, monkeypatch):
+    async def story():
+        async with hall.running(), hall.proxy() as url:
+            await one_line(hall, client := Client(url, SECRET))
+            (said,) = await hall.transcript(client)
+            await client.request("POST", *hall.meeting, "transcript")
+            await hall.transcript(client)
+        now, span = time.time, Span(said["start"] - 1, said["end"] + 1)
+        verdicts = await (archive := archive_of(hall)).orders(hall.name)
+        monkeypatch.setattr(time, "time", lambda: now() + 40 * 86_400)
+        return await stored_script(archive, hall.name, span, verdicts, hall.meeting[-1])
+
+    assert [it.generation for it in asyncio.run(story()).lines] == [1]
+
+
+@pytest.mark.slow
+def test_a_meeting_that_nobody_has_transcribed_is_neither_read_as_english_nor_passed_over_by_a_search(hall):
+    async def whole_search(client):
+        return (it := await client.request("GET", "transcripts", q="sound"))["whole"] and [it["meetings"]]
+
+    async def story():
+        async with hall.running(), hall.proxy() as url:
+            began_at, missing = time.time(), Missing()
+            await one_line(hall, client := Client(url, SECRET), languages=["de"])
+            asked = archive_of(hall), hall.name, Span(began_at, hall.room.now), RECOGNISER, None
+            assert not await whole_transcript(*asked, missing) and "meeting export" in missing.unread
+            assert len(*await eventually(lambda: whole_search(client))) == 1
+            assert await whole_transcript(*asked, missing := Missing()) and not missing.unread
+
+    asyncio.run(story())
+
+
+@pytest.mark.slow
+@needs_chromium
+@with_an_archive
+def test_a_phone_keeps_the_sentence_that_the_close_cuts(monkeypatch):
+    script_captions(monkeypatch, [("1", "we meet on Thursday", False)] * 600, 0.2)
+
+    async def story():
+        async with site() as it, it.on_a_phone():
+            await expect(it.page.locator("#drafts")).to_contain_text("Thursday")
+            await it.owner.request("POST", *CURRENT, "close")
+            await expect(it.page.locator("#state")).to_contain_text("has ended")
+            assert "Thursday" in await it.page.inner_text("#lines") and await it.page.is_visible("#save")
+
+    asyncio.run(story())
+
+
+@pytest.mark.slow
+@needs_chromium
+def test_words_that_are_taken_out_leave_the_rooms_page():
+    async def story():
+        async with site() as it:
+            feeds = []
+            await it.page.route_web_socket(re.compile("/captions"), lambda feed: feeds.append(feed))
+            await it.open_the_room()
+            (feed,) = await eventually(lambda: feeds)
+            feed.send('{"reset": true, "lines": [["1", 5, "Hello."], ["1", 6, "A secret."]]}')
+            feed.send('{"revised": [[["1", 6, "A secret."], ["1", 6, ""]]], "lines": [["1", 7, "Goodbye."]]}')
+            await expect(lane := it.page.locator(".caption i").first).to_contain_text("Goodbye")
+            assert await lane.inner_text() == "Hello. Goodbye."
+
+    asyncio.run(story())
