@@ -50,7 +50,8 @@ class TranscriptApi:
 
     async def _read(self, request: web.Request) -> web.StreamResponse:
         """It answers at once with what is ready."""
-        meeting = await self._meeting_api.settle_for_reading(await self._meeting_api.find_to_read(request))
+        meeting = await self._meeting_api.find_to_read(request)
+        meeting = await self._meeting_api.settle_for_reading(meeting, request[ATTEMPT].grant)
         if request.method == "POST":
             await _or_unavailable(self._library.give_up(meeting))
         it, grant = await _or_unavailable(self._library.complete(meeting)), request[ATTEMPT].grant
