@@ -330,6 +330,18 @@ paths:
       responses:
         "200": { description: "A ZIP file. If it lacks saved sound, it has a MISSING.txt.", content: { application/zip: {} } }
         default: *refused
+  /v1/rooms/{room}/meetings/{meeting}/doubts/{doubt}/audio:
+    parameters:
+      - *room
+      - *meeting
+      - { name: doubt, in: path, required: true, description: An id from the meeting's `doubts`., schema: { type: string } }
+    get:
+      summary: A minute of the sound that is in doubt.
+      parameters:
+        - { name: minute, in: query, schema: { type: integer, minimum: 0, default: 0 } }
+      responses:
+        "200": { description: A WAV file., content: { audio/wav: {} } }
+        default: *refused
   /v1/rooms/{room}/meetings/{meeting}/talkers/{talker}:
     parameters: &of_a_talker
       - *room
@@ -443,7 +455,7 @@ components:
     Refused:
       description: One line that says what is wrong, and what to do about it.
       content:
-        application/json: { schema: { type: object, required: [error], properties: { error: { type: string }, stands: { type: boolean, description: The order is kept and will be carried out. } } } }
+        application/json: { schema: { type: object, required: [error], properties: { error: { type: string }, stands: { type: boolean, description: The order is kept and will be carried out. }, may_stand: { type: boolean, description: It was passed on and got no answer. } } } }
   schemas:
     Status:
       type: object
