@@ -128,7 +128,8 @@ def test_a_meeting_that_nobody_has_transcribed_is_neither_read_as_english_nor_pa
             await one_line(hall, client := Client(url, SECRET), languages=["de"])
             asked = archive_of(hall), hall.name, Span(began_at, hall.room.now), RECOGNISER, None
             assert not await whole_transcript(*asked, missing) and "meeting export" in missing.unread
-            assert len(*await eventually(lambda: whole_search(client))) == 1
+            archivist = await client.request("POST", "tokens", body={"who": "Cy", "role": "archive", "room": hall.name})
+            assert len(*await eventually(lambda: whole_search(Client(url, archivist["token"])))) == 1
             assert await whole_transcript(*asked, missing := Missing()) and not missing.unread
 
     asyncio.run(story())
