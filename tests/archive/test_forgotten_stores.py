@@ -25,6 +25,23 @@ def test_the_last_token_and_the_store_give_the_keys_of_all_earlier_ones_and_no_o
 
 
 @pytest.mark.slow
+def test_a_shared_store_with_several_ids_is_not_called_forgotten_when_a_server_is_replaced(tmp_path):
+    (shared := tmp_path / "shared").mkdir()
+    servers = TieredServers(tmp_path, *AT_ONCE, "--store", shared)
+    for index in range(3):  # as after their own stores were moved into it
+        servers.disk(index).mkdir(parents=True)
+        (servers.disk(index) / "store.place").write_text(str(shared))
+        (servers.disk(index) / "store.id").write_text(id := f"id_{index:016}")
+        (shared / id).write_text("?")
+    with servers:
+        record(servers.urls, seconds=5)
+        assert eventually(lambda: archive_command("scrub", servers) == 0)
+        servers.kill(2, wipe=True)
+        asyncio.run(servers.restart(2))
+        assert eventually(lambda: archive_command("scrub", servers) == 0, 30)
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("way_out", ["it is given again", "it is given up"])
 def test_no_deletion_ends_while_a_wiped_server_has_forgotten_its_store(tmp_path, way_out, capsys):
     def start_anew(*store):

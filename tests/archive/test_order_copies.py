@@ -3,11 +3,12 @@
 import msgspec
 
 from micmesh.archive import scrub
-from micmesh.orders.facts import Listen, Note, Stop
+from micmesh.orders.facts import Extent, Listen, Note, Stop
 from micmesh.orders.ledger import Document
 from tests.archive.erasures import publish, retention
 from tests.archive.memory_store import KEYS
 from tests.archive.test_store_mishaps import play
+from tests.archive.tier_races import TAKES, _frame
 
 
 def stored_facts(store):
@@ -48,6 +49,19 @@ def test_no_backup_has_an_order_by_which_the_room_would_listen():
             await venue.movers[0].keep_orders()
             assert {*stored_facts(venue.stores[0])} == copied
             assert not (await scrub.scrub(venue._union(), repair=False)).flaws
+
+
+def test_no_backup_has_a_closed_meeting_without_its_sound():
+    listen = Listen("0a1b2c3d", "proxy", 1, (), 0.0, "la", 1, None, None)
+    close = Stop(listen.meeting, "proxy", 2, (("proxy", 1),), 0.0, closes=True)
+    extent = Extent(listen.meeting, TAKES[0], *(_frame(TAKES[0], it).captured_at for it in (10, 30)))
+
+    @play
+    async def _(venue):
+        await venue.write()
+        await publish(venue._union(), listen, close, extent)
+        await venue.movers[0].keep_orders()
+        assert close in stored_facts(venue.stores[0]) and venue.stored(0) >= {*range(10, 31)}
 
 
 def test_a_damaged_or_lost_copy_is_found_and_mended():

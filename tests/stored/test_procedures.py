@@ -3,12 +3,17 @@
 Nothing is read between their steps, since a reading mends what a step has left out.
 """
 
+import asyncio
 import shutil
 
 import pytest
 
+from micmesh.archive.stores import Servers
+from micmesh.events import Groups, SameTalker
+from tests.archive.tiered import S3_SECRETS
+from tests.ports import reserved_port
 from tests.stored.test_format_4 import GATEWAY, MANIFEST, assert_whole, unpacked
-from tests.stored.venue import ASPEN, SERVERS, until
+from tests.stored.venue import ARCHIVE_SECRET, ASPEN, SERVERS, until
 
 pytestmark = [pytest.mark.slow, pytest.mark.whole_room]
 
@@ -31,7 +36,17 @@ def status_of(venue, action):
     return venue.command("archive", action, venue.archive, ASPEN).returncode
 
 
+def plans_and_links(venue):
+    async def read():
+        pages = Servers(venue.archive.split(","), ARCHIVE_SECRET).pages(ASPEN)
+        return [it async for page in pages for it in page.events if isinstance(it, Groups | SameTalker)]
+
+    return asyncio.run(read())
+
+
 def test_each_server_is_replaced_in_turn(venue):
+    stored = plans_and_links(venue)
+    assert {*map(type, stored)} == {Groups, SameTalker}
     for name in SERVERS:
         venue.kill(name)
         shutil.rmtree(venue.folder / name)
@@ -40,6 +55,7 @@ def test_each_server_is_replaced_in_turn(venue):
     venue.kill("proxy")
     venue.start_the_proxy()
     assert_whole(venue)
+    assert plans_and_links(venue)[: len(stored)] == stored
 
 
 def test_the_token_the_secret_and_the_store_are_changed(venue):
@@ -74,6 +90,20 @@ def test_a_venue_is_restored_from_its_gateways_key_and_its_store(venue):
     assert venue.call("GET", "meetings", token=MANIFEST["tokens"]["revoked"]["token"])[0] == 401
     assert status_of(venue, "scrub") == 0
     assert_whole(venue)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="AR5: new servers answer before they have read the store")
+def test_a_restored_venue_takes_no_old_token_while_its_store_is_out_of_reach(tmp_path):
+    with unpacked(tmp_path) as venue:
+        token = venue.command("token", "owner", "*", "--who", "Ada").stdout.strip()
+        for name in *SERVERS, f"{GATEWAY}/{ASPEN}.journal", "proxy":
+            shutil.rmtree(venue.folder / name)
+        venue.change_secrets(**S3_SECRETS)
+        venue.start_the_archive("--store", f"http://127.0.0.1:{reserved_port()}/backup")
+        venue.start_a_gateway(ASPEN, GATEWAY)
+        venue.start_the_proxy()
+        for _ in range(20):
+            assert venue.call("GET", "meetings", token=token)[0] == 503
 
 
 @pytest.mark.parametrize("kind", ["*/[0-9]*", "*/text_*"], ids=["sound", "texts"])

@@ -22,11 +22,14 @@ class KnownStore:
         """The file `memory` has the id. The store has a `place` if it is outside its server's folder."""
         self.unchecked, self._memory, self._complaint, self._place = store, memory, complaint, place
         self._id = memory.read_text(errors="replace") if memory.exists() else ""
+        self._ids: list[str] = []  # with those of the stores that were moved into it
         self._adopting = asyncio.Lock()
 
-    def outer(self) -> tuple[str, str]:
-        """Its id and its place, if it has both."""
-        return (self._id, self._place) if self._id and self._place else ("", "")
+    async def outer(self) -> tuple[list[str], str]:
+        """All its ids, and its place, if it has both. Raises StoreError."""
+        if self._id and self._place and not self._ids:
+            self._ids = sorted(filter(_ID.fullmatch, await self.names("")))
+        return self._ids, self._place
 
     async def is_here(self) -> bool:
         """Any place will do until the store has been used. Raises StoreError."""

@@ -7,7 +7,7 @@ in the catalogue. So a mover can be stopped at any point.
 
 import zlib
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -32,6 +32,7 @@ from micmesh.archive.tiers.slots import (
     greatest,
     mask_of,
     pages_of,
+    time_of,
     time_of_day,
 )
 from micmesh.archive.tiers.store import StoreError
@@ -39,6 +40,7 @@ from micmesh.archive.tiers.text_catalogue import CataloguedTexts
 from micmesh.archive.tiers.texts import day_of_hour
 from micmesh.archive.writer import RECENT_PAGES
 from micmesh.common import MALFORMED
+from micmesh.orders.spans import Moments
 
 _FILES_A_STEP = 8
 _MOST_ADDED_BYTES = 256 << 20
@@ -82,7 +84,7 @@ class Mover:
         files: Files,
         store: RoomStore,
         kept_pages: int = RECENT_PAGES,
-        outer: Callable[[], tuple[str, str]] = lambda: ("", ""),
+        outer: Callable[[], Awaitable[tuple[list[str], str]]] | None = None,
     ) -> None:
         """The newest `kept_pages` stay in NATS, so that a gateway starts and saves without the store.
 
@@ -154,7 +156,14 @@ class Mover:
         """See `OrderCopies`."""
         if checked is not None:
             await self._orders.check(checked)
-        await self._orders.keep(self._declare_the_store, afresh=afresh)
+        await self._orders.keep(self._declare_the_store, self._copy_the_sound_of, afresh=afresh)
+
+    async def _copy_the_sound_of(self, time: Moments) -> None:
+        files = [it for it in await self._files.files() if (it.number, it.size_bytes) not in self._copied]
+        held = [sure(await self._files.labels_in(it)) for it in files]
+        for block in sorted({slot.block for its in held for slot in _by_slot(its)}):
+            if time & time_of(pages_of(block)):
+                await self._copy(block, {}, believes=True)
 
     async def move(self, copy_after_s: float, leave_after_s: float) -> int:
         """Empties a few of the files that are old enough, or else copies a few. Returns how many bytes are left."""
@@ -204,7 +213,7 @@ class Mover:
             due.update([it for it in sorted(days - due) if not await self._texts.is_catalogued(it)])
             await self._store.try_each(partial(self._sweep_day, day, Erasures()) for day in sorted(due))
             self._started_for, view = view.boot, sure(await self._replica.look())
-        if view.revision and (state := self._with_its_store(view.state)) != view.state:
+        if view.revision and (state := await self._with_its_store(view.state)) != view.state:
             await self._replica.put_state(view, state)  # or else the next time
 
     async def _newest_pages(self, count: int) -> list[int]:
@@ -239,16 +248,18 @@ class Mover:
         """An older version would neither read it nor erase it."""
         for _ in range(_TRIES_AT_THE_STATE):
             view = sure(await self._replica.look())
-            state = self._with_its_store(msgspec.structs.replace(view.state, format=FORMAT, has_store=True))
+            state = await self._with_its_store(msgspec.structs.replace(view.state, format=FORMAT, has_store=True))
             if state == view.state or await self._replica.put_state(view, state):
                 return
         taken(False)
 
-    def _with_its_store(self, state: State) -> State:
+    async def _with_its_store(self, state: State) -> State:
         """A server that has its disk leaves a store only if that is empty, or a person has given it up."""
-        id, place = self._outer()
-        rules = state.rules if state.outer_store == id else state.rules.with_store(state.outer_store, "")
-        return msgspec.structs.replace(state, rules=rules.with_store(id, place), outer_store=id)
+        ids, place = await self._outer() if self._outer else ([], "")
+        rules = state.rules
+        for id in *state.outer_ids, *ids:
+            rules = rules.with_store(id, place if id in ids else "")
+        return msgspec.structs.replace(state, rules=rules, outer_ids=tuple(ids))
 
     async def _copy(
         self, block: int, held: Mapping[Handle, Label | None], added: Sequence[Segment] = (), *, believes: bool = False

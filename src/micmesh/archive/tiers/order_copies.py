@@ -18,9 +18,12 @@ from micmesh.archive.replica import TEXT, Filed, Replica
 from micmesh.archive.tiers.notes import sure
 from micmesh.archive.tiers.objects import Keys
 from micmesh.archive.tiers.slots import digest_of
-from micmesh.archive.tiers.store import Store
+from micmesh.archive.tiers.store import Store, StoreError
 from micmesh.common import MALFORMED
+from micmesh.orders.facts import Extent
 from micmesh.orders.ledger import Document, Ledger
+from micmesh.orders.meeting import Meeting
+from micmesh.orders.spans import Moments
 
 ORDERS = "orders"  # a folder beside a room's days
 _NAME = re.compile(r"of_([a-f0-9]+)_([a-f0-9]+)_([a-f0-9]+)_([a-f0-9]+)")
@@ -44,8 +47,17 @@ class OrderCopies:
         self._drafts: set[str] = set()  # at the last listing
         self._damaged: set[_Name] = set()
 
-    async def keep(self, declare: Callable[[], Awaitable[None]], *, afresh: bool = False) -> None:
-        """Makes the tiers alike, if NATS has changed or if `afresh`. It calls `declare` once NATS lacks nothing."""
+    async def keep(
+        self,
+        declare: Callable[[], Awaitable[None]],
+        copy_sound: Callable[[Moments], Awaitable[None]],
+        *,
+        afresh: bool = False,
+    ) -> None:
+        """Makes the tiers alike, if NATS has changed or if `afresh`. It calls `declare` once NATS lacks nothing.
+
+        A meeting's sound goes first, or a backup could have a closed meeting that lacks its end and does not say so.
+        """
         view = sure(await self._replica.look())
         if self._kept_at == (view.boot, view.orders_at) and not afresh:
             return
@@ -58,15 +70,25 @@ class OrderCopies:
             await declare()
         for draft in drafts:
             await self._store.delete(draft)
+        failure = None
         for tag, id in self._ids.items():
             kept = max((it for it in names[tag] if self._is_current(it, id)), default=None)
             if kept is None:
                 if (ledger := await self._from_nats(id)) is None:
                     continue
+                try:
+                    if time := _recorded_in(ledger.meeting(id)):
+                        await copy_sound(time)
+                except StoreError as error:  # which must keep no deletion or revocation out
+                    failure = error
+                    if not names[tag]:
+                        continue
                 kept = None if ledger.meeting(id).state == "open" else await self._copy(tag, id, ledger)
             (self._copied.add if kept else self._copied.discard)(tag)
             for name in (it for it in names[tag] if it in merged and it != kept):
                 await self._store.delete(self._path(name))
+        if failure:
+            raise failure
         self._kept_at = view.boot, view.orders_at
 
     async def check(self, picked: int | None = None) -> list[str]:
@@ -145,6 +167,12 @@ class OrderCopies:
 
     def _path(self, name: _Name) -> str:
         return f"{self._folder}/of_{'_'.join(name)}"
+
+
+def _recorded_in(meeting: Meeting) -> Moments:
+    """Nothing unless it is closed, and kept."""
+    is_kept = meeting.orders and meeting.state == "closed" and not meeting.is_deleted
+    return Moments((it.first, it.last) for it in meeting.all(Extent) if is_kept)
 
 
 def _decoded(packed: bytes) -> Document | None:

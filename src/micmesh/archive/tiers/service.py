@@ -18,7 +18,8 @@ import nats
 from nats.aio.msg import Msg
 
 from micmesh import vital
-from micmesh.archive.nats_replica import NatsReplica, escaped, rooms_of
+from micmesh.archive.accounts import streams_folder
+from micmesh.archive.nats_replica import escaped, rooms_of
 from micmesh.archive.tiers.identity import KnownStore
 from micmesh.archive.tiers.keyring import share_keys
 from micmesh.archive.tiers.mover import File, Mover
@@ -38,6 +39,7 @@ _DIAL_EVERY_S = 0.25
 _REPLY_WITHIN_S = 0.05  # or it says that it is busy, so no client waits for a slow store unless it wants to
 _REPLY_KEPT_S = 30.0
 _STALL_S = 15.0  # of NATS, which a sweep waits out: without its mover, an erasure writes far more
+_RELOADED_WITHIN_S = 2.0
 _ROOMS_AT_ONCE = 2
 _MOST_JOBS = 64  # of a room, so that its gateway cannot take the other rooms' memory
 
@@ -69,15 +71,17 @@ class Service:
 
     async def run(self) -> None:
         settings, running = self.settings, dict[str, asyncio.Task[None]]()
-        venue = NatsReplica(settings.url, "", None, tls=self.tls)
+        venue = NatsFiles(settings.url, "", settings.token, settings.folder, self.tls)
         async with asyncio.TaskGroup() as group:
             while True:
                 if settings.certificate:
                     with suppress(OSError):  # it may be renewed at any time
                         self.tls.load_verify_locations(settings.certificate)
                 rooms = {*self._rooms()}
-                if not settings.token:
-                    venue.dial()
+                venue.dial()
+                if settings.token:
+                    await venue.listen(self._take_rooms)
+                else:
                     rooms.update(running, rooms_of(await venue.stream_names() or []))
                 for room in rooms - running.keys():
                     running[room] = group.create_task(_Room(self, room).run())
@@ -85,6 +89,17 @@ class Service:
                     running.pop(room).cancel()
                     self.files.pop(room, None)
                 await asyncio.sleep(_DIAL_EVERY_S)
+
+    async def _take_rooms(self, message: Msg) -> None:
+        """See `NatsReplica.tell_rooms`. An account follows its folder."""
+        with suppress(*MALFORMED, nats.errors.Error, OSError, RuntimeError):
+            new = {it for it in msgspec.msgpack.decode(message.data, type=set[str]) if "/" not in it} - {*self._rooms()}
+            for room in new:
+                folder = streams_folder(self.settings.folder, room, self.settings.token).parent
+                folder.mkdir(parents=True, exist_ok=True)
+                (folder / "kept").touch()  # NATS removes an empty one
+            await asyncio.sleep(_RELOADED_WITHIN_S * bool(new))
+            await message.respond(b"")
 
     async def share_the_keys(self) -> None:
         """With no token, anybody can make the key that would seal them."""

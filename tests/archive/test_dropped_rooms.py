@@ -1,0 +1,37 @@
+"""A room that the servers no longer list outlasts their replacement."""
+
+import asyncio
+from contextlib import aclosing
+
+import pytest
+
+from micmesh.archive.jetstream import RoomArchive
+from micmesh.commands.cli import main
+from tests.archive.fir import archive_command
+from tests.archive.servers import TOKEN, write_all
+from tests.archive.test_real_stores import seqs_read
+from tests.archive.tiered import TieredServers, eventually, record
+from tests.gateway.scripted_room import meeting
+
+
+@pytest.mark.slow
+def test_verify_of_any_room_misses_it_on_a_new_server_and_scrub_refills_it(tmp_path, monkeypatch, capsys):
+    async def record_oak():
+        async with aclosing(RoomArchive(servers.urls, "oak", TOKEN)) as archive:
+            await write_all(archive, meeting("oak").requests)
+
+    def of_oak(action):
+        return main(["archive", action, ",".join(servers.urls), "oak"])
+
+    monkeypatch.setenv("MICMESH_ARCHIVE_TOKEN", TOKEN)
+    with TieredServers(tmp_path, "--rooms", "fir,oak") as servers:
+        segments = record(servers.urls, seconds=5)
+        asyncio.run(record_oak())
+        servers.options = ["--rooms", "oak"]
+        for index in range(3):
+            servers.kill(index, wipe=True)
+            asyncio.run(servers.restart(index))
+            assert eventually(lambda: of_oak("scrub") == 0)
+            assert of_oak("verify") == 1 and "room fir" in capsys.readouterr().out
+            assert eventually(lambda: archive_command("scrub", servers) == 0, 30) and of_oak("verify") == 0
+        assert seqs_read(servers) == [*segments]
