@@ -16,4 +16,4 @@ Found by: a tester of phones and files, at 7da82d50
 
 **Rerun.** Both forms of the tester's script no longer showed it.
 
-**What is left** is [FW3](FW3-joined-wavs-with-no-size.md).
+It was later widened: see [FW3](FW3-joined-wavs-with-no-size.md).

@@ -1,13 +1,19 @@
-# ED6: Devices that split their files give false talkers
+# ED6: Devices that split their files gave false talkers
 
-State: open
+State: fixed
 
 Found by: a tester of phones and files, at 7da82d50
 
-**How it showed.** With files of 3 or 10 s there are four or five files for three talkers.
+Also: WK45
 
-**Cause.** Each file is placed by itself, and one of under 2 s is dropped.
+**How it showed.** With files of 3 or 10 s there were four or five files for three talkers.
 
-**The fix to try.** Join a device's consecutive files before they are aligned, if they share no sound with each other.
+**Cause.** Each file was placed by itself, and one of under 2 s was dropped.
 
-**Test.** `tests/offline/test_odd_recorders.py`, as a strict expected failure. No fix has been tried yet.
+**Fix.** Short files whose names count up are decoded as one. A seam stands only if the joined sound matches the other devices' on both sides of it (`offline/series.py`).
+
+**Cost.** They are decoded and placed twice or more. `separation.json` lists them under the first one's name. A last file of under 2 s that matches nothing is still left out, with a line.
+
+**Test.** `tests/offline/test_odd_recorders.py`
+
+**Rerun.** See [following a device](../following.md).

@@ -1,13 +1,17 @@
-# ED7: Many small drops on two devices ruin a separation
+# ED7: Many small drops on two devices ruined a separation
 
-State: open
+State: fixed
 
 Found by: a tester of phones and files, at 7da82d50
 
-**How it showed.** With one block of 128 samples in 600 lost, a quarter of the seconds are right.
+**How it showed.** With one block of 128 samples in 600 lost, a quarter of the seconds were right.
 
-**Cause.** Slips are sought by the second, and nothing notices a device that never stays in step.
+**Cause.** Slips were sought by the second, and nothing noticed a device that never stayed in step.
 
-**The fix to try.** Measure how steady each device's offset is once all is mended. Leave an unsteady one out, and say so.
+**Fix.** Such a device is followed frame by frame (`offline/following.py`).
 
-**Test.** `tests/offline/test_odd_recorders.py`, as a strict expected failure. No fix has been tried yet.
+**Cost.** One more pass over each pair of neighbours.
+
+**Test.** `tests/offline/test_odd_recorders.py`
+
+**Rerun.** See [following a device](../following.md).

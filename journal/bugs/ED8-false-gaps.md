@@ -1,13 +1,17 @@
 # ED8: Steps in time stamps put silence into whole sound
 
-State: open
+State: fixed
 
 Found by: a tester of phones and files, at 7da82d50
 
-**How it showed.** With steps of 32 ms every 4 s, half of the seconds are right.
+**How it showed.** With steps of 32 ms every 4 s, half of the seconds were right.
 
-**Cause.** Every lasting step is believed.
+**Cause.** Every lasting step was believed.
 
-**The fix to try.** Keep short gaps only if the device is steadier with them, by the measure that ED7 needs.
+**Fix.** That of [ED7](ED7-small-drops.md). What a device has too much of is taken from where it is quietest, which is the silence that was put in.
 
-**Test.** `tests/offline/test_odd_recorders.py`, as a strict expected failure. No fix has been tried yet.
+**Cost.** None more.
+
+**Test.** `tests/offline/test_odd_recorders.py`
+
+**Rerun.** See [following a device](../following.md).

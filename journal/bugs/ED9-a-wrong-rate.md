@@ -16,4 +16,4 @@ Found by: a tester of phones and files, at 7da82d50
 
 **Rerun.** The tester's script no longer showed it.
 
-**What is left** is [FW1](FW1-good-files-are-sped-up.md).
+It was later amended: see [FW1](FW1-good-files-are-sped-up.md).

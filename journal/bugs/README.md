@@ -5,20 +5,15 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 34
+## Open: 24
 
 | Id | What happened |
 |---|---|
 | [C10](C10-a-plan-that-was-never-told.md) | A client without `epoch=` misses a plan that was stored and never told |
 | [ED3](ED3-phones-lose-an-outage.md) | Speech in an outage of the phones' Wi-Fi is lost |
-| [ED6](ED6-split-files.md) | Devices that split their files give false talkers |
-| [ED7](ED7-small-drops.md) | Many small drops on two devices ruin a separation |
-| [ED8](ED8-false-gaps.md) | Steps in time stamps put silence into whole sound |
 | [FA3](FA3-lost-corrections-stop-other-meetings.md) | A refused hour of texts stops other meetings' erasures, and the search |
 | [FA4](FA4-emptied-stores-say-no-audio.md) | Two stores that have lost their sound say that there is none |
 | [FS3](FS3-a-connections-first-frames.md) | A connection's first frames can come late and unmarked |
-| [FW1](FW1-good-files-are-sped-up.md) | `separate` speeds up good files to match those with a wrong rate |
-| [FW3](FW3-joined-wavs-with-no-size.md) | Joined WAVs that state no size are noise after the join |
 | [G10](G10-missed-card-delays.md) | The survey misses some late cards, and fits the rest only roughly |
 | [KN9](KN9-no-live-sound-during-a-search.md) | A client that resumes while an erasure waits gets no live sound |
 | [KN18](KN18-sound-that-no-node-had-written.md) | Sound that no node had written goes when they all reboot |
@@ -30,21 +25,16 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [O311](O311-more-talkers-than-nodes.md) | A talker for whom no node is left has no stream |
 | [O312](O312-a-talker-found-again-after-a-jam.md) | A talker who is found anew after a jam may have the jam's speech twice |
 | [O350](O350-withheld-early-by-every-clock.md) | Sound that every clock dated too early is withheld before the room's retention is over |
-| [OR6](OR6-a-restart-loses-a-stops-floor.md) | A stop at a cut-off proxy that then restarts withholds sound from before it |
-| [PG8](PG8-a-doubt-is-judged-blindly.md) | A person can judge a doubt only blindly |
-| [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
 | [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
 | [Q604](Q604-islands-found-the-same-talkers.md) | After every node reboots in a jam, some speech comes more than once |
 | [SP5](SP5-a-remark-that-no-tracker-hears.md) | A remark that no tracker hears is still in no stream |
 | [TL7](TL7-late-resends-are-thrown-away.md) | The bridge throws away resent sound if the round trip is over 40 ms |
-| [TO3](TO3-a-dropped-room-never-expires.md) | A dropped room's meetings never expire once the proxy is replaced |
-| [WK1](WK1-a-dead-gateways-missed-mute.md) | Sound from after a missed mute stays if its gateway dies first |
 | [WK37](WK37-a-reading-ends-early.md) | A gateway's reading can end early with no gap |
 | [WK47](WK47-outputs-leave-out-late-speech.md) | An output leaves out speech that is over 300 ms old |
 | [X2](X2-the-plans-before-the-first-frame.md) | A client that asks for the whole history without `epoch=` misses the first plans |
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 
-## Partly fixed: 49
+## Partly fixed: 50
 
 | Id | What happened |
 |---|---|
@@ -83,6 +73,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [OP2, KN12](OP2-no-deletion-without-the-store.md) | No deletion was ordered for sound that could not be read |
 | [P61](P61-neighbours-behind-a-roving-microphone.md) | Neighbours who pass a roving microphone get each other's streams |
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
+| [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
 | [Q605](Q605-no-close-after-a-long-run-of-faults.md) | After a long run of faults, no client was told that the lab's room had closed |
 | [R202](R202-consecutive-files-were-laid-over-each-other.md) | `micmesh separate` laid short consecutive files over each other |
 | [S2](S2-a-flood-from-the-operators-address.md) | A mute waits behind TLS greetings from the operator's own address |
@@ -98,15 +89,17 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [X57](X57-live-frames-with-no-copy.md) | A gateway that dies takes along the live frames that have no copy yet |
 | [Y10](Y10-erased-sound-was-fetched.md) | Sound that was erased while the gateway was away reached live clients |
 
-## Closed, not reproduced: 3
+## Closed, not reproduced: 5
 
 | Id | What happened |
 |---|---|
+| [KN13](KN13-expired-sound-with-no-term.md) | Keepers were said to keep expired sound of a stream whose id has no term |
 | [L11](L11-breaches-that-were-not-traced.md) | Breaches with no known cause |
 | [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
 | [O101](O101-a-jump-in-a-calm-room.md) | A stream jumped once in a room with no fault |
+| [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 587
+## Fixed: 625
 
 | Id | What happened |
 |---|---|
@@ -156,6 +149,13 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [C15](C15-epoch-0-read-the-whole-archive.md) | `epoch=0` read the whole archive before any live frame |
 | [C16](C16-a-break-before-the-first-frame.md) | A client that reconnected before its first frame missed speech |
 | [C17](C17-sound-that-waits-for-room-time.md) | A node drops sound that has waited over 30 s for room time |
+| [CL1](CL1-a-refused-correction-was-made.md) | A correction that was refused as not saved was made |
+| [CL2](CL2-the-rooms-page-kept-words.md) | The room's page kept words that were taken out |
+| [CL3](CL3-german-was-read-as-english.md) | `archive export` read a German meeting as English |
+| [CL4](CL4-a-search-passed-over-meetings.md) | A search passed over meetings that had no transcript yet, and was whole |
+| [CL6](CL6-an-export-undid-transcribing-again.md) | An export undid Transcribe again |
+| [CL7](CL7-the-last-sentence-left-the-phones.md) | The last sentence left the phones at the close |
+| [CL9](CL9-a-paused-proxy-undid-a-correction.md) | A paused proxy undid a later correction |
 | [CO1](CO1-unmarked-late-frames.md) | Frames that had waited between gateway and proxy came unmarked |
 | [D4](D4-expired-sound-stayed-in-memory.md) | An expired meeting's last minute was served without end |
 | [D5](D5-guard-the-gateways-port.md) | With no token, anyone could block a mute or crash a gateway |
@@ -180,6 +180,9 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [E15](E15-a-full-scratch-disk.md) | A full `TMPDIR` ended `micmesh separate` with a bus error |
 | [ED1](ED1-slow-wifi-left-every-phone-out.md) | Slow Wi-Fi moved the dates of every phone, and then left them all out |
 | [ED5](ED5-joined-wavs.md) | The inner headers of joined WAVs were read as sound |
+| [ED6](ED6-split-files.md) | Devices that split their files gave false talkers |
+| [ED7](ED7-small-drops.md) | Many small drops on two devices ruined a separation |
+| [ED8](ED8-false-gaps.md) | Steps in time stamps put silence into whole sound |
 | [ED9](ED9-a-wrong-rate.md) | Files with a wrong rate gave the meeting twice |
 | [F1](F1-a-successor-judged-by-its-fallbacks.md) | The checkers gave a successor to the wrong talker |
 | [F2](F2-a-head-in-doubt-muted.md) | The guard muted frames that it knew to be risky |
@@ -194,7 +197,9 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [FO5](FO5-a-restart-mutes-the-next-meeting.md) | A cut-off proxy that restarts mutes the next meeting |
 | [FS1](FS1-historys-saved-waited.md) | History's `saved` waited for keepers that were switched off |
 | [FS2](FS2-an-idle-rooms-wrong-date-stayed.md) | A date that was ahead in an idle room outlasted its mending |
+| [FW1](FW1-good-files-are-sped-up.md) | `separate` sped up good files to match those with a wrong rate |
 | [FW2](FW2-an-absent-phone-is-let-back-in.md) | A phone that was carried out is used again when another phone stops |
+| [FW3](FW3-joined-wavs-with-no-size.md) | Joined WAVs that state no size were noise after the join |
 | [FW4](FW4-no-one-becomes-a-surname.md) | A word list turns "No one" into a surname |
 | [G1, A10](G1-A10-where-the-talker-was.md) | Old sound was fetched from where the talker is now |
 | [G4](G4-the-past-was-misdated.md) | A gateway that had been away misdated the past |
@@ -242,15 +247,19 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [K1](K1-a-stranger-restarted-a-server.md) | Anyone who reached an archive server could end it |
 | [K5](K5-a-meeting-that-the-archive-never-heard-of.md) | A restore erased a meeting that was held while the archive was away |
 | [K6](K6-a-deletion-that-was-not-done.md) | A deletion was answered as done, and was not |
+| [KN2](KN2-a-new-code-was-refused.md) | A captions link was refused in a meeting's first half second |
 | [KN4, KN5, WK2](KN4-a-meeting-that-only-one-proxy-knew.md) | An opening that only a cut-off proxy had |
 | [KN10, WK34](KN10-a-search-waits-for-a-dead-server.md) | An erased talker stayed on the disks while one server stayed dead |
 | [KN11](KN11-a-saved-after-a-gap.md) | A client got `saved` for frames that it had had a gap for |
+| [KN15](KN15-a-close-as-the-clocks-go-back.md) | A close in the moment after the clocks were put back was dated ahead |
 | [KN23](KN23-a-bare-from-missed-saved.md) | A client that resumed with `from=` alone missed a dead gateway's `saved` |
 | [KN24](KN24-a-plan-that-was-told-late.md) | A resume skipped a plan that the archive had been slow to confirm |
 | [KN25](KN25-unmarked-frames-after-a-resume.md) | Frames reached a client that had just resumed late and unmarked |
 | [KN34](KN34-followers-told-of-a-halt-too-late.md) | Followers told a halted time master too late |
 | [KN38](KN38-the-browsers-benchmark-misjudged-its-frames.md) | The benchmark with browsers misjudged its frames |
 | [KN41](KN41-a-pause-before-the-pipe-was-open.md) | A node that was paused before it had opened its pipe exited |
+| [KN43](KN43-an-offset-clicked.md) | A recorder's offset clicked at the ends of `separate`'s sound |
+| [KN44](KN44-a-closed-demo-reported-losses.md) | After a close, the demo's report counted the rest as lost |
 | [L3](L3-a-server-takes-all-memory.md) | One flipped bit made an archive server take all memory |
 | [L4](L4-decoded-again.md) | A rescued frame that was decoded again could fail a whole export |
 | [L5](L5-an-idle-rooms-time-went-back.md) | An idle room's time could go back after a blackout |
@@ -490,10 +499,21 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [OR2, WK49](OR2-a-rooms-link-outlives-its-maker.md) | A room's link outlived the token that made it |
 | [OR3, WK48](OR3-a-destruction-logged-as-a-refusal.md) | A deletion that had destroyed sound was answered 409 |
 | [OR4, AC12](OR4-an-erasure-with-no-line.md) | An erasure had no line in the access log, or one for another meeting |
+| [OR6](OR6-a-restart-loses-a-stops-floor.md) | A stop at a cut-off proxy that then restarts withholds sound from before it |
+| [OR7](OR7-latest-by-the-archive.md) | A proxy that reached only the archive gave the meeting before as the latest |
+| [OR8](OR8-the-poster-shows-earlier-lines.md) | A meeting that was put on the poster showed what had been said before |
+| [OR9](OR9-titles-cross-in-a-split.md) | In a split, an earlier title or name replaced a later one |
+| [OR10](OR10-a-change-of-nodes-called-refused.md) | A change of nodes or phones was called refused, though it was made |
 | [P60](P60-a-talker-who-broke-in-was-muted.md) | A talker who broke in on the loudspeakers was muted |
 | [PG1](PG1-a-line-that-was-given-away.md) | Erasing a talker destroyed a line that staff had given to another |
 | [PG3](PG3-the-poster-stuck-on-private.md) | A poster's page stuck on a private meeting |
+| [PG4](PG4-a-private-meeting-looked-public.md) | Nothing showed that a meeting was private |
+| [PG5](PG5-the-poster-was-wiped.md) | A poster's reader lost the lines when the meeting ended |
 | [PG6](PG6-earlier-meetings-did-nothing.md) | The button for earlier meetings did nothing |
+| [PG8](PG8-a-doubt-is-judged-blindly.md) | A person can judge a doubt only blindly |
+| [PG9](PG9-text-and-sound-disagreed.md) | A line's sound stayed in the first talker's file |
+| [PG12](PG12-small-faults-of-the-pages.md) | Small faults of the pages |
+| [PG13](PG13-an-open-form-undid-a-correction.md) | A form that was left open undid a colleague's correction |
 | [Q1](Q1-a-deletion-took-the-next-meeting.md) | `archive delete --all` destroyed what the room said next |
 | [Q2](Q2-a-restored-meeting-ended-too-early.md) | A restored meeting was deleted with 200, and its sound stayed |
 | [Q3](Q3-a-backup-switched-the-microphones-on.md) | A backup switched the microphones on after a confirmed close |
@@ -606,11 +626,17 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [TL6](TL6-a-lone-captioner-loses-words.md) | Live captions lose words when the only captioner's recogniser fails |
 | [TO1](TO1-half-past-nine.md) | `archive delete` read 09.30 as 0.3 s after nine |
 | [TO2](TO2-a-deletion-before-saving.md) | `archive delete` exited with 0, and sound of its span was then saved |
+| [TO3](TO3-a-dropped-room-never-expires.md) | A dropped room's meetings never expire once the proxy is replaced |
 | [TO4](TO4-a-growing-file-was-never-copied.md) | A quiet meeting's sound was not copied to the store |
 | [TO5](TO5-a-half-spread-archive.md) | `host --hosts` gave sound to a machine that it did not remember |
 | [TO6](TO6-an-upgrade-room-by-room.md) | After an upgrade room by room, the proxy still refuses to start |
 | [TO7](TO7-the-doctor-passes-a-dead-node.md) | The doctor passes a node that died in the check's last seconds |
 | [TO8](TO8-an-export-before-saving-is-whole.md) | `archive export` is called whole while its sound is yet to be saved |
+| [TP1](TP1-links-outlive-the-secret.md) | A room's links outlived a change of the venue's secret |
+| [TP3](TP3-a-new-microphone-got-a-revoked-node.md) | A new microphone got a revoked node, and was never heard |
+| [TP5](TP5-a-restart-loses-the-former-secret.md) | A restart just after a change of the secret lost titles, and revived a link |
+| [TP6](TP6-a-fast-date-emptied-corrected-lines.md) | With a date that was ahead, an export lacked every corrected line |
+| [TP7](TP7-one-wrong-date-closes-a-meeting.md) | One proxy's wrong date closed an open meeting |
 | [TR1](TR1-a-search-called-itself-whole.md) | A search called itself whole, and lacked meetings |
 | [TR2](TR2-two-readings-both-stood.md) | A correction by an old id brought back words that were taken out |
 | [TR4](TR4-unread-sound-passed-for-read.md) | Sound that no recogniser could read was stored as read |
@@ -660,10 +686,15 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [W50](W50-first-words-matched-anybody.md) | A stream born of one word was given to the next stranger |
 | [W51](W51-a-head-muted-a-place-that-the-tracker-heard.md) | A head muted a place that the tracker heard |
 | [W52](W52-a-stream-was-muted-as-it-moved.md) | A stream was muted as it moved |
+| [WK1](WK1-a-dead-gateways-missed-mute.md) | Sound from after a missed mute stays if its gateway dies first |
+| [WK8](WK8-a-revoked-token-at-another-proxy.md) | A confirmed revocation took seconds to hold at another proxy |
 | [WK28](WK28-the-poster-shows-the-next-meeting.md) | Whoever had scanned a room's poster read every later meeting |
 | [WK29](WK29-host-spoke-plain-http.md) | `micmesh host` took the owner's token over plain HTTP |
 | [WK30](WK30-another-venue-took-new-nodes.md) | Another venue's gateway took new nodes |
 | [WK32](WK32-short-speech-in-an-outage.md) | Under 1.5 s of speech in a gateway's outage was not fetched |
+| [WK33](WK33-a-doubted-voice-is-overheard.md) | A talker whose stream was in doubt could be heard in the others |
+| [WK46](WK46-a-span-had-outside-words.md) | A span's transcript had corrected words from outside it |
+| [WK63](WK63-the-reference-disagreed.md) | The help and `openapi.yaml` lacked fields that the reference has |
 | [WO1](WO1-the-word-list-changed-the-meaning.md) | A word list replaced rightly heard words |
 | [X1](X1-the-audit-stops-at-a-damaged-export.md) | The audit gives no verdict on a run that has lost frames |
 | [X3](X3-a-kill-is-dated-before-it-lands.md) | The audit blames a gateway for a frame that left while it was being killed |
