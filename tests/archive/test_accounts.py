@@ -30,6 +30,7 @@ def test_a_gateway_can_neither_read_nor_delete_another_room(servers: Servers) ->
             async with await nats.connect(url, user=own["user"], password=own["password"]) as thief:
                 with pytest.raises(nats.js.errors.NotFoundError):
                     await thief.jetstream().delete_stream("micmesh-birch-segments")
+                await thief.jetstream().add_stream(name="micmesh-invented-notes")
         owner = stores.Servers(servers.urls, TOKEN)
         assert await owner.rooms() == ["aspen", "birch"]
         assert [page.events async for page in owner.pages("birch") if page.events] == [
