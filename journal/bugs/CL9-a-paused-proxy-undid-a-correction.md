@@ -5,6 +5,7 @@ State: fixed
 Found by: a tester of the clients and connectors, at 92963b18
 
 **How it showed.** The client moved on, repeated its correction, and then took the line out. The first proxy woke, and the words came back.
+That was a lead from reading, which the test shows. On real processes it did not show in 40 tries, since the client's leaving reached the first proxy and ended its request.
 
 **Cause.** It had checked the request's key before the pause, and took its version from the clock after it.
 

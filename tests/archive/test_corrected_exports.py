@@ -53,3 +53,16 @@ def test_a_span_has_no_corrected_words_that_were_said_after_it(text, within):
     heard = replace(Line(0, 10, "1", "".join(it.text for it in words), True, "1"), words=words)
     corrected = Correction("a-1", "text", text).applied_to(heard)
     assert corrected.within(0, 5).text == within and corrected.within(0, 10).text == text
+
+
+def test_two_people_of_one_name_have_turns_of_their_own(tmp_path):
+    async def saved():
+        for frame in (it for stream in "12" for it in frames_of(stream, np.ones(RATE_HZ, np.float32), active=1.0)):
+            yield Kept(frame, Saved("aspen", frame.stream, frame.seq, frame.digest, (1, 2)))
+
+    async def lines():
+        return [Line(STARTED_AT, STARTED_AT + 1, it, vote, True, it) for it, vote in (("1", "Aye."), ("2", "No."))]
+
+    span, names = Span(STARTED_AT, STARTED_AT + 1), dict.fromkeys("12", "Kim")
+    asyncio.run(export("aspen", span, saved(), tmp_path / "out", names, Talkers(), lines))
+    assert (tmp_path / "out/transcript.txt").read_text() == "[00:00:00] Kim: Aye.\n\n[00:00:00] Kim+2: No.\n"

@@ -4,6 +4,7 @@ import asyncio
 import re
 import time
 from dataclasses import replace
+from unittest.mock import AsyncMock
 
 import aiohttp
 import pytest
@@ -12,6 +13,7 @@ from playwright.async_api import expect
 from micmesh.archive.spans import Missing, Span
 from micmesh.archive.stores import Servers
 from micmesh.client import Client, UnconfirmedError
+from micmesh.commands import captions, meeting_text
 from micmesh.common import InputError
 from micmesh.proxy.transcripts import library
 from micmesh.proxy.transcripts.lines import read_of
@@ -166,3 +168,30 @@ def test_words_that_are_taken_out_leave_the_rooms_page():
             assert await lane.inner_text() == "Hello. Goodbye."
 
     asyncio.run(story())
+
+
+@pytest.mark.slow
+def test_an_order_to_transcribe_again_acts_once_though_it_comes_twice(hall):
+    headers = {"Authorization": f"Bearer {SECRET}", "Idempotency-Key": "once"}
+
+    async def story():
+        async with hall.running(), hall.proxy() as url, aiohttp.ClientSession(headers=headers) as session:
+            await one_line(hall, client := Client(url, SECRET))
+            ids = [(await hall.transcript(client))[0]["id"]]
+            for _ in range(2):
+                assert (await session.post("/".join([url, "v1", *hall.meeting, "transcript"]))).ok
+                ids.append((await hall.transcript(client))[0]["id"])
+            assert ids[0] != ids[1] == ids[2]
+
+    asyncio.run(story())
+
+
+def test_the_commands_search_is_whole_only_if_every_page_was():
+    pages = [{"meetings": [], "before": 5, "whole": False}, {"meetings": [], "before": None, "whole": True}]
+    assert not asyncio.run(meeting_text._search(AsyncMock(**{"request.side_effect": pages}), "budget"))
+
+
+def test_a_printed_caption_is_named_by_its_voice(capsys):
+    said = replace(line("a", "aye", 0, 50), voice="2")
+    captions._Screen({said.stream: "Ada", "2": "Bob"}).show(said)
+    assert "Bob: aye" in capsys.readouterr().out

@@ -152,15 +152,17 @@ async def _link(client: Client, arguments: argparse.Namespace) -> None:
 
 async def _search(client: Client, words: str) -> bool:
     found: dict[str, Any] = {"before": "inf"}
+    is_whole = True
     while found["before"] is not None:
         found = await client.request("GET", "transcripts", q=words, before=str(found["before"]))
+        is_whole &= bool(found["whole"])
         for meeting in found["meetings"]:
             print(summary_of(meeting))
             for speaker, start, _, text, *is_anybodys in meeting["lines"]:
                 print("", _said(meeting, None if is_anybodys else speaker, start, text), sep="\t")
-    if not found["whole"]:
-        print("Some transcripts have yet to be indexed, so there may be more. Try again soon.", file=sys.stderr)
-    return bool(found["whole"])
+    if not is_whole:
+        print("Some transcripts have yet to be made or indexed, so there may be more. Try again soon.", file=sys.stderr)
+    return is_whole
 
 
 def summary_of(meeting: dict[str, Any]) -> str:

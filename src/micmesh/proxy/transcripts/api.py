@@ -53,7 +53,11 @@ class TranscriptApi:
         meeting = await self._meeting_api.find_to_read(request)
         meeting = await self._meeting_api.settle_for_reading(meeting, request[ATTEMPT].grant)
         if request.method == "POST":
-            await _or_unavailable(self._library.give_up(meeting))
+            room, liaison, _ = self._meetings.of(meeting.room)
+            await liaison.catch_up()
+            if REQUEST + (key := request_key(request)) not in room.fresh(meeting).notes:
+                await _or_unavailable(self._library.give_up(meeting))
+                await self._note(meeting, key)
         it, grant = await _or_unavailable(self._library.complete(meeting)), request[ATTEMPT].grant
         lines, is_lacking = it.script.lines, it.lacking_since_s < math.inf
         is_saving = meeting.state == "closed" and meeting.is_saving
@@ -85,10 +89,14 @@ class TranscriptApi:
             return script
 
         script = await _or_unavailable(corrected(), "the correction is not saved: ")
-        if not room.fresh(meeting).facts.is_deleted:
+        await self._note(meeting, key)
+        return json_response(_detailed(script.corrected(id), script))
+
+    async def _note(self, meeting: MeetingView, key: str) -> None:
+        """So that no proxy carries that request out again."""
+        if not (room := self._meetings.of(meeting.room).room).fresh(meeting).facts.is_deleted:
             room.note_request(meeting.id, key)
         await self._meeting_api.pass_on(meeting)
-        return json_response(_detailed(script.corrected(id), script))
 
     async def _search(self, request: web.Request) -> web.StreamResponse:
         grant, terms = request[ATTEMPT].grant, terms_of(request.query.get("q", ""))
