@@ -38,7 +38,7 @@ class Collator:
         self, records: Sequence[Record], summary: Summary, page: int, holes: Holes
     ) -> "tuple[list[Record], Collator]":
         """The page in order, and the collator for the next. A hole's time is when its first frame was captured."""
-        next_seqs, told, epoch = dict(self.next_seqs), dict(self.told), self.epoch
+        next_seqs, told, epoch, planned_at = dict(self.next_seqs), dict(self.told), self.epoch, -math.inf
         extents = {stream: it.whole for stream, it in summary.streams.items() if page_of(it.whole.reached_at) <= page}
         (places, notices), vanished = _sorted_out(records), dict(self.vanished)
         if self.since == -math.inf:  # a later reading cannot tell such a stream from one that lies before it
@@ -59,8 +59,9 @@ class Collator:
         # The summary's ends stand in for those whose own segments are lost.
         for at, event in [*sorted(notices, key=itemgetter(0)), *(it for it in ends if it[1].stream in next_seqs)]:
             if isinstance(event, Groups) and event.epoch + self.repeats_plans > epoch:
-                epoch = event.epoch
-                plans_and_links.append((at, (at, event)))
+                if (event.epoch, at) != (epoch, planned_at):  # or it is a copy that a gateway has restored
+                    plans_and_links.append((at, (at, event)))
+                epoch, planned_at = event.epoch, at
             elif isinstance(event, End | SameTalker) and event not in told:
                 told[event] = None
                 if isinstance(event, End):

@@ -5,11 +5,14 @@ import logging
 import math
 from collections.abc import Iterator
 from contextlib import AbstractAsyncContextManager, suppress
+from pathlib import Path
 
-from micmesh import vital
+from micmesh import durable, vital
 from micmesh.archive.expiry import Expiry
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.scrub import REST_S, Scrubber, of_forgotten_stores
+from micmesh.archive.summary import Record
+from micmesh.archive.tiers import notes
 from micmesh.archive.tiers.mending import Tally, scrub_day
 from micmesh.archive.tiers.requests import Status
 from micmesh.archive.union import ArchiveUnreachableError
@@ -18,15 +21,29 @@ from micmesh.web.alarms import Alarm, Alarms
 _BEHIND_SEGMENTS = 64
 _ROT_SHOWN_S = 600.0
 _EXPIRE_EVERY_S = 15.0
+_KEEP_EVERY_S = 0.5
 _ASK_MOVERS_EVERY_S = 5.0
 _MEND_AGAIN_AFTER_S = 60.0  # a day that could not be put right
 
 _log = logging.getLogger(__name__)
 
 
-def caring(archive: RoomArchive, alarms: Alarms) -> AbstractAsyncContextManager[None]:
+def caring(archive: RoomArchive, alarms: Alarms, notices: Path | None = None) -> AbstractAsyncContextManager[None]:
+    """The writer's `notices` are kept in that file."""
     days = set[int]()  # in which the stores should be compared
-    return vital.alongside(_care(archive, alarms, days), _expire(archive, alarms), _mend_stores(archive, alarms, days))
+    cares = _care(archive, alarms, days), _expire(archive, alarms), _mend_stores(archive, alarms, days)
+    return vital.alongside(*cares, *([_keep_notices(archive, notices)] if notices else []))
+
+
+async def _keep_notices(archive: RoomArchive, path: Path) -> None:
+    writer, kept = archive.writer, list[Record]()
+    with suppress(OSError):
+        writer.remember(notes.unpacked(path.read_bytes(), list[Record]) or ())
+    while True:
+        if writer.notices != kept:
+            with suppress(OSError):  # the ledger's file raises the alarm
+                await asyncio.to_thread(durable.replace_file, path, notes.packed(kept := writer.notices))
+        await asyncio.sleep(_KEEP_EVERY_S)
 
 
 async def _care(archive: RoomArchive, alarms: Alarms, days: set[int]) -> None:
