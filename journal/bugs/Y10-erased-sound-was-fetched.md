@@ -23,3 +23,6 @@ In two, a gateway that restarted beside a stalled archive did not recover in the
 The expected failure is `tests/gateway/test_owed_sound.py::test_sound_that_was_erased_just_before_a_gateway_starts_reaches_no_client_while_the_archive_is_away`.
 
 **Cost.** With both archive and proxy away, a gateway that was gone for over 5 s is live 3 s later, and the outage's sound stays on the nodes until either is back, for at most 45 minutes.
+
+**A second attempt** with `_TAKEOVER_S = 0` broke the same three tests. Answering an erasure only after 5 s was weighed too, and would not help: a gateway that starts within that wait has the sound all the same.
+Only a client that connects to the gateway itself can get it, since a proxy first tells the gateway all that it knows.

@@ -152,3 +152,21 @@ def test_an_archivist_hears_what_is_in_doubt_and_a_guest_is_not_told_of_it(hall)
             assert "erased talker" not in str(await guest.request("GET", *hall.meeting))
 
     asyncio.run(story())
+
+
+def test_clearing_a_name_joins_no_talkers_whom_staff_have_told_apart(tmp_path):
+    venue = VirtualVenue(tmp_path)
+
+    async def story():
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        for stream, name in ("701", "Ada"), ("702", "Bbo"):
+            await venue.speak(stream)
+            await venue.change(meeting, stream, name=name)
+        venue.link("702", "701")
+        await venue.speak()
+        for name, shown in ("", "Talker 2"), ("", "Talker 2"), ("Bob", "Bob"):
+            await venue.change(meeting, "702", name=name)
+            assert venue.names(meeting) == {"701": "Ada", "702": shown}
+
+    venue.play(story)

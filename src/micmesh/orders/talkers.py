@@ -12,6 +12,8 @@ from micmesh.orders.facts import Forget, Link, Suspect, Voice
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.takes import label_of, take_of
 
+CLEARED = "\0"  # and a number, in place of a name that has been removed. It still keeps its talker from the others.
+
 
 @dataclass
 class Talker:
@@ -76,6 +78,7 @@ def talkers_of(meeting: Meeting, names: Mapping[int, str]) -> dict[int, Talker]:
         of[plan_id_of(voice.stream)].streams.append(voice.stream)
     talkers, merges = {it.number: it for it in of.values()}, [it for it in meeting.all(Link) if it.merge]
     for talker in talkers.values():
+        talker.name = talker.name.partition(CLEARED)[0]
         is_vouched = linked({talker.plans[0]}, merges) >= {*talker.plans}
         talker.is_guessed = not is_vouched or len({*map(run_of, talker.streams)}) > len(talker.plans)
     return dict(sorted(talkers.items()))

@@ -31,7 +31,7 @@ from micmesh.orders.facts import (
 from micmesh.orders.giver import Giver
 from micmesh.orders.ledger import Ledger
 from micmesh.orders.takes import take_of
-from micmesh.orders.talkers import Talker, renumbered, run_of
+from micmesh.orders.talkers import CLEARED, Talker, renumbered, run_of
 from micmesh.orders.verdict import Verdicts
 from micmesh.outputs.desk import CHANNELS
 from micmesh.proxy.access.tokens import Grant
@@ -219,8 +219,9 @@ class Room:
         self.ledger.add(Retention(meeting.id, meeting.retention_version + 1, seconds))
 
     def rename(self, meeting: MeetingView, talker: Talker, name: str) -> None:
-        for plan in talker.plans:
-            self.notes.write(meeting.id, meeting.facts.name_key(plan), name, overrules=True)
+        text = name or f"{CLEARED}{talker.number}"
+        for plan in talker.plans if name or talker.name else ():
+            self.notes.write(meeting.id, meeting.facts.name_key(plan), text, overrules=True)
 
     def merge(self, meeting: MeetingView, talker: Talker, into: Talker) -> None:
         count = max((it.merge for it in meeting.facts.all(Link)), default=0) + 1
