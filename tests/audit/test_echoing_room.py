@@ -78,11 +78,15 @@ def streams_in_the_mesh(recording: Path, folder: Path, seed: int) -> tuple[int, 
     return streams.max(), (streams - TALKERS).clip(0) @ np.diff(times_s, append=max(times_s[-1], SECONDS))
 
 
+class SpareStreamError(Exception):
+    """The only failure that is expected. A timeout or a failed assertion is not."""
+
+
 @pytest.mark.timeout(1200)
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="X5: some runs have a spare stream")
+@pytest.mark.xfail(strict=True, raises=SpareStreamError, reason="X5: some runs have a spare stream")
 def test_in_the_whole_mesh_each_gets_one_stream(recording: Path, tmp_path: Path) -> None:
     """One or two runs in eight have a spare stream (X5). It lasts up to 7 s. The assertion must hold already."""
     most, spare_s = np.array([streams_in_the_mesh(recording, tmp_path, seed) for seed in range(1, 9)]).T
     assert most.min() == TALKERS and spare_s.mean() < 5
     if most.max() > TALKERS or any(streams_in_the_mesh(recording, tmp_path, it)[0] > TALKERS for it in range(9, 49)):
-        pytest.fail("a run has a spare stream")
+        raise SpareStreamError
