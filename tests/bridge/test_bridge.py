@@ -133,6 +133,12 @@ def test_a_room_whose_devices_are_all_late_keeps_them():
     assert {table.status(it).state for it in table.phones} == {"in_step"}
 
 
+def test_one_device_whose_sound_comes_far_sooner_gets_no_other_left_out():
+    table = Table(Phone(0, 0.01), *(Phone(seat, 0.16) for seat in (1, 2, 3))).run_until(8)
+    assert {table.status(it).state for it in table.phones} == {"in_step"}
+    assert all(abs(lag_of(table, it, 6.5)) < 0.003 * RATE_HZ for it in table.phones)
+
+
 @pytest.mark.parametrize("at_s", [0.6, 1.1, 1.8])
 def test_a_drop_while_a_device_is_being_found_does_not_misplace_it(at_s):
     table = table_with(odd := Phone(2)).run_until(at_s)

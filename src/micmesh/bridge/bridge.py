@@ -209,8 +209,9 @@ class Bridge:
 
 def _leave_out(placed: list[Device], suppressions_db: Mapping[int, float]) -> None:
     """Lateness of all devices, or suppression on most, does less harm than to go without them would."""
-    steady_s = [it.delays.usual.most_s for it in placed if not it.is_unsteady]
-    excused_s = max(min(steady_s, default=0.0) - _PROMPT_S, 0)
+    steady_s = sorted(it.delays.usual.most_s for it in placed if not it.is_unsteady)
+    needed_s = steady_s[: 2 if len(steady_s) > 2 else 1]  # one device alone separates nobody
+    excused_s = max(max(needed_s, default=0.0) - _PROMPT_S, 0)
     for it in placed:
         it.is_too_late = it.delays.usual.most_s - excused_s > (_IN_TIME_S if it.is_too_late else _TOO_LATE_S)
         if it.number in suppressions_db:
