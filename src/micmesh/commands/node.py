@@ -46,7 +46,6 @@ from micmesh.devices.suspension import SuspensionWatch
 from micmesh.node.enrolment import Enrolment
 from micmesh.node.node import Node
 from micmesh.node.settings import NodeSettings
-from micmesh.protocol.messages import MOST_CARD_DELAY_MS
 from micmesh.protocol.security.identity import fingerprint
 from micmesh.protocol.security.keyring import Keyring
 from micmesh.protocol.security.lobby import HELLO_EVERY_S, TO_NODES
@@ -87,10 +86,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     name, channels = _name(arguments.name), arguments.channels
-    card_delay_ms = 0 if arguments.bridged else arguments.card_delay_ms
+    card_delay_ms = 0 if arguments.bridged else stations.card_delay_ms(arguments)
     settings = replace(stations.settings_from(arguments), listens_from_boot=False, card_delay_ms=card_delay_ms)
-    if not 0 <= (settings.card_delay_ms or 0) <= MOST_CARD_DELAY_MS:
-        raise InputError(f"--card-delay-ms must be from 0 to {MOST_CARD_DELAY_MS}")
     trusted = stations.trusted_gateway(arguments)
     if not 1 <= channels <= _MOST_MICROPHONES:
         raise InputError(f"--channels must be from 1 to {_MOST_MICROPHONES}")

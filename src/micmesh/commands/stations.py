@@ -12,6 +12,7 @@ from micmesh.common import InputError
 from micmesh.devices.multicast import DEFAULT_PORT, FIRST_GROUP, MulticastRadio
 from micmesh.devices.network import keep_awake
 from micmesh.node.settings import Heads, NodeSettings
+from micmesh.protocol.messages import MOST_CARD_DELAY_MS
 from micmesh.protocol.station import Note
 
 _log = logging.getLogger("micmesh.station")
@@ -65,6 +66,13 @@ def add_settings(parser: argparse.ArgumentParser) -> None:
     # `NodeSettings.danse` and journal/danse-between-groups.md.
     meaning = "each head uses its own group, and one fused signal from each other group; set it on all nodes or none"
     parser.add_argument("--danse", action="store_true", help=meaning)
+
+
+def card_delay_ms(arguments: argparse.Namespace) -> int | None:
+    delay_ms: int | None = arguments.card_delay_ms
+    if not 0 <= (delay_ms or 0) <= MOST_CARD_DELAY_MS:
+        raise InputError(f"--card-delay-ms must be from 0 to {MOST_CARD_DELAY_MS}")
+    return delay_ms
 
 
 def settings_from(arguments: argparse.Namespace) -> NodeSettings:
