@@ -234,6 +234,15 @@ def test_a_plain_frame_with_noise_of_its_own_is_not_faint_because_a_gate_was_clo
     assert is_faint(GuardDecision(speech, noise_power=closed_rms**2), closed_rms)
 
 
+@pytest.mark.parametrize("closes", [False, True])
+def test_a_gate_that_closes_to_digital_silence_may_hide_a_faint_room_for_a_while(closes: bool) -> None:
+    guard, speech = Guard(1), replace(estimate_at(0.01, 0), outlook=None)
+    silence = replace(speech, reference=np.zeros(BLOCK, np.float32))
+    for estimate in [silence, speech, *[silence] * closes]:
+        guard.decide(estimate)
+    assert [is_faint(guard.decide(speech), guard.floor_rms) for _ in range(200)][::199] == [closes, False]
+
+
 def at_rest() -> Guard:
     guard = Guard(1)
     assert [guard.decide(between_turns()) for _ in range(20)][-1].samples is None
@@ -339,10 +348,17 @@ def test_a_talker_who_breaks_in_on_the_loudspeakers_is_not_muted_for_being_loud(
     assert after_a_turn(others_are_amplified=True).decide(onset).samples is onset.reference
 
 
-def test_a_stream_that_is_unsure_of_its_talker_mutes_no_voice_from_loudspeakers() -> None:
-    guard, own_voice = after_a_turn(others_are_amplified=True), replace(another_voice(0.25, 0.03), active=0.01)
-    guard.note_identity(is_unsure=True)
-    assert all(guard.decide(own_voice, elsewhere=True).samples is not None for _ in range(40))
+@pytest.mark.parametrize(
+    ("others_are_amplified", "others_speak", "active"),
+    [(True, True, 0.9), (True, False, 0.05), (False, True, 0.3)],
+    ids=["the filter hears them", "it hears nobody else", "they may have begun"],
+)
+def test_no_stream_keeps_itself_pure_by_muting_what_is_probably_its_talker(
+    others_are_amplified: bool, others_speak: bool, active: float
+) -> None:
+    guard, own_voice = after_a_turn(others_are_amplified), replace(another_voice(0.1, 0.1), active=active)
+    guard.note_rivals(others_speak)
+    assert all(guard.decide(own_voice).samples is not None for _ in range(40))
 
 
 def test_a_doubt_lets_in_a_voice_from_loudspeakers_only_while_the_stream_stays_its_own_talkers() -> None:
@@ -389,7 +405,6 @@ def test_under_loudspeakers_a_deaf_head_keeps_its_rest_for_half_a_second_however
     assert [guard.decide(loud).samples is None for _ in range(12)] == [n < muted_frames for n in range(12)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O240: a filtered frame's error rings into the next")
 def test_a_very_clean_passthrough_keeps_its_1_db_after_a_filtered_frame() -> None:
     vowel = 0.1 * np.cos(2 * np.pi * 140 * np.arange(3 * BLOCK) / RATE_HZ, dtype=np.float32).reshape(3, BLOCK)
     noise = 2e-4 * np.random.default_rng(0).standard_normal((3, BLOCK), np.float32)

@@ -483,29 +483,6 @@ def test_a_short_stream_that_began_under_the_loudspeakers_ends_and_nothing_is_li
     assert (room.streams[3], list(room.talkers.links)) == (THIRD if rests else THIRD + 1, [])
 
 
-def test_a_stream_that_began_under_the_loudspeakers_is_doubted_until_it_has_shown_whose_it_is(room: Room) -> None:
-    room.holders = frozenset({1})
-    room.talk({3: CAT, 1: ANN}, 1.5)
-    assert (THIRD, 3) in room.talkers.doubts
-    room.talk({3: CAT}, 1.5, pauses=False)
-    assert (room.streams[3], room.talkers.doubts) == (THIRD, ())
-
-
-def test_a_stream_that_is_doubted_so_ends_with_its_turn(room: Room) -> None:
-    room.holders = frozenset({1})
-    room.talk({3: CAT, 1: ANN}, 1.5)
-    room.talk({1: ANN}, 1.5, pauses=False)
-    assert THIRD not in room.streams.values()
-
-
-def test_two_seconds_of_speech_do_not_vouch_for_a_stream_that_has_long_been_open(room: Room) -> None:
-    room.holders = frozenset({1})
-    room.talk({3: CAT, 1: ANN}, 1)
-    room.talk({3: CAT, 1: ANN}, 6, reported=False, pauses=False)
-    room.talk({3: CAT, 1: ANN}, 1.5, pauses=False)
-    assert (THIRD, 3) in room.talkers.doubts
-
-
 @pytest.mark.parametrize(("holders", "waiting"), [({2}, {}), ((), {FIRST: 1})])
 def test_under_loudspeakers_a_stream_that_has_lost_its_track_ends(room: Room, holders: set[int], waiting: dict) -> None:
     room.holders = frozenset(holders)

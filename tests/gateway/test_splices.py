@@ -100,6 +100,16 @@ def test_a_stream_marks_what_it_lets_in_until_it_has_carried_its_talker_for_a_se
     assert marked == ([0, 1, 17] if len(senders) > 1 else [])
 
 
+@pytest.mark.parametrize(("is_drowned", "is_fragile"), [(False, False), (True, False), (True, True)])
+def test_a_stream_that_begins_under_loudspeakers_has_no_bare_first_frame(is_drowned: bool, is_fragile: bool) -> None:
+    context = Mock(**{"received.slots": [Mock(signals={1: b"bare"})]})
+    splices = SplicePoints(context, Mock(best_heard=lambda *_: 1))
+    splices.begins_drowned = is_drowned
+    frame = messages.Frame(100, 0, 1, 1, (1, 2), (), b"sound", fragile_start=is_fragile)
+    first = splices.spliced(Version(0, 0, 1, 1, 99).of_frame(frame), frame, Position(0, 0, 1, 1, 0), False, 0)
+    assert first.degraded == (is_fragile or not is_drowned)
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("deaf_s", [1.5, 1.516, 1.532, 1.548])  # around one slot
 def test_a_sequel_lost_as_the_gateway_went_deaf_is_fetched_though_other_nodes_were_heard(deaf_s: float) -> None:

@@ -171,8 +171,8 @@ def test_a_waiting_stream_is_silent_unless_it_is_doubted_and_then_is_its_microph
 
 @pytest.mark.parametrize(
     ("track", "waiting", "first"),
-    [(11, {}, 0), (10, {}, 0), (11, {"waits_at": 11}, 50)],
-    ids=["of another stream's place", "of its own", "of where it waits"],
+    [(11, {}, 0), (11, {"waits_at": 11}, 50)],
+    ids=["of another stream's place", "of where it waits"],
 )
 def test_a_doubt_that_lasts_keeps_a_stream_open_but_puts_no_words_under_its_name(
     track: int, waiting: dict, first: int, monkeypatch: pytest.MonkeyPatch

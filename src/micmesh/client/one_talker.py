@@ -23,6 +23,7 @@ class OneTalker:
     def __init__(self, stream: str) -> None:
         self.missed_s = 0.0  # of sound that came after later sound had been given
         self.is_cut_short = False  # sound after the first frame was withheld from the client's token
+        self.others_have_streams = False  # then this talker may have none only until their next turn
         self._stitcher = Stitcher(kept=[stream])
         self._stream = stream  # the stitched stream that is being given
         self._given_until = -math.inf
@@ -56,6 +57,7 @@ class OneTalker:
     def push(self, published: Event) -> list[Frame]:
         if isinstance(published, Groups):
             self._has_a_plan_with_anyone = bool(published.groups)
+            self.others_have_streams = not all(map(self._is_theirs, published.groups))
             self._was_planned |= any(map(self._is_theirs, published.groups))
         elif isinstance(published, SameTalker):
             self._talkers.add(SameTalker(published.room, _plan(published.stream), _plan(published.earlier)))

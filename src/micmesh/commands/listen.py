@@ -1,7 +1,7 @@
 """Writes one talker's stream to standard output as plain PCM: 16 kHz, mono, 16-bit little-endian.
 
 The stream is muted between its talker's turns, which delays it by 128 ms; --ungated gives it at once and exactly.
-It resumes by itself after a break, follows the talker into every linked stream, and stops when they leave.
+It resumes by itself after a break, follows the talker into every linked stream, and stops when nobody has one.
 It exits with an error if some of their sound came too late for its place, or was withheld from its token.
 With no stream named, it lists the room's streams.
 
@@ -18,7 +18,6 @@ import os
 import sys
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing, suppress
-from functools import partial
 
 import uvloop
 
@@ -78,7 +77,10 @@ async def _frames(
 ) -> AsyncGenerator[Frame]:
     """Raises InputError at the end if any sound had to be left out. A gateway's own address tells of no `meeting`."""
     gate, talker, now_s = Gate(), OneTalker(stream), asyncio.get_running_loop().time
-    meetings_state = partial(_state_of, client, room, meeting)
+
+    async def meetings_state() -> str:
+        state = await _state_of(client, room, meeting)
+        return "between turns" if talker.others_have_streams and (state == "open" or not meeting) else state
 
     def through_the_gate(frames: list[Frame], *, flushes: bool) -> list[Frame]:
         passed = [it for frame in frames for it in gate.push(frame)] if gated else frames
@@ -109,7 +111,7 @@ async def _frames(
 async def _next(
     events: AsyncGenerator[Event], stops_at_s: float | None, meetings_state: Callable[[], Awaitable[str]]
 ) -> Event | None:
-    """None at that time. But nobody can be heard in a mute or an outage, so the wait begins anew after those."""
+    """None at that time. But the wait begins anew after a mute, an outage, or other people's turns."""
     coming, was_deaf = asyncio.ensure_future(anext(events, None)), False
     wait_s = None if stops_at_s is None else stops_at_s - asyncio.get_running_loop().time()
     try:

@@ -21,7 +21,10 @@ from micmesh.dsp.primitives.units import BLOCK, Samples
 _STEP_PER_ERROR = 0.4  # adds 1.3% to the error that is there already
 PLAIN_STEP_PER_FLOOR = 0.6  # of a passthrough: adds 3% to the microphone's own noise
 _FLOOR_FOUND_BLOCKS = 100  # a stream is born in mid-sentence, and its quietest block so far may be loud
+_GATED_BLOCKS, _MOST_GATED_BLOCKS = 160, 960  # of sound, for which one closing of a gate counts, and many do
 _FADE = np.sin(np.pi / 2 * np.minimum(np.arange(BLOCK, dtype=np.float32) / 64, 1)) ** 2  # 4 ms
+_MIXED_IMPURITY = 0.4
+_RINGING_PER_ERROR = 1e-3  # in power: what any filter that is run over the stream spreads into the next frame
 _FADE_PER_ERROR = 0.25  # the most that fading from or to silence may add to a frame's error
 
 
@@ -31,21 +34,45 @@ class Guard:
     def __init__(self, caution: float, silent_rests: bool = False) -> None:
         self._policy = Policy(caution, silent_rests)
         self._floor = NoiseFloor()
-        self._blocks = 0
+        self._blocks = self._gated_blocks = 0
+        self._has_sound = False  # the last block of the reference
         self._usual_energy = 0.0  # when the talker last spoke
         self._last = GuardDecision(None)
+        self._ringing_power = 0.0
 
     @property
     def floor_rms(self) -> float:
-        return self._floor.rms
+        """A gate that closes to digital silence hides the floor, which may then be as low as any."""
+        return 0.0 if self._gated_blocks else self._floor.rms
 
     @property
     def knows_the_floor(self) -> bool:
         return self._blocks >= _FLOOR_FOUND_BLOCKS
 
-    def note_identity(self, is_unsure: bool) -> None:
-        """Says whether the stream may be the very person's whom the filter takes for another."""
-        self._policy.is_unsure = is_unsure
+    @property
+    def is_between_turns(self) -> bool:
+        return self._policy.is_between_turns
+
+    @property
+    def is_silent(self) -> bool:
+        return self._last.is_silent
+
+    @property
+    def is_mixed(self) -> bool:
+        """Whether the stream has let in so much other sound that it may soon pass for another person's."""
+        return self._policy.impurity() > _MIXED_IMPURITY
+
+    @property
+    def others_are_amplified(self) -> bool:
+        return self._policy.others_are_amplified
+
+    def begin_a_stream(self) -> None:
+        """What has gone out so far is not in the stream that it guards from now on."""
+        self._policy.begin_a_stream()
+
+    def note_rivals(self, others_speak: bool) -> None:
+        """Says whether another talker accounts for the sound of the next frame."""
+        self._policy.others_speak = others_speak
 
     def note_loudspeakers(self, others_are_amplified: bool) -> None:
         """Says whether anybody but this stream's talker speaks through loudspeakers."""
@@ -87,17 +114,27 @@ class Guard:
         elif estimate.usual_energy < self._usual_energy / 2:
             self._policy.forget_the_level()
 
+    def _note_the_floor(self, reference: Samples) -> None:
+        self._floor.update(reference)
+        self._blocks += 1
+        had_sound, self._has_sound = self._has_sound, bool(reference.any())
+        if self._has_sound:
+            self._gated_blocks = max(self._gated_blocks - 1, 0)
+        elif had_sound:
+            self._gated_blocks = min(self._gated_blocks + _GATED_BLOCKS, _MOST_GATED_BLOCKS)
+
     def _at_the_reference(self, estimate: Estimate, elsewhere: bool) -> GuardDecision:
         reference, outlook = estimate.reference, estimate.outlook
         assert reference is not None
-        self._floor.update(reference)
-        self._blocks += 1
+        self._note_the_floor(reference)
         before = self._policy.option if self._last.substitute is None else FILTERED  # so it has nothing to fade from
         option = self._policy.choose(outlook, estimate.active, _energy(estimate), elsewhere)
-        if option == SILENCE or (estimate.is_anothers and not elsewhere):
-            return GuardDecision(None)
         power = float(reference.dot(reference)) / BLOCK
         errors = np.full(PASSTHROUGH + 1, self._floor.rms**2) if outlook is None else np.exp(outlook.log_errors) * power
+        ringing_power = self._ringing_power
+        self._ringing_power = 0.0 if option == PASSTHROUGH else _RINGING_PER_ERROR * float(errors[option])
+        if option == SILENCE or (estimate.is_anothers and not elsewhere):
+            return GuardDecision(None)
         step, noise_power = _STEP_PER_ERROR * math.sqrt(errors[option]), float(errors[PASSTHROUGH])
         if option == PASSTHROUGH:
             # The gateway follows a fragile end with the bare microphone, which would be the loud frame that was muted.
@@ -105,7 +142,7 @@ class Guard:
             if may_be_the_talker and not self._policy.hears_loudspeakers(estimate.active):
                 noise_power = min(noise_power, self._floor.rms**2)
             plain_step = PLAIN_STEP_PER_FLOOR * self._floor.rms * min(self._blocks / _FLOOR_FOUND_BLOCKS, 1)
-            return GuardDecision(reference, min(step, plain_step), noise_power=noise_power)
+            return GuardDecision(reference, min(step, plain_step), noise_power=noise_power, ringing_power=ringing_power)
         return GuardDecision(self._faded(estimate.voice, reference, before, errors[option]), step, True, noise_power)
 
     def _faded(self, voice: Samples, reference: Samples, before: int, error_power: float) -> Samples:

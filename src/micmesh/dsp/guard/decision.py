@@ -21,6 +21,7 @@ class GuardDecision:
     filtered: bool = False  # if not, the block is the reference's own signal, or silence
     noise_power: float = math.inf  # of all at the reference but the talker; infinite if nothing is promised
     substitute: int | None = None  # a node whose own signal is to be sent in the block's place, degraded
+    ringing_power: float = 0.0  # that the error of the frame before spreads into this one
 
     @property
     def is_silent(self) -> bool:
@@ -37,8 +38,8 @@ def fragile_ends(decision: GuardDecision) -> tuple[bool, bool]:
 
 
 def is_faint(decision: GuardDecision, floor_rms: float, step: float = 0.0) -> bool:
-    """Whether its microphone has so little noise that coding at that step, and rounding, add a good part to it."""
-    least_power = _NOISE_PER_ERROR * (_ROUNDING_RMS**2 + step**2 / 12)
+    """Whether its microphone has so little noise that coding at that step, rounding and ringing add much to it."""
+    least_power = _NOISE_PER_ERROR * (_ROUNDING_RMS**2 + step**2 / 12 + decision.ringing_power)
     if decision.samples is None or floor_rms**2 > least_power:
         return False
     return not decision.filtered or decision.noise_power < least_power

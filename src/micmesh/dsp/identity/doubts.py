@@ -27,11 +27,7 @@ _Doubt = tuple[float, Talker, int]  # with its chance
 def doubts(
     seats: Mapping[int, Seat], speakers: Mapping[int, Talker], beliefs: Beliefs, limits: Thresholds, news: TrackNews
 ) -> tuple[tuple[int, int], ...]:
-    """Each is a stream, and a track that does not feed it, where its talker may be speaking or may speak next.
-
-    A stream with its own track may be anybody's, since the loudspeakers drowned its first words.
-    """
-    nameless = [(talker.last_stream, track) for track, talker in speakers.items() if talker.is_drowned]
+    """Each is a stream, and a track that does not feed it, where its talker may be speaking or may speak next."""
     found = [
         *_believed(seats, speakers, beliefs, limits),
         *_at_shared_places(seats, speakers, beliefs, limits, news.slot),
@@ -40,9 +36,9 @@ def doubts(
     likeliest = dict.fromkeys(
         (talker.last_stream, track)
         for _, talker, track in sorted(found, key=lambda it: -it[0])
-        if talker.is_live and speakers.get(track) is not talker
+        if talker.is_live and talker.paused_slot is None and speakers.get(track) is not talker
     )
-    return tuple(sorted([*nameless, *likeliest][:_MOST_DOUBTS]))
+    return tuple(sorted([*likeliest][:_MOST_DOUBTS]))
 
 
 def _believed(

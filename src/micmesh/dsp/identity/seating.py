@@ -30,7 +30,6 @@ class Thresholds(NamedTuple):
     mixed: float = 0.25  # unless it has carried `link_s` of other people, and this much for each second of them
     unshared_mixed: float = 0.05  # or this much, where nobody has been heard to share the place
     changeover_s: float = 1.2  # and then this in all, which is more than any change of voice takes to be noticed
-    own: float = 0.5  # one that began under the loudspeakers must have carried its talker for this share of its time
     real: float = 0.1  # a stream that is less likely to be anybody's ends
     unheard_s: float = 3.0  # so does one whose voice no head has reported, after this long a silence
     alike: float = 2.0  # and one that matches another voice on the loudspeakers by this log-likelihood ratio
@@ -75,7 +74,7 @@ def seat_everyone(
     def may_rest(talker: Talker) -> bool:
         is_new = talker.track in seats and SLOT_S * (news.slot - seats[talker.track].heard_slot) < limits.unheard_s
         is_distinct = is_new or not _may_be_a_double(talker, seats.get(talker.track), holders, beliefs, limits)
-        return beliefs.is_real[talker] > limits.real and is_distinct and not talker.is_drowned
+        return beliefs.is_real[talker] > limits.real and is_distinct
 
     silent = [talker for talker in talkers if talker.is_live and may_rest(talker)]
     homes = {it: track for track, chances in beliefs.sits_at.items() for it in silent if chances[it] > 0.5}
@@ -106,10 +105,10 @@ def _may_be_a_double(
 ) -> bool:
     """Whether its stream could be silent for good while its talker speaks elsewhere, with nothing to show it.
 
-    Loudspeakers disguise a voice.
+    Loudspeakers disguise a voice, and a few frames of theirs outweigh all of a short remark.
     """
     voice, carried_s = beliefs.voiceprints[talker], beliefs.carried_s[talker]
-    if not voice.seconds:
+    if not voice.seconds or (talker.is_drowned and carried_s < limits.link_s):
         return True
     return any(
         voice.log_likelihood_ratio(beliefs.voiceprints[it]) > limits.alike

@@ -15,7 +15,6 @@ _LASTING_SLOTS = round(2 / SLOT_S)  # by then a voice is known, and a talker who
 class Doubt(NamedTuple):
     may_be_elsewhere: bool  # the talker may be speaking, though the stream's filter does not hear them
     passes_the_gate: bool  # that is likely enough to put the words under their name. Most doubts are wrong.
-    is_unsure: bool  # nobody knows whose stream it is, or another stream may be the same person's
 
 
 class Doubts:
@@ -32,17 +31,14 @@ class Doubts:
         coming = self._plans.newest.published if self._plans.newest else ()
         slots = {track: slots for (stream, track), slots in self._sounded_slots.items() if stream == group.stream}
         is_speaking = not group.is_waiting and self._separator.speaking_chance(group.track) > 0.5
-        is_drowned = group.track in slots and not is_speaking
         next_tracks = {it.track for it in coming if it.stream == group.stream and not it.is_waiting}
         slots |= dict.fromkeys(next_tracks, 0)
         # While this place speaks, the tracker has only not yet matched a stray sound with it.
         here = (group.track, NO_TRACK) if is_speaking else (group.track,)
         sounding = {track for track in slots if track not in here and self._sounds(track)}
         shared = {it.track for it in coming if it.track in sounding and slots[it.track] > _LASTING_SLOTS}
-        is_likely = bool(
-            (sounding - shared) & (next_tracks | {group.place})
-        )  # it is about to move there, or waits there
-        return Doubt(is_drowned or bool(sounding), is_likely, is_unsure=is_drowned or bool(shared))
+        likely = next_tracks | {group.place}  # it is about to move there, or waits there
+        return Doubt(bool(sounding), bool((sounding - shared) & likely))
 
     def _sounds(self, track: int) -> bool:
         return self._separator.speaking_chance(track) > MAYBE_SPEAKING

@@ -12,6 +12,7 @@ from micmesh.dsp.mwf.separator import Separator
 from micmesh.node.head.assignment import Assignment
 from micmesh.node.head.doubts import MAYBE_SPEAKING, Doubts
 from micmesh.node.head.jitter_buffer import JitterBuffer
+from micmesh.node.head.pauses import Pauses
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import (
@@ -19,6 +20,7 @@ from micmesh.protocol.messages import (
     DetailRequest,
     Frame,
     FrameRequest,
+    Message,
     Ready,
     Signal,
     Topic,
@@ -69,6 +71,7 @@ class Emitter:
         self._floor = floor  # of this node's microphone, since it booted
         self._assignment = Assignment()
         self._doubts = Doubts(plans, separator)
+        self._pauses = Pauses(separator)
         self._guards: dict[int, Guard] = {}
         self._moves: dict[int, int] = {}
         self._asked_slots: dict[int, int] = {}  # when each reference was last asked for detail
@@ -76,11 +79,12 @@ class Emitter:
         self._reserve: dict[tuple[int, int], _Judged] = {}  # its partner's
         self._wanted_slots: dict[int, int] = {}  # by stream: the last for which the gateway asked
         self.judged: list[tuple[int, int, int]] = []  # stream, slot and `active_percent`, for the node's log
-        self.reports: list[DeadReference] = []  # for the coordinator, until the head takes them
+        self.reports: list[Message] = []  # for the coordinator, until the head takes them
 
     def arrange(self, plan: Plan, assignment: Assignment) -> None:
         """A guard lasts as long as its track is among the assignment, and stays put."""
         self._assignment, self._wanted_slots = assignment, {}
+        self._pauses.arrange(plan)
         if assignment.groups:
             self._forget_the_moved(plan)
         tracks = [group.track for group in assignment.groups]
@@ -100,14 +104,19 @@ class Emitter:
         partner = plan.partner_of(self._link.me)
         is_alone = partner is not None and self._has_fallen_silent(partner, plan, slot)
         self._doubts.count_a_slot()
-        for group in self._assignment.groups:
+        for planned in self._assignment.groups:
+            its_plan, group = self._resumed(planned, slot) or (plan, planned)
             estimate, emits = estimates[group.track], group.head == self._link.me
             if plan.inseparable and not group.is_candidate:  # the stream is everybody's
                 active = max(self._separator.speaking_chance(it.track) for it in plan.groups if it.nodes)
                 estimate = replace(estimate, outlook=None, active=active)
             guard, doubt = self._guards[group.track], self._doubts.of(group)
-            guard.note_identity(doubt.is_unsure)
+            guard.note_rivals(self._separator.rivals_chance(group.track) > 0.5)
+            if group.is_candidate:
+                guard.begin_a_stream()
             decision = self._decide(group, slot, estimate, doubt.may_be_elsewhere)
+            if emits and not on_probation and (report := self._pauses.report(plan, group, slot, estimate, guard)):
+                self.reports.append(report)
             if doubt.passes_the_gate and not (decision and decision.is_silent):
                 estimate = replace(estimate, active=max(estimate.active, UNJUDGED))
             is_published = not (on_probation or group.is_candidate)
@@ -116,7 +125,7 @@ class Emitter:
             if decision is None:  # the gateway will send a degraded frame
                 continue
             emits |= partner is not None and (is_alone or self._wanted_slots.get(group.stream) == slot)
-            judged = _Judged(plan, group, slot, estimate, decision, guard)
+            judged = _Judged(its_plan, group, slot, estimate, decision, guard)
             if is_published and emits:
                 self._send(judged)
             elif is_published and partner is not None:
@@ -149,6 +158,13 @@ class Emitter:
         has_speech = others_speak or any(it.has_speech for it in self._emitted.values())
         # With DANSE, other heads depend on this one's members even while its own talker is silent.
         self._jitter_buffer.note_speech(self._settings.danse or has_speech)
+
+    def _resumed(self, group: Group, slot: int) -> tuple[Plan, Group] | None:
+        """A stream that goes on after a pause is born at its onset, a little before the plan that names it begins."""
+        if not group.is_candidate or not (newest := self._plans.newest):
+            return None
+        born = (it for it in newest.published if it.track == group.track and it.born_slot <= slot)
+        return next(((newest, it) for it in born if (it.nodes, it.head) == (group.nodes, group.head)), None)
 
     def _has_fallen_silent(self, partner: int, plan: Plan, slot: int) -> bool:
         """It may have died, and the plan that says so takes half a second."""

@@ -24,12 +24,11 @@ from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import (
     ClearWanted,
-    DeadReference,
     FrameRequest,
     GroupSignalsRequest,
+    Message,
     Overloaded,
     Topic,
-    VoiceReport,
     group_source,
     inbox_topic,
 )
@@ -127,10 +126,10 @@ class Head:
             self._aim()
         return now_s if self._voices.work() else math.inf
 
-    def take_voice_reports(self) -> list[VoiceReport | DeadReference]:
-        """For the coordinator: how its talkers sound, and which of their references have died."""
-        dead, self._emitter.reports = self._emitter.reports, []
-        return [*self._voices.take(), *dead]
+    def take_voice_reports(self) -> list[Message]:
+        """For the coordinator: how its talkers sound, when they stop and begin, and which references have died."""
+        others, self._emitter.reports = self._emitter.reports, []
+        return [*self._voices.take(), *others]
 
     def take_activity(self) -> list[tuple[int, int, int]]:
         """The stream, slot and `active_percent` of each frame that it has judged, even if it could not send it."""
