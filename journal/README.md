@@ -88,6 +88,7 @@ current, or names the page that replaced it.
 | [front-door.md](front-door.md) | The front door copies bytes unread, and clients share one list of events in place of a queue each. |
 | [front-door-attack.md](front-door-attack.md) | Roles, codes, floods and mute held under two independent attacks. What they found is mended, but for two small things. |
 | [slips.md](slips.md) | Dropped blocks in a recording are found by matching each second against the room's recent pattern of paths. |
+| [following.md](following.md) | A recording that slips every few seconds is followed frame by frame, and short files are joined where the sound agrees. |
 | [folders.md](folders.md) | Every track of a folder is read by its content, and the pieces are laid on one timeline. |
 | [library.md](library.md) | `micmesh.separate` runs the mesh's stages in a plain loop, with no radio and no lab. |
 | [late-cards.md](late-cards.md) | Uneven sound was taken for a slipping clock and a congested radio. A fixed delay is found from the first seconds of sound, and still costs 2 dB. |

@@ -2,6 +2,8 @@
 
 State: closed, not reproduced
 
+Also: KN53
+
 Found by: CI, before the review of 0b20f5c, which listed it as a lead.
 
 **How it showed.** Once, in CI, with no figures. It has not failed since.

@@ -19,7 +19,7 @@ from micmesh.proxy.access import tokens
 from micmesh.proxy.captions.captioner import Worker
 from micmesh.proxy.captions.live import LiveCaptions
 from micmesh.proxy.captions.peers import Notice, Rank
-from tests.gateway.scripted_room import live_room, venue
+from tests.gateway.scripted_room import free_access, live_room, proxy, venue
 from tests.ports import reserved_port
 from tests.proxy.recognisers import script_captions
 from tests.proxy.talking_venue import PHRASE_S, RECOGNISER, SECRET, Screen, eventually, hall, servers
@@ -158,3 +158,30 @@ def test_a_proxy_keeps_a_room_through_unanswered_requests_and_gives_it_up_when_i
 
     assert all(leads(at_s, at_s % 4 > 0) for at_s in range(60))
     assert not leads(75, True)
+
+
+@pytest.mark.slow
+def test_a_room_for_which_no_captioner_has_space_is_captioned_at_the_proxy(monkeypatch):
+    script_captions(monkeypatch, [("1", "good morning", True)] * 600, 0.2)
+    gateways, outer = {name: free_access(SECRET) for name in ("aspen", "birch")}, free_access(SECRET)
+
+    async def rooms_of_the_captioner():
+        listed = (await Client(outer.url, SECRET).request("GET", "captioners"))["captioners"]
+        return [room for it in listed for room in it["rooms"]]
+
+    async def story():
+        aspen, birch = (live_room(name).serving(access) for name, access in gateways.items())
+        worker = Worker(outer.url, tokens.issue(SECRET, "box", "captioner", "*", 600), None, 1)
+        async with (
+            aspen,
+            birch,
+            proxy({name: it.url for name, it in gateways.items()}, outer),
+            vital.alongside(worker.run()),
+        ):
+            await eventually(rooms_of_the_captioner)  # though nobody reads
+            screens = [Screen(name, outer.url) for name in gateways]
+            async with vital.alongside(*(it.follow() for it in screens)):
+                await eventually(lambda: all(it.lines for it in screens))
+                assert len(await rooms_of_the_captioner()) == 1
+
+    asyncio.run(story())
