@@ -8,9 +8,12 @@ from unittest.mock import patch
 import nats
 import pytest
 
+from micmesh.archive import stores
 from micmesh.archive.nats_replica import NatsReplica
 from micmesh.archive.patient_client import MOST_TIMEOUTS, PatientClient
+from micmesh.archive.tiers.texts import Source, Text
 from tests.archive.servers import TOKEN, Servers
+from tests.archive.tiered import BEGINS_AT, TieredServers, record
 
 
 def test_a_busy_link_excuses_no_answer_once_a_ping_has_come_back():
@@ -22,6 +25,19 @@ def test_a_busy_link_excuses_no_answer_once_a_ping_has_come_back():
     with pytest.raises(nats.errors.TimeoutError):
         asyncio.run(story())
     assert next(turns) == 1 + MOST_TIMEOUTS
+
+
+@pytest.mark.slow
+def test_an_hour_with_more_text_than_a_message_holds_is_read(tmp_path):
+    async def story():
+        await (archive := stores.Servers(servers.urls, TOKEN, 30)).orders("fir")
+        assert await archive.add_texts("fir", lines)
+        return await archive.texts("fir", lines[0].hour)
+
+    lines = [Text(f"{it:05}", 0, b"word " * 300, (Source("7-1-x", BEGINS_AT, BEGINS_AT),)) for it in range(6000)]
+    with TieredServers(tmp_path) as servers:
+        record(servers.urls, seconds=2)
+        assert asyncio.run(story()) == lines
 
 
 @pytest.mark.slow

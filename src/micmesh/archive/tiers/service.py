@@ -19,7 +19,7 @@ from nats.aio.msg import Msg
 
 from micmesh import vital
 from micmesh.archive.accounts import streams_folder
-from micmesh.archive.nats_replica import escaped, rooms_of
+from micmesh.archive.nats_replica import REST, escaped, rooms_of
 from micmesh.archive.tiers.identity import KnownStore
 from micmesh.archive.tiers.keyring import share_keys
 from micmesh.archive.tiers.mover import File, Mover
@@ -40,6 +40,7 @@ _REPLY_WITHIN_S = 0.05  # or it says that it is busy, so no client waits for a s
 _REPLY_KEPT_S = 30.0
 _STALL_S = 15.0  # of NATS, which a sweep waits out: without its mover, an erasure writes far more
 _RELOADED_WITHIN_S = 2.0
+_PIECE_BYTES = 2 << 20
 _ROOMS_AT_ONCE = 2
 _MOST_JOBS = 64  # of a room, so that its gateway cannot take the other rooms' memory
 
@@ -126,6 +127,7 @@ class _Room:
         self._mover = Mover(self._nats, self._nats, store, outer=settings.store.outer)
         self._lock = asyncio.Lock()
         self._jobs: dict[str, asyncio.Task[Reply]] = {}
+        self._rests: dict[str, memoryview] = {}  # of replies
 
     async def run(self) -> None:
         async with AsyncExitStack() as stack, vital.alongside(self._keep_moving()):
@@ -178,6 +180,9 @@ class _Room:
             return Reply(problem=f"the mover failed: {error!r}")
 
     async def _receive(self, message: Msg) -> None:
+        if rest := self._rests.pop((message.headers or {}).get(REST, ""), None):
+            await self._respond(message, rest)
+            return
         with suppress(*MALFORMED):
             id, request = msgspec.msgpack.decode(message.data, type=tuple[str, Request])
             if len(self._jobs) >= _MOST_JOBS * (1 + (id in self._jobs)):
@@ -201,7 +206,16 @@ class _Room:
         if (await asyncio.wait([job], timeout=_REPLY_WITHIN_S))[0]:
             reply = job.result()
             self._jobs.pop(id, None)
-        with suppress(nats.errors.Error, OSError, RuntimeError):
-            await message.respond(msgspec.msgpack.encode(reply))
+        await self._respond(message, memoryview(msgspec.msgpack.encode(reply)))
         self._jobs.pop(message.reply, None)
         return reply
+
+    async def _respond(self, message: Msg, packed: memoryview) -> None:
+        """An hour's texts may be more than one message holds."""
+        message.headers = None  # nats-py answers with those of the request
+        if rest := packed[_PIECE_BYTES:]:
+            self._rests = dict([*self._rests.items()][-_MOST_JOBS:]) | {message.reply: rest}
+            asyncio.get_running_loop().call_later(_REPLY_KEPT_S, lambda: self._rests.pop(message.reply, None))
+            message.headers = {REST: message.reply}
+        with suppress(nats.errors.Error, OSError, RuntimeError):
+            await message.respond(bytes(packed[:_PIECE_BYTES]))
