@@ -405,12 +405,16 @@ def test_under_loudspeakers_a_deaf_head_keeps_its_rest_for_half_a_second_however
     assert [guard.decide(loud).samples is None for _ in range(12)] == [n < muted_frames for n in range(12)]
 
 
-def test_a_very_clean_passthrough_keeps_its_1_db_after_a_filtered_frame() -> None:
+_O240 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O240: an error that was not foretold rings too")
+
+
+@pytest.mark.parametrize("foretold_error", [0.02, pytest.param(0.001, marks=_O240)])
+def test_a_very_clean_passthrough_keeps_its_1_db_after_a_filtered_frame(foretold_error: float) -> None:
     vowel = 0.1 * np.cos(2 * np.pi * 140 * np.arange(3 * BLOCK) / RATE_HZ, dtype=np.float32).reshape(3, BLOCK)
     noise = 2e-4 * np.random.default_rng(0).standard_normal((3, BLOCK), np.float32)
     guard, sent = Guard(1), []
     for image, heard, risk in zip(vowel, vowel + noise, [1e-9, 1e-9, 0.5], strict=True):
-        outlook = outlook_of([0.02, 1, 0.1], [risk, 0.99])
+        outlook = outlook_of([foretold_error, 1, 0.1], [risk, 0.99])
         estimate = Estimate(0.85 * image, heard, ((1, 0), (2, 0)), 1.0, float(image @ image), outlook)
         sent.append(guard.decide(estimate))
     if [it.filtered for it in sent] != [True, True, False]:

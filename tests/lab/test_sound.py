@@ -29,6 +29,14 @@ def test_every_talker_gets_a_stream_that_beats_the_best_microphone(tmp_path: Pat
     assert report["late_share"] <= 0.005
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN48: other voices leak in")
+def test_other_sound_is_15_db_under_a_talker_in_every_frame_of_their_speech(tmp_path: Path) -> None:
+    measure(tmp_path, "duration_s = 12", 'name = "elm"')
+    frames = np.genfromtxt(tmp_path / "run/detail/elm.csv", delimiter=",", names=True)
+    assert frames["snr_db"][frames["checked"] == 1].min() > 15
+
+
 def test_filtering_comes_back_when_a_head_and_then_the_coordinator_die(tmp_path: Path) -> None:
     faults = (
         'fault = [{ at_s = 22, target = "head" }, { at_s = 31, target = "coordinator", disk = "empty", for_s = 2 }]'

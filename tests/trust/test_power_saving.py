@@ -50,6 +50,13 @@ def test_clocks_are_close_enough_for_a_stream_to_change_microphones_while_multic
     assert all(life.keeper.hold_s == pytest.approx(DTIM_MS / 1000, abs=0.005) for life in room.lives.values())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN35: beacons that are held so long leave clocks apart")
+def test_they_are_also_if_it_is_held_for_three_beacons():
+    room = ClockRoom(seed=1, nodes=12, radio=Radio(loss=0.02, wifi=Wifi(driver_us=300, dtim_ms=307.2)))
+    room.run_to(20)
+    assert np.ptp(room.errors_s(10, 20, list(room.lives)), axis=0).max() < 2e-3
+
+
 @pytest.mark.parametrize(
     "radio",
     [
