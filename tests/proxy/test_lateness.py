@@ -35,7 +35,16 @@ def test_only_frames_that_were_held_up_are_marked_however_the_bytes_are_cut(seed
         assert not isinstance(event, Frame) or from_message(body) == replace(event, late=held_s > 0.16)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FS3: no frame has shown it the room's clock yet")
 def test_a_connections_first_frame_is_marked_too() -> None:
     burst = [replace(FRAME, captured_at=1.8e9 + at_s - 0.14, emitted_at=1.8e9 + at_s) for at_s in (0, 1.3)]
-    assert b'"late":true' in LateMarker().passed(b"".join(on_the_wire(to_message(it)) for it in burst), 77.0)
+    marker = LateMarker(told_ahead_s=77.0 - 1.8e9 - 1.3, asked_at_s=77.0 - 1.35)
+    passed = marker.passed(b"".join(on_the_wire(to_message(it)) for it in burst), 77.0)
+    assert passed.count(b'"late":true') == 1 and passed.endswith(to_message(burst[1]))
+
+
+def test_a_clock_that_was_set_back_since_the_proxy_heard_of_it_marks_frames_only_at_first() -> None:
+    marker = LateMarker(told_ahead_s=77.0 - 1.8e9 - 60)
+    for at_s in (0, 1.1):
+        sent = on_the_wire(to_message(replace(FRAME, captured_at=1.8e9 + at_s - 0.14, emitted_at=1.8e9 + at_s)))
+        passed = marker.passed(sent, 77.0 + at_s)
+    assert passed == sent

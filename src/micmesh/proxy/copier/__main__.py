@@ -101,8 +101,9 @@ class _End(asyncio.Protocol):
             self.opening.cancel()
 
     def join(self, gateway: "_End", asked: messages.Join) -> None:
+        marker = LateMarker(asked.ahead_s, time.monotonic())
         self._other, self._pass_on = gateway, partial(self._pass_on_chatter, gateway, Chatter())
-        gateway._other, gateway._pass_on = self, partial(gateway._pass_on_the_head, self, asked.may_switch)
+        gateway._other, gateway._pass_on = self, partial(gateway._pass_on_the_head, self, asked.may_switch, marker)
         gateway.write(asked.request)
         self._release()
         gateway._release()
@@ -113,7 +114,7 @@ class _End(asyncio.Protocol):
         else:
             self.close(flushes=False)
 
-    def _pass_on_the_head(self, client: "_End", may_switch: bool, data: bytes) -> None:
+    def _pass_on_the_head(self, client: "_End", may_switch: bool, marker: LateMarker, data: bytes) -> None:
         self._held += data
         if answer := rewritten(self._held, may_switch=may_switch):
             (status, begun), self._held, self._pass_on = answer, b"", client.write
@@ -121,7 +122,7 @@ class _End(asyncio.Protocol):
             head, gap, rest = begun.partition(b"\r\n\r\n")
             client.write(head + gap)
             if status == HTTPStatus.SWITCHING_PROTOCOLS:
-                self._pass_on = partial(client._write_marked, LateMarker())
+                self._pass_on = partial(client._write_marked, marker)
             self._pass_on(rest)
             if not begun:
                 client.close(flushes=True)

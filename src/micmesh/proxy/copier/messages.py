@@ -47,6 +47,7 @@ class Join(_About):
     gateway: int
     request: bytes
     may_switch: bool  # the client has asked for a WebSocket
+    ahead_s: float  # see `LateMarker`
 
 
 class Opened(_About):

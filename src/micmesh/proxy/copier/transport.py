@@ -1,6 +1,7 @@
 """A connection that the copier reads and writes, as the proxy sees it."""
 
 import asyncio
+import math
 import socket
 from collections.abc import Callable
 from contextlib import suppress
@@ -65,11 +66,16 @@ class CopiedTransport(asyncio.Transport):
         self._lose()
 
     def join(
-        self, gateway: "CopiedTransport", request: bytes, may_switch: bool, answered: Callable[[int], None]
+        self,
+        gateway: "CopiedTransport",
+        request: bytes,
+        may_switch: bool,
+        answered: Callable[[int], None],
+        ahead_s: float = math.inf,
     ) -> None:
         """See `Join`. `answered` is given the status of the gateway's answer."""
         gateway._answered = answered
-        self._channel.send(messages.Join(self.number, gateway.number, request, may_switch))
+        self._channel.send(messages.Join(self.number, gateway.number, request, may_switch, ahead_s))
 
     def receive(self, message: Message) -> None:
         match message:

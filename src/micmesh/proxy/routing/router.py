@@ -1,8 +1,10 @@
 """Admits a listener, connects to the room's gateway, and leaves the two to the copier."""
 
 import asyncio
+import math
 import re
 import socket
+import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -81,7 +83,9 @@ class Router:
         self._slow_readers.watch(room, connection)
         may_switch = head.headers.get("Upgrade", "").lower() == "websocket"
         request = self._head_for(head, history, room) + head.rest
-        client.join(upstream, request, may_switch, partial(self._admission.answered, attempt))
+        rooms_lead_s = self._meetings.of(room).liaison.ahead_s
+        ahead_s = math.inf if rooms_lead_s is None else time.monotonic() - time.time() - rooms_lead_s
+        client.join(upstream, request, may_switch, partial(self._admission.answered, attempt), ahead_s)
         if attempt.grant:
             self._close_when_lapsed(attempt.grant, upstream)
 
