@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from micmesh.protocol.fitness import Standing
 from micmesh.protocol.link import Heard, Link
-from micmesh.protocol.messages import Frame, Heartbeat, HighestEpoch, Outdated, ReplicaSet, Topic, inbox_topic
+from micmesh.protocol.messages import Frame, Heartbeat, HighestEpoch, LastPlan, Outdated, ReplicaSet, Topic, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID, Plan, counter_of
 from micmesh.protocol.security.vetting import FREE_COUNTER
 from micmesh.protocol.starvation import Starvation
@@ -17,6 +17,7 @@ from micmesh.protocol.timing import REPLICA_SET_EVERY_S
 
 SILENCE_S = 0.7  # a coordinator unheard for this long has no more claim on its followers
 _PROTEST_EVERY_S = 1.0
+_REMIND_EVERY_S = 0.2
 
 
 class PlanFollower:
@@ -26,7 +27,7 @@ class PlanFollower:
         self.newest: Plan | None = None
         self.following = 0  # how many nodes follow the newest plan's author
         self._most_following: dict[int, int] = {}  # by epoch, of the plans that it remembers
-        self._protested_at_s = self._vouched_at_s = -math.inf
+        self._protested_at_s = self._vouched_at_s = self._reminded_at_s = -math.inf
         self.heard_at_s = -math.inf  # when the newest plan's author last spoke
         self.gateway_heard_at_s: float | None = None  # when a gateway did, if one ever has
         self.attended_s = 0.0  # for how long, in all, gateways have been heard
@@ -94,6 +95,12 @@ class PlanFollower:
     def adopt(self, plan: Plan) -> None:
         """Takes a plan known from elsewhere, so that no lower epoch is followed again."""
         self._append(plan)
+
+    def remind(self, now_s: float) -> None:
+        """A gateway repeats the last plan while no coordinator is heard, for nodes that have just booted."""
+        if self.newest and now_s > max(self.heard_at_s + self.silence_s, self._reminded_at_s + _REMIND_EVERY_S):
+            self._reminded_at_s = now_s
+            self._link.send(Topic.HEARTBEATS, LastPlan(self.newest))
 
     def _vouch(self, at_s: float) -> None:
         if self.newest and counter_of(self.newest.epoch) >= FREE_COUNTER and at_s - self._vouched_at_s > SILENCE_S:

@@ -67,6 +67,7 @@ class TimeRequest(Wire, frozen=True, tag=2):
 
     challenge: Serial
     handicap: Handicap = 0
+    is_first: bool = False  # the asker has had no room time since it booted, and so has heard no earlier plan
 
 
 class TimeReply(Wire, frozen=True, tag=3):

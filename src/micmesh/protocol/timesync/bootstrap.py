@@ -23,7 +23,7 @@ class TimeBootstrap:
         self._asked: deque[tuple[float, int]] = deque(maxlen=16)  # when, and the challenge
         self._due_s = -math.inf
         self._count = 0
-        self._must_verify = False
+        self._must_verify, self._is_first = False, True
         self._outranked_at_s = -math.inf
 
     def overhear(self, asker: int, handicap: int, at_s: float) -> None:
@@ -47,6 +47,7 @@ class TimeBootstrap:
 
     def step(self, now_s: float, needy: bool) -> None:
         """Asks less and less often, lest the questions be what keeps a narrow channel full."""
+        self._is_first &= needy
         if not (needy or self._must_verify) and now_s > self._due_s + 1:
             self._count = 0
         elif (needy or self._must_verify) and now_s >= self._due_s:
@@ -59,4 +60,4 @@ class TimeBootstrap:
     def _last_question(self, leaves_at_s: float) -> TimeRequest:
         """Its round trip counts from when it leaves. A slow node's step alone can be longer than a trip may be."""
         self._asked[-1] = leaves_at_s, (challenge := self._asked[-1][1])
-        return TimeRequest(challenge, self._standing.hardware.handicap)
+        return TimeRequest(challenge, self._standing.hardware.handicap, self._is_first)
