@@ -30,7 +30,8 @@ def catch_up(writer: ArchiveWriter, most_frames: int) -> tuple[list[Saved], list
     for _ in range(400):
         request = writer.request(_NOW_S)
         is_stored = sum(isinstance(it, Frame) for _, it in request.records + request.early) <= most_frames
-        saved += [it for it in writer.answered(Answer(is_stored, None), _NOW_S) if isinstance(it, Saved)]
+        writer.answered(Answer(is_stored, None), _NOW_S)
+        saved += [it for it in writer.settle(_NOW_S, 0) if isinstance(it, Saved)]
         early += [it for _, it in request.early if is_stored and isinstance(it, Frame)]
     return saved, early
 

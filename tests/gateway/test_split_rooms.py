@@ -1,14 +1,16 @@
 """A split room has a gateway and nodes on each side, and both sides may go on."""
 
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, ExitStack
 from itertools import pairwise
 from unittest.mock import patch
 
 import pytest
 
+from micmesh.archive.exchange import Answer
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Frame, SameTalker
 from micmesh.gateway.core import Gateway
+from micmesh.gateway.failover.rival import Rival
 from micmesh.lab.emulation.channel import Reception
 from micmesh.lab.emulation.equipment import STANDBY_SEAT
 from micmesh.lab.fuzz import lasting
@@ -34,11 +36,26 @@ def without_a_proxy() -> AbstractContextManager[object]:
 def with_a_proxy_on_each_side() -> AbstractContextManager[object]:
     """Each reaches only its own side's gateway, and says that no other serves the room."""
     hear = Gateway.hear_of_a_leader
-    return patch.object(Gateway, "hear_of_a_leader", lambda it, _, now_s: hear(it, False, now_s))
+    return patch.object(Gateway, "hear_of_a_leader", lambda it, _, now_s, __: hear(it, False, now_s))
 
 
 def standby_seat(room: StubbedRoom) -> int:
     return GATEWAY_ID + STANDBY_SEAT - room.world.faults.observer.gateway
+
+
+def cut_off_from_the_archive(room: StubbedRoom, *seats: int) -> AbstractContextManager[object]:
+    stack, no_answer = ExitStack(), (1.0, Answer(stored=False, known=None))
+    for seat in seats:
+        connection = room.world.processes[seat].station._connection
+        stack.enter_context(patch.object(connection, "exchange", return_value=no_answer))
+    return stack
+
+
+def both_sides_going_on() -> AbstractContextManager[object]:
+    """As they do in a split that has lasted so long that the other side's nodes count no more."""
+    (stack := ExitStack()).enter_context(patch.object(Rival, "stands_by", return_value=True))
+    stack.enter_context(with_a_proxy_on_each_side())
+    return stack
 
 
 def takeovers(room: StubbedRoom) -> list[SameTalker]:
@@ -107,7 +124,7 @@ def test_an_archive_that_is_whole_again_after_a_blackout_does_not_vouch_for_a_fr
 
 @pytest.mark.slow
 def test_listeners_do_not_hear_twice_what_a_plain_link_repeats() -> None:
-    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, with_a_proxy_on_each_side():
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, both_sides_going_on():
         room.run(6)
         room.strike(do="kill", target="archive", count=3, for_s=30)
         room.run(1)
@@ -121,7 +138,7 @@ def test_listeners_do_not_hear_twice_what_a_plain_link_repeats() -> None:
 def split_with_no_archive(standby_ahead_s: float) -> tuple[list[Frame], SameTalker]:
     """Both gateways go on, and the standby has kept its own clock. Returns all their frames, and the takeover."""
     untrimmed = patch("micmesh.gateway.core.trim_s", return_value=0.0)
-    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, with_a_proxy_on_each_side(), untrimmed:
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, both_sides_going_on(), untrimmed:
         room.run(3)
         room.world.clocks_ahead_s[standby_seat(room)] = standby_ahead_s
         room.world.restart(standby_seat(room))
@@ -180,10 +197,68 @@ def test_the_smaller_side_of_a_split_waits_while_it_has_no_witness(nodes_with_th
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T11: a standby cannot stop a leader that it cannot hear")
-def test_a_stream_that_is_taken_over_in_a_split_gets_no_more_frames() -> None:
-    frames, takeover = split_with_no_archive(standby_ahead_s=0)
-    assert sum(it.stream == takeover.earlier for it in frames) <= (takeover.from_seq or 0) + 16
+@pytest.mark.parametrize("has_the_archive", ["neither", "leader", "standby"])
+@pytest.mark.parametrize("nodes_with_the_leader", [3, 4, 5])
+def test_a_stream_that_is_taken_over_in_a_split_gets_no_more_frames(
+    nodes_with_the_leader: int, has_the_archive: str
+) -> None:
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, with_a_proxy_on_each_side():
+        room.run(3)
+        seats = {"leader": room.world.faults.observer.gateway, "standby": standby_seat(room)}
+        with cut_off_from_the_archive(room, *(seat for who, seat in seats.items() if who != has_the_archive)):
+            split(room, nodes_with_the_leader, for_s=14)
+            room.run(14)
+        room.run(5)
+        frames = [it for it in room.archived() if isinstance(it, Frame)]
+        assert len(takeovers(room)) == (nodes_with_the_leader == 3) and not holes_s(heard_s(room))
+        assert all(sum(it.stream == link.earlier for it in frames) <= link.from_seq + 16 for link in takeovers(room))
+        assert repeated_s(frames) <= 1 and max(at - frame.captured_at for frame, at in room.frames) < 6
+
+
+@pytest.mark.slow
+def test_a_leader_in_a_minority_does_not_go_on_behind_a_successor_that_has_died() -> None:
+    """So a proxy that has lost its file, and follows it, gives no client a frame with a lower epoch."""
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
+        room.run(3)
+        old = room.gateway
+        room.strike(do="kill", target="archive", count=3)
+        split(room, 3, for_s=20)
+        room.run(6)
+        assert room.gateway is not old and old.leads
+        room.strike(do="kill", target="gateway")
+        room._room._client.term, before = 0, len(room.frames)
+        room.run(5)
+        assert len(room.frames) == before
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("standby", ["is heard", "is down"])
+def test_a_leader_that_has_lost_most_nodes_goes_on_if_its_standby_cannot_be_leading(standby: str) -> None:
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room:
+        room.run(3)
+        room.strike(do="kill", target="archive", count=3)
+        if standby == "is down":
+            room.world.kill(standby_seat(room), "kept")
+        else:
+            room.enter_context(without_a_proxy())
+        room.strike(do="kill", target="any", count=5)
+        room.run(10)
+        assert room.frames[-1][0].captured_at > room.now - 0.5 and not takeovers(room)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("who", ["leader", "standby"])
+def test_the_wait_ends_when_the_other_gateways_machine_and_most_nodes_stay_silent(who: str) -> None:
+    with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, with_a_proxy_on_each_side():
+        for module in ("core", "leader"):
+            room.enter_context(patch(f"micmesh.gateway.{module}.NODES_COUNT_S", 8))
+        room.run(3)
+        room.world.kill(standby_seat(room) if who == "leader" else room.world.faults.observer.gateway, "kept")
+        room.strike(do="kill", target="any", count=5)
+        room.run(7 if who == "leader" else 17)
+        assert room.frames[-1][1] < room.now - 5
+        room.run(12)
+        assert max(frame.captured_at for frame, _ in room.frames) > room.now - 0.5 and not holes_s(heard_s(room))
 
 
 @pytest.mark.slow

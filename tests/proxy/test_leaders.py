@@ -1,6 +1,7 @@
 """The proxy follows whichever of a room's gateways has the highest term."""
 
 import asyncio
+import socket
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -160,16 +161,30 @@ def test_a_proxy_that_restarts_does_not_follow_a_gateway_that_goes_on_behind_a_l
     uvloop.run(story())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="I9: nothing in reach knows of the successor")
-def test_a_proxy_that_has_lost_its_file_does_not_follow_a_gateway_behind_a_lost_successor() -> None:
-    async def story() -> int | None:
-        async with (pair := _Pair(5, 6)).followed():
-            pair.terms[1] = None
-        async with pair.followed(at_first=None) as gateways:
-            await until(lambda: gateways.terms("aspen") == (5, -1))
-            return gateways.leader("aspen")
+@pytest.mark.parametrize("other", ["refuses", "is silent"])
+def test_a_gateway_is_told_that_the_other_is_down_only_if_that_ones_machine_refuses_connections(other: str) -> None:
+    told = list[bool]()
 
-    assert uvloop.run(story()) != 0
+    async def tell_term(request: web.Request) -> web.Response:
+        told.append("down" in request.query)
+        return web.json_response(5)
+
+    async def story() -> None:
+        (application := web.Application()).router.add_get("/v1/rooms/aspen/term", tell_term)
+        async with TestServer(application) as first, aiohttp.ClientSession() as session:
+            gateways = Gateways({"aspen": f"{first.make_url('')},http://127.0.0.1:{port}"}, None, session)
+            async with asyncio.timeout(60), vital.alongside(gateways.follow_the_leaders()):
+                await until(lambda: any(told) if other == "refuses" else gateways.terms("aspen") == (5, -1))
+                count = len(told)
+                await until(lambda: len(told) > count + 1)
+
+    with socket.socket() as held:
+        held.bind(("127.0.0.1", 0))
+        port = held.getsockname()[1]
+        if other == "is silent":
+            held.listen()
+        uvloop.run(story())
+    assert any(told) == (other == "refuses")
 
 
 def test_a_standby_is_told_that_the_room_is_served_only_while_its_leader_publishes() -> None:

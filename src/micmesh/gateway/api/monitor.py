@@ -54,12 +54,14 @@ class Monitor:
         stream_of: Callable[[int], str] = str,
         unsaved_of: Callable[[str], float] = lambda _: math.inf,
         off: OffNodes | None = None,
+        most_inherited: Callable[[], int] = int,
     ) -> None:
         """`stream_of` gives the id that clients know a planned stream by.
 
         `unsaved_of` gives how many of a stream's frames the gateway still holds: one that is erased gets no `saved`.
+        `most_inherited` is the most that any earlier gateway's stream has.
         """
-        self._unsaved_of = unsaved_of
+        self._unsaved_of, self._most_inherited = unsaved_of, most_inherited
         self._stream_of = stream_of
         self.alarms = alarms
         self.off = OffNodes() if off is None else off
@@ -138,7 +140,7 @@ class Monitor:
             troubles=[],
             nodes=[self._node_status(it, now) for it in sorted(self._link.keys.roster.members, key=lambda it: it.node)],
             air_kbps=self._air_kbps,
-            unsaved_s=round(max(unsaved, default=0) * SLOT_S, 3),
+            unsaved_s=round(max([self._most_inherited(), *unsaved]) * SLOT_S, 3),
             clients=self.clients,
             totals=self.totals,
         )

@@ -1,6 +1,8 @@
 """How the proxy reaches each room's gateway, and with which secret. Of several, it follows the one that leads."""
 
 import asyncio
+import errno
+import math
 import time
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
@@ -28,6 +30,7 @@ _STEPS_DOWN_S = 2.0
 _NOTED_WITHIN_S = 0.5
 _WATCH_EVERY_S = 1.0
 _SERVED_WITHIN_S = 2.0
+_REFUSAL_HOLDS_S = 2 * _POLL_EVERY_S
 
 
 class Gateways:
@@ -44,6 +47,7 @@ class Gateways:
         self._secret = secret
         self._session = session
         self._served_until_s: dict[str, float] = {}  # on the monotonic clock, by its leader's last report
+        self._refused_at_s: dict[URL, float] = {}  # by origin: when its machine last said that nothing listens there
         self.set_rooms(urls)
         self._file, self._writing = file, asyncio.Lock()
         self._notes: set[asyncio.Task[None]] = set()
@@ -150,10 +154,13 @@ class Gateways:
         It then starts again with a new term, so that no client goes back to older streams and lower epochs.
         """
         terms, url = self._terms[room], self._urls[room][index].joinpath("v1", "rooms", room, "term")
+        others = [it.origin() for at, it in enumerate(self._urls[room]) if at != index]
         alone_polls, told = 0, (0, 0)  # the term that it was last told to give way to, and its own at that time
         while True:
             is_served = time.monotonic() < self._served_until_s[room] and index != self._leaders[room]
-            term = await self._ask("GET", room, url % {"served": 1} if is_served else url, int)
+            refused_at_s = min(self._refused_at_s.get(it, -math.inf) for it in others)
+            news = {"served": is_served, "down": time.monotonic() < refused_at_s + _REFUSAL_HOLDS_S}
+            term = await self._ask("GET", room, url % {word: 1 for word, holds in news.items() if holds}, int)
             terms[index] = term or 0
             (self._absent.add if term is None else self._absent.discard)((room, index))
             alone_polls = (alone_polls + 1) * (terms[index] > terms[self._leaders[room]])
@@ -206,7 +213,9 @@ class Gateways:
         try:
             status, answer = await self._exchange(method, room, url, data, _ANSWER_WITHIN)
             return msgspec.json.decode(answer, type=kind) if status == 200 else None
-        except (aiohttp.ClientError, TimeoutError, *MALFORMED):
+        except (aiohttp.ClientError, TimeoutError, *MALFORMED) as error:
+            if isinstance(error, aiohttp.ClientConnectorError) and error.errno == errno.ECONNREFUSED:
+                self._refused_at_s[url.origin()] = time.monotonic()
             return None
 
     async def _exchange(
