@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import AsyncGenerator
 from contextlib import nullcontext
 from pathlib import Path
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import aiohttp
 import pytest
@@ -24,7 +24,7 @@ from micmesh.orders.verdict import Verdicts
 from micmesh.web.access import DropError
 from tests.gateway.scripted_room import ScriptedRoom, free_access
 from tests.gateway.staff import ScriptedStaff
-from tests.gateway.test_resuming import connected, drain, live, of_kind, seqs
+from tests.gateway.test_resuming import connected, drain, live, of_kind, saves, seqs
 from tests.proxy.virtual_venue import VirtualVenue
 
 
@@ -44,7 +44,7 @@ def end_the_search(room: ScriptedRoom, forget: Forget, stream: str, *spoken: tup
 
 
 @pytest.mark.parametrize("archive_is_up", [False, True])
-def test_a_listener_gets_an_unsure_gap_for_late_frames_that_are_searched_and_history_has_those_that_are_spared(
+def test_a_listener_is_owed_late_frames_for_as_long_as_they_are_searched_and_history_has_those_that_are_spared(
     archive_is_up: bool,
 ) -> None:
     """Frames 1 to 10 come late, the search finds the erased voice in 4 and 5, and frame 11 is of the present."""
@@ -63,16 +63,14 @@ def test_a_listener_gets_an_unsure_gap_for_late_frames_that_are_searched_and_his
             frames.append(replace(first, seq=11, captured_at=room.now - 0.2, emitted_at=room.now))
             room._publish([*frames])
             await drain()
-            assert bool(got) != archive_is_up
-            room.now += 15 * archive_is_up  # a search that does not end
-            await asyncio.sleep(0.2)
-            await drain()
+            room.now += 20
             room._publish([Saved(room.name, stream, it.seq, it.digest, (1, 2)) for it in frames])
-        got = [from_message(to_message(it)) for it in got]
-        assert got[0] == Gap("aspen", stream, 1, 10, "deleted", unsure=True)
-        assert [(type(it), it.seq) for it in got[1:]] == [(Frame, 11), (Saved, 11)], "no `saved` belies the gap"
+            await drain()
+            assert not got
+            end_the_search(room, forget, stream, (began_at + 4.5 * SLOT_S, began_at + 5.5 * SLOT_S))
+        assert seqs(got, stream) == [1, 2, 3, *range(6, 12)] == [it.seq for it in of_kind(got, Saved)]
+        assert of_kind(got, Gap) == [Gap("aspen", stream, 4, 5, "deleted")]
 
-        end_the_search(room, forget, stream, (began_at + 4.5 * SLOT_S, began_at + 5.5 * SLOT_S))
         async with connected(room, {"from": f"{stream}:1", "saved": f"{stream}:1", "epoch": "1"}) as got:
             pass
         assert seqs(got, stream) == [1, 2, 3, *range(6, 12)] == [it.seq for it in of_kind(got, Saved)]
@@ -121,59 +119,59 @@ def test_a_listener_gets_the_saved_of_frames_that_it_had_before_a_search_began()
     asyncio.run(story())
 
 
-@pytest.mark.parametrize(("slots", "archive_is_up"), [(30, False), (200, True)])
-def test_a_fresh_client_gets_the_present_while_an_erasure_waits(slots: int, archive_is_up: bool) -> None:
-    """It is owed a young stream from its start, and none of an old stream's past."""
-
+def test_a_fresh_client_gets_an_old_streams_present_while_an_erasure_waits() -> None:
     async def story() -> None:
-        room, staff, stream = in_a_meeting(slots)
+        room, staff, stream = in_a_meeting(200)
         staff.forget(9)
-        room.archive_is_up, room.now = archive_is_up, room.now + 0.6
+        room.now += 0.6
         async with connected(room, None) as got:
             room.advance()
-        passed_over = [seq for it in of_kind(got, Gap) if it.unsure for seq in range(it.first, it.last + 1)]
-        assert passed_over == [*range(slots)] * (not archive_is_up) and seqs(got, stream) == [slots]
+        assert not of_kind(got, Gap) and seqs(got, stream) == [200]
 
     asyncio.run(story())
 
 
+@pytest.mark.parametrize("for_s", [1, 100])
 @pytest.mark.parametrize(("behind_slots", "restarts"), [(9, False), (250, False), (300, False), (250, True)])
-def test_a_client_that_had_kept_up_goes_on_while_an_erasure_waits_and_one_that_wants_history_must_resume(
-    behind_slots: int, restarts: bool
+def test_a_client_that_resumes_while_an_erasure_waits_gets_no_gap_and_later_all_that_is_spared(
+    behind_slots: int, restarts: bool, for_s: int
 ) -> None:
-    async def resumed(room: ScriptedRoom, place: str) -> list[Event]:
-        async with connected(room, {"from": place, "saved": place, "epoch": "1"}) as got:
-            await live(room, 8)
-        return got
-
     async def story() -> None:
         room, staff, stream = in_a_meeting(300)
         forget, place = staff.forget(9), f"{stream}:{300 - behind_slots}"
         room.now += 0.2
         if restarts:
             room.restart()
-        if behind_slots < 10:
-            assert seqs(await resumed(room, place), stream)[0] == 300
-            return
-        with pytest.raises(DropError) as dropped:
-            await resumed(room, place)
-        assert dropped.value.code == 1013
-        end_the_search(room, forget, stream)
-        assert seqs(await resumed(room, place), stream)[:behind_slots] == [*range(300 - behind_slots, 300)]
+        room.end(stream)
+        async with connected(room, {"from": place, "saved": place, "epoch": "1"}) as got:
+            room.begin(other := room.id_for(703))
+            for _ in range(4):
+                room.now += for_s / 4
+                await live(room, 4)
+            assert seqs(got, other) == [*range(16)]
+            assert not [it for it in got if isinstance(it, Frame | Gap | Saved) and it.stream == stream]
+            end_the_search(room, forget, stream)
+        owed = [*range(300 - behind_slots, 300)]
+        assert seqs(got, stream) == owed == saves(got, stream) and not of_kind(got, Gap)
 
     asyncio.run(story())
 
 
-def test_a_reader_of_a_young_rooms_whole_history_must_resume_too() -> None:
+@pytest.mark.parametrize("query", [None, {"from": ""}])
+def test_a_client_without_since_is_made_to_name_a_stream_that_waits_for_a_search(query: dict[str, str] | None) -> None:
     async def story() -> None:
-        room, staff, _ = in_a_meeting(20)
-        staff.forget(9)
+        room, staff, stream = in_a_meeting(20)
+        forget = staff.forget(9)
         room.now += 0.1
-        async with connected(room, {"from": ""}):
-            pass
+        async with connected(room, query) as got:
+            assert not of_kind(got, Frame)
+            end_the_search(room, forget, stream)
+        assert [from_message(to_message(it)) for it in of_kind(got, Gap)] == [
+            Gap("aspen", stream, 0, -1, "deleted", unsure=True)
+        ]
+        assert seqs(got, stream) == [*range(20)] == saves(got, stream)
 
-    with pytest.raises(DropError):
-        asyncio.run(story())
+    asyncio.run(story())
 
 
 @pytest.mark.parametrize("why", ["deleted", "expired"])
@@ -201,12 +199,13 @@ def test_history_that_was_read_before_an_order_has_none_of_what_that_covers(why:
 
 @pytest.mark.parametrize(("reader", "held_s"), [("pcm", 0.1), ("pcm", 3), ("pcm", 13), ("events", 3), ("events", 13)])
 @pytest.mark.parametrize("came", ["before", "meanwhile"])
-def test_a_frame_that_was_held_while_a_talker_was_erased_neither_reaches_a_listener_nor_holds_it_up(
+def test_a_frame_that_was_held_while_a_talker_was_erased_neither_reaches_a_listener_nor_holds_the_talker_up(
     reader: str, held_s: float, came: str
 ) -> None:
     """A gateway that cannot reach its keepers publishes a frame only some time after its `emitted_at`."""
     (room, staff, stream), got = in_a_meeting(300), list[object]()
     api = LiveApi(room.name, room.recent, room.monitor, room, lambda: room.now, room.clear)
+    room.recent.saving = saving = Mock(term=1, all_offered_since=0, **{"keepers_of.return_value": None})
 
     async def read() -> None:
         door = Door(room.recent, lambda: room.now)
@@ -228,7 +227,8 @@ def test_a_frame_that_was_held_while_a_talker_was_erased_neither_reaches_a_liste
         assert not reading.done()
 
     asyncio.run(story())
-    assert len(got) == 3
+    assert len(got) == 3 * (reader == "pcm")
+    assert {it.args[0] for it in saving.go_on_anew.call_args_list} == (set() if reader == "pcm" else {stream})
 
 
 @pytest.mark.parametrize("meanwhile", ["erased", "searched for", "expired", "muted", "another time is erased"])

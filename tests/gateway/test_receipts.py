@@ -5,12 +5,11 @@ from unittest.mock import Mock, patch
 
 import pytest
 
-from micmesh.events import Gap, Groups, Saved
+from micmesh.events import Groups, Saved
 from micmesh.gateway.api import feed
 from micmesh.web.access import DropError
 from tests.gateway.scripted_room import ScriptedRoom
 from tests.gateway.served_room import Reader, ServedRoom
-from tests.gateway.test_door import in_a_meeting
 from tests.gateway.test_failover import leader_of
 from tests.gateway.test_resuming import connected, live, saves, seqs
 
@@ -32,7 +31,7 @@ def test_a_slow_reader_gets_every_saved_and_none_that_names_a_keeper_that_was_wi
         with ServedRoom([], nodes=8, talkers=1, loss=0) as room:
             gateway, got, is_reading = room._room.gateway, list[Saved](), asyncio.Event()
             reading = asyncio.create_task(read())
-            history = sum(isinstance(it, Saved) for it, _ in room.notices)
+            history = [it for it, _ in room.notices if isinstance(it, Saved)]
             await room.serve(3)
             for node in (wiped := {*leader_of(room)._keepers.keepers}):
                 room.strike(do="kill", target=node, disk="empty")
@@ -42,7 +41,8 @@ def test_a_slow_reader_gets_every_saved_and_none_that_names_a_keeper_that_was_wi
             await room.serve(5)
             reading.cancel()
         assert said and [it.seq for it in got][: len(said)] == said
-        assert all(len(it.on) == 2 and wiped.isdisjoint(it.on) for it in got[history:])
+        assert all(len({*it.on}) == len(it.on) == 2 for it in got)
+        assert all(wiped.isdisjoint(it.on) or it in history for it in got)
 
     asyncio.run(story())
 
@@ -90,26 +90,6 @@ def test_a_client_that_left_while_the_archive_was_slow_to_confirm_a_plan_gets_th
             await room.serve(2)
             reader.leave()
         assert missed and missed <= {it.epoch for it in reader.got if isinstance(it, Groups)}
-
-    asyncio.run(story())
-
-
-@pytest.mark.parametrize("restarts", [False, True])
-def test_a_client_that_resumes_gets_no_saved_for_frames_that_an_erasure_has_withheld_from_the_first(
-    restarts: bool,
-) -> None:
-    async def story() -> None:
-        room, staff, stream = in_a_meeting(8)
-        async with connected(room, None) as got:
-            staff.forget(9)
-            await live(room, 12)
-        withheld = {seq for it in got if isinstance(it, Gap) for seq in range(it.first, it.last + 1)}
-        room.store()
-        if restarts:
-            room.restart()
-        async with connected(room, {"from": f"{stream}:20", "saved": f"{stream}:0", "epoch": "1"}) as got:
-            await live(room, 8)
-        assert withheld and {*range(20)} - {*saves(got, stream)} == withheld
 
     asyncio.run(story())
 

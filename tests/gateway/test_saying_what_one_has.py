@@ -17,7 +17,7 @@ from micmesh.archive.writer import Writer
 from micmesh.client import Client
 from micmesh.client.progress import Progress
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.events import End, Event, Frame, Gap, Groups, Joined, SameTalker, Saved, from_message
+from micmesh.events import EarlierGroups, End, Event, Frame, Gap, Groups, Joined, SameTalker, Saved, from_message
 from micmesh.gateway.api.door import Door, HistoryLimit
 from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.orders.facts import ROOM, Release, Withhold
@@ -172,19 +172,7 @@ def test_a_client_that_says_only_from_gets_a_stream_that_began_and_ended_after_i
     assert (seqs(visitor.got, "1-1"), seqs(visitor.got, "2-1")) == ([*range(60)], [*range(40)])
 
 
-@pytest.mark.parametrize(
-    "knows",
-    [
-        (),
-        ("from", "epoch"),
-        pytest.param(
-            ("from",),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="C2: from= alone reads as if it had had and forgotten it"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("knows", [(), ("from", "epoch"), ("from",)])
 def test_a_client_gets_a_stream_that_had_ended_and_is_rescued_after_it_has_read_past_it(
     loop: asyncio.Runner, knows: tuple[str, ...]
 ) -> None:
@@ -544,20 +532,10 @@ def test_a_client_that_has_had_no_plan_is_not_made_to_read_the_whole_archive(
     assert seqs(first.got + second.got, "99-2") == [*range(48)] and room.pages_read < 10
 
 
-@pytest.mark.parametrize(
-    "says",
-    [
-        {"epoch": "1"},
-        pytest.param(
-            {},
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="C10: frames do not show that a plan was never told"
-            ),
-        ),
-    ],
-)
-def test_a_client_gets_a_plan_that_was_stored_and_never_told(says: dict[str, str]) -> None:
-    """The archive takes 0.6 s to answer, and the gateway dies first."""
+@pytest.mark.parametrize("slots", [10, 400])
+@pytest.mark.parametrize("says", [{"epoch": "1"}, {}])
+def test_a_client_gets_a_plan_that_was_stored_and_never_told(says: dict[str, str], slots: int) -> None:
+    """The archive's answer does not come for so many slots, and the gateway dies first."""
 
     async def story() -> None:
         room = ScriptedRoom()
@@ -567,12 +545,16 @@ def test_a_client_gets_a_plan_that_was_stored_and_never_told(says: dict[str, str
         room._epoch += 1
         plan = Groups("aspen", room._epoch, {"1": (1, 2)})
         at_once(Writer(room.archive.open("aspen")).exchange(Request(1, ((room.now, plan),))))
-        room.advance(10)
+        room.archive_is_up = False
+        room.advance(slots)
+        room.archive_is_up = True
         room.restart()
         room.advance(8)
-        async with connected(room, {"from": "1:50", **says}) as received:
+        async with connected(room, {"from": f"1:{40 + slots}", **says}) as received:
             await live(room, 16)
-        assert [it.epoch for it in received if isinstance(it, Groups)] == [2, 3]
+        plans = [it for it in received if isinstance(it, Groups | EarlierGroups) and it.epoch > 1]
+        assert plans[0] == (plan if says else EarlierGroups("aspen", 2, plan.groups))
+        assert [it.epoch for it in of_kind(received, Groups)] == [2, 3][not says :] and len(plans) == 2
 
     asyncio.run(story())
 
@@ -648,18 +630,7 @@ def test_a_client_that_went_live_without_the_archive_is_not_taken_back_to_an_ear
     asyncio.run(story())
 
 
-@pytest.mark.parametrize(
-    "knows",
-    [
-        ("from", "epoch"),
-        pytest.param(
-            ("from",),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="X2: an empty from= reads as if it had had the first plans"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("knows", [("from", "epoch"), ("from",)])
 def test_a_client_that_asks_for_the_whole_history_gets_the_plans_from_before_the_first_frame(
     loop: asyncio.Runner, knows: tuple[str, ...]
 ) -> None:
@@ -670,7 +641,9 @@ def test_a_client_that_asks_for_the_whole_history_gets_the_plans_from_before_the
     room.store()
     room.advance(8)
     loop.run(visitor.visit(20))
-    assert of_kind(visitor.got, Groups) == of_kind(room.history, Groups)
+    first, *others = of_kind(room.history, Groups)
+    first = first if "epoch" in knows else EarlierGroups("aspen", first.epoch, first.groups)
+    assert [it for it in visitor.got if isinstance(it, Groups | EarlierGroups)] == [first, *others]
 
 
 @pytest.mark.parametrize("restarts_again", [False, True])
@@ -905,10 +878,9 @@ def test_a_client_does_not_ask_for_ever_for_a_saved_that_never_comes(unsaved: in
     assert any(asks) == (unsaved > 1) and not asks[-1]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="N520: its query does not show that it has had the last plan")
 def test_a_client_that_got_only_the_last_plan_is_not_taken_back_when_it_resumes_again() -> None:
     async def story() -> list[int]:
-        room, epochs = ScriptedRoom(), list[int]()
+        room, epochs, earlier = ScriptedRoom(), list[int](), set[int]()
         room.begin("1-1")
         room.advance(56)
         room.store()
@@ -925,8 +897,10 @@ def test_a_client_that_got_only_the_last_plan_is_not_taken_back_when_it_resumes_
             async with connected(room, {"from": "1-1:56,1-2:20"}) as got:
                 await live(room, 16)
             epochs += [it.epoch for it in got if isinstance(it, Groups)]
+            earlier |= {it.epoch for it in got if isinstance(it, EarlierGroups)}
             room.recovers = True
             room.advance(8)
+        assert {*epochs, *earlier} >= {3, 4, 5}
         return epochs
 
     assert (epochs := asyncio.run(story())) == sorted(epochs)

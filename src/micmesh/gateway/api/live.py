@@ -35,7 +35,7 @@ Messages = AsyncGenerator[Iterable[Event | bytes], None]
 STUCK_S = 10.0
 _TAKEOVER_S = 30.0  # by then every stream that goes on has had a frame
 _TAP_IDLE_S = 3.0
-_SEARCH_POLL_S = 0.5  # a reader of history resumes at once, and a search takes seconds
+_TRY_AGAIN_S = 0.5  # a client resumes at once, and may be refused again
 _LONGEST_FILL_SLOTS = 50
 _SILENCE = bytes(2 * BLOCK)
 
@@ -205,7 +205,7 @@ class LiveApi:
             self._monitor.totals.dropped_clients += 1
             _log.warning("client dropped", extra={"room": self._room, "reason": reason})
             asyncio.get_running_loop().call_later(LINGER_S, transport.abort)
-            await asyncio.sleep(_SEARCH_POLL_S * (code == WSCloseCode.TRY_AGAIN_LATER))
+            await asyncio.sleep(_TRY_AGAIN_S * (code == WSCloseCode.TRY_AGAIN_LATER))
         except ConnectionError:
             return
         except Exception:

@@ -3,11 +3,13 @@
 A client's position is the latest time of capture among its frames. It has had every plan from before its position, and
 at most one more, so a resume that begins with that one neither misses a plan nor goes back to an older one.
 A gateway publishes no plan while the archive is away, so its frames move a position only once it has published one.
+
+Where its frames cannot show whether it has had a plan, and a later one too, that plan is sent as an `earlier_groups`.
 """
 
 import math
 
-from micmesh.events import Groups
+from micmesh.events import EarlierGroups, Groups
 from micmesh.gateway.replication.archive_writer import TOLD_WITHIN_S
 
 _JITTER_S = 0.03  # of a position
@@ -23,6 +25,7 @@ class PlanPacer:
         self._had_until = self._position = self._sent_at = -math.inf
         self._planned_term = -math.inf  # the frames of gateways up to this one move the position
         self._unpassed: list[tuple[float, int]] = []  # the time and epoch of each plan that no frame has followed
+        self.told_epoch = math.inf  # a later plan may have been stored by a gateway that did not live to tell it
         self._unsure_until = math.inf if self._is_paced else -math.inf  # it may have had any plan from before then
 
     def resume(self, position: float, term: float, unsure_until: float = -math.inf) -> None:
@@ -35,13 +38,19 @@ class PlanPacer:
     def has_had(self, published_at: float) -> bool:
         return published_at < max(self._had_until, self._joined_at)
 
-    def add(self, plan: Groups, published_at: float) -> list[Groups]:
+    def add(self, plan: Groups, published_at: float) -> list[Groups | EarlierGroups]:
         """Returns the plans that may go now."""
+        doubted: list[Groups] = []
         if plan.epoch > self._epoch and not self.has_had(published_at):
+            if published_at < self._unsure_until:
+                doubted, self._waiting = [it for _, it in self._waiting], []
             self._epoch = plan.epoch
-            self._waiting = [*self._waiting * (published_at >= self._unsure_until), (published_at, plan)]
+            self._waiting.append((published_at, plan))
             self._unpassed.append((published_at, plan.epoch))
-        return [] if published_at < self._unsure_until else self.due()
+        elif plan.epoch > max(self._epoch, self.told_epoch):
+            doubted, self.told_epoch = [plan], plan.epoch
+        earlier = [EarlierGroups(it.room, it.epoch, it.groups, it.inseparable) for it in doubted]
+        return [*earlier, *([] if published_at < self._unsure_until else self.due())]
 
     def before_frame(self, term: int, captured_at: float) -> list[Groups]:
         """The plans that go before a frame, which is then taken to have gone out."""
