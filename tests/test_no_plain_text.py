@@ -13,12 +13,12 @@ DOOR = "door --state state"
     "line",
     [
         f"gateway aspen {NEAR} --host 0.0.0.0",
-        "gateway aspen --archive tls://alder:4222,nats://birch:4222",
+        "gateway aspen --archive tls://alder:4222,nats://birch:4222,tls://cedar:4222",
         f"{DOOR} aspen=http://127.0.0.1:1 {NEAR} --host 0.0.0.0",
         f"{DOOR} aspen=http://127.0.0.1:1 {NEAR} --host ::",
         f"{DOOR} aspen=https://alder:8700,http://birch:8700 {NEAR}",
         f"{DOOR} --rooms-file rooms {NEAR}",
-        f"{DOOR} aspen=http://127.0.0.1:1 --archive nats://alder:4222",
+        f"{DOOR} aspen=http://127.0.0.1:1 --archive nats://alder:4222,nats://birch:4222,nats://cedar:4222",
         "archive-server 0 --servers alder,birch,cedar --rooms aspen --disk disk",
     ],
 )
@@ -35,6 +35,11 @@ def test_a_server_refuses_to_start(line, tmp_path, monkeypatch, capsys):
     assert main(line.split()) == 2 and "TLS" in capsys.readouterr().err
     with pytest.raises(AssertionError, match="it has started"):
         main([*line.split(), "--no-tls"])
+
+
+def test_a_gateway_needs_all_three_servers_of_an_archive_on_other_machines(capsys):
+    assert main(["gateway", "aspen", "--archive", "tls://alder:4222", "--interface", "none"]) == 2
+    assert "all three" in capsys.readouterr().err
 
 
 def test_an_address_with_no_scheme_means_tls_unless_it_is_this_machines():

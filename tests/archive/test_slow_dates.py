@@ -8,10 +8,9 @@ from micmesh.orders.facts import Listen
 from micmesh.orders.ledger import Ledger
 
 OPENED_AT = 1_800_000_000.0
-BEHIND = pytest.param(3600, marks=pytest.mark.xfail(reason="TP8: this machine's date is taken for the room's"))
 
 
-@pytest.mark.parametrize("behind_s", [0, BEHIND])
+@pytest.mark.parametrize("behind_s", [0, 3600])
 def test_an_open_meetings_span_is_not_whole_while_saving_has_stopped(behind_s):
     ledger = Ledger(lambda: 0.0)
     ledger.add(Listen("0a1b2c3d", "proxy", 1, (), OPENED_AT, "la", 1, None, None))

@@ -14,12 +14,14 @@ from micmesh.archive.tiers.nats_files import NatsFiles
 from micmesh.archive.tiers.opening import open_store
 from micmesh.archive.tiers.room_store import RoomStore
 from micmesh.archive.tiers.store import StoreError
+from micmesh.commands.cli import main
 from micmesh.common import InputError
 from tests.archive.fir import archive_command
 from tests.archive.memory_store import KEYS, MemoryStore, at_hand, segments_in
 from tests.archive.servers import TOKEN
 from tests.archive.test_real_stores import await_the_move, seqs_read, span
 from tests.archive.tiered import AT_ONCE, S3_SECRETS, TieredServers, eventually, record
+from tests.ports import reserved_port
 
 
 @pytest.mark.parametrize(
@@ -55,6 +57,14 @@ def test_a_server_leaves_no_sound_behind_and_remembers_its_store(tmp_path):
     for call in open_store(server, None, TOKEN).names("fir"), open_store(server, None, TOKEN).put("fir/1/new", b""):
         with pytest.raises(StoreError):
             asyncio.run(call)
+
+
+def test_the_folder_of_a_cluster_of_0_2_is_refused_and_left_as_it_is(tmp_path):
+    (tmp_path / "archive-0/jetstream/$SYS/_js_/_meta_").mkdir(parents=True)
+    before, servers = {*tmp_path.rglob("*")}, ",".join(f"127.0.0.1:{reserved_port()}" for _ in range(3))
+    with patch("micmesh.commands.archive_server.Supervisor", side_effect=AssertionError):
+        assert main(["archive-server", "0", "--servers", servers, "--disk", str(tmp_path)]) == 2
+    assert {*tmp_path.rglob("*")} == before
 
 
 @pytest.mark.slow

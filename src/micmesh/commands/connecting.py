@@ -84,8 +84,7 @@ def require_tls(arguments: argparse.Namespace, host: str, peers: Iterable[str] =
     if not (arguments.tls_cert or is_loopback(host)):
         raise InputError(f"listening on {host!r} needs TLS; give --tls-cert (see docs/manual/venue.md), {way_out}")
     for url in peers:
-        scheme, _, place = url.partition("://")
-        if (safe := _WITH_TLS.get(scheme)) and not is_loopback(parse_url(place).host or ""):
+        if (safe := _WITH_TLS.get(url.partition("://")[0])) and _is_elsewhere(url):
             raise InputError(f"{url} is another machine, and needs TLS; write it with {safe}://, {way_out}")
 
 
@@ -111,8 +110,15 @@ def require_strong(secret: str | None) -> None:
 
 def archive_urls(written: str) -> list[str]:
     if not all(re.fullmatch(r"(nats|tls)://[^/]+", url) for url in written.split(",")):
-        raise InputError("write --archive as nats://HOST:PORT,nats://HOST:PORT,nats://HOST:PORT")
-    return written.split(",")
+        raise InputError("write --archive as tls://HOST:PORT,tls://HOST:PORT,tls://HOST:PORT, or with nats://")
+    urls = written.split(",")
+    if len({*urls}) != 3 and any(map(_is_elsewhere, urls)):
+        raise InputError("--archive must name all three servers, or what is called saved may be on only one")
+    return urls
+
+
+def _is_elsewhere(url: str) -> bool:
+    return not is_loopback(parse_url(url.partition("://")[2]).host or "")
 
 
 def _add_token(parser: argparse.ArgumentParser) -> None:
