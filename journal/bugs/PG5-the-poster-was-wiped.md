@@ -8,7 +8,7 @@ Found by: a tester of the pages, at 7da82d50
 
 **Cause.** The room's feed starts afresh when no meeting is open.
 
-**Fix.** The page keeps its lines until another meeting's come.
+**Fix.** The page keeps its lines until another meeting's come, or that one loses any words ([GW2](GW2-a-poster-kept-erased-lines.md)).
 
 **Cost.** None.
 

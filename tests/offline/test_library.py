@@ -298,3 +298,14 @@ def test_nor_does_it_click_where_the_recordings_begin_and_end() -> None:
     sound = recorded(RATE_HZ)[:, : 6 * RATE_HZ]
     plain, offset = (micmesh.separate(sound + it, rate_hz=RATE_HZ) for it in (0, 0.05))
     assert abs(plain).max() > 0.01 and abs(offset - plain)[:, np.r_[:2000, -2000:0]].max() < 0.001
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(raises=AssertionError, reason="KN42: a second place of one talker passes for another talker")
+def test_four_microphones_give_no_more_talkers_than_there_are() -> None:
+    def talkers_found(seed):
+        keys = {"nodes": 4, "talkers": 3, "at_once": 1.2, "size_m": [7, 5, 3], "rt60_s": 0.35, "restless": seed % 3 / 2}
+        room = Scene.load(render(parse({"seed": seed, "duration_s": 30, "room": [keys]}))["aspen"])
+        return len(micmesh.separate([room.mic(it, 0, 479_232) for it in range(4)], rate_hz=RATE_HZ, in_step=False))
+
+    assert [talkers_found(seed) for seed in (1, 5)] == [3, 3]

@@ -103,6 +103,16 @@ def test_lines_that_an_earlier_run_stores_after_transcribing_again_are_given_up(
     assert [it.text for it in script.lines] == ["Deutsch", "right"] and at(70) not in read_of(left.stream, script.read)
 
 
+def test_transcribing_one_meeting_again_gives_up_no_line_of_another():
+    (source,) = (other := line("a", "morning", 0, 50)).sources
+    other = replace(other, stream="8-1-b", sources=(source._replace(stream="8-1-b"),))
+    anew, unstored = (
+        replace(line("b", "noon", 500, 550), generation=1),
+        replace(line("c", "more", 600, 650), generation=-1),
+    )
+    assert len(script_of(*(it.packed() for it in (other, anew, unstored))).lines) == 3
+
+
 @pytest.mark.slow
 def test_transcribing_again_begins_a_generation_and_texts_expire_by_the_same_date_as_sound(hall, monkeypatch):
     async def story():

@@ -56,6 +56,8 @@ class CaptionBoard:
 
     def __init__(self, on_news: Callable[[], None] = lambda: None) -> None:
         self.hidden: Sequence[Hidden] = ()  # in the open meeting
+        self.withdrawals: object = None  # it changes whenever the room's latest meeting loses any words
+        self._last_shown: tuple[object, str] | None = None  # those, and the edition, while that meeting was open
         self.is_unsure = self._was_unsure = False  # the archive has not answered since the proxy started
         self.goes_on = False  # from an earlier recogniser's lines
         self._on_news = on_news
@@ -118,10 +120,16 @@ class CaptionBoard:
     def snapshot(self) -> bytes:
         lines = [_on_the_wire(it) for it in islice(reversed(self._lines), _HISTORY_LINES) if it.text][::-1]
         drafts = {stream: (0, draft.text) for stream, draft in self._drafts.items()}
+        state = {"edition": self._readers_edition(), **self._header, "lines": lines, "drafts": drafts}
+        return msgspec.json.encode({"reset": True, **state})
+
+    def _readers_edition(self) -> str:
+        """It outlasts the close, so that readers keep their lines until that meeting loses any."""
+        if self._last_shown and not self._meeting_id:
+            return self._last_shown[1]
         # So that a phone that was away drops the old words, whichever proxy it comes back to.
         corrected = self._changes, sorted((id, _on_the_wire(it)) for id, it in self._corrected.items())
-        state = {"edition": _digest((self._edition, corrected)), **self._header, "lines": lines, "drafts": drafts}
-        return msgspec.json.encode({"reset": True, **state})
+        return _digest((self._edition, corrected))
 
     def tick(
         self,
@@ -172,6 +180,10 @@ class CaptionBoard:
         if edits := self._edits():
             message["drafts"] = edits
         self._credit_bytes -= _OVERHEAD_BYTES * bool(message)
+        if meeting:
+            self._last_shown = self.withdrawals, self._readers_edition()
+        elif self._last_shown and self._last_shown[0] != self.withdrawals:
+            self._last_shown, is_reset = None, True
         return self.snapshot() if is_reset else msgspec.json.encode(message) if message else None
 
     def _count_a_tick(self) -> None:

@@ -18,7 +18,7 @@ from micmesh.proxy.captions.readers import Readers
 from micmesh.proxy.meetings.hidden import hidden_in
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import MeetingView
-from micmesh.proxy.transcripts.library import Library
+from micmesh.proxy.transcripts.library import Library, withdrawals_of
 from micmesh.proxy.transcripts.lines import Line
 
 _LINGER_S = 300.0  # after the last reader, so that a phone that was locked for a while has missed nothing
@@ -125,6 +125,7 @@ class Captioning:
             self._log_attendees(room, meeting, attendees)
         orders, liaison, _ = self._meetings.of(name)
         room.board.hidden = hidden_in(orders, meeting) if meeting else ()
+        room.board.withdrawals = orders.latest and withdrawals_of(orders, orders.latest)
         room.board.is_unsure = not liaison.has_read_the_archive
         is_confirmed = meeting is None or liaison.is_in_effect(meeting)
         is_english_only = room.live and ENGLISH_ONLY in room.live.trouble

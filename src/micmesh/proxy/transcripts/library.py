@@ -16,7 +16,7 @@ from micmesh.archive.stores import Servers
 from micmesh.archive.texts import may_be_stored
 from micmesh.archive.tiers.texts import HOUR_S, Text
 from micmesh.common import MALFORMED, InputError
-from micmesh.orders.facts import Release
+from micmesh.orders.facts import Forget, Release
 from micmesh.orders.spans import Moments
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.meetings.room import Room
@@ -29,6 +29,7 @@ from micmesh.web.access import RefusalError, UnansweredError
 
 _COMPLETED = "transcribed/"  # and a label, as a note: every saved segment has once been held against the lines
 _WHOLE_AT = "whole at"  # a note: the edition for which the stored lines lack nothing, or empty while sound is owed
+_CORRECTED = "corrected"  # a note: the version of the latest correction
 _KEPT_S = 900.0  # a transcript stays in memory for so long after it was last asked for
 _MOST_KEPT = 32
 _CLOCK_MS = 2**42
@@ -59,6 +60,12 @@ def stamp_of(room: Room, meeting: MeetingView) -> str:
     """It changes when any proxy has completed or corrected the transcript, or the verdict on it changes."""
     notes = sorted(text for key, text in meeting.notes.items() if key.startswith(TEXT))
     return " ".join([_edition(room, meeting), *notes]) if notes else ""
+
+
+def withdrawals_of(room: Room, meeting: MeetingView) -> object:
+    """It changes when any of that meeting's words are erased, withheld or corrected, or expire."""
+    has_expired = time.time() > room.verdicts.served_until(facts := meeting.facts, meeting.opened_at)
+    return meeting.id, room.verdicts.edition(facts), len(facts.all(Forget)), has_expired, meeting.notes.get(_CORRECTED)
 
 
 def is_owed(room: Room, meeting: MeetingView) -> bool:
@@ -168,6 +175,7 @@ class Library:
             texts += correction.packed(version, line.sources), correction.marker(version, line.sources)
         if not may_be_stored(texts[0], room.verdicts):
             raise InputError("that line's sound is not in the archive")
+        room.notes.write(meeting.id, _CORRECTED, str(version))
         try:
             has_stores = await self._archive.add_texts(meeting.room, texts)
         except InputError as error:  # one server may have it, and any reading then gives it to the others

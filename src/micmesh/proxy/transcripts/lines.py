@@ -36,7 +36,7 @@ class Line(Caption):
 
     sources: tuple[Source, ...] = ()  # of a final line
     revision: int = 0
-    generation: int = 0  # how often its meeting had been transcribed again when its run began
+    generation: int = 0  # how often its meeting had been transcribed again when its run began; -1 if not known
 
     @property
     def run(self) -> str:

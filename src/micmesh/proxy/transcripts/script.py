@@ -16,6 +16,7 @@ from typing import NamedTuple
 from micmesh.archive.tiers.texts import LONGEST_S, Text
 from micmesh.events import plan_id_of
 from micmesh.orders.spans import Moments
+from micmesh.orders.takes import take_of
 from micmesh.orders.verdict import FRAME_S
 from micmesh.proxy.transcripts.lines import (
     ANYBODYS,
@@ -115,9 +116,12 @@ class Script:
     @property
     def given_up(self) -> set[str]:
         """The ids of the lines whose sound is to be read again. A run that was under way at that order may add some."""
-        generation = self.generation
+        counted = [
+            (take_of(it.sources[0].stream), it.generation, it) for it in self.heard.values() if it.generation >= 0
+        ]
+        newest = {take: generation for take, generation, _ in sorted(counted, key=lambda it: it[1])}  # of one meeting
         skipped = Moments(at for it in self._every_edit() if not it.line.sure for at in it.line.moments)
-        older = {it.id for it in self.heard.values() if it.generation < generation and _is_read_anew(it, skipped)}
+        older = {it.id for take, its, it in counted if its < newest[take] and _is_read_anew(it, skipped)}
         return {id for id in self._again | older if not (self._own(id, "text") or self._own(id, "voice"))}
 
     @property

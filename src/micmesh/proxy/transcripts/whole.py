@@ -52,7 +52,7 @@ async def whole_transcript(
             missing.unread = str(error)
             return []
         owed = owed_in(span, await extents_of(store, room, span), script.read, verdicts, store.meeting)
-    run = Run(script.read, max(generation, script.generation))
+    run = Run(script.read, max(generation, script.generation) if vocabulary else -1)
     async for lines in recognised(store, room, span, owed, run, recogniser, vocabulary or Vocabulary(), own):
         if verdicts and not vocabulary and (guessed := {it for it in lines if _has_own_languages(it, verdicts)}):
             lines, missing.unread = [it for it in lines if it not in guessed], _SEALED_LANGUAGES
