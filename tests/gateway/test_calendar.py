@@ -230,3 +230,15 @@ def test_a_room_that_listens_keeps_its_time_though_its_new_gateway_is_only_a_lit
         room.strike(do="kill", target="gateway", for_s=20, disk="empty")
         room.run(26)
         assert room.gateway.leads and abs(room.world.clocks_ahead_s[GATEWAY_ID]) < 1
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN16: the room's dates never go back")
+def test_a_room_whose_clock_was_ahead_dates_sound_truly_once_that_is_mended() -> None:
+    with StubbedRoom(nodes=3, talkers=1) as room:
+        for ahead_s in (600, 0):
+            set_the_machines_clocks(room, ahead_s)
+            room.strike(do="kill", target="gateway", for_s=1)
+            room.strike(do="kill", target="any", count=3, for_s=1)
+            room.run(9)
+        assert room.frames[-1][0].captured_at < room.now

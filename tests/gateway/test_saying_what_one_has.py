@@ -349,10 +349,14 @@ def test_a_client_of_the_clear_signal_resumes_after_a_takeover_without_reading_t
     uvloop.run(story())
 
 
+_WAITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN26: it may lack a plan too, and so it waits")
+
+
+@pytest.mark.parametrize("knows", [(), pytest.param(("from",), marks=_WAITS)])
 def test_a_client_that_is_one_frame_behind_at_a_takeover_stays_live_while_the_archive_is_away(
-    loop: asyncio.Runner,
+    loop: asyncio.Runner, knows: tuple[str, ...]
 ) -> None:
-    visitor = Visitor(room := ScriptedRoom())
+    visitor = Visitor(room := ScriptedRoom(), *knows)
     room.begin("1")
     loop.run(visitor.visit(39))
     room.advance()

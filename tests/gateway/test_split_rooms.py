@@ -262,6 +262,23 @@ def test_the_wait_ends_when_the_other_gateways_machine_and_most_nodes_stay_silen
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T11: after ten minutes, silent nodes count no more")
+def test_only_one_side_goes_on_however_long_a_split_lasts() -> None:
+    with (
+        StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room,
+        patch("micmesh.gateway.leader.NODES_COUNT_S", 5),
+    ):
+        room.strike(do="kill", target="archive", count=3)
+        room.run(3)
+        old = room.gateway
+        split(room, 3, for_s=20)
+        room.run(4)
+        published = old.unsaved_of(stream := room.frames[0][0].stream)
+        room.run(5)
+        assert old.unsaved_of(stream) == published
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("nodes_with_the_leader", [2, 3])
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_a_leader_that_reaches_the_archive_stops_within_a_second_of_its_takeover(

@@ -231,9 +231,16 @@ def test_a_room_that_has_just_split_has_no_more_senders_than_fit_the_channel() -
         assert max(senders) <= SENDERS
 
 
+_LATER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="L12: after 30 s, each side fills its seats")
+
+
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L12: each side takes the other's nodes for dead")
-def test_a_room_that_is_split_with_a_gateway_on_each_side_has_no_more_senders_than_fit_the_channel() -> None:
+@pytest.mark.parametrize("has_lasted", [False, pytest.param(True, marks=_LATER)])
+def test_a_room_that_is_split_with_a_gateway_on_each_side_has_no_more_senders_than_fit_the_channel(
+    has_lasted: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    if has_lasted:
+        monkeypatch.setattr("micmesh.gateway.leader._YIELDS_S", 0)
     with StubbedRoom(nodes=40, talkers=3, standby_gateway=True) as room:
         room.run(3)
         room.strike(do="kill", target="archive", count=3, for_s=8)
