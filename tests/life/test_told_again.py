@@ -94,6 +94,7 @@ async def test_a_proxy_that_reaches_only_the_archive_does_not_take_the_meeting_b
     await (desk := Desk(it)).hold(A)
     part_the_archive_from_the_gateways(it)
     latest = await desk.open(B)
+    await is_refused(desk.ask(A, "GET", "latest"), "by its id")
     assert (await desk.ask(PROXIES, "GET", "latest"))["id"] == latest
 
 

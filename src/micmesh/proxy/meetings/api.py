@@ -32,6 +32,7 @@ from micmesh.web.server import json_response, read_json
 _HOUR_S = 3600
 _LAST_ORDERS, _SAME_TIME_S = 32, 1e-5
 _ALIASES = "current", "latest"
+_GIVE_AN_ID = "; name the meeting by its id, which `micmesh meeting find` lists"
 _UNDECIDED = "an archivist has yet to decide about a part of it"  # a guest is not told why
 _SEARCHED_AT_ONCE = 100  # meetings; other requests get a turn in between
 
@@ -94,7 +95,11 @@ class MeetingApi:
     async def find_to_read(self, request: web.Request, *, or_being_erased: bool = False) -> MeetingView:
         """Only fresh knowledge tells which meeting is the latest, or that there is none with an id."""
         if self._meetings.of(request.match_info["room"]).room.view(_named(request)) is None:
-            await self.catch_up(request, Need.ANY)
+            try:
+                await self.catch_up(request, Need.ANY)
+            except RefusalError as refusal:
+                is_for_an_alias = refusal.status == 503 and _named(request) in _ALIASES
+                raise RefusalError(refusal.status, f"{refusal}{_GIVE_AN_ID * is_for_an_alias}") from None
         return self.find(request, or_being_erased=or_being_erased)
 
     async def find_afresh(self, request: web.Request) -> MeetingView:
