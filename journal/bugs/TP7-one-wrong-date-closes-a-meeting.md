@@ -12,3 +12,6 @@ Found by: a tester of the operator's tools, on real processes
 A proxy that has heard no gateway since it started, and whose servers share a machine, still has only its own date.
 
 **Test.** `tests/life/test_told_again.py::test_one_proxys_wrong_date_closes_no_meeting_while_it_cannot_hear_the_gateway`.
+
+**Cost.** One test had passed only by this bug: `test_a_forgotten_meeting_expires_though_the_next_was_opened_blindly_and_the_date_then_leapt`. Its forgotten meeting is muted, and had been closed by the wrong date.
+It now stays muted until its hours are over, so the test gives it short hours. The blind opening that leads there is itself refused now.

@@ -95,7 +95,8 @@ async def test_a_proxy_that_reaches_only_the_archive_does_not_take_the_meeting_b
     part_the_archive_from_the_gateways(it)
     latest = await desk.open(B)
     await is_refused(desk.ask(A, "GET", "latest"), "by its id")
-    assert (await desk.ask(PROXIES, "GET", "latest"))["id"] == latest
+    for name in ("latest", latest):
+        assert (await desk.ask(PROXIES, "GET", name))["id"] == latest
 
 
 @scripted_with_two_proxies
@@ -145,3 +146,13 @@ async def test_one_proxys_wrong_date_closes_no_meeting_while_it_cannot_hear_the_
     await it.wait(4)
     await desk.heal()
     assert (await desk.ask(B, "GET", id))["state"] == "open" and it.listens
+
+
+@scripted_with_two_proxies
+async def test_a_deletion_counts_the_server_that_it_could_not_sweep(it):
+    id, said = await (desk := Desk(it)).hold(A)
+    it.venue.servers[0].switch_off()
+    assert (await desk.ask(A, "DELETE", id))["unswept_servers"] == 1 and not it.is_gone(said)
+    it.venue.servers[0].switch_on()
+    await it.wait(30)
+    assert it.is_gone(said)

@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import ssl
+import time
 from contextlib import asynccontextmanager, contextmanager, suppress
 from dataclasses import replace
 from unittest.mock import patch
@@ -13,12 +14,14 @@ import pytest
 
 from micmesh.client import Client
 from micmesh.events import from_message
+from micmesh.proxy.copier.transport import CopiedTransport
 from micmesh.proxy.meetings.archivist_api import ArchivistApi
+from micmesh.proxy.meetings.venue import WORD_LASTS_S
 from tests.gateway.certificate import self_signed
-from tests.gateway.scripted_room import ScriptedRoom, free_access, meeting, proxy, until_connected, venue
+from tests.gateway.scripted_room import ScriptedRoom, free_access, live_room, meeting, proxy, until_connected, venue
 from tests.gateway.test_live_api import UPGRADE
 from tests.proxy.knowledge import with_an_archive
-from tests.proxy.test_access import SECRET
+from tests.proxy.test_access import SECRET, token
 from tests.proxy.test_hostile_clients import proxy_process
 
 LIVE = "/v1/rooms/aspen/live"
@@ -116,6 +119,27 @@ def test_a_copier_that_dies_or_hangs_is_replaced(fate):
             assert len(after) == len(before) > 0
 
     asyncio.run(story())
+
+
+@pytest.mark.slow
+@with_an_archive
+def test_a_tokens_sound_waits_while_its_proxy_could_not_hear_of_a_revocation():
+    async def story():
+        room, inner, outer = live_room(), free_access(SECRET), free_access(SECRET)
+        async with room.serving(inner), proxy({"aspen": inner.url}, outer), aiohttp.ClientSession(outer.url) as session:
+            listener = await session.ws_connect(LIVE, params={"token": token("audio")})
+            frames = (from_message(it.data) async for it in listener if it.type is aiohttp.WSMsgType.BINARY)
+            await until_connected(room)
+            with patch.object(CopiedTransport, "allow", create=True):  # the copier hears no more of it
+                await asyncio.sleep(WORD_LASTS_S)
+                room.now = time.time()
+                room.begin("1")
+                room.advance(3)
+                first = asyncio.ensure_future(anext(frames))
+                assert not (await asyncio.wait([first], timeout=1))[0]
+            assert [it.seq for it in (await first, await anext(frames), await anext(frames))] == [0, 1, 2]
+
+    asyncio.run(asyncio.wait_for(story(), 120))
 
 
 @pytest.mark.slow

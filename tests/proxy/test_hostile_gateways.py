@@ -23,6 +23,7 @@ from micmesh.common import InputError
 from micmesh.events import Frame, Saved, Talkers, digest
 from micmesh.orders.exchange import Reply
 from micmesh.orders.facts import Clock, Link, Note, Voice
+from micmesh.orders.giver import Giver
 from micmesh.orders.ledger import MOST_VOICES, Document
 from micmesh.proxy.meetings.view import TITLE
 from micmesh.proxy.routing.gateways import Gateways
@@ -230,5 +231,19 @@ def test_no_date_that_a_stolen_gateway_names_keeps_its_successor_from_being_mute
         await it.open()
         assert it.room.listening.state.stop is None
         assert await it.switch("mute") == 200 and it.room.listening.state.stop
+
+    (it := VirtualVenue(tmp_path)).play(story)
+
+
+def test_a_gateway_cannot_switch_the_microphones_on(tmp_path: Path) -> None:
+    async def story() -> None:
+        await it.start_the_proxy()
+        meeting = await it.open()
+        await it.switch("mute")
+        forged = Giver(it.room.ledger, "thief", lambda: 1.0).unmute(it.room.ledger.meeting(meeting))
+        with patch.object(it.room.listening, "hear_the_proxy") as vouching:
+            await asyncio.sleep(5)
+        assert forged in it.view(meeting).facts.listens and it.view(meeting).state == "muted"
+        assert {call.args[0] for call in vouching.call_args_list} == {""}
 
     (it := VirtualVenue(tmp_path)).play(story)

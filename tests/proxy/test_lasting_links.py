@@ -5,6 +5,7 @@ import re
 import sys
 import time
 from io import BytesIO
+from unittest.mock import AsyncMock
 
 import aiohttp
 import pytest
@@ -14,7 +15,7 @@ from yarl import URL
 from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.proxy.access import tokens
-from tests.gateway.scripted_room import live_room, venue
+from tests.gateway.scripted_room import free_access, live_room, proxy, venue
 from tests.proxy.chromium import answer, browser, enter, look_at, needs_chromium, shoot
 from tests.proxy.knowledge import with_an_archive
 from tests.proxy.recognisers import script_captions
@@ -314,5 +315,20 @@ def test_staff_correct_retitle_find_and_share_a_meeting_and_the_guest_reads_it(h
 
     async def is_indexed(owner):
         return (await owner.request("GET", "transcripts", q="budget"))["meetings"]
+
+    asyncio.run(story())
+
+
+@pytest.mark.slow
+@with_an_archive
+def test_a_link_waits_while_the_proxy_hears_only_another_room(monkeypatch):
+    async def story():
+        aspen, birch, outer = (free_access(SECRET) for _ in range(3))
+        async with live_room("birch").serving(birch), proxy({"aspen": aspen.url, "birch": birch.url}, outer):
+            async with live_room().serving(aspen):
+                links = (await Client(outer.url, SECRET).request("PUT", "rooms", "aspen", "links", "screen"))["links"]
+                await until_status(links["screen"]["url"], 101)
+            monkeypatch.setattr("micmesh.archive.stores.Servers.share", AsyncMock(side_effect=InputError))
+            await until_status(links["screen"]["url"], 503)
 
     asyncio.run(story())

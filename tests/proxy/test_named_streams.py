@@ -3,6 +3,7 @@
 import asyncio
 import math
 from io import BytesIO
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 import soundfile
@@ -10,8 +11,10 @@ import soundfile
 from micmesh.client import Client, UnconfirmedError
 from micmesh.common import InputError
 from micmesh.events import Frame
+from micmesh.proxy.meetings.archivist_api import ArchivistApi
+from micmesh.web.access import RefusalError
 from tests.proxy.talking_venue import SECRET, hall, servers
-from tests.proxy.virtual_venue import ROOM, VirtualVenue
+from tests.proxy.virtual_venue import ROOM, VirtualVenue, _call
 
 __all__ = ["hall", "servers"]
 
@@ -168,5 +171,34 @@ def test_clearing_a_name_joins_no_talkers_whom_staff_have_told_apart(tmp_path):
         for name, shown in ("", "Talker 2"), ("", "Talker 2"), ("Bob", "Bob"):
             await venue.change(meeting, "702", name=name)
             assert venue.names(meeting) == {"701": "Ada", "702": shown}
+
+    venue.play(story)
+
+
+def test_a_doubt_that_has_not_been_searched_for_an_erased_talker_is_not_played(tmp_path):
+    venue = VirtualVenue(tmp_path)
+
+    async def story():
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        await venue.start_the_proxy()  # so that no successor erases for the mute
+        venue.gateway_answers = False
+        with patch.object(venue.custodian, "share_only", AsyncMock(side_effect=InputError)):
+            await venue.switch("mute")
+            await venue.speak("701-again")
+            venue.replace_the_gateway()
+        venue.gateway_answers = True
+        await venue.speak()
+        archivist = ArchivistApi(venue.meetings, venue.api, Mock(), Mock(clip=AsyncMock(return_value=b"WAV")), 0, 0)
+
+        async def hear():
+            (doubt,) = venue.doubts(meeting)
+            return await _call(archivist.routes(), "GET", "/{doubt}/audio", None, meeting=meeting, doubt=doubt)
+
+        assert await hear() == b"WAV"
+        assert venue.left_a_doubt(await venue.erase(meeting, "1"))
+        with pytest.raises(RefusalError, match="erased talker"):
+            await hear()
 
     venue.play(story)

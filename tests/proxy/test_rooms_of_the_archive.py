@@ -9,6 +9,7 @@ from micmesh.archive.stores import Servers
 from tests.archive.tiered import BEGINS_AT, TieredServers, record
 from tests.gateway import scripted_room
 from tests.proxy.earlier import Meeting, kept_on_disk, room_of
+from tests.proxy.virtual_venue import VirtualVenue
 
 LOOKS = 100
 
@@ -38,3 +39,16 @@ def test_a_dropped_rooms_meeting_expires(has_its_folder, tmp_path):
     with TieredServers(tmp_path, "--rooms", "fir,aspen") as servers:
         record(servers.urls, stream="7-a", seconds=3)
         assert asyncio.run(expires(servers))
+
+
+def test_a_proxy_that_lacks_a_rooms_gateway_confirms_nothing_that_hides(tmp_path):
+    venue = VirtualVenue(tmp_path)
+
+    async def story():
+        await venue.start_the_proxy()
+        meeting, venue.rooms = await venue.open(), []
+        await venue.start_the_proxy()
+        assert await venue.order("PATCH", "/{meeting}", {"private": True}, meeting=meeting) == 503
+        assert venue.answer["stands"] and venue.view(meeting).is_private
+
+    venue.play(story)

@@ -61,6 +61,13 @@ def candidates(verdicts: Verdicts, meeting: Meeting) -> list[Doubt]:
     return found
 
 
+def is_unsearched(verdicts: Verdicts, doubt: Doubt) -> bool:
+    """Then it may have the very stream of a talker who has been erased."""
+    take = verdicts.take(doubt.take)
+    covers = (it for piece in take.pieces_in(*doubt.places) for it in piece.covers if it.verdict.kind == "searched")
+    return any(take.left_of(it).overlap(*doubt.places) for it in covers)
+
+
 def erasing(doubt: Doubt, why: Why = "deleted") -> Erase:
     start, stop = touched_by(doubt.places)
     return Erase(doubt.meeting, doubt.take, ((bounded(start), bounded(stop)),), doubt.only, why)

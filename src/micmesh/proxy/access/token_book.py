@@ -26,11 +26,11 @@ class TokenBook:
         self._notes: dict[str, set[Note]] = {it: set() for it in _DOCUMENTS}
         self._read_at = dict.fromkeys(meetings.rooms, 0)  # the version of each ledger
         self._started_at_s = time.monotonic()
-        self._spread()
+        self.spread()
 
     def __contains__(self, id: object) -> bool:
         """Whether that token is revoked."""
-        self._spread()
+        self.spread()
         return id in self._revoked
 
     @property
@@ -49,7 +49,7 @@ class TokenBook:
 
         It needs no other holder: the token names its makers, and ends with any of them.
         """
-        self._spread()
+        self.spread()
         grant = self._issued.get(grant.id, grant)
         self._write(ISSUED, grant.id, msgspec.json.encode(grant).decode())
         await asyncio.gather(*(it.liaison.tell_all() for it in self._meetings))
@@ -59,21 +59,22 @@ class TokenBook:
     async def revoke(self, id: str) -> None:
         """Returns when every room's gateway and archive have it. Raises UnfinishedError."""
         self._write(REVOKED, id)
-        told = (pass_on(it, TOKENS + id[0], *BOTH) for it in self._meetings if it.liaison.has_gateways)
+        in_use = (it for it in self._meetings if it.liaison.has_gateways or it.room.current)
+        told = (pass_on(it, TOKENS + id[0], *BOTH) for it in in_use)
         for failure in filter(None, await asyncio.gather(*told, return_exceptions=True)):
             raise failure
 
     async def run(self) -> None:
         while True:
-            self._spread()
+            self.spread()
             await asyncio.sleep(_EVERY_S)
 
     def _write(self, kind: str, id: str, text: str = "") -> None:
         for parts in self._meetings:
             parts.room.notes.keep(TOKENS + id[0], kind + id, text)
-        self._spread()
+        self.spread()
 
-    def _spread(self) -> None:
+    def spread(self) -> None:
         """What one room has learnt, all get. A stolen gateway's notes cannot be read, and stay in its own room."""
         changed = set[str]() if len(self._read_at) == len(self._meetings.rooms) else {*self._notes}
         for name, (room, *_) in self._meetings.rooms.items():

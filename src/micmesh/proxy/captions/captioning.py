@@ -123,7 +123,7 @@ class Captioning:
             room.read_at_s = time.monotonic()
         if meeting:
             self._log_attendees(room, meeting, attendees)
-        orders, liaison, _ = self._meetings.of(name)
+        orders, liaison, _ = parts = self._meetings.of(name)
         room.board.hidden = hidden_in(orders, meeting) if meeting else ()
         room.board.withdrawals = orders.latest and withdrawals_of(orders, orders.latest)
         room.board.is_unsure = not liaison.has_read_the_archive
@@ -139,9 +139,9 @@ class Captioning:
             meeting.code if meeting else None,
             change.decode() if change else None,
             snapshot.decode(),
-            bool(meeting and not (liaison.knows_the_code(meeting) and self._meetings.is_in_touch)),
+            bool(meeting and not (liaison.knows_the_code(meeting) and parts.is_in_touch)),
             {it.code: not meeting or meeting.is_shown_on(kind) for kind, it in orders.links(self._revoked).items()},
-            liaison.knows_the_past and self._meetings.is_in_touch,
+            liaison.knows_the_past and parts.is_in_touch,
         )
 
     def _log_attendees(self, room: RoomCaptions, meeting: MeetingView, count: int) -> None:

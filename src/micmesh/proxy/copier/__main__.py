@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import math
 import os
 import signal
 import socket
@@ -44,7 +45,7 @@ class _End(asyncio.Protocol):
         self._number, self._channel, self._ends = number, channel, ends
         self._other: _End | None = None
         self._pass_on: Callable[[bytes], None] | None = None
-        self._held = b""
+        self._held, self._allowed_until_s = b"", math.inf
         self._is_asked = self._is_full = False
         self._unreported_bytes = 0
 
@@ -53,7 +54,7 @@ class _End(asyncio.Protocol):
         self._let_read(not self._held)  # a request may have come with the end of a handshake
 
     def data_received(self, data: bytes) -> None:
-        if self._pass_on:
+        if self._pass_on and time.monotonic() < self._allowed_until_s:
             self._pass_on(data)
         elif self._is_asked:
             self._is_asked = False
@@ -70,7 +71,7 @@ class _End(asyncio.Protocol):
     def resume_writing(self) -> None:
         self._is_full = False
         if self._other:
-            self._other._let_read(True)
+            self._other._release()
         self.report_written(0)
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -83,6 +84,11 @@ class _End(asyncio.Protocol):
     def read(self) -> None:
         self._is_asked = True
         self._release()
+
+    def allow(self, until_s: float) -> None:
+        self._allowed_until_s = until_s
+        if self._held and self._other and not self._other._is_full:
+            self._release()
 
     def write(self, data: bytes) -> None:
         if (transport := self.transport) and not transport.is_closing():
@@ -172,6 +178,8 @@ class _Copier:
                 case messages.Data():
                     end.write(message.data)
                     end.report_written(len(message.data))
+                case messages.Allow():
+                    end.allow(message.until_s)
                 case messages.Close():
                     end.close(flushes=message.flushes)
         if isinstance(message, messages.Join):

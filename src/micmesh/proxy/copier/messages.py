@@ -50,6 +50,12 @@ class Join(_About):
     ahead_s: float  # see `LateMarker`
 
 
+class Allow(_About):
+    """Copy from that gateway only until this time, on the machine's steady clock. The rest waits for the next."""
+
+    until_s: float
+
+
 class Opened(_About):
     pass
 
@@ -70,7 +76,7 @@ class Lost(_About):
     pass
 
 
-Message: TypeAlias = Beat | Open | Read | Data | Close | Join | Opened | Written | Answered | Lost
+Message: TypeAlias = Beat | Open | Read | Data | Close | Join | Allow | Opened | Written | Answered | Lost
 
 _decode = msgspec.msgpack.Decoder(Message).decode
 

@@ -77,6 +77,10 @@ class CopiedTransport(asyncio.Transport):
         gateway._answered = answered
         self._channel.send(messages.Join(self.number, gateway.number, request, may_switch, ahead_s))
 
+    def allow(self, until_s: float) -> None:
+        """See `Allow`."""
+        self._channel.send(messages.Allow(self.number, until_s))
+
     def receive(self, message: Message) -> None:
         match message:
             case messages.Opened():

@@ -110,10 +110,13 @@ class MeetingApi:
     async def catch_up(self, request: web.Request, *needs: Need) -> None:
         """See `holders.catch_up`. The token is then checked against knowledge that is as fresh.
 
-        An opening is confirmed once the gateway has it, so only that can tell what `latest` or `current` means.
+        An opening is confirmed once the gateway has it, so only that can tell what `latest` or `current` means, or that
+        no meeting has an id.
         """
-        needs += (Need.GATEWAY,) * (request.match_info.get("meeting") in _ALIASES)
-        await holders.catch_up(self._meetings.of(request.match_info["room"]), *needs)
+        parts, named = self._meetings.of(request.match_info["room"]), request.match_info.get("meeting")
+        await holders.catch_up(parts, *needs, *[Need.GATEWAY] * (named in _ALIASES))
+        if named and named not in _ALIASES and parts.room.view(named) is None:
+            await holders.catch_up(parts, Need.GATEWAY)
         request[ATTEMPT].require_current()
 
     async def bind(self, request: web.Request, need: Need | None, body: object = None) -> tuple[MeetingView, bool]:

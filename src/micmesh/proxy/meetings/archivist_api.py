@@ -10,6 +10,7 @@ from aiohttp import web
 
 from micmesh.archive.spans import Span
 from micmesh.common import InputError
+from micmesh.orders.doubts import is_unsearched
 from micmesh.proxy.access.admission import ATTEMPT, Admission
 from micmesh.proxy.meetings.api import MeetingApi, talker_in
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
@@ -89,9 +90,13 @@ class ArchivistApi:
     async def _doubted_audio(self, request: web.Request) -> web.StreamResponse:
         """So that whoever may release or destroy that sound need not do so unheard."""
         meeting, minute = await self._meeting_api.find_afresh(request), request.query.get("minute", "0")
-        doubts = self._meetings.of(meeting.room).custodian.doubts
-        if (doubt := doubts.get(meeting.id, {}).get(request.match_info["doubt"])) is None:
+        room, _, custodian = self._meetings.of(meeting.room)
+        if (doubt := custodian.doubts.get(meeting.id, {}).get(request.match_info["doubt"])) is None:
             raise RefusalError(404, "the meeting has no such doubt now; `micmesh meeting show` lists them")
+        if is_unsearched(room.verdicts, doubt):
+            raise RefusalError(
+                409, "that sound may have an erased talker; if you keep it, they are erased from it first"
+            )
         if not (minute.isascii() and minute.isdecimal() and len(minute) < 7):
             raise RefusalError(400, "give `minute` as a whole number, from 0")
         if (start := (whole := span_of(doubt)).start + _LONGEST_CLIP_S * int(minute)) >= whole.stop:

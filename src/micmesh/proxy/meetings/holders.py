@@ -69,7 +69,7 @@ async def pass_on(parts: Parts, document: str, *needs: Need) -> None:
     await save(parts)
     if Need.ARCHIVE in needs or not any(told):
         problem = await _problem_of(parts.custodian.share_only({document}))
-    if Need.GATEWAY in needs and not all(told):
+    if Need.GATEWAY in needs and not (told and all(told)):  # another proxy may have been given the room
         problem = problem or f"a gateway of room {parts.room.name!r} does not answer"
     if problem:
         raise UnfinishedError(f"the order stands, but another proxy may not know of it yet: {problem}")

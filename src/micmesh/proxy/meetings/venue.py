@@ -30,6 +30,11 @@ class Parts(NamedTuple):
     liaison: Liaison
     custodian: Custodian
 
+    @property
+    def is_in_touch(self) -> bool:
+        """If not, the proxy has been paused or cut off, and may have missed an order that hides or revokes."""
+        return time.monotonic() < self.liaison.heard_at_s + WORD_LASTS_S
+
 
 class Meetings:
     def __init__(
@@ -85,8 +90,8 @@ class Meetings:
 
     @property
     def is_in_touch(self) -> bool:
-        """If not, it has been paused or cut off, and may have missed a revocation."""
-        return not self.rooms or any(time.monotonic() < it.liaison.heard_at_s + WORD_LASTS_S for it in self)
+        """For tokens, which every room has. A room's codes and links need its own holders."""
+        return not self.rooms or any(it.is_in_touch for it in self)
 
     async def await_first_reading(self) -> None:
         while time.monotonic() < self._started_at_s + _READ_WITHIN_S:

@@ -30,6 +30,7 @@ LANGUAGES, WORDS, PRIVATE, POSTER = "languages", "words", "private", "poster"
 PUBLIC_FROM = "public"  # when it last stopped being private, or was put on the poster
 TEXT = "text/"  # and an id of a proxy that has added to the stored transcript
 LINK = "link/"  # and a guest's id or, in the room's own document, the kind of a link
+_MARGIN_S = 1.0  # more than an erasure takes beside the speech
 _UNTITLED = "A meeting whose title is lost"
 
 
@@ -150,8 +151,10 @@ class MeetingView:
 
     @property
     def erased(self) -> list[Moment]:
-        """From every stream."""
-        return Moments(span for it in self.facts.all(Erase) if not it.only for span in it.spans).spans
+        """From every stream. `micmesh archive delete` names its whole span in each take, also beyond the meeting."""
+        reach = max([self.span[1], *(it.reach for it in self.facts.all(Placement) if it.reach < LAST)])
+        erased = Moments(span for it in self.facts.all(Erase) if not it.only for span in it.spans)
+        return (erased & [(self.span[0] - _MARGIN_S, reach + _MARGIN_S)]).spans
 
     def erased_at(self, talker: Talker) -> float | None:
         return None if talker.erased_by is None else self.erased_until(talker.erased_by)

@@ -31,6 +31,7 @@ HOLD_S = 3.0  # a client that comes while its gateway restarts is held, and serv
 _CONNECT_WITHIN_S = 0.5
 _RETRY_S = 0.05
 _RECHECK_S = 0.5
+_ALLOWED_S = 2.0  # with the second that a proxy may take to hear of a revocation, that is `WORD_LASTS_S`
 
 
 class Router:
@@ -97,13 +98,14 @@ class Router:
         target = head.url.without_query_params("token").raw_path_qs
         return "\r\n".join([f"GET {target} HTTP/1.1", *map(": ".join, passed.items()), "", ""]).encode("latin-1")
 
-    def _close_when_lapsed(self, grant: Grant, upstream: asyncio.Transport) -> None:
-        """The client then reconnects, and is told why it is refused."""
+    def _close_when_lapsed(self, grant: Grant, upstream: CopiedTransport) -> None:
+        """The client then reconnects, and is told why it is refused. While the proxy cannot tell, its sound waits."""
         try:
             self._admission.require_current(grant)
         except RefusalError:
             upstream.abort()
         if not upstream.is_closing():
+            upstream.allow(0.0 if self._admission.may_be_revoked(grant) else time.monotonic() + _ALLOWED_S)
             asyncio.get_running_loop().call_later(_RECHECK_S, self._close_when_lapsed, grant, upstream)
 
     async def _connect(self, room: str) -> CopiedTransport:
