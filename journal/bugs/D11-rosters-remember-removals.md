@@ -1,6 +1,6 @@
 # D11: A change to an old roster let a revoked node back in
 
-State: partly fixed
+State: fixed
 
 Found by: the review of 0b20f5c, in its part on security.
 
@@ -15,11 +15,11 @@ are merged too; they had kept two room keys until the next change.
 
 A gateway also keeps its signed roster on each archive server, and reads it there every second, so it learns of a revocation while every node is off.
 
-**Open:** while the archive is away too, nothing that is on knows of the revocation, so the thief can hear any other node that is. No fix is possible if a room must work without its archive: the
-gateway sees the same as one whose roster is current.
+With the archive away too, nothing that was on knew of the revocation. Now an approval needs two archive servers, and a revocation is confirmed only once two have it.
+Each removal is also a signed note in the ledger, so the proxy that switches the microphones on brings it too, for nodes that slept through it (`tests/trust/test_kept_removals.py`).
 
 **Test.** `tests/trust/test_enrolment.py::test_a_revoked_node_stays_out_when_an_old_roster_is_changed_while_the_nodes_are_off`,
 `test_a_leader_and_its_standby_that_revoke_a_node_in_the_same_second_come_to_one_room_key`,
-`test_a_revoked_node_hears_no_new_one_while_every_node_that_saw_the_revocation_is_off`, whose case `off` is an expected failure.
+`test_a_revoked_node_hears_no_new_one_while_every_node_that_saw_the_revocation_is_off`.
 
-**Cost.** About 22 bytes for each removal. A gateway reads its roster, of about 90 bytes a node, from each server every second.
+**Cost.** No node is approved while the archive is away. About 22 bytes for each removal. A gateway reads its roster, of about 90 bytes a node, from each server every second.

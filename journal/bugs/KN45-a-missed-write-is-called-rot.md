@@ -1,15 +1,15 @@
-# KN45: A write that missed a server is called damage
+# KN45: A write that missed a server was called damage
 
-State: open
+State: fixed
 
 Found by: a reader of the journal ([L8](L8-false-rot-after-an-erasure.md)). It was then shown with servers in memory.
 
 **How it showed.** A gateway stored a segment in an old page on two servers, and died. The other gateway's scrub raised `archive_damaged`.
 
-**Cause.** Nothing records whether the third server ever had the segment, and NATS may drop a damaged copy by itself.
+**Cause.** Nothing recorded whether the third server had ever had it, and NATS may drop a damaged copy by itself.
 
-**Fix.** None yet. The copy is mended either way.
+**Fix.** The scrubber remembers how many segments each page had when the servers were last alike. A server has rot only if it lacks more than have come since.
 
-**Cost.** None.
+**Cost.** A late segment that rots before the scrubber has first seen it is mended with no alarm.
 
-**Test.** `tests/archive/test_unsure_readings.py::test_a_dying_gateways_last_write_is_not_called_rot`
+**Test.** `tests/archive/test_missed_writes.py`

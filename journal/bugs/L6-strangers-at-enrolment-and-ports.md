@@ -20,6 +20,8 @@ to the one that was held. Only the machine's own rules can keep such a user out.
 Such a user can also pose as the pages while `micmesh host` is not running and has no `--tls-cert`, which no program can prevent while it does not
 run.
 
+The systemd units may now use ports under 1024, which the machine keeps from other users. Their default ports are unchanged.
+
 **Test.** `tests/trust/test_fleet_page.py::test_a_stranger_who_waits_is_not_approved_with_the_others`,
 `tests/field/test_guide.py::test_new_microphones_do_not_join_without_a_gateway_to_trust`,
 `tests/field/test_guide.py::test_another_user_who_races_for_a_port_while_its_server_restarts_is_sent_no_secret`,

@@ -1,6 +1,6 @@
 # N62, N66: A deleted meeting was served while the only server with its tombstone was off
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of the recent fixes to deletion, with real processes.
 
@@ -16,5 +16,5 @@ Found by: a tester of the recent fixes to deletion, with real processes.
 **Cost.** While a server is off, a deleted meeting keeps a file with no title or names, and each new client of its room costs two more requests to the gateway.
 If one server is off and another has restarted, `archive retain` only withholds until the first is back or replaced, and an alarm says so.
 
-**What remains.** The proxy does not know of `archive delete`, which exits with 1 in this case, and does not tell readers that go straight to the servers. For those no fix is possible without breaking P77:
-the two servers hold just what they would if nothing had been deleted. `test_an_archivists_deletion_is_withheld_while_the_only_server_that_has_it_is_off` is expected to fail.
+**If no proxy or gateway has heard of it,** as after `archive delete` with both off, the two servers hold just what they would if nothing had been deleted. So [their frames wait](WK37-a-reading-ends-early.md) for the third.
+`tests/gateway/test_unvouched_history.py::test_no_client_gets_sound_that_only_a_silent_server_knows_to_be_deleted` shows that. The archive's own token still reads them if one server is sure, and its command then exits with 1.

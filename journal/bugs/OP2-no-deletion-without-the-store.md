@@ -1,6 +1,6 @@
 # OP2, KN12: No deletion was ordered for sound that could not be read
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of the operator's tools, with real processes (OP2), and a reader of the journal (KN12).
 
@@ -10,9 +10,10 @@ Found by: a tester of the operator's tools, with real processes (OP2), and a rea
 
 **Fix.** With `--yes` it gives the order all the same, says so, and does not exit with 0.
 
-**What remains.** Only a server's own disk says where its store is. If it is wiped and started without `--store`, no deletion reaches a store that only it used.
+**A forgotten store.** Only a server's own disk said where its store was. If it was wiped and started without `--store`, no deletion reached a store that only it had used.
+Now every server has the ids of all the stores that lie outside a server's folder. While one has no server, no sweep ends, `verify` names it, and `store_down` is raised. Ids are compared, and not places, since a bare mount point has the right place.
 
-**Cost.** None.
+**Cost.** If such a store is lost with its server, a person must say so, with `scrub --give-up-stores`.
 
 **Test.** `tests/archive/test_deleting_blind.py::test_a_deletion_holds_for_sound_that_is_away_or_lost_when_it_is_given`,
-`tests/archive/test_unsure_readings.py::test_no_deletion_ends_while_a_wiped_server_has_forgotten_its_store`
+`tests/archive/test_forgotten_stores.py::test_no_deletion_ends_while_a_wiped_server_has_forgotten_its_store`

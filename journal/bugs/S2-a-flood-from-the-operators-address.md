@@ -19,6 +19,9 @@ A cap on handshakes was tried, and cut off honest clients. For a client that has
 offered one again passed the queue, once. That worked, on both event loops. But Python 3.11 leaks 1 kB each time that a session's id is read (98 MB in 100,000 reads), and offers no other way to it. Any holder
 of a token could then have filled the proxy's memory, and a program that polls would have done so by itself. So it was not kept.
 
+The commands and the Python client now show a **pass** in their first TLS message, as a protocol's name (`passes.py`). It proves, once, a token that the server has admitted since its start, and takes the connection to a queue of its own (`tests/proxy/test_passes.py`).
+Sending the token's claims would also serve one that is new to the server, but would show its holder's name to the network. A browser can send neither.
+
 **Test.** `tests/proxy/test_floods.py::test_a_mute_over_a_line_that_is_held_waits_for_no_greeting_from_its_own_address`,
 `tests/proxy/test_pages_under_faults.py::test_an_open_page_mutes_the_room_though_no_new_connection_gets_through`. In `tests/proxy/test_floods.py::test_an_operator_does_not_wait_for_a_volley_of_tls_greetings`,
 the case `the operator's own and goes on` is expected to fail.

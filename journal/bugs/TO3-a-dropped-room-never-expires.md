@@ -1,6 +1,7 @@
 # TO3: A dropped room's meetings never expire once the proxy is replaced
 
 State: fixed
+Also: WK41
 
 Also: WK53
 
@@ -16,3 +17,6 @@ While a room has no gateway, the proxy also applies the room's own retention, wh
 The manual no longer says that a meeting which is left open in such a room never closes (WK53): [N441](N441-a-retired-rooms-open-meeting.md) had mended that.
 
 **Test.** `tests/proxy/test_rooms_of_the_archive.py::test_a_dropped_rooms_meeting_expires` and `tests/life/test_late_expiries.py::test_a_room_with_no_gateway_keeps_its_retention`.
+
+**The other half of WK41.** A room that the servers no longer listed could be neither read nor erased. The archive's token now has a login of its own, which such a room keeps.
+`tests/archive/test_real_stores.py::test_a_room_is_added_and_removed_while_the_servers_run` shows it.

@@ -1,6 +1,6 @@
 # TP8: On a machine whose date is behind, an export that lacks unsaved sound is called whole
 
-State: open
+State: fixed
 
 Found by: a tester of the operator's tools
 
@@ -9,6 +9,6 @@ With the right date it exited with 1, and said `NOT YET SAVED` (P157, P164). Fro
 
 **Cause.** `_may_yet_be_saved`, in `commands/archive.py`, takes saving to have kept up if the newest frame is within 2 s of this machine's date, or after it.
 
-**Fix to try.** Take the later of this machine's date and the servers'. A newest frame that is well after both shows only that the dates are wrong, and excuses nothing.
+**Fix.** It takes the later of this machine's date and the servers'. A newest frame that is well after both shows only that the dates are wrong, and excuses nothing.
 
-**Test.** `tests/archive/test_slow_dates.py::test_an_open_meetings_span_is_not_whole_while_saving_has_stopped` is a strict expected failure with a date that is behind.
+**Test.** `tests/archive/test_slow_dates.py::test_an_open_meetings_span_is_not_whole_while_saving_has_stopped`

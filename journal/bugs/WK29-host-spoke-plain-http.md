@@ -13,6 +13,10 @@ Serving staff only on loopback was rejected: a host with no screen could not be 
 
 **Cost.** A browser warns once, and a program on another machine needs `staff.pem`. The certificate names the host's address at its start.
 
+**The other servers.** `door`, `gateway` and `archive-server` still spoke plainly unless they were given a certificate, and a client took an address with no scheme for `http://`.
+Now a server refuses to start like that, or to reach another machine so, unless it is given `--no-tls`, and such an address means `https://`. Certificates of their own making were rejected: nobody could have checked them.
+A venue that had none needs them, or that option. `tests/test_no_plain_text.py` shows it.
+
 **Test.** `tests/field/test_guide.py::test_with_no_option_another_machine_gets_in_only_under_tls`
 
 **Rerun.** The tester's script no longer showed it, on real processes.

@@ -14,4 +14,4 @@ Found by: a reading of the documents, and then a tester of access, at 7da82d50
 
 **Test.** `tests/trust/test_enrolment.py::test_a_new_node_joins_only_the_room_that_its_owner_has_named`, and `tests/test_commands.py`
 
-**Rerun.** The tester's script was not run again.
+**Rerun.** The tester's script no longer shows it: its nodes refuse to start.

@@ -1,6 +1,6 @@
-# WK31: Under plain `micmesh host`, every copy is on one disk
+# WK31: Under plain `micmesh host`, nothing said that every copy is on one disk
 
-State: partly fixed
+State: fixed
 
 Found by: a reader of the promises.
 
@@ -8,8 +8,8 @@ Found by: a reader of the promises.
 
 **Cause.** One machine runs them all, in one folder.
 
-**Fix.** No program can make sound outlast its only disk. The pages already said that all is on one machine. Now `host` says so at each start, and so do the README and the reference of `saved`. `--hosts` spreads the archive.
+**Fix.** No program can make sound outlast its only disk, so that stays a limit. The pages, `host` at each start, the README and the reference of `saved` say so, and a room's status has `one_machine`. `saved` itself is unchanged: it says only who has synced a frame. `--hosts` spreads the archive.
 
 **Cost.** None.
 
-**Test.** `tests/field/test_spreading.py`
+**Test.** `tests/field/test_spreading.py`, `tests/proxy/test_one_machine.py`

@@ -1,17 +1,18 @@
-# WK37: A gateway's reading can end early with no gap
+# WK37: A gateway's reading could end early with no gap
 
-State: open
+State: fixed
 
 Found by: a reader of the promises. It was then shown with servers in memory.
 
-**How it showed.** One server missed some frames, a second lost its disk, and the third is silent. A client's history lacks those frames, and nothing says so. `export` and `verify` do exit with 1.
+**How it showed.** One server missed some frames, a second lost its disk, and the third was silent. A client's history lacked those frames, and nothing said so.
 
-**Cause.** A gateway does not keep its clients waiting for a silent server. [N62](N62-a-tombstone-on-a-silent-server.md) has the same cause.
+**Cause.** A gateway gave its clients whatever two servers had. [N62](N62-a-tombstone-on-a-silent-server.md) had the same cause.
 
-**Fix.** None yet. A new gateway was made to refuse pages of which no server is sure. That ended N62's leak from the archive. But after a power cut with one dead server, a resuming client then got nothing, not even live sound, so it was undone.
-The live API must first be able to tell a client that part of its history is unsure, and go on.
+**Tried.** Refusing the whole reading. After a power cut with one dead server, a resuming client then got nothing, not even live sound, so that was undone. A new event for doubt was not built: clients that ignore it would stay wrong.
 
-**Cost.** None.
+**Fix.** Earlier gateways' frames leave only if all three servers answer, or two are sure. Until then the client is owed them, as it is a hole, and gets the plans, the links and the present. It waits altogether only if it asks for the whole history, or if it has been long away and its query could not later show that it lacks whole streams.
+The ledger's extents tell two wiped servers from a room that began with a server dead.
 
-**Test.** `tests/archive/test_unsure_readings.py::test_a_gateway_does_not_end_a_reading_whose_last_frames_only_a_silent_server_has`,
-`tests/archive/test_unsure_readings.py::test_a_new_gateway_reads_no_sound_that_only_a_silent_server_knows_to_be_deleted`
+**Cost.** With one server away and another restarted, older history waits until the third, or an empty one, is up. `archive_stale` says so.
+
+**Test.** `tests/gateway/test_unvouched_history.py`
