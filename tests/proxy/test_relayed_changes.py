@@ -5,6 +5,7 @@ from itertools import count
 from random import Random
 from unittest.mock import Mock
 
+import aiohttp
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as Server
@@ -17,7 +18,7 @@ from micmesh.phones.table import Table
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.security.identity import fingerprint
 from micmesh.web.access import UnfinishedError
-from tests.gateway.scripted_room import free_access, proxy
+from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
 from tests.protocol.bare_link import keys_of
 
 
@@ -57,3 +58,22 @@ def test_a_change_may_stand_if_its_server_dies_before_it_answers(resource):
         assert not unanswered.value.stands and not isinstance(refused.value, UnconfirmedError)
 
     asyncio.run(story())
+
+
+def test_an_approval_is_not_made_again_by_a_gateway_that_has_restarted(monkeypatch):
+    async def approve(*_):
+        approvals.append(None)
+        return web.json_response({})
+
+    async def story():
+        room, inner = ScriptedRoom().on_the_wall_clock(), free_access()
+        for _ in range(2):  # each time with another proxy too
+            async with room.serving(inner), proxy({"aspen": inner.url}, outer := free_access()):
+                url = f"{outer.url}/v1/rooms/aspen/fleet"
+                async with aiohttp.request("POST", url, json={}, headers={"Idempotency-Key": "a"}) as answer:
+                    assert answer.ok
+
+    approvals = []
+    monkeypatch.setattr(FleetApi, "_approve", approve)
+    asyncio.run(story())
+    assert len(approvals) == 1

@@ -4,7 +4,9 @@ import msgspec
 from aiohttp import web
 
 from micmesh.common import MALFORMED
+from micmesh.orders.facts import ROOM
 from micmesh.protocol.security.identity import fingerprint
+from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.routing.gateways import Gateways
 from micmesh.web.access import RefusalError
 from micmesh.web.idempotency import key_of
@@ -12,16 +14,28 @@ from micmesh.web.server import json_response
 
 
 class FleetRelay:
-    def __init__(self, gateways: Gateways) -> None:
-        self._gateways = gateways
+    def __init__(self, gateways: Gateways, meetings: Meetings) -> None:
+        self._gateways, self._meetings = gateways, meetings
 
     def routes(self) -> list[web.RouteDef]:
         fleet = "/v1/rooms/{room}/fleet"
         node = fleet + "/{node:[0-9a-f]+}"
-        changes = web.post(fleet, self._relay), web.delete(node, self._relay), web.post(f"{node}/identify", self._relay)
-        marks = web.put(f"{node}/off", self._relay), web.delete(f"{node}/off", self._relay)
+        changes = web.post(fleet, self._once), web.delete(node, self._once), web.post(f"{node}/identify", self._relay)
+        marks = web.put(f"{node}/off", self._once), web.delete(f"{node}/off", self._once)
         checkup = (route("/v1/rooms/{room}/checkup", self._relay) for route in (web.post, web.get))
         return [web.get(fleet, self._list), *changes, *marks, *checkup]
+
+    async def _once(self, request: web.Request) -> web.StreamResponse:
+        """A gateway forgets a request's key when it restarts, so the ledger has it too."""
+        room, liaison, _ = self._meetings.of(request.match_info["room"])
+        if key := key_of(request, request.method, request.path, await request.read()):
+            await liaison.tell()
+        if room.has_done(key):
+            return await self._list(request)
+        if (answer := await self._relay(request)).status == 200 and key:
+            room.note_request(ROOM, key)
+            await liaison.tell_all()
+        return answer
 
     async def _relay(self, request: web.Request) -> web.StreamResponse:
         room, resource = request.match_info["room"], request.rel_url.parts[4:]
