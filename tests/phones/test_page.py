@@ -91,3 +91,15 @@ async def test_a_phone_that_cannot_join_says_why(tmp_path, monkeypatch):
         await phone.press("Lend my microphone")
         await until(phone.page, reason_has("24 devices already"))
         assert await phone.page.evaluate("stream.getTracks()[0].readyState") == "ended"
+
+
+@pytest.mark.parametrize("script", ["", LIKE_SAFARI], ids=["chromium", "like safari"])
+@asynchronous
+async def test_a_microphone_on_the_second_channel_is_heard(tmp_path, script):
+    async with bench(tmp_path) as it, browsers(tmp_path) as start:
+        phone = await start((await it.operate("GET"))["link"]["url"], script)
+        await phone.cue(np.stack([0 * TONE, TONE], axis=1))
+        await phone.press("Lend my microphone")
+        await phone.shows("listening")
+        await it.hears(token := await phone.page.evaluate("localStorage.token"), 50)
+        assert max(piece.std() for piece in it.of(token).values()) > 2000

@@ -1,4 +1,4 @@
-// A phone's microphone, with the browser's processing turned off.
+// A phone's microphone, with the browser's processing turned off. Its channels are mixed, since any may be empty.
 
 const PROCESSING = ["echoCancellation", "noiseSuppression", "autoGainControl", "voiceIsolation"];
 const LEAST_GAP_S = 0.1; // a block's timestamp is too uneven to show a shorter one
@@ -21,7 +21,11 @@ async function byTrack(track, begin, take, signal) {
   function write(block) {
     const samples = new Float32Array(block.numberOfFrames), atS = block.timestamp / 1e6;
     if (rate !== block.sampleRate) begin((rate = block.sampleRate)), (dueS = atS);
-    block.copyTo(samples, { planeIndex: 0, format: "f32-planar" });
+    const channel = new Float32Array(samples.length), channels = block.numberOfChannels;
+    for (let planeIndex = 0; planeIndex < channels; planeIndex++) {
+      block.copyTo(channel, { planeIndex, format: "f32-planar" });
+      channel.forEach((it, at) => (samples[at] += it / channels));
+    }
     block.close();
     const lostBlocks = atS > dueS + LEAST_GAP_S ? Math.round(((atS - dueS) * rate) / samples.length) : 0;
     dueS = atS + samples.length / rate;

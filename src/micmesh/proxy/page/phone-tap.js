@@ -6,8 +6,9 @@ class Tap extends AudioWorkletProcessor {
   #held = new Float32Array(BLOCK * Math.max(1, Math.round(sampleRate / 100 / BLOCK)));
   #count = 0;
 
-  process([[samples = new Float32Array(BLOCK)]]) {
-    this.#held.set(samples, this.#count);
+  process([channels]) {
+    this.#held.fill(0, this.#count, this.#count + BLOCK);
+    for (const channel of channels) channel.forEach((it, at) => (this.#held[this.#count + at] += it / channels.length));
     this.#count = (this.#count + BLOCK) % this.#held.length;
     if (!this.#count) this.port.postMessage(this.#held);
     return true;
