@@ -15,14 +15,15 @@
 #include <string.h>
 
 enum { ID_BYTES = 8, KEY_BYTES = 32, NONCE_BYTES = 12, HEAD_BYTES = ID_BYTES + NONCE_BYTES, MOST_BYTES = 1400 };
-enum { MOST_SAMPLES = 640, LEASE_S = 1, REPORT_EVERY_MS = 200, STALL_MS = 300 };
+enum { MOST_SAMPLES = 640, REPORT_EVERY_MS = 200, PROMPTLY_EVERY_MS = 15, STALL_MS = 300 };
+enum { SPEED = 4, MOST_SAMPLES_A_SECOND = 128000, BURST_S = 2, AN_ORDER_MS = 250, AGAIN_S = 2 }; /* for a backlog */
 enum { LISTENING, STOPPED, STARTING, REFUSED, DISMISSED };
 
 typedef struct {
     /* Set these, and zero the rest, before device_begin. */
     uint8_t token[ID_BYTES + KEY_BYTES];
     uint32_t rate_hz;
-    int16_t *ring; /* the last samples, for resending: a second of them is enough, and a quarter will do */
+    int16_t *ring; /* the last samples: a quarter of a second will do, but an outage loses what it cannot hold */
     size_t ring_samples;
     void (*send)(const uint8_t *datagram, size_t size);
 
@@ -33,6 +34,9 @@ typedef struct {
     uint64_t run, challenge;
     uint64_t position, sent; /* the next sample to be captured, and the next to be sent */
     uint64_t start, stop;    /* the samples that may be sent */
+    bool is_open;            /* that window may grow */
+    uint64_t floor;          /* while it is shut, the least start of the next */
+    uint64_t allowance, reported;
     uint64_t captured_at_ms, report_at_ms;
 } Device;
 
@@ -65,9 +69,11 @@ static uint8_t *begin_message(const Device *device, uint8_t *datagram, uint8_t k
     return put(put(datagram + HEAD_BYTES, kind, 1), device->run, 8);
 }
 
+static uint64_t oldest(const Device *device) { return device->position - least(device->position, device->ring_samples); }
+
 /* The only way out for sound. It sends what of these samples has been ordered, and is still in the ring. */
 static void send_sound(const Device *device, uint64_t first, uint64_t stop) {
-    first = most(most(first, device->start), device->position - least(device->position, device->ring_samples));
+    first = most(most(first, device->start), oldest(device));
     stop = least(stop, device->stop);
     while (first < stop) {
         uint8_t datagram[MOST_BYTES], *end = put(begin_message(device, datagram, 'S'), first, 8);
@@ -84,7 +90,8 @@ static void send_report(const Device *device) {
 
 /* Nothing that has been captured so far will ever be sent. */
 static void stop_sending(Device *device) {
-    device->start = device->position;
+    device->is_open = false;
+    device->floor = device->position;
     device->stop = 0;
 }
 
@@ -105,12 +112,24 @@ void device_capture(Device *device, const int16_t *samples, size_t count, uint64
     }
     device->captured_at_ms = now_ms;
     for (size_t i = 0; i < count; i++) device->ring[device->position++ % device->ring_samples] = samples[i];
-    send_sound(device, device->sent, device->position);
-    device->sent = most(device->sent, least(device->position, device->stop));
-    if (now_ms >= device->report_at_ms) {
+    const uint64_t rate_hz = device->rate_hz, earned = count * least(SPEED * rate_hz, MOST_SAMPLES_A_SECOND) / rate_hz;
+    device->allowance = least(device->allowance + earned, BURST_S * rate_hz);
+    const bool is_answered = device->is_open && device->position < device->stop + rate_hz;
+    const bool is_due = is_answered && device->position >= device->reported + rate_hz * PROMPTLY_EVERY_MS / 1000;
+    if (is_due || now_ms >= device->report_at_ms) {
+        device->reported = device->position;
         device->report_at_ms = now_ms + REPORT_EVERY_MS;
         send_report(device);
     }
+}
+
+static void send_next_sound(Device *device) {
+    const uint64_t first = most(most(device->sent, device->start), oldest(device));
+    const uint64_t allowed = least(device->allowance, (uint64_t)device->rate_hz * AN_ORDER_MS / 1000);
+    const uint64_t count = least(most(device->stop, first) - first, allowed);
+    device->sent = first + count;
+    device->allowance -= count;
+    send_sound(device, first, device->sent);
 }
 
 static void obey(Device *device, const uint8_t *order, size_t text_bytes) {
@@ -120,12 +139,22 @@ static void obey(Device *device, const uint8_t *order, size_t text_bytes) {
     text_bytes = (size_t)least(text_bytes, sizeof device->text - 1);
     memcpy(device->text, order + 1 + 5 * 8, text_bytes);
     device->text[text_bytes] = '\0';
-    if (device->state != LISTENING) {
-        stop_sending(device);
-    } else if (answers > device->start) { /* otherwise it is older than a stop */
-        device->start = most(device->start, start);
-        device->stop = most(device->stop, answers + LEASE_S * device->rate_hz);
+    if (!device->is_open && device->state == LISTENING && answers > device->floor) { /* or it is older than a stop */
+        device->start = most(device->start, device->floor);
+        device->is_open = true;
     }
+    if (device->is_open) {
+        device->start = most(device->start, start);
+        device->stop = most(device->stop, least(answers, device->position));
+    }
+    if (device->state != LISTENING && (device->state != STARTING || !device->is_open)) {
+        device->is_open = false;
+        device->floor = device->position;
+    }
+    if (device->state != STARTING)
+        send_next_sound(device);
+    else if (device->is_open) /* a bridge that has died may have lost the last sound */
+        device->sent = least(device->sent, device->stop - least(device->stop, AGAIN_S * device->rate_hz));
 }
 
 /* Give it every datagram that comes. It ignores any that the bridge has not sealed for this run. */
@@ -150,7 +179,7 @@ void device_receive(Device *device, const uint8_t *datagram, size_t size) {
 #include <time.h>
 #include <unistd.h>
 
-enum { LEAST_RATE_HZ = 8000, MOST_RATE_HZ = 96000 };
+enum { LEAST_RATE_HZ = 8000, MOST_RATE_HZ = 96000, KEPT_S = 120 };
 
 static int own_socket;
 static struct addrinfo *bridge;
@@ -184,11 +213,12 @@ static int fail(const char *problem) {
 
 int main(int count, char **words) {
     static const char *const states[] = {"listening", "stopped", "starting", "refused", "dismissed"};
-    static int16_t ring[MOST_RATE_HZ], block[MOST_RATE_HZ / 100];
+    static int16_t ring[KEPT_S * MOST_RATE_HZ], block[MOST_RATE_HZ / 100];
     const long rate_hz = count == 4 ? strtol(words[3], NULL, 10) : 0;
     if (rate_hz < LEAST_RATE_HZ || rate_hz > MOST_RATE_HZ)
         return fail("give HOST PORT RATE, and pipe in live 16-bit mono PCM of 8000 to 96000 Hz");
-    Device device = {.rate_hz = (uint32_t)rate_hz, .ring = ring, .ring_samples = (size_t)rate_hz, .send = send_datagram};
+    const size_t kept = KEPT_S * (size_t)rate_hz;
+    Device device = {.rate_hz = (uint32_t)rate_hz, .ring = ring, .ring_samples = kept, .send = send_datagram};
     if (!read_token(&device, getenv("MICMESH_DEVICE_TOKEN")))
         return fail("set MICMESH_DEVICE_TOKEN to what `micmesh devices add` printed");
     if (!open_socket(words[1], words[2])) return fail("there is no such host or port");

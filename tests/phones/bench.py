@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import itertools
+import math
 import os
 import subprocess
 import tempfile
@@ -44,7 +45,13 @@ class _Node:
     pipe, is_revoked = os.open(os.devnull, os.O_WRONLY), False
 
     def __init__(self, name, bench):
-        self.name, self.folder, self.listens = name, Path(name), lambda _: bench.is_listening
+        self.name, self.folder, self._bench = name, Path(name), bench
+        self._span = -math.inf, -math.inf
+
+    def listening(self, now_s):
+        if self._bench.is_listening != (self._span[1] == math.inf):
+            self._span = (now_s, math.inf) if self._bench.is_listening else (self._span[0], now_s)
+        return self._span
 
 
 class Bench(Bridge):
@@ -66,9 +73,9 @@ class Bench(Bridge):
     def release(self, node):
         pass
 
-    def hear(self, device, first, samples, now_s):
+    def hear(self, device, first, samples, *times):
         self.heard[device][first] = np.rint(32768 * samples).astype(int)
-        return super().hear(device, first, samples, now_s)
+        return super().hear(device, first, samples, *times)
 
     def of(self, token):
         """By the number of its first sample, each piece."""
@@ -124,8 +131,10 @@ async def by_websocket(it, token, rate_hz=RATE_HZ):
 
     async def receive():
         async for message in socket:
-            sender.receive(order := wire.decode(message.data))
-            orders.extend([order] * isinstance(order, wire.Order))
+            orders.extend([order := wire.decode(message.data)] * isinstance(order, wire.Order))
+            with suppress(ConnectionError):
+                for sound in sender.receive(order):
+                    await socket.send_bytes(wire.encode(sound))
 
     async with it.http.ws_connect(f"/v1/sound?token={token}") as socket, vital.alongside(send(), receive()):
         yield orders

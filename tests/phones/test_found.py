@@ -12,6 +12,7 @@ from micmesh.bridge.paths import Paths
 from micmesh.bridge.watch import SlipWatch
 from micmesh.commands import host_nodes
 from micmesh.devices.keys import read_identity
+from micmesh.phones.nodes import NodePool, Room
 
 
 @pytest.mark.parametrize("strangers", [0, 1])
@@ -36,3 +37,9 @@ def test_a_suspected_slip_that_no_witness_has_heard_yet_is_left_unjudged():
     watch._odds[0], watch._judged, watch._cleared = 100, 0, 0
     watch._listen(Paths(), [witness])
     assert watch._odds[0] == 100
+
+
+def test_after_a_restart_each_device_has_its_own_node_though_one_has_stored_nothing(tmp_path):
+    (tmp_path / "device-3/sealed").mkdir(parents=True)
+    pool = NodePool(Room("main", Mock(), tmp_path, []), Mock(create_task=lambda it: it.close() or Mock()))
+    assert [pool.take(it).name for it in ("device-2", "device-3")] == ["device-2", "device-3"]

@@ -1,28 +1,48 @@
-"""Sound that a device captured while its network was away, and its room was listening, reaches the bridge."""
+"""Sound that a device captured while its network or its bridge was away, and its room listened, reaches the bridge."""
 
 from random import Random
 
 import pytest
 
 from micmesh.phones.receiver import Receiver
-from micmesh.phones.sender import Sender
-from micmesh.phones.wire import Report, State
-
-LONG = pytest.mark.xfail(raises=AssertionError, reason="ED3: a device keeps only a second")
+from tests.phones.test_protocol import Pair
 
 
-@pytest.mark.parametrize("away_s", [0.3, pytest.param(6, marks=LONG)])
-def test_every_block_comes_in_the_end(away_s):
-    sender, receiver, taken = Sender(7, 16_000), Receiver(Random(0)), set()
-    receiver.listen(True)
-    for block in range(1500):
-        sent = [*sender.capture(bytes(320), now_s := block / 100)]
-        while sent and not 3 <= now_s < 3 + away_s:
-            if isinstance(message := sent.pop(0), Report):
-                receiver.take_report(message, now_s)
-                answer = receiver.order(7, State.STOPPED)
-            else:
-                new, answer = receiver.take_sound(message, now_s)
-                taken.update(range(new.first // 160, new.stop // 160) if new else ())
-            sent += (answer and sender.receive(answer)) or ()
-    assert taken >= {*range(100, 1400)}
+def played(*spells):
+    """Each has its ticks, whether the room listens, and whether anything passes."""
+    pair = Pair()
+    for ticks, is_listening, passes in spells:
+        pair.loss = 1 - passes
+        pair.play(ticks, is_listening)
+    assert pair.muted.isdisjoint(pair.sent)
+    return {*pair.taken}
+
+
+@pytest.mark.parametrize("away", [30, 600, 11_000])
+def test_every_block_comes_in_the_end(away):
+    taken = played((300, True, True), (away, True, False), (200 + away // 2, True, True))
+    assert taken >= {*range(100, 400 + away + away // 2)}
+
+
+def test_a_stop_in_an_outage_keeps_what_came_before_it():
+    assert played((300, True, True), (600, True, False), (300, False, False), (800, False, True)) >= {*range(305, 860)}
+
+
+def test_an_unmute_in_an_outage_keeps_what_came_after_it():
+    taken = played((300, True, True), (300, False, False), (600, True, False), (400, True, True))
+    assert taken >= {*range(660, 1500)}
+
+
+@pytest.mark.parametrize("muted", [0, 100])
+def test_a_new_bridge_gets_what_the_room_has_listened_to_without_a_break(muted):
+    (pair := Pair()).play(300, True)
+    pair.loss = 1
+    pair.play(muted, False)
+    pair.play(700 - muted, True)
+    pair.loss, pair.receiver = 0, Receiver(Random(1))
+    pair.play(600, True)
+    assert {*pair.taken} >= {*range(460 if muted else 100, 1500)} and pair.muted.isdisjoint(pair.sent)
+
+
+def test_a_device_sends_nothing_from_before_it_first_reached_the_room():
+    assert min(played((600, True, False), (300, True, True))) > 600

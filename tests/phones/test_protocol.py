@@ -8,7 +8,7 @@ import pytest
 
 from micmesh.phones.receiver import Receiver
 from micmesh.phones.sender import Sender
-from micmesh.phones.wire import LEASE_S, Order, Report, Resend, Sound, State, Token, decode, encode
+from micmesh.phones.wire import Order, Report, Resend, Sound, State, Token, decode, encode
 
 RATE_HZ, BLOCK, TICK_S = 8000, 80, 0.01
 
@@ -20,6 +20,7 @@ class Pair:
         self.random, self.loss, self.delays, self.replays = Random(seed), loss, delays, replays
         self.sender, self.receiver = Sender(7, RATE_HZ), Receiver(Random(seed))
         self.tick, self.captured, self.muted = 0, 0, set()
+        self.since_s = None
         self.up, self.down, self.sent, self.taken = [], [], [], []
 
     def play(self, ticks, is_listening, is_frozen=False):
@@ -31,7 +32,9 @@ class Pair:
                 self._device()
 
     def _bridge(self, is_listening):
-        if self.receiver.listen(is_listening):
+        now_s = self.tick * TICK_S
+        self.since_s = (self.since_s or now_s) if is_listening else None
+        if self.receiver.listen(self.since_s, now_s) if is_listening else self.receiver.stop_listening(now_s, now_s):
             self._post(self.down, self.receiver.order(7, State.STOPPED))
         for message in self._due(self.up):
             if isinstance(message, Report):
@@ -73,7 +76,7 @@ def test_the_bridge_takes_nothing_from_a_mute_and_nothing_twice_whatever_the_net
     for _ in range(100):
         pair.play(random.choice([3, 40, 150]), random.random() < 0.6, random.random() < 0.15)
     assert len(pair.taken) > 300 and len(set(pair.taken)) == len(pair.taken)
-    assert pair.muted.isdisjoint(pair.taken)
+    assert pair.muted.isdisjoint(pair.taken) and pair.muted.isdisjoint(pair.sent)
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -88,7 +91,7 @@ def test_a_device_that_hears_nothing_stops_by_itself():
     (pair := Pair()).play(200, True)
     pair.loss = 1
     pair.play(500, False)
-    assert 200 < max(pair.sent) <= 200 + LEASE_S / TICK_S
+    assert 190 < max(pair.sent) <= 200
 
 
 def test_not_even_the_bridge_can_have_a_mute_sent_again():
@@ -107,7 +110,7 @@ def test_resending_mends_most_losses():
 
 def test_sound_is_taken_little_faster_than_it_can_be_captured():
     receiver, taken = Receiver(Random(0)), 0
-    receiver.listen(True)
+    receiver.listen(0.0, 0.0)
     for first in range(0, 100 * RATE_HZ, BLOCK):
         receiver.take_report(Report(7, RATE_HZ, first, receiver.order(7, State.STOPPED).challenge), 0.0)
         taken += receiver.take_sound(Sound(7, first, bytes(2 * BLOCK)), 0.0)[0] is not None

@@ -6,23 +6,23 @@ import pytest
 
 from micmesh.phones.device import Line
 from micmesh.phones.receiver import Receiver
-from micmesh.phones.sender import Sender
-from micmesh.phones.wire import Report, State
+from micmesh.phones.wire import Report, Sound, State
 from tests.phones.bench import Bench
 
 
 @pytest.mark.parametrize("block", [480, 128])
 def test_all_sound_is_taken_in_real_time_and_under_400_messages_a_second(block):
-    sender, receiver, dropped = Sender(7, 48_000), Receiver(Random(0)), 0
-    receiver.listen(True)
+    """Such a device sends each block at once, up to a second beyond its last answered report."""
+    receiver, taken = Receiver(Random(0)), []
+    receiver.listen(0.0, 0.0)
+    order = receiver.order(7, State.STOPPED)
     for first in range(0, 30 * 48_000, block):
-        for message in sender.capture(bytes(2 * block), now_s := first / 48_000):
-            if isinstance(message, Report):
-                receiver.take_report(message, now_s)
-                sender.receive(receiver.order(7, State.STOPPED))
-            else:
-                dropped += receiver.take_sound(message, now_s)[0] is None
-    assert not dropped
+        if first % 9600 == 0:
+            receiver.take_report(Report(7, 48_000, first, order.challenge), first / 48_000)
+            order = receiver.order(7, State.STOPPED)
+        if order.state == State.LISTENING:
+            taken.append(receiver.take_sound(Sound(7, first, bytes(2 * block)), (first + block) / 48_000)[0])
+    assert len(taken) > 29 * 48_000 / block and all(taken)
 
 
 def test_a_second_run_waits_while_the_first_reports(tmp_path):

@@ -15,6 +15,7 @@ from msgspec import Struct
 from micmesh.bridge.analysis import Analyst, Findings
 from micmesh.bridge.dated import Dated
 from micmesh.bridge.device import Device
+from micmesh.bridge.outages import Outages
 from micmesh.bridge.paths import LESSON, Paths
 from micmesh.bridge.rates import SEGMENT
 from micmesh.bridge.watch import SlipWatch
@@ -56,6 +57,7 @@ class Bridge:
 
     def __init__(self) -> None:
         self.wait_s = 0.0  # from a sound until the nodes have it
+        self.outages = Outages()
         self._devices: dict[str, Device] = {}
         self._by_number: dict[int, Device] = {}
         self._watches: dict[Device, SlipWatch] = {}
@@ -82,22 +84,36 @@ class Bridge:
             del self._by_number[it.number], self._watches[it]
             self._paths.forget(it.number)
 
-    def hear(self, device: str, first: int, samples: Samples, now_s: float) -> list[Dated]:
-        """Takes a packet of up to a second, numbered at the device's rate. Returns sound for that device's node."""
+    def hear(
+        self, device: str, first: int, samples: Samples, now_s: float, held_s: float = 0, awaited_from: int = 0
+    ) -> list[Dated]:
+        """Takes a packet of up to a second, numbered at the device's rate. Returns sound for that device's node.
+
+        The device has held its last sample back for `held_s`. No sample before `awaited_from` can still come.
+        """
         if not (it := self._devices.get(device)):
             return []
         end, it.is_held_up = it.tape.end, it.delays.may_be_held_up and self._is_the_network_slow(now_s)
-        it.hear(first, samples, now_s)
+        it.hear(first, samples, now_s, held_s, awaited_from)
         if it.tape.end == end or not it.is_placed:
             return []
-        if it.is_held_up:  # its times of arrival tell nothing of slips
+        if it.is_held_up or it.is_catching_up:  # its times of arrival tell nothing of slips
             self._watches[it].start_again()
         else:
             self._watches[it].look(self._paths, self._by_number, now_s)
         if (lesson := math.floor((now_s - self.wait_s) * RATE_HZ / LESSON) - 1) >= self._next_lesson:
             self._next_lesson = lesson + 1
             self._learn_the_paths(lesson * LESSON, now_s)
-        return it.give(self.wait_s)
+        given = it.give(self.wait_s)
+        if given and (until_s := it.given_until / RATE_HZ) > now_s - _SILENT_S:
+            self.outages.note_heard(max(given[0].first / RATE_HZ, now_s - _SILENT_S), until_s)
+        return given
+
+    def given_until_s(self, device: str, now_s: float) -> float:
+        """Its node will get no earlier sound."""
+        if not (it := self._devices.get(device)):
+            return -math.inf
+        return now_s if it.is_placed and not it.is_used else it.given_until / RATE_HZ
 
     def status(self, device: str, now_s: float) -> Status:
         if not (it := self._devices.get(device)) or now_s > it.heard_s + _SILENT_S:

@@ -1,5 +1,6 @@
 """Sound on its way from the bridge to a device's node: its bytes, and the jitter buffer at the node's end."""
 
+import math
 import struct
 from collections import deque
 
@@ -11,6 +12,7 @@ from micmesh.dsp.primitives.units import RATE_HZ, Samples
 
 _HEADER = struct.Struct("<qHf")  # the first sample's number, how many 32-bit floats follow, and the wait
 _MOST_SAMPLES = 1000  # a pipe takes up to 4096 bytes whole or not at all
+_AWAITED = -1.0  # in place of a wait
 
 
 class Dated(Struct, frozen=True):
@@ -21,7 +23,15 @@ class Dated(Struct, frozen=True):
     wait_s: float  # its node is to have each sample that long after it sounded
 
 
-def packed(dated: Dated) -> list[bytes]:
+class Awaited(Struct, frozen=True):
+    """No sound from before that time on the host's clock will come any more."""
+
+    from_s: float
+
+
+def packed(dated: Dated | Awaited) -> list[bytes]:
+    if isinstance(dated, Awaited):
+        return [_HEADER.pack(math.floor(dated.from_s * RATE_HZ), 0, _AWAITED)]
     pieces = {at: dated.samples[at : at + _MOST_SAMPLES] for at in range(0, len(dated.samples) or 1, _MOST_SAMPLES)}
     return [_HEADER.pack(dated.first + at, len(it), dated.wait_s) + it.tobytes() for at, it in pieces.items()]
 
@@ -30,6 +40,7 @@ class Playout:
     """Holds sound until the room's wait is over, so that all nodes send at a steady pace however their packets came."""
 
     def __init__(self) -> None:
+        self.awaited_from_s = -math.inf
         self._unread = bytearray()
         self._held = deque[Dated]()
         self._taken_until = 0
@@ -42,6 +53,9 @@ class Playout:
                 return
             samples, taken = np.frombuffer(self._unread[_HEADER.size : size], np.float32), self._taken_until - first
             del self._unread[:size]
+            if wait_s == _AWAITED:
+                self.awaited_from_s = first / RATE_HZ
+                continue
             self._recall(first)
             if count > (taken := max(taken, 0)):
                 self._held.append(Dated(first + taken, samples[taken:], wait_s))

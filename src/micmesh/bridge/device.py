@@ -12,6 +12,7 @@ from micmesh.bridge.dated import Dated
 from micmesh.bridge.delays import Delay, Delays
 from micmesh.bridge.intake import Intake
 from micmesh.bridge.levels import BANDS, TAPS, taps_for
+from micmesh.bridge.outages import KEPT_S
 from micmesh.bridge.rates import SEGMENT
 from micmesh.bridge.tape import KEPT
 from micmesh.dsp.primitives.resample import REACH
@@ -21,6 +22,8 @@ _EARLY_S, _EARLY_WHILE_UNPLACED_S = 0.05, 0.15  # sound that is so much earlier 
 _SHORT_PAUSE_S, _LONG_PAUSE_S = 30, 600  # crystals wander: after these its delays, and then its offset, are out of date
 _UPSETS_FADE_S, _MOST_UPSETS = 40, 3.5
 _MOST_TRIES = 3
+_BACKLOG_S = 1.0  # sound that its device has held for longer has waited for more than an order
+_A_PACKET = RATE_HZ // 6  # of a backlog that the pipe to its node could not take at once
 _USUAL_BUFFER = 160  # a slip of any other size may be a fraction of a sample out
 _GAIN_SLACK_DB, _GAIN_STEP_DB = 0.5, 0.25  # the filter has to follow each change, so they are rare and small
 
@@ -33,6 +36,7 @@ class Device:
         self.heard_s = self.sounded_s = -math.inf  # when its last packet came, and the last that was of any use
         self.is_too_late = self.suppresses_noise = self.is_unsteady = self.is_elsewhere = False
         self.is_held_up = False  # most devices are behind at once, so it is the network, and their dates stand
+        self.is_catching_up = False  # its last packet was of a backlog
         self.step = 1.0  # of position, for each of date
         self.gains_db: Floats = np.zeros(BANDS)
         self.taps = taps_for(self.gains_db)
@@ -73,9 +77,11 @@ class Device:
     def date(self, position: float) -> float:
         return self._date + (position - self._position) / self.step
 
-    def hear(self, first: int, samples: Samples, now_s: float) -> None:
-        start = self.tape.end
-        self._intake.take(first, samples, now_s)
+    def hear(self, first: int, samples: Samples, now_s: float, held_s: float = 0, awaited_from: int = 0) -> None:
+        start, self.is_catching_up = self.tape.end, held_s > _BACKLOG_S
+        if self.is_catching_up and not self.is_placed:  # it can be placed only once it has caught up
+            self.tape.keep(KEPT_S * RATE_HZ)
+        self._intake.take(first, samples, now_s, held_s, awaited_from)
         if self.tape.end > start:
             self._note_arrival(start, now_s)
         self.upsets *= math.exp(min(self.heard_s - now_s, 0) / _UPSETS_FADE_S)
@@ -85,12 +91,14 @@ class Device:
             self.start(self._intake.rate_hz)
 
     def _note_arrival(self, start: int, now_s: float) -> None:
-        pause_s, self.sounded_s = now_s - self.sounded_s, now_s
+        """Its dates go by its reports, which wait for nothing."""
+        pause_s, self.sounded_s, reported_s = now_s - self.sounded_s, now_s, self._intake.reported_s
         if not start or pause_s > _LONG_PAUSE_S:
-            self._date_by_arrival(now_s)
+            self._date_by_arrival(reported_s)
         elif pause_s > _SHORT_PAUSE_S:
             self.delays.start_again()
-        delay = Delay(*(now_s - self.date(it) / RATE_HZ for it in (self.tape.end, start - REACH)))
+        needed_s = reported_s if self.is_catching_up else now_s
+        delay = Delay(reported_s - self.date(self.tape.end) / RATE_HZ, needed_s - self.date(start - REACH) / RATE_HZ)
         self.delays.note(delay, now_s)
         if self.is_held_up:
             self.delays.excuse()
@@ -99,7 +107,7 @@ class Device:
             if self.is_placed or self.delays.stays_behind or start > 2 * RATE_HZ:  # or its first packets were held up
                 self.upset()
                 self.tape.splice(range(self._timely_until), 0)
-            self._date_by_arrival(now_s)
+            self._date_by_arrival(reported_s)
         elif not self.delays.is_behind:
             self._timely_until = self.tape.end
 
@@ -160,12 +168,14 @@ class Device:
         """What is new for its node. Sound that is in doubt waits, and is given late if it proves right."""
         if self.doubted:
             return [Dated(self.given_until, np.zeros(0, np.float32), wait_s)]
+        if self.is_placed and (not self.is_used or self.heard_until < self.given_until + KEPT // 2):
+            self.tape.keep(KEPT)
         if not self.is_used or (self.delays.is_behind and not (self.is_held_up and self.delays.may_be_held_up)):
             return []
-        first = max(self.given_until, math.ceil(self.date(max(self.tape.end - KEPT, 0))))
+        first = max(self.given_until, math.ceil(self.date(max(self.tape.end - self.tape.kept, 0))))
         if (stop := self.heard_until) <= first:
             return []
-        self.given_until = stop
+        self.given_until = stop = stop if stop <= first + KEPT else first + _A_PACKET
         sound = np.convolve(self.sound(first - TAPS + 1, stop - first + TAPS - 1), self.taps, "valid").clip(-1, 1)
         if not (missing := np.isnan(sound)).any():
             return [Dated(first, sound, wait_s)]

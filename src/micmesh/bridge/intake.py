@@ -4,14 +4,15 @@ import math
 
 import numpy as np
 
+from micmesh.bridge.outages import KEPT_S
 from micmesh.bridge.tape import Tape
 from micmesh.dsp.native.polyphase import Resampler
 from micmesh.dsp.primitives.units import RATE_HZ, Samples
 
-_RESEND_S, _MOST_WAITING = 0.04, 64  # for which later packets wait behind a missing one
+RESEND_S, _MOST_WAITING = 0.5, 256  # for which later packets wait behind a missing one
 _AHEAD_S = 0.5  # a packet that is numbered so much later than the time allows is a stray
 _ASTRAY_S = 0.5  # after so long with only strays and repeats, the numbering has changed
-_BURST_S, _MOST_SPEED, _LEAST_PACKET_S = 6.0, 1.5, 0.002  # a token bucket, in seconds of sound
+_BURST_S, _MOST_SPEED, _LEAST_PACKET_S = 6.0, 1.5, 0.002  # a token bucket, in seconds of sound. A backlog adds to it
 _HALF_FILTER, _CUTOFF = 24, 0.95  # 1.5 ms of delay
 _SHORTEST_ZEROS_S, _LONGEST_ZEROS_S, _USUAL_BUFFER_S = 0.0025, 0.1, 0.01
 _EDGE, _LEAST_EDGE = 32, 1.5 / 32768  # a sound that is fainter just before zeros may have faded into them
@@ -24,43 +25,50 @@ class Intake:
         self.is_astray = False
         self._origin = self._next = 0  # in the device's numbers: the first that came, and the first that is missing
         self._origin_s = math.inf  # the first was taken by then, on the host's clock
-        self._waiting: dict[int, tuple[Samples, float]] = {}  # by first number, with the time of arrival
+        self.reported_s = -math.inf  # when the tape's last sample would have come, had its device not held it
+        self._waiting: dict[int, tuple[Samples, float, float]] = {}  # by first number, with its arrival and that time
         self._astray_since_s = math.inf
         self._spent_until_s = self._heard_s = -math.inf
         self._resampler = Resampler(rate_hz, RATE_HZ, _HALF_FILTER, _CUTOFF)
         self._zeros, self._edge = 0, np.zeros(_EDGE, np.float32)  # that wait to be judged, and what came before
 
-    def take(self, first: int, samples: Samples, now_s: float) -> None:
-        if not (0 < len(samples) <= self.rate_hz and self._can_afford(len(samples), now_s)):
+    def take(self, first: int, samples: Samples, now_s: float, held_s: float = 0, awaited_from: int = 0) -> None:
+        """See `Bridge.hear`."""
+        if not (0 < len(samples) <= self.rate_hz and self._can_afford(len(samples), now_s, held_s)):
             return
         if self._origin_s == math.inf:
             self._origin = self._next = first
         else:  # no crystal is 0.1% slow
             self._origin_s += 1e-3 * min(now_s - self._heard_s, 1)
         self._heard_s, stop = now_s, first + len(samples)
-        origin_s = now_s - min(max(stop - self._origin, 0), 2**62) / self.rate_hz
+        origin_s = now_s - held_s - min(max(stop - self._origin, 0), 2**62) / self.rate_hz
         if stop <= self._next or origin_s + _AHEAD_S < self._origin_s < math.inf:
             self._astray_since_s = min(self._astray_since_s, now_s)
             self.is_astray = now_s > self._astray_since_s + _ASTRAY_S
             return
         self._origin_s, self._astray_since_s = min(self._origin_s, origin_s), math.inf
         if np.abs(samples).max() <= 2:  # which a NaN is not
-            self._waiting.setdefault(first, (samples, now_s))
+            self._waiting.setdefault(first, (samples, now_s, now_s - held_s))
         while self._waiting:
             if (first := min(self._waiting)) > self._next:
-                may_come = len(self._waiting) < _MOST_WAITING and first < self._next + self.rate_hz
-                if may_come and now_s < min(at_s for _, at_s in self._waiting.values()) + _RESEND_S:
+                if first > awaited_from and self._may_come(first, now_s):
                     return
                 self._skip_to(first)
-            if len(fresh := self._waiting.pop(first)[0][self._next - first :]):
+            samples, _, self.reported_s = self._waiting.pop(first)
+            if len(fresh := samples[self._next - first :]):
                 self._next += len(fresh)
                 self._record(self._without_made_up_zeros(fresh))
 
-    def _can_afford(self, count: int, now_s: float) -> bool:
+    def _may_come(self, stop: int, now_s: float) -> bool:
+        """Of a gap. Time in which nothing came does not count, since the request or its answer would not have."""
+        is_young = now_s < self._waiting[stop][1] + RESEND_S or max(self._waiting) < stop + RESEND_S * self.rate_hz
+        return is_young and len(self._waiting) < _MOST_WAITING and stop < self._next + self.rate_hz
+
+    def _can_afford(self, count: int, now_s: float, held_s: float) -> bool:
         if self._spent_until_s > now_s:
             return False
         cost_s = max(count / self.rate_hz, _LEAST_PACKET_S) / _MOST_SPEED
-        self._spent_until_s = max(self._spent_until_s, now_s - _BURST_S) + cost_s
+        self._spent_until_s = max(self._spent_until_s, now_s - _BURST_S - min(held_s, KEPT_S)) + cost_s
         return True
 
     def _skip_to(self, first: int) -> None:

@@ -12,25 +12,33 @@ KEPT = 6 * RATE_HZ
 
 class Tape:
     def __init__(self) -> None:
-        self.end = 0
+        self.end, self.kept = 0, KEPT
         self._sound, self._first = np.zeros(2 * KEPT, np.float32), 0
 
+    def keep(self, count: int) -> None:
+        """So many samples from now on, and at least `KEPT`."""
+        if (count := max(count, KEPT)) != self.kept:
+            sound = self.between(first := max(self._first, self.end - count), self.end)
+            self.kept, self._sound, self._first = count, np.zeros(2 * count, np.float32), first
+            self._sound[: len(sound)] = sound
+
     def append(self, samples: Samples) -> None:
-        """Up to `KEPT` at once."""
+        """Up to `kept` at once."""
+        kept = self.kept
         if (used := self.end - self._first) + len(samples) > len(self._sound):
-            self._sound[:KEPT], self._first, used = self._sound[used - KEPT : used], self.end - KEPT, KEPT
+            self._sound[:kept], self._first, used = self._sound[used - kept : used], self.end - kept, kept
         self._sound[used : used + len(samples)] = samples
         self.end += len(samples)
 
     def skip(self, count: int) -> None:
-        if count > KEPT:
+        if count > self.kept:
             self._first = self.end = self.end + count
         else:
             self.append(np.full(count, np.nan, np.float32))
 
     def splice(self, erased: range, missing: int) -> None:
         """Erases a span, and moves all that follows it later by so much, which may be negative."""
-        rest = self.between(max(erased.stop, self.end - KEPT), self.end).copy()
+        rest = self.between(max(erased.stop, self.end - self.kept), self.end).copy()
         resumes = self.end + missing - len(rest)
         self.end = min(erased.start, resumes)
         self._first = min(self._first, self.end)

@@ -150,8 +150,8 @@ def _serve(
     bridge = GateNews(sys.stdout.fileno()) if arguments.bridged else None
 
     def goes_on() -> bool:
-        if bridge:
-            bridge.tell(node.is_listening(sound.now_s()))
+        if bridge and isinstance(sound, BridgedSound):
+            bridge.tell(node.follow_the_bridge(sound.awaited_from_s, sound.now_s()))
         return enrolment.seat is seat and not watch.has_slept()
 
     gc.freeze()  # or a full collection walks every imported module, which takes longer than a frame can wait

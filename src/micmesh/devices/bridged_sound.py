@@ -5,7 +5,7 @@ import os
 import time
 from contextlib import suppress
 
-from micmesh.bridge.dated import Dated, Playout, packed
+from micmesh.bridge.dated import Awaited, Dated, Playout, packed
 from micmesh.common import InputError
 from micmesh.devices.sound import SoundEndedError
 from micmesh.protocol.station import Capture
@@ -17,7 +17,7 @@ def host_s() -> float:
     return time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
 
 
-def write_dated(fileno: int, dated: Dated) -> None:
+def write_dated(fileno: int, dated: Dated | Awaited) -> None:
     """To a pipe that does not block. A node that is stuck or dead goes without."""
     with suppress(BlockingIOError, BrokenPipeError):
         for record in packed(dated):

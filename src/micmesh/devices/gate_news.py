@@ -1,4 +1,4 @@
-"""A bridged node tells its bridge whether it is listening, so that its device obeys the very orders that it does."""
+"""A bridged node tells its bridge when it listens, so that its device obeys the very orders that it does."""
 
 import math
 import os
@@ -6,20 +6,39 @@ import struct
 from contextlib import suppress
 
 from micmesh.devices.bridged_sound import host_s
+from micmesh.orders.spans import Moment
 
-NEWS = struct.Struct("<d?")  # when, by `host_s`, and whether its gate was open then
-NEWS_LASTS_S = 3.0
+_NEWS = struct.Struct("<3d")  # when it was told, and the node's last span of listening. All are by `host_s`.
+_NEWS_LASTS_S = 3.0
 _REPEAT_EVERY_S = 0.5
+_ORDERED_WITHIN_S = 5.0  # of its start, if the room is listening
+_NEVER = -math.inf, -math.inf
 
 
 class GateNews:
     def __init__(self, fileno: int) -> None:
         os.set_blocking(fileno, False)
         self._fileno = fileno
-        self._told_at_s, self._was_open = -math.inf, False
+        self._span, self._due_s = _NEVER, host_s() + _ORDERED_WITHIN_S  # a stop makes the device give up its backlog
 
-    def tell(self, is_open: bool) -> None:
-        if (now_s := host_s()) > self._told_at_s + _REPEAT_EVERY_S or is_open != self._was_open:
+    def tell(self, span: Moment) -> None:
+        if (now_s := host_s()) > self._due_s or span != self._span:
             with suppress(BlockingIOError, BrokenPipeError):
-                os.write(self._fileno, NEWS.pack(now_s, is_open))
-                self._told_at_s, self._was_open = now_s, is_open
+                os.write(self._fileno, _NEWS.pack(now_s, *span))
+                self._span, self._due_s = span, now_s + _REPEAT_EVERY_S
+
+
+class GateWatch:
+    """The bridge's end. It reads the pipe whenever it is asked, so a bridge that has hung gives no stale order."""
+
+    def __init__(self, fileno: int) -> None:
+        os.set_blocking(fileno, False)
+        self._fileno = fileno
+        self._news = -math.inf, *_NEVER
+
+    def span(self, now_s: float) -> Moment | None:
+        """None unless the node has told it lately."""
+        with suppress(BlockingIOError):
+            while len(data := os.read(self._fileno, 100 * _NEWS.size)) >= _NEWS.size:
+                self._news = _NEWS.unpack(data[-_NEWS.size :])
+        return self._news[1:] if now_s < self._news[0] + _NEWS_LASTS_S else None

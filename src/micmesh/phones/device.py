@@ -10,8 +10,10 @@ import numpy as np
 from msgspec import Struct
 
 from micmesh.bridge.bridge import Bridge
+from micmesh.bridge.outages import PROMPT_S
 from micmesh.common import InputError
 from micmesh.devices.bridged_sound import write_dated
+from micmesh.orders.spans import ALWAYS
 from micmesh.phones.nodes import DeviceNode
 from micmesh.phones.receiver import MOST_MESSAGES_A_SECOND, Receiver
 from micmesh.phones.wire import Message, Order, Sound, State, Token
@@ -19,6 +21,7 @@ from micmesh.web.chatter import Chatter
 from micmesh.web.connections import Seats
 
 _AWAY_S = 2.0
+_EDGE_S = 1.0  # of a span of listening, which a device may lack with no outage
 _MOST_TEXT = 250  # characters, so that an order fits a datagram
 
 
@@ -48,21 +51,24 @@ class Device:
         self.heard_at_s = now_s
         self.refusal = ""
         # These outlast a connection, or a flood would only have to reconnect.
-        self.bytes, self.messages = Chatter(2**19, 250_000), Chatter(1000, MOST_MESSAGES_A_SECOND)
+        self.bytes, self.messages = Chatter(2**20, 400_000), Chatter(1000, MOST_MESSAGES_A_SECOND)
         self.connections = Seats(3, oldest_leaves=True)
         self.barred_until_s = -math.inf
         self._bridge, self._id = bridge, self.token.id.hex()
         self._joined: tuple[int | None, int] | None = None  # the run and rate that the bridge knows
         self._held: Sound | None = None  # until the event loop has read all that has come
-        self._held_at_s = now_s
+        self._held_at_s, self._awaited_from = now_s, 0  # as its last piece came
 
     def seat(self, node: DeviceNode) -> None:
         self.node, self.record.node, self.refusal = node, node.name, ""
+        node.awaited_from_s = self._awaited_from_s
 
     def unseat(self) -> None:
         self._leave_the_bridge()
+        if self.node:
+            self.node.awaited_from_s = None
         self.node, self.record.node = None, ""
-        self.receiver.listen(False)
+        self.receiver.stop_listening(-math.inf, self.heard_at_s)
 
     def join_the_bridge(self, now_s: float) -> None:
         """Once for each run."""
@@ -81,9 +87,29 @@ class Device:
         self._joined = None
 
     def follow_its_node(self, now_s: float) -> None:
-        is_news = self.receiver.listen(bool(self._joined and self.node and self.node.listens(now_s)))
+        span = self.node.listening(now_s) if self.node and self._joined else None
+        if span and span[1] == math.inf:
+            is_news = self.receiver.listen(span[0], now_s)
+        else:
+            is_news = self.receiver.stop_listening(span[1] if span else -math.inf, now_s)
         if is_news and self.line and self.receiver.run is not None:
             self.line.send(self.order(self.receiver.run, now_s))
+
+    def forgo_what_others_have_heard(self, now_s: float) -> None:
+        if (backlog_s := self.receiver.backlog_s) > PROMPT_S:
+            unwanted_s = self._bridge.outages.first_wanted_s(now_s, now_s - backlog_s) - (now_s - backlog_s)
+            if unwanted_s > 2 * _EDGE_S:
+                self.receiver.forgo(unwanted_s - _EDGE_S)
+
+    def _awaited_from_s(self, now_s: float) -> float:
+        start_s, stop_s = (self.node and self.node.listening(now_s)) or ALWAYS
+        from_s = max(start_s + _EDGE_S, self._bridge.given_until_s(self._id, now_s))
+        wanted_s = self._bridge.outages.first_wanted_s(now_s, from_s, stop_s - _EDGE_S)
+        return wanted_s - _EDGE_S * (wanted_s < now_s - PROMPT_S)
+
+    def _listens(self, now_s: float) -> bool | None:
+        span = self.node.listening(now_s) if self.node else None
+        return span[1] == math.inf if span else None
 
     def must_wait(self, run: int, now_s: float) -> bool:
         """Another run is reporting."""
@@ -94,7 +120,7 @@ class Device:
             return self.receiver.order(run, State.STARTING, "This device is in the room already, as in another tab.")
         if self.refusal:
             return self.receiver.order(run, State.REFUSED, self.refusal[:_MOST_TEXT])
-        is_stopped = self.node and self.node.listens(now_s) is False
+        is_stopped = self._listens(now_s) is False
         reason = self._bridge.status(self._id, now_s).reason if self._joined else ""
         return self.receiver.order(run, State.STOPPED if is_stopped else State.STARTING, reason[:_MOST_TEXT])
 
@@ -111,14 +137,15 @@ class Device:
             self._pass_on()
             self._held = new
             asyncio.get_running_loop().call_soon(self._pass_on)
-        self._held_at_s = now_s
+        self._held_at_s, self._awaited_from = now_s, self.receiver.awaited_from
 
     def _pass_on(self) -> None:
         """A backlog goes on in one piece, which costs hardly more than one packet. So lateness does not feed itself."""
         held, self._held = self._held, None
-        if held and self.node and (pipe := self.node.pipe) is not None:
+        if held and held.run == self.receiver.run and self.node and (pipe := self.node.pipe) is not None:
             samples = np.frombuffer(held.pcm, "<i2") / np.float32(32768)
-            for dated in self._bridge.hear(self._id, held.first, samples, self._held_at_s):
+            held_s = self.receiver.held_s(held.stop, self._held_at_s)
+            for dated in self._bridge.hear(self._id, held.first, samples, self._held_at_s, held_s, self._awaited_from):
                 write_dated(pipe, dated)
 
     def dismiss(self, run: int | None, why: str) -> None:
@@ -131,7 +158,7 @@ class Device:
 
     def describe(self, now_s: float) -> dict[str, object]:
         status = self._bridge.status(self._id, now_s) if self._joined else None
-        listens = self.node.listens(now_s) if self.node else None
+        listens = self._listens(now_s)
         if now_s < self.barred_until_s:
             state, reason = "refused", "It sent too much, or something that is no message."
         elif self.line is None or now_s > self.heard_at_s + _AWAY_S:

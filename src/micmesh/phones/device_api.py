@@ -17,13 +17,14 @@ from micmesh.phones.device import Device, Line
 from micmesh.phones.table import Table
 from micmesh.proxy.pages import page_routes
 from micmesh.web.access import RefusalError, offered_token
-from micmesh.web.connections import Connection, connection_of
-from micmesh.web.server import accept_websocket, json_response, read_json
+from micmesh.web.connections import Connection, Head, connection_of
+from micmesh.web.server import MAX_BODY_BYTES, accept_websocket, json_response, read_json
 
 _BARRED_S = 10.0
 _BARRED = f"this device sent too much, or something that is no message; try again in {_BARRED_S:.0f} s"
 _SILENT_S = 10.0  # after which a WebSocket is closed
-_MOST_UNSENT = 64  # messages, for a device that does not read
+MOST_POSTED_BYTES = 2**18  # a second of a backlog
+_MOST_UNSENT = 256  # messages, for a device that does not read
 
 
 class Newcomer(Struct):
@@ -34,12 +35,16 @@ class Newcomer(Struct):
 class DeviceApi:
     def __init__(self, table: Table, room: str) -> None:
         self._table, self._room = table, room
-        self._mailboxes = WeakKeyDictionary[Device, tuple[deque[wire.Message], Line]]()
+        self._mailboxes = WeakKeyDictionary[Device, tuple[deque[wire.Message], Line]]()  # of the run that is heard
 
     def routes(self) -> list[web.RouteDef]:
         page = page_routes({"/": "phone.html"}, (), ("phone*.css", "phone*.js"))
         sound = web.get("/v1/sound", self._by_websocket), web.post("/v1/sound", self._by_post)
         return [*page, web.post("/v1/join", self._join), *sound]
+
+    def most_body_bytes(self, head: Head) -> int:
+        is_known = self._table.holder_of(offered_token(head.headers, head.url.query))
+        return MOST_POSTED_BYTES if is_known else MAX_BODY_BYTES
 
     async def _join(self, request: web.Request) -> web.StreamResponse:
         newcomer = await read_json(request, Newcomer)
@@ -78,11 +83,16 @@ class DeviceApi:
         return True
 
     async def _by_post(self, request: web.Request) -> web.StreamResponse:
-        if (device := self._admit(request)) not in self._mailboxes:
-            self._mailboxes[device] = (new := deque[wire.Message](maxlen=_MOST_UNSENT)), Line(new.append, lambda: None)
-        unsent, line = self._mailboxes[device]
-        if not all(self._take(device, line, data) for data in wire.unbatched(await request.read() or b"?")):
+        """Any run but the one that is heard gets a line for this request alone."""
+        device, batch = self._admit(request), await request.read() or b"?"
+        unsent = deque[wire.Message](maxlen=_MOST_UNSENT)
+        line = Line(unsent.append, lambda: None)
+        if (first := wire.decode(next(wire.unbatched(batch)))) and first.run == device.receiver.run:
+            unsent, line = self._mailboxes.get(device, (unsent, line))
+        if not all(self._take(device, line, data) for data in wire.unbatched(batch)):
             raise RefusalError(429, _BARRED)
+        if device.line is line:
+            self._mailboxes[device] = unsent, line
         answer = wire.batched(unsent)
         unsent.clear()
         return web.Response(body=answer, headers={"Connection": "keep-alive"})

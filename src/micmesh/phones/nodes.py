@@ -10,7 +10,7 @@ import logging
 import math
 import os
 import shutil
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,19 +18,24 @@ from pathlib import Path
 import msgspec
 
 from micmesh import vital
+from micmesh.bridge.dated import Awaited
+from micmesh.bridge.outages import PROMPT_S
 from micmesh.children import child, open_log
 from micmesh.client import Client
 from micmesh.common import InputError
-from micmesh.devices.gate_news import NEWS, NEWS_LASTS_S
+from micmesh.devices.bridged_sound import host_s, write_dated
+from micmesh.devices.gate_news import GateWatch
 from micmesh.devices.hardware import NODE_NICENESS
 from micmesh.devices.keys import RosterFile, read_identity
 from micmesh.devices.network import ALL_HERE
+from micmesh.orders.spans import Moment
 from micmesh.protocol.security.identity import fingerprint
 from micmesh.protocol.security.roster import verified
 from micmesh.proxy.programs import MICMESH
 from micmesh.web.status import ListeningReport
 
 _RETRY_S = 1.0
+_TELL_EVERY_S = 0.25
 _SETTLED_S = 10.0  # by when a gateway knows that the archive lacks a moment
 _log = logging.getLogger(__name__)
 
@@ -61,18 +66,19 @@ class DeviceNode:
         self.pipe: int | None = None  # for its sound
         self.is_revoked = False
         self._room, self._key = room, self.folder / "node.key"
-        self._told_at_s, self._is_listening = -math.inf, False
+        self.awaited_from_s: Callable[[float], float] | None = None  # of its device, given the time
+        self._gate: GateWatch | None = None
 
-    def listens(self, now_s: float) -> bool | None:
-        """None unless it has said so lately, as a member of the room."""
-        return self._is_listening if now_s < self._told_at_s + NEWS_LASTS_S else None
+    def listening(self, now_s: float) -> Moment | None:
+        """Its last span of that, if it has told it lately, as a member of the room."""
+        return self._gate.span(now_s) if self._gate else None
 
     async def run(self) -> None:
         async with vital.alongside(self._enrol(await self._public_key())):
             while True:
                 try:
                     await self._live()
-                except (OSError, asyncio.IncompleteReadError) as error:
+                except OSError as error:
                     _log.warning("a device's node has stopped", extra={"node_name": self.name, "problem": str(error)})
                 await asyncio.sleep(_RETRY_S)
 
@@ -96,19 +102,23 @@ class DeviceNode:
     async def _live(self) -> None:
         command = [*MICMESH, "node", self.name, "--bridged", "--disk", str(self.folder), *self._room.node_options]
         inherited = [int(os.environ[ALL_HERE])] if ALL_HERE in os.environ else []
-        sound, pipe = os.pipe()
+        sound, pipe, news, telling = ends = *os.pipe(), *os.pipe()
         try:
             os.set_blocking(pipe, False)
             with open_log(self._room.disk / "logs" / f"{self.folder.name}.log") as log:
-                async with child(command, {}, NODE_NICENESS, stdin=sound, stderr=log, pass_fds=inherited) as process:
-                    assert process.stdout is not None
-                    self.pipe = pipe
-                    while True:
-                        self._told_at_s, self._is_listening = NEWS.unpack(await process.stdout.readexactly(NEWS.size))
+                files = {"stdin": sound, "stdout": telling, "stderr": log, "pass_fds": inherited}
+                async with child(command, {}, NODE_NICENESS, **files) as process:
+                    self.pipe, self._gate = pipe, GateWatch(news)
+                    while process.returncode is None:
+                        self.listening(now_s := host_s())  # or that pipe would fill
+                        from_s = self.awaited_from_s(now_s) if self.awaited_from_s else now_s - PROMPT_S
+                        write_dated(pipe, Awaited(from_s))
+                        await asyncio.sleep(_TELL_EVERY_S)
+            raise ChildProcessError(f"exit status {process.returncode}")
         finally:
-            self.pipe, self._told_at_s = None, -math.inf
-            os.close(sound)
-            os.close(pipe)
+            self.pipe = self._gate = None
+            for end in ends:
+                os.close(end)
 
     async def _public_key(self) -> bytes:
         """Makes the key if there is none."""
@@ -124,15 +134,13 @@ class DeviceNode:
         """Has a new node approved, and notices when a person revokes it."""
         room = self._room
         body = msgspec.to_builtins({"nodes": [{"name": self.name, "public_key": public_key}]})
-        told_at_s = self._told_at_s
         while not self.is_revoked:
-            if told_at_s == self._told_at_s:  # a member would have spoken
+            if self.listening(host_s()) is None:  # a member would have spoken
                 with suppress(InputError, OSError):
                     if roster := verified((await asyncio.to_thread(RosterFile, self._key)).signed):
                         self.is_revoked |= roster.member(public_key) is None
                     elif not self.is_revoked:
                         await room.gateway.request("POST", "rooms", room.name, "fleet", body=body)
-            told_at_s = self._told_at_s
             await asyncio.sleep(2 * _RETRY_S)
 
 
@@ -147,7 +155,9 @@ class NodePool:
             self.release(self._start(sealed.parent.name, sealed.parent.name))
 
     def take(self, wanted: str = "") -> DeviceNode:
-        """A spare node, of that name if there is one, or else a new one."""
+        """The node of that name, as after a restart. Otherwise a spare one if there is one, or else a new one."""
+        if wanted and all(it.folder.name != wanted for it in self._running):
+            return self._start(wanted, wanted)
         if spare := [it for it in self._spare if not it.is_revoked]:
             node = next((it for it in spare if it.name == wanted), spare[-1])
             self._spare.pop(node).cancel()

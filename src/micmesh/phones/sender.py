@@ -2,20 +2,14 @@
 
 import math
 
-from micmesh.phones.wire import (
-    KEPT_S,
-    LEASE_S,
-    MOST_SAMPLES,
-    REPORT_EVERY_S,
-    Message,
-    Order,
-    Report,
-    Resend,
-    Sound,
-    State,
-)
+from micmesh.bridge.outages import KEPT_S
+from micmesh.phones.wire import MOST_SAMPLES, Message, Order, Report, Resend, Sound, State
 
 _STALL_S = 0.3
+_REPORT_EVERY_S, _PROMPTLY_EVERY_S = 0.2, 0.015  # the second while the room listens and answers
+_SPEED, _MOST_SAMPLES_A_SECOND = 4, 128_000  # at which a backlog is sent
+_BURST_S, _AN_ORDER_S = 2, 0.25  # of sound
+_AGAIN_S = 2  # that a bridge may have lost as it died
 
 
 class Sender:
@@ -23,40 +17,62 @@ class Sender:
         self._run, self._rate_hz = run, rate_hz
         self._kept = bytearray()  # the samples just before the position
         self._position = self._sent = self._challenge = 0
-        self._start = self._stop = 0  # the samples that it may send
+        self._start = self._stop = 0  # its window: the samples that it may send
+        self._floor: int | None = 0  # while the window is shut, the least start of the next
+        self._allowance = 0.0  # of samples
+        self._reported = 0  # the position
         self._captured_at_s = self._report_at_s = -math.inf
 
     def capture(self, pcm: bytes, now_s: float) -> list[Message]:
         """After a stall the count is behind the present, so it neither sends nor reports until that has caught up."""
         if now_s > self._captured_at_s + _STALL_S:
-            self._stop, self._report_at_s = 0, now_s + _STALL_S
-            self._start = self._position
-        self._captured_at_s = now_s
-        self._position += len(pcm) // 2
+            self._floor, self._stop, self._report_at_s = self._position, 0, now_s + _STALL_S
+        self._captured_at_s, count, rate_hz = now_s, len(pcm) // 2, self._rate_hz
+        self._position += count
         self._kept += pcm
-        del self._kept[: -2 * KEPT_S * self._rate_hz]
-        messages = self._sound(self._sent, self._position)
-        self._sent = max(self._sent, min(self._position, self._stop))
-        if now_s >= self._report_at_s:
-            self._report_at_s = now_s + REPORT_EVERY_S
-            messages.append(Report(self._run, self._rate_hz, self._position, self._challenge))
-        return messages
+        del self._kept[: -2 * KEPT_S * rate_hz]
+        earned = count * min(_SPEED, _MOST_SAMPLES_A_SECOND / rate_hz)
+        self._allowance = min(self._allowance + earned, _BURST_S * rate_hz)
+        is_answered = self._floor is None and self._position < self._stop + rate_hz
+        is_due = is_answered and self._position >= self._reported + _PROMPTLY_EVERY_S * rate_hz
+        if not is_due and now_s < self._report_at_s:
+            return []
+        self._reported, self._report_at_s = self._position, now_s + _REPORT_EVERY_S
+        return [Report(self._run, rate_hz, self._position, self._challenge)]
 
     def receive(self, message: Message) -> list[Message]:
         match message:
             case Resend(self._run, first, stop):
                 return self._sound(first, min(stop, self._sent))
-            case Order(self._run, state, start, answers, challenge):
-                self._challenge = challenge
-                if state != State.LISTENING:
-                    self._start, self._stop = self._position, 0
-                elif answers > self._start:  # otherwise it is older than a stop
-                    self._start = max(self._start, start)
-                    self._stop = max(self._stop, answers + LEASE_S * self._rate_hz)
+            case Order(self._run):
+                self._obey(message)
+                if message.state != State.STARTING:
+                    return self._next_sound()
+                if self._floor is None:
+                    self._sent = min(self._sent, self._stop - _AGAIN_S * self._rate_hz)
         return []
 
+    def _obey(self, order: Order) -> None:
+        self._challenge = order.challenge
+        if self._floor is not None and order.state == State.LISTENING and order.answers > self._floor:
+            self._start, self._floor = max(self._start, self._floor), None  # any other is older than a stop
+        if self._floor is None:
+            self._start = max(self._start, order.start)
+            self._stop = max(self._stop, min(order.answers, self._position))
+        if order.state != State.LISTENING and (order.state != State.STARTING or self._floor is not None):
+            self._floor = self._position
+
+    @property
+    def _oldest(self) -> int:
+        return self._position - len(self._kept) // 2
+
+    def _next_sound(self) -> list[Message]:
+        first = max(self._sent, self._start, self._oldest)
+        count = max(int(min(self._stop - first, self._allowance, _AN_ORDER_S * self._rate_hz)), 0)
+        self._sent, self._allowance = first + count, self._allowance - count
+        return self._sound(first, self._sent)
+
     def _sound(self, first: int, stop: int) -> list[Message]:
-        oldest = self._position - len(self._kept) // 2
-        first, stop = max(first, self._start, oldest), min(stop, self._stop)
+        first, stop = max(first, self._start, oldest := self._oldest), min(stop, self._stop)
         pieces = ((at, min(at + MOST_SAMPLES, stop)) for at in range(first, stop, MOST_SAMPLES))
         return [Sound(self._run, at, bytes(self._kept[2 * (at - oldest) : 2 * (to - oldest)])) for at, to in pieces]

@@ -15,7 +15,7 @@ from micmesh.bridge.bridge import MOST_DEVICES, Bridge
 from micmesh.common import InputError, printable
 from micmesh.devices.bridged_sound import host_s
 from micmesh.phones.datagrams import Port
-from micmesh.phones.device_api import DeviceApi, Newcomer
+from micmesh.phones.device_api import MOST_POSTED_BYTES, DeviceApi, Newcomer
 from micmesh.phones.nodes import NodePool, Room
 from micmesh.phones.table import Table
 from micmesh.protocol.security.roster import NodeName
@@ -68,7 +68,8 @@ async def serving(
 ) -> AsyncIterator[None]:
     async with AsyncExitStack() as stack:
         enter = stack.enter_async_context
-        public = await enter(http_protocol(DeviceApi(table, room).routes(), devices, admit=admit_all))
+        api = DeviceApi(table, room)
+        public = await enter(http_protocol(api.routes(), devices, admit=admit_all, most_body_bytes=MOST_POSTED_BYTES))
         listener = stack.enter_context(bind(devices))
         try:
             stack.enter_context(closing(Port(table, (devices.host, devices.port))))
@@ -80,7 +81,7 @@ async def serving(
         async def handle(connection: Connection, head: Head) -> None:
             connection.hand_to(public(), head.raw + head.rest)
 
-        acceptor = Acceptor(handle, Seats(_MOST_STRANGERS, oldest_leaves=True), devices.tls())
+        acceptor = Acceptor(handle, Seats(_MOST_STRANGERS, oldest_leaves=True), devices.tls(), api.most_body_bytes)
         acceptor.turns = _SlowTurns()
         try:
             async with vital.alongside(acceptor.serve(listener), table.run()):

@@ -101,6 +101,7 @@ class Table:
             except RefusalError as refusal:
                 device.refusal = str(refusal)
             device.join_the_bridge(now_s)
+            device.forgo_what_others_have_heard(now_s)
         line.send(device.order(report.run, now_s))
 
     async def save(self) -> None:

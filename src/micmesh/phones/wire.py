@@ -12,9 +12,6 @@ from typing import NamedTuple, Self, TypeAlias
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
-LEASE_S = 1  # an order to listen covers so much sound after the report that it answers
-KEPT_S = 1  # for resending
-REPORT_EVERY_S = 0.2
 ID_BYTES, KEY_BYTES, NONCE_BYTES = 8, 32, 12
 MOST_SAMPLES = 640  # of a message, so that a datagram fits any network
 MOST_BYTES = 1400
@@ -50,7 +47,7 @@ class Order(NamedTuple):
     run: int
     state: int
     start: int  # no earlier sample may be sent
-    answers: int  # a report's position
+    answers: int  # nor this one, or a later. While the room listens it is a report's position
     challenge: int
     text: bytes = b""  # UTF-8, for a person
 
@@ -85,7 +82,7 @@ def decode(data: bytes) -> Message | None:
     match message := kind._make(fields[: len(kind._fields)]):
         case Sound(pcm=pcm) if len(pcm) % 2 or not 0 < len(pcm) <= 2 * MOST_SAMPLES:
             return None
-        case Report(position=position) if position >= _MOST_POSITION:
+        case Report(rate_hz=rate_hz, position=position) if position >= _MOST_POSITION or not 0 < rate_hz < 2**32:
             return None
     return message
 
@@ -96,10 +93,11 @@ def batched(messages: Iterable[Message]) -> bytes:
 
 
 def unbatched(batch: bytes) -> Iterator[bytes]:
-    while batch:
-        end = 2 + int.from_bytes(batch[:2], "little")
-        yield batch[2:end]
-        batch = batch[end:]
+    at = 0
+    while at < len(batch):
+        end = at + 2 + int.from_bytes(batch[at : at + 2], "little")
+        yield batch[at + 2 : end]
+        at = end
 
 
 class Token:

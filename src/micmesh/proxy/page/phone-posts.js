@@ -1,7 +1,7 @@
 // Stands in for a WebSocket with one request after another. Safari is known to open no WebSocket to a server whose
 // certificate it does not trust, even after a person has accepted that for the page.
 
-const EVERY_MS = 20, MOST_BYTES = 16000;
+const EVERY_MS = 10, MOST_BYTES = 2 ** 18;
 
 export class PostedSocket {
   readyState = WebSocket.OPEN;
@@ -28,7 +28,7 @@ export class PostedSocket {
   }
 
   async #post() {
-    const body = new Uint8Array(MOST_BYTES);
+    const body = new Uint8Array(Math.min(this.#unsent.reduce((sum, it) => sum + it.length, 0), MOST_BYTES));
     let size = 0;
     for (; size + this.#unsent[0]?.length <= MOST_BYTES; size += this.#unsent.shift().length) body.set(this.#unsent[0], size);
     const response = await fetch(this.#url, { method: "POST", body: body.slice(0, size) });

@@ -1,7 +1,8 @@
 // A device's side of the bridge's protocol, as in micmesh/phones/sender.py.
 
 export const STATES = ["listening", "stopped", "starting", "refused", "dismissed"];
-const LEASE_S = 1, KEPT_S = 1, REPORT_EVERY_S = 0.2, STALL_S = 0.3, MOST_SAMPLES = 640;
+const KEPT_S = 120, REPORT_EVERY_S = 0.2, PROMPTLY_EVERY_S = 0.015, STALL_S = 0.3, MOST_SAMPLES = 640;
+const SPEED = 4, MOST_SAMPLES_A_SECOND = 128000, BURST_S = 2, AN_ORDER_S = 0.25, AGAIN_S = 2;
 
 function encode(kind, numbers, samples = []) {
   const head = 1 + 8 * numbers.length, view = new DataView(new ArrayBuffer(head + 2 * samples.length));
@@ -18,6 +19,9 @@ export class Sender {
   #sent = 0;
   #start = 0; // it may send the samples from this one up to #stop
   #stop = 0;
+  #floor = 0; // while that window is shut, the least start of the next; otherwise null
+  #allowance = 0; // of samples
+  #reported = 0;
   #capturedAtS = -Infinity;
   #reportAtS = -Infinity;
   #rate;
@@ -31,13 +35,14 @@ export class Sender {
   // After a stall the count is behind the present, so it neither sends nor reports until that has caught up.
   capture(samples, lost, nowS) {
     this.#position += lost;
-    if (lost || Math.abs(nowS - this.#capturedAtS) > STALL_S) [this.#start, this.#stop, this.#reportAtS] = [this.#position, 0, nowS + STALL_S];
+    if (lost || Math.abs(nowS - this.#capturedAtS) > STALL_S) [this.#floor, this.#stop, this.#reportAtS] = [this.#position, 0, nowS + STALL_S];
     this.#capturedAtS = nowS;
     for (const it of samples) this.#ring[this.#position++ % this.#ring.length] = Math.max(-32768, Math.min(32767, Math.round(32768 * it)));
-    this.#sendSound(this.#sent, this.#position);
-    this.#sent = Math.max(this.#sent, Math.min(this.#position, this.#stop));
-    if (nowS < this.#reportAtS) return;
-    this.#reportAtS = nowS + REPORT_EVERY_S;
+    this.#allowance = Math.min(this.#allowance + samples.length * Math.min(SPEED, MOST_SAMPLES_A_SECOND / this.#rate), BURST_S * this.#rate);
+    const isAnswered = this.#floor === null && this.#position < this.#stop + this.#rate;
+    const isDue = isAnswered && this.#position >= this.#reported + PROMPTLY_EVERY_S * this.#rate;
+    if (!isDue && nowS < this.#reportAtS) return;
+    [this.#reported, this.#reportAtS] = [this.#position, nowS + REPORT_EVERY_S];
     this.#send(encode("R", [this.#run, this.#rate, this.#position, this.#challenge]));
   }
 
@@ -48,9 +53,19 @@ export class Sender {
     if (view.getUint8(0) === "A".charCodeAt()) return this.#sendSound(Number(number(1)), Math.min(Number(number(2)), this.#sent));
     const [state, start, answers] = [STATES[number(1)], Number(number(2)), Number(number(3))];
     this.#challenge = number(4);
-    if (state !== "listening") [this.#start, this.#stop] = [this.#position, 0];
-    else if (answers > this.#start) [this.#start, this.#stop] = [Math.max(this.#start, start), Math.max(this.#stop, answers + LEASE_S * this.#rate)];
+    if (this.#floor !== null && state === "listening" && answers > this.#floor) [this.#start, this.#floor] = [Math.max(this.#start, this.#floor), null];
+    if (this.#floor === null) [this.#start, this.#stop] = [Math.max(this.#start, start), Math.max(this.#stop, Math.min(answers, this.#position))];
+    if (state !== "listening" && (state !== "starting" || this.#floor !== null)) this.#floor = this.#position;
+    if (state !== "starting") this.#sendNextSound();
+    else if (this.#floor === null) this.#sent = Math.min(this.#sent, this.#stop - AGAIN_S * this.#rate);
     return { state, text: new TextDecoder().decode(message.slice(41)) };
+  }
+
+  #sendNextSound() {
+    const first = Math.max(this.#sent, this.#start, this.#position - this.#ring.length);
+    const count = Math.max(Math.floor(Math.min(this.#stop - first, this.#allowance, AN_ORDER_S * this.#rate)), 0);
+    [this.#sent, this.#allowance] = [first + count, this.#allowance - count];
+    this.#sendSound(first, this.#sent);
   }
 
   #sendSound(first, stop) {

@@ -9,7 +9,7 @@ const HEADLINES = {
   off: "Your microphone is off.",
   asking: "Allow this page to use the microphone.",
   starting: "Joining the room. No sound is sent yet.",
-  lost: "Not connected. No sound is sent.",
+  lost: "Not connected. If the room is listening, this sound may be sent later.",
   stopped: "The room is not listening. No sound is sent.",
   listening: "The room is listening.",
   refused: "The room cannot use this phone.",

@@ -1,0 +1,136 @@
+"""Real senders, the bridge and the pipes to its nodes, on virtual time: a backlog arrives whole and rightly dated."""
+
+import asyncio
+import heapq
+import itertools
+import math
+import os
+from contextlib import closing
+from random import Random
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from micmesh.bridge.bridge import Bridge
+from micmesh.devices.bridged_sound import BridgedSound
+from micmesh.phones.device import Line
+from micmesh.phones.sender import Sender
+from micmesh.phones.table import Table
+from micmesh.phones.wire import Report, Sound
+from tests.bridge.table import BEGINS_S, Phone
+from tests.phones.bench import RATE_HZ, asynchronous
+
+pytestmark = pytest.mark.slow
+
+
+class Room:
+    def __init__(self, folder):
+        self.phones, self.tick, self.loss, self._random = [Phone(it) for it in range(4)], 0, 0.0, Random(0)
+        self.span, self._air, self._numbers, self._file = (BEGINS_S, math.inf), [], itertools.count(), folder / "none"
+        for it in self.phones:
+            it.sender, it.ends = Sender(it.seat, RATE_HZ), os.pipe2(os.O_NONBLOCK)
+            it.playout, it.delay_s = BridgedSound(it.ends[0]), 0.005
+            it.line = Line(lambda message, it=it: self._post(it, message), lambda: None)
+        self.start_a_bridge()
+
+    def start_a_bridge(self):
+        self.bridge = Bridge()
+        self._table = Table(self._file, None, self.bridge)
+        for it in self.phones:
+            it.device = self._table.add(it.name)
+            it.device.seat(SimpleNamespace(name=it.name, pipe=it.ends[1], listening=lambda _: self.span))
+
+    def close(self):
+        for end in (end for it in self.phones for end in it.ends):
+            os.close(end)
+
+    async def run_until(self, stop_s, away=()):
+        for it in self.phones:
+            it.is_stalled = it in away
+        while self.tick < 200 * stop_s:
+            self.tick += 1
+            now_s = BEGINS_S + self.tick / 200
+            for it in self.phones if self.tick % 2 == 0 else ():
+                block = 32768 * it.sound[80 * self.tick - 160 : 80 * self.tick]
+                self._post(it, *it.sender.capture(block.astype("<i2").tobytes(), now_s))
+                while due := it.playout.read(now_s):
+                    it.got[due.first_sample - round(BEGINS_S * RATE_HZ) :][: due.samples.shape[1]] = due.samples[0]
+            while self._air and self._air[0][0] <= self.tick:
+                self._deliver(*heapq.heappop(self._air)[2:], now_s)
+            await asyncio.sleep(0)
+            if job := self.bridge.take_job(now_s):
+                self.bridge.finish(job(), now_s)
+
+    def awaited_from_s(self, phone):
+        return phone.device.node.awaited_from_s(BEGINS_S + self.tick / 200) - BEGINS_S
+
+    def _post(self, phone, *messages):
+        for message in messages:
+            if not phone.is_stalled and self._random.random() >= self.loss:
+                heapq.heappush(self._air, (self.tick + round(200 * phone.delay_s), next(self._numbers), phone, message))
+
+    def _deliver(self, phone, message, now_s):
+        if isinstance(message, Report):
+            self._table.take_report(phone.device, message, phone.line, now_s)
+        elif isinstance(message, Sound):
+            phone.device.hear(message, now_s)
+        else:
+            self._post(phone, *phone.sender.receive(message))
+
+
+@pytest.fixture
+def room(tmp_path):
+    with closing(Room(tmp_path)) as it:
+        yield it
+
+
+def assert_whole_and_in_time(phones, start_s, stop_s):
+    for it in phones:
+        assert not np.isnan(it.between(start_s, stop_s)).any()
+        assert all(abs(it.lag(at_s) - it.lag(start_s)) < 0.01 * RATE_HZ for at_s in range(start_s, stop_s))
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@asynchronous
+async def test_an_outage_of_the_network_or_the_bridge_loses_nothing(room, restarts):
+    await room.run_until(5)
+    await room.run_until(19, away=room.phones)
+    if restarts:
+        room.start_a_bridge()
+    assert all(room.awaited_from_s(it) < 5 for it in room.phones)
+    await room.run_until(31)
+    assert_whole_and_in_time(room.phones, 2, 30)
+    assert all(room.awaited_from_s(it) == 26 for it in room.phones)
+
+
+@asynchronous
+async def test_a_phone_that_alone_was_out_of_reach_is_not_awaited_and_sends_little_of_what_it_heard_there(room):
+    await room.run_until(5)
+    await room.run_until(22, away=(away := room.phones[:1]))
+    assert room.awaited_from_s(away[0]) == 17
+    await room.run_until(27)
+    assert np.isnan(away[0].between(5.1, 15)).all()
+    assert_whole_and_in_time(away, 22, 26)
+
+
+@asynchronous
+async def test_a_meeting_that_closes_in_an_outage_gets_its_end(room):
+    await room.run_until(5)
+    await room.run_until(15, away=room.phones)
+    room.span = BEGINS_S, BEGINS_S + 15
+    await room.run_until(23, away=room.phones)
+    assert room.awaited_from_s(room.phones[0]) < 5
+    await room.run_until(31.9)
+    assert_whole_and_in_time(room.phones, 2, 14)
+    assert all(np.isnan(it.between(15, 32)).all() and room.awaited_from_s(it) > 15 for it in room.phones)
+
+
+@pytest.mark.parametrize(("loss", "delay_s"), [(0.02, 0.025), (0, 0.3)])
+@asynchronous
+async def test_a_slow_or_lossy_network_loses_nothing(room, loss, delay_s):
+    await room.run_until(5)
+    for it in room.phones:
+        it.delay_s, room.loss = delay_s, loss
+    await room.run_until(16)
+    assert_whole_and_in_time(room.phones, 2, 14)
