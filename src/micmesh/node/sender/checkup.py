@@ -79,6 +79,7 @@ class _Meter:
 class Examinee:
     def __init__(self, link: Link, time: Timekeeper, gate: _Gate) -> None:
         self.order: Checkup | None = None  # while there is one, the node must call `step`
+        self.is_bridged = False  # its device sends sound only while the room listens
         self._link = link
         self._time = time
         self._gate = gate
@@ -159,6 +160,7 @@ class Examinee:
         it, meter = self._time.standing.hardware, self._meter
         hardware = it.handicap, float(it.slowness), it.on_wifi, it.on_battery, it.has_microphone
         percent = min(round(100 * meter.samples / RATE_HZ / max(now_s - self._stepped_from_s, SLOT_S)), 100)
-        self._link.send(
-            Topic.REPORTS, NodeFacts(order.id, *hardware, order.is_ending, percent, meter.gaps, self._sound)
-        )
+        since_s = self._gate.listens_since_s
+        could_record = not self.is_bridged or (since_s is not None and since_s < self._began_s)
+        sound = percent if could_record else None, meter.gaps, self._sound
+        self._link.send(Topic.REPORTS, NodeFacts(order.id, *hardware, order.is_ending, *sound, self.is_bridged))

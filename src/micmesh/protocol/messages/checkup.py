@@ -61,6 +61,7 @@ class NodeFacts(Wire, frozen=True, tag=103):
     on_battery: bool
     has_microphone: bool
     is_final: bool
-    recorded_percent: Annotated[int, Meta(ge=0, le=100)]  # of the time
+    recorded_percent: Annotated[int, Meta(ge=0, le=100)] | None  # of the time, if it could tell
     gaps: Count  # in the samples from its card
     sound: SoundSummary | None
+    is_bridged: bool = False

@@ -171,6 +171,9 @@ def _cards(nodes: Sequence[NodeFigures]) -> Iterator[Finding]:
     slipping = [it for it, percent in metered if percent < _LEAST_RECORDED_PERCENT or (it.gaps or 0) > _MOST_GAPS]
     remedy = "Record from the card directly, with no pipe or USB hub between, and stop other programs."
     yield from _about("card_slips", slipping, "The sound card of {} drops samples.", remedy)
+    unmetered = [it for it in nodes if it.is_bridged and it.recorded_percent is None and not it.was_away]
+    found = "Phones send sound only while the room listens, so that of {} was not checked."
+    yield from _about("phones", unmetered, found, "Check again during a meeting.", is_fault=False)
     least_ms = min((it.card_delay_ms or 0 for it in nodes if it.answers), default=0)
     late = [it for it in nodes if (it.card_delay_ms or 0) > least_ms + _MOST_CARD_DELAY_MS]
     found = f"The sound card of {{}} is over {_MOST_CARD_DELAY_MS} ms later than the others."

@@ -37,6 +37,7 @@ class NodeFigures(Struct):
     on_wifi: bool | None = None
     on_battery: bool | None = None
     has_microphone: bool | None = None
+    is_bridged: bool | None = None
     sent_up: int = 0
     lost_up: int = 0
     sent_down: int = 0
@@ -98,6 +99,7 @@ def _copy_the_facts(it: NodeFigures, record: NodeRecord, *, with_levels: bool) -
     if facts := record.facts:
         it.slowness, it.can_filter = round(facts.slowness, 1), can_filter(facts.handicap)
         it.on_wifi, it.on_battery, it.has_microphone = facts.on_wifi, facts.on_battery, facts.has_microphone
+        it.is_bridged = facts.is_bridged
         if facts.is_final and facts.has_microphone:
             it.recorded_percent, it.gaps = facts.recorded_percent, facts.gaps
         if facts.sound and with_levels:
