@@ -232,3 +232,20 @@ def test_a_search_is_not_whole_while_sound_is_owed_and_has_that_read(hall):
             return (await eventually(whole))["meetings"]
 
     assert asyncio.run(story())
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_a_screen_follows_the_transcript_through_any_corrections_of_two_readings(seed):
+    chance, readings = random.Random(seed), [line("a", "first", 0, 50), line("b", "second", 1, 49)]
+    script, board, screen = script_of(*(it.packed() for it in readings)), CaptionBoard(), []
+    board.add(chance.choice(readings))
+    for version in range(1, 12):
+        for turn in range(chance.randint(1, 2)):
+            script.add(edit(chance.choice(readings), "text", chance.choice(["x", "y", "", None]), 2 * version + turn))
+            for it in script.edited:
+                board.revise(it, is_correction=True)
+        message = json.loads(board.tick(MEETING) or b"{}")
+        screen = screen * ("reset" not in message) + message.get("lines", [])
+        for old, new in message.get("revised", []):
+            screen = [new if it == old else it for it in screen if it[2]]
+        assert [it[2] for it in screen if it[2]] == [it.text for it in script.lines if it.text]

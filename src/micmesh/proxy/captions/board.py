@@ -104,8 +104,9 @@ class CaptionBoard:
         if line.id in self._corrected and (line == self._corrected[line.id] or not is_correction):
             return
         if is_correction:
-            self._corrected[line.id] = line
+            self._corrected = {id: it for id, it in self._corrected.items() if not it.repeats(line)} | {line.id: line}
             self._withdraw_other_readings(line)
+            self._recalled = [it for it in self._recalled if it.id != line.id and not it.repeats(line)] + [line]
         self._recalled = [line if it.id == line.id else it for it in self._recalled]
         self._finished = [line if it.id == line.id and it.text else it for it in self._finished]
         for place in [place for place, it in enumerate(self._lines) if it.id == line.id]:
@@ -200,13 +201,13 @@ class CaptionBoard:
             return
         self._lines = deque((it for it in self._lines if not it.repeats(line)), _KEPT_LINES)
         self._finished = [replace(it, text="") if it.repeats(line) else it for it in self._finished]
-        self._recalled = [it for it in self._recalled if it.id != line.id and not it.repeats(line)] + [line]
         self._has_withdrawn = True
 
     def _take_the_recalled(self, recalled: list[Line], finished: list[Line]) -> bool:
-        known, self._recalled = {it.id for it in (*self._lines, *finished)} if recalled else (), []
+        held = [*self._lines, *(it for it in finished if it.text)] if recalled else []
+        known, self._recalled = {it.id for it in held}, []
         new = [it for it in recalled if it.id not in known and not self._redaction.hides(it)]
-        if new := [it for it in new if not _has_a_reading([*self._lines, *(it for it in finished if it.text)], it)]:
+        if new := [it for it in new if not _has_a_reading(held, it)]:
             self._lines = deque(sorted([*new, *self._lines], key=lambda it: it.start), _KEPT_LINES)
         return bool(new)
 
