@@ -205,3 +205,31 @@ def test_a_printed_caption_is_named_by_its_voice(capsys):
     said = replace(line("a", "aye", 0, 50), voice="2")
     captions._Screen({said.stream: "Ada", "2": "Bob"}).show(said)
     assert "Bob: aye" in capsys.readouterr().out
+
+
+@pytest.mark.slow
+def test_corrections_that_reached_only_an_absent_server_lose_to_a_later_one(hall, monkeypatch):
+    strays, read = [], Servers.texts
+
+    async def to_one_server(_, __, texts):
+        strays.extend(texts)
+        raise InputError("no answer")
+
+    async def with_that_server(*arguments):
+        return [*await read(*arguments), *strays]
+
+    async def story():
+        async with hall.running(), hall.proxy() as one, hall.proxy() as other:
+            await one_line(hall, client := Client(one, SECRET))
+            path = *hall.meeting, "transcript", (await hall.transcript(client))[0]["id"]
+            with monkeypatch.context() as patch:
+                patch.setattr(Servers, "add_texts", to_one_server)
+                patch.setattr(Servers, "texts", with_that_server)
+                for _ in range(2):
+                    with pytest.raises(UnconfirmedError):
+                        await client.request("PATCH", *path, body={"text": "a password"})
+            await Client(other, SECRET).request("PATCH", *path, body={"text": ""})
+            await archive_of(hall).add_texts(hall.name, strays)
+            assert (await client.request("PATCH", *path, body={"talker": 0}))["text"] == ""
+
+    asyncio.run(story())

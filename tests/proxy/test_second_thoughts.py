@@ -201,7 +201,7 @@ def test_a_transcript_that_an_export_has_made_is_found_and_follows_the_rooms_ret
                 return b"MISSING.txt" not in file.getvalue()
 
             await eventually(is_exported_whole)
-            assert await eventually(lambda: found(client, "seconds")) == [HEARD]
+            assert await eventually(lambda: found(hall, client, "seconds")) == [HEARD]
             await hall.transcript(client)
             archive = Servers(hall.servers.urls, hall.servers.token)
             await archive.retain(hall.name, 0.001)

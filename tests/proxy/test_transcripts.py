@@ -21,8 +21,9 @@ CORRECTED = "Zoë's <b>budget</b> 予算案を承認 مرحبا"
 NO_RECOGNISER = "no.such.module:Recogniser"
 
 
-async def found(client, words):
-    return [line[3] for it in (await client.request("GET", "transcripts", q=words))["meetings"] for line in it["lines"]]
+async def found(hall, client, words):
+    meetings = (await client.request("GET", "transcripts", q=words))["meetings"]  # other tests' rooms too
+    return [line[3] for it in meetings if it["room"] == hall.name for line in it["lines"]]
 
 
 async def command(url, *words):
@@ -55,8 +56,8 @@ def test_corrections_outlast_their_proxy_and_reach_search_and_export_and_an_eras
                     ("703", HEARD),
                     ("703", ""),
                 ]
-                assert await eventually(lambda: found(client, "ZOE 承認")) == [CORRECTED]
-                assert await found(client, "budget zebra") == []
+                assert await eventually(lambda: found(hall, client, "ZOE 承認")) == [CORRECTED]
+                assert await found(hall, client, "budget zebra") == []
                 await client.download(file := BytesIO(), *hall.meeting, "export")
                 with ZipFile(file) as packed:
                     text = packed.read(next(it for it in packed.namelist() if it.endswith("transcript.txt"))).decode()
@@ -66,7 +67,7 @@ def test_corrections_outlast_their_proxy_and_reach_search_and_export_and_an_eras
                 assert capsys.readouterr().out.count(f"Talker 1\t{CORRECTED}") == 2
 
                 await client.request("DELETE", *hall.meeting, "talkers", "1")
-                assert await found(client, "budget") == []
+                assert await found(hall, client, "budget") == []
                 await eventually(lambda: not hall.on_disk() & {CORRECTED, ("701", HEARD)})
                 assert ("702", HEARD) in hall.on_disk()
                 await client.request("DELETE", *hall.meeting)

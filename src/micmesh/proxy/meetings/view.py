@@ -60,7 +60,7 @@ class MeetingView:
 
     @cached_property
     def generation(self) -> int:
-        return int(self.notes.get(GENERATION, 0))
+        return int(self.notes.get(GENERATION) or 0)
 
     @cached_property
     def vocabulary(self) -> Vocabulary:

@@ -18,6 +18,7 @@ from micmesh.archive.tiers.texts import HOUR_S, Text
 from micmesh.common import MALFORMED, InputError
 from micmesh.orders.facts import Forget, Release
 from micmesh.orders.spans import Moments
+from micmesh.proxy.meetings import holders
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.venue import Meetings
@@ -29,7 +30,7 @@ from micmesh.web.access import RefusalError, UnansweredError
 
 _COMPLETED = "transcribed/"  # and a label, as a note: every saved segment has once been held against the lines
 _WHOLE_AT = "whole at"  # a note: the edition for which the stored lines lack nothing, or empty while sound is owed
-_CORRECTED = "corrected"  # a note: the version of the latest correction
+_CORRECTED = "corrected/"  # and more, as a note: the version of the last correction that a proxy set out to store
 _KEPT_S = 900.0  # a transcript stays in memory for so long after it was last asked for
 _MOST_KEPT = 32
 _CLOCK_MS = 2**42
@@ -65,7 +66,11 @@ def stamp_of(room: Room, meeting: MeetingView) -> str:
 def withdrawals_of(room: Room, meeting: MeetingView) -> object:
     """It changes when any of that meeting's words are erased, withheld or corrected, or expire."""
     has_expired = time.time() > room.verdicts.served_until(facts := meeting.facts, meeting.opened_at)
-    return meeting.id, room.verdicts.edition(facts), len(facts.all(Forget)), has_expired, meeting.notes.get(_CORRECTED)
+    return meeting.id, room.verdicts.edition(facts), len(facts.all(Forget)), has_expired, _announced(meeting)
+
+
+def _announced(meeting: MeetingView) -> int:
+    return max((int(text) for key, text in meeting.notes.items() if key.startswith(_CORRECTED) and text), default=0)
 
 
 def is_owed(room: Room, meeting: MeetingView) -> bool:
@@ -152,11 +157,12 @@ class Library:
     async def correcting(self, meeting: MeetingView) -> AsyncIterator[tuple[Transcript, int]]:
         """A fresh reading, and the version for one correction of it. Raises InputError.
 
-        Versions count up, so one that is delayed loses to those that others make meanwhile. The clock breaks ties.
+        Versions count up, so one that is delayed, or fails, loses to those that are made later. The clock breaks ties.
         """
         async with self._correcting.setdefault(meeting.id, asyncio.Lock()):
             kept = await self.read(meeting, afresh=True)
-            yield kept, (kept.script.version // _CLOCK_MS + 1) * _CLOCK_MS + int(1000 * time.time()) % _CLOCK_MS
+            latest = max(kept.script.version, _announced(self._room(meeting).fresh(meeting)))
+            yield kept, (latest // _CLOCK_MS + 1) * _CLOCK_MS + int(1000 * time.time()) % _CLOCK_MS
 
     async def correct(
         self, kept: Transcript, version: int, corrections: Sequence[Correction], was: str | None
@@ -175,7 +181,11 @@ class Library:
             texts += correction.packed(version, line.sources), correction.marker(version, line.sources)
         if not may_be_stored(texts[0], room.verdicts):
             raise InputError("that line's sound is not in the archive")
-        room.notes.write(meeting.id, _CORRECTED, str(version))
+        room.notes.write(meeting.id, _CORRECTED + self._key, str(version))
+        try:
+            await holders.pass_on(self._meetings.of(meeting.room), meeting.id)
+        except RefusalError:
+            raise InputError("neither the room's gateway nor the archive answers") from None
         try:
             has_stores = await self._archive.add_texts(meeting.room, texts)
         except InputError as error:  # one server may have it, and any reading then gives it to the others
