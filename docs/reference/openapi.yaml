@@ -493,6 +493,7 @@ components:
         delay_p99_ms: *number_or_null
         degraded_share: *number_or_null
         unsaved_s: { type: number }
+        one_machine: { type: boolean }
         clients: { type: integer }
         totals: { type: object, additionalProperties: { type: integer } }
     Fleet:
