@@ -977,6 +977,7 @@ def test_erasing_a_talker_again_takes_nothing_for_the_frames_that_went_the_first
 ) -> None:
     """Nobody says anything, so Bob's frames are in no moment of Ada's."""
     monkeypatch.setattr("micmesh.archive.moments._MAY_SPEAK", 2)
+    monkeypatch.setattr("micmesh.archive.moments._SURE", 2)
 
     def bobs() -> int:
         return sum(isinstance(it, Frame) and it.stream[:3] == "702" for page in venue.room.pages for it in page.events)
