@@ -26,14 +26,13 @@ def test_a_venue_of_format_3_opens_whole(tmp_path):
         move_everything(venue)
         assert venue.archived() == manifest["frames"]
         assert not (done := venue.command("archive", "verify", venue.archive, ASPEN)).returncode, done
-        # Unlike a server's own mover, this has left no summary in NATS. So the gateway that was killed in mid-meeting
-        # could not see that its journal's streams were taken over, and would take them over again if it led.
+        # This has left no summary in NATS. The gateway that leads was killed in mid-meeting, and has its old journal.
         killed, last_leader = GATEWAYS[ASPEN]
-        venue.start_a_gateway(ASPEN, last_leader)
-        venue.start_the_proxy()
-        venue.start_the_nodes(ASPEN)
-        until("a takeover", lambda: '"takeover"' in (venue.logs / f"{last_leader}.log").read_text())
         venue.start_a_gateway(ASPEN, killed)
+        venue.start_the_nodes(ASPEN)
+        until("a takeover", lambda: '"takeover"' in (venue.logs / f"{killed}.log").read_text())
+        venue.start_the_proxy()
+        venue.start_a_gateway(ASPEN, last_leader)
         assert venue.roster() == manifest["roster"]
         (gone,) = manifest["gone"]
         assert venue.call("GET", f"{gone['path']}/export")[0] == 404
