@@ -17,7 +17,7 @@ from micmesh.gateway.process import _Host
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol import wal_records
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.protocol.station import Append
+from micmesh.protocol.station import Append, Send
 from tests.devices.test_disk import wait_for
 
 
@@ -54,6 +54,13 @@ def test_a_frame_is_written_before_it_is_published_though_no_sync_has_finished(
         room.run(2)
         asyncio.run(host_it())
     assert len(is_written) >= 5 and all(is_written)
+
+
+def test_a_datagram_that_is_sent_ahead_does_not_stay_in_the_radios_queue() -> None:
+    """A radio may keep it until its station rests."""
+    devices = Devices(Mock(now_s=float), radio := Mock(), Mock(), Mock())
+    driver.Driver(Mock(wake_at_s=1.0), devices).write_ahead([Send(0, b"frames")])
+    assert [it[0] for it in radio.method_calls][-2:] == ["send", "rest"]
 
 
 def test_a_disk_whose_writes_are_stuck_is_waited_for_only_once(tmp_path: Path) -> None:

@@ -69,8 +69,10 @@ class Driver:
         return 0.0
 
     def write_ahead(self, effects: Sequence[Effect]) -> None:
-        """For appends that should be written before the caller goes on."""
+        """For datagrams that must be on the air, and appends that should be written, before the caller goes on."""
         self._perform(effects)
+        if any(isinstance(effect, Send) for effect in effects):
+            self._devices.radio.rest(min(self._station.wake_at_s, self._devices.clock.now_s() + LONGEST_SLEEP_S))
         if any(isinstance(effect, Append) for effect in effects):
             self._devices.disk.await_writes(_WRITTEN_WITHIN_S)
 
