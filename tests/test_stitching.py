@@ -202,6 +202,13 @@ def test_a_successor_with_a_faster_clock_fills_in_the_whole_of_a_hole_in_the_ear
     assert {*true_slots(stitched(events))} == {*range(620)}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T10: the ids that 0.4 stored do not mark such a clock")
+def test_nothing_is_lost_to_a_stored_successor_of_version_0_4_that_began_by_its_own_slower_clock() -> None:
+    frames = [it for it in slewing("7-b", 100, 20, 0) if isinstance(it, Frame)]
+    later = [replace(it, captured_at=it.captured_at - 0.18) for it in frames]
+    assert {*true_slots(stitched([*timed("7-a", range(50)), *later]))} == {*range(120)}
+
+
 @pytest.mark.parametrize("stream", ["7-b-x-0", "7-b-x-03"])
 @pytest.mark.parametrize("behind_s", [0.04, 2 * FRAME_S, 0.18])
 def test_nothing_is_lost_to_a_successor_that_began_by_its_own_slower_clock(stream: str, behind_s: float) -> None:

@@ -336,16 +336,11 @@ class FinderOfSpeech(PlaceFinder):
                 live.add(node, number, sketches[number])
             if (number + 1) % REFRESH_SLOTS == 0:
                 live.refresh(number + 1)
-        (known,), self.known = live.places, serial
+        (known,) = live.places
         super().adopt(serial, live.snapshot(known), slot)
 
     def add(self, node, slot, mark):
         super().add(node, slot, real_sketches(mark == b"stranger")[node][slot - self.first_slot])
-
-    def refresh(self, until_slot):
-        """The scripted head mutes the known talker at times that have nothing to do with these sketches."""
-        super().refresh(until_slot)
-        self.news = self.news._replace(speech=[it for it in self.news.speech if it.track != self.known])
 
 
 @pytest.mark.slow
@@ -356,9 +351,19 @@ class FinderOfSpeech(PlaceFinder):
 def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near(
     finder, loses_coordinator
 ):
-    with StubbedRoom(talkers=1) as room, patch.object(second_look, "PlaceFinder", finder):
+    def never_muted(head, group, slot):
+        """The known talker speaks all through those sketches."""
+        return audio(head, group, slot) or audio(head, group, slot + 16)
+
+    audio = stubs._ScriptedHead._audio
+    with (
+        StubbedRoom(talkers=1) as room,
+        patch.object(second_look, "PlaceFinder", finder),
+        patch.object(stubs._ScriptedHead, "_audio", never_muted),
+    ):
         with patch.object(sketcher, "sketch", lambda blocks: [b"stranger" * (room.world.now_s > 10)] * len(blocks)):
             speak_in_a_jam_beside_a_known_talker(room, {4: 25})
+            room.run(0.5)  # a node sketches a block up to a batch after it has recorded it
         if loses_coordinator:
             room.strike(do="kill", target="coordinator", for_s=5)
         room.run(50)

@@ -21,6 +21,7 @@ from tests.gateway.spoken_meeting import Script, by_stream, fates, play
 from tests.gateway.staff import listening_from_boot
 
 CHAIR, MEMBER, EMPTY_SEAT = range(3)
+_UNWRITTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN18: nodes write their sound every 2 s")
 
 
 @pytest.mark.slow
@@ -117,6 +118,14 @@ def test_a_meeting_is_not_called_saved_until_the_tracker_has_told_of_its_last_re
     pytest.fail("it is never called saved")
 
 
+def test_a_remark_at_a_time_with_no_stream_is_owed_so_that_an_erasure_waits_for_it(room: StubbedRoom) -> None:
+    room.cast[0] = stubs.ScriptedTalker(-math.inf, 2, math.inf)
+    room.run(12)
+    assert room.gateway.owed_from < STARTED_AT + 9.4
+    room.run(6)
+    assert room.gateway.owed_from > STARTED_AT + 12
+
+
 def test_the_last_look_at_a_meeting_is_prompt(room: StubbedRoom) -> None:
     staff = listening_from_boot(room)
     room.run(4)
@@ -154,15 +163,15 @@ def test_a_time_that_no_tracker_could_look_at_raises_an_alarm(room: StubbedRoom)
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN18: nodes write their sound only after 6 s")
-def test_a_short_outage_of_the_gateway_is_fetched_though_every_node_reboots_in_it() -> None:
+@pytest.mark.parametrize("at_s", [8.5, pytest.param(11.5, marks=_UNWRITTEN)])
+def test_a_short_outage_of_the_gateway_is_fetched_though_every_node_reboots_in_it(at_s: float) -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(8)
         room.strike(do="kill", target="gateway", for_s=6)
         room.run(4)
         room.strike(do="kill", target="any", count=6, for_s=1)
         room.run(20)
-        assert any(8.5 < it.captured_at - STARTED_AT < 9.5 and not it.lost for it, _ in room.frames)
+        assert any(at_s < it.captured_at - STARTED_AT < at_s + 0.4 and not it.lost for it, _ in room.frames)
 
 
 def test_clients_know_a_nameless_stream_by_its_id() -> None:

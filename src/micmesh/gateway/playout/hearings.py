@@ -15,6 +15,7 @@ from micmesh.web.alarms import Alarm
 _ASK_EVERY_S = 1.0
 _BEHIND_SLOTS = round(3 / SLOT_S)
 _LEAST_BLIND_SLOTS = 3  # the tracker's windows on either side reach across fewer
+_GIVEN_UP_SLOTS = round(10 / SLOT_S)  # at once
 _GONE_SHOWN_S = 600.0
 
 
@@ -24,6 +25,7 @@ class HearingReader:
     def __init__(self, context: GatewayContext) -> None:
         self.read_slot = 0  # the log has been read up to here
         self.blind = Moments()  # the slots before that one which no tracker has looked at
+        self.given_up = Moments()  # and those at which none will, until they are taken
         self.hearings: list[Hearing] = []  # in order, until they are taken
         self._context = context
         self._stop_slot = math.inf  # of the sound
@@ -52,9 +54,10 @@ class HearingReader:
         self._stop_slot = int(time.room_s(sound_ends_s) / SLOT_S) - 1 if now_s >= sound_ends_s else math.inf
         resumed = listening.first_slot_from(max(self.read_slot - 2 * WINDOW_SLOTS, int(time.first_slot)))
         self.read_slot = min(max(self.read_slot, resumed, now_slot - round(SPOOL_S / SLOT_S)), max(now_slot, 0))
-        if gone := self.blind & [(-math.inf, now_slot - KEPT_SKETCHES)]:
-            self.blind -= gone
-            text = "for a while the room could find no new talker, so some speech may be in no stream"
+        if self.blind.overlap(-math.inf, now_slot - KEPT_SKETCHES):
+            gone = self.blind & [(-math.inf, now_slot - KEPT_SKETCHES + _GIVEN_UP_SLOTS)]
+            self.blind, self.given_up = self.blind - gone, self.given_up | gone
+            text = "for a while the room could find no new talker, so some speech may be faint or in no stream"
             self._context.alarms.report(Alarm.FRAMES_LOST, text, now_s, _GONE_SHOWN_S)
         is_urgent = self._has_answer and (now_s >= sound_ends_s or now_slot - self.read_slot > _BEHIND_SLOTS)
         if (self.blind or self.unread_from < math.inf) and (is_urgent or now_s >= self._ask_at_s):

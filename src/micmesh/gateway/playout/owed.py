@@ -20,6 +20,7 @@ from micmesh.orders.spans import Moments
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Frontier, Hearings, Progress
 from micmesh.protocol.plan import EARLIEST_SLOT, Group, Plan, nameless_id
+from micmesh.protocol.rate_control import BITRATE_PROFILES
 from micmesh.protocol.timing import LEASE_FRAMES, SPOOL_S
 
 STUCK_S = 3.0  # for which a stream may get nowhere
@@ -60,13 +61,13 @@ class MissedPlans:
         self._blind_from: int | None = None
         self._back_slot = 0
 
-    def attend(self, slot: int, blind_from: int | None, has_few_nodes: bool) -> int | None:
+    def attend(self, slot: int, blind_from: int | None, must_keep: bool) -> int | None:
         """Says that the gateway hears a coordinator now. If some missed slots have just ended, returns their first.
 
-        While that coordinator `has_few_nodes`, the rest may have plans of their own.
+        With `must_keep`, the nodes write the sound of even a short blind spell to their disks.
         """
         firsts, was_long = [], self._long_blind_from
-        is_long = blind_from is not None and (has_few_nodes or slot - blind_from > _LONG_BLIND_SLOTS)
+        is_long = blind_from is not None and (must_keep or slot - blind_from > _LONG_BLIND_SLOTS)
         self._long_blind_from = max(blind_from or 0, slot - round(SPOOL_S / SLOT_S)) if is_long else math.inf
         if self._blind_from is not None and (blind_from != self._blind_from or (was_long < math.inf and not is_long)):
             firsts.append(self._blind_from)
@@ -144,9 +145,12 @@ class OwedSound:
 
     @property
     def unsettled_from(self) -> float:
-        """Likewise a slot, in a span of listening that is over."""
+        """Likewise a slot, unless a live stream has it. An erasure takes every moment that the archive lacks."""
         listening, slot = self._context.listening, self.unfetched_from
-        return slot if listening.state.stop is not None or slot < listening.first_slot else math.inf
+        if listening.state.stop is not None or slot < listening.first_slot:
+            return slot
+        is_live = any(it.stop_slot is None and it.published.slot - it.published.seq <= slot for it in self._playouts)
+        return math.inf if is_live else max(slot - _FIRST_WORDS_SLOTS, listening.first_slot)
 
     @property
     def unjudged_from(self) -> float:
@@ -236,7 +240,8 @@ class OwedSound:
         """`noticed` are the plan ids of the groups in the plan before."""
         plans = self._context.plans
         has_few_nodes = are_too_few(plans.following, len(self._context.received.heard_at_s))
-        if (first_slot := self.missed.attend(self._playouts.now_slot, plans.blind_from, has_few_nodes)) is not None:
+        must_keep = has_few_nodes or not BITRATE_PROFILES[plans.congestion_level].sketches  # a split, or a jam
+        if (first_slot := self.missed.attend(self._playouts.now_slot, plans.blind_from, must_keep)) is not None:
             self.log_reader.read(first_slot, self._playouts.now_slot)
         elif plans.blind_from is not None and any(it in noticed for it in plan.ended):
             # One who was found late may have left on probation.

@@ -19,6 +19,7 @@ from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.playout.hearings import HearingReader
 from micmesh.gateway.playout.playouts import Playouts
 from micmesh.gateway.playout.strangers import Speech
+from micmesh.orders.spans import Moments
 from micmesh.protocol.messages import Hearing
 from micmesh.protocol.plan import Plan
 
@@ -65,6 +66,7 @@ class Remarks:
     def heard_from(self) -> float:
         """The first slot of any speech that has been heard, and may yet prove to be owed."""
         firsts = [it.slot - WINDOW_SLOTS for it in self.reader.hearings[:1]] + [min(it.slots) for it in self._open]
+        firsts += [int(first) for first, _ in self.reader.given_up.spans[:1]]
         return min([self.reader.unread_from, *firsts]) - _MARGIN_SLOTS
 
     @property
@@ -91,13 +93,24 @@ class Remarks:
             or max(it.slots) - min(it.slots) > _LONGEST_SLOTS
         ]
         self._open = [it for it in self._open if it not in whole]
+        unheard = [*self._unheard(plan, settled_slot)]
         kept_from = int(min(self.unsettled_from, now_slot)) - 2 * WINDOW_SLOTS
         self._context.carried.keep_only(range(kept_from, now_slot + WINDOW_SLOTS))
-        return [
+        return unheard + [
             Speech(it.node, max(min(it.slots) - 1 - _MARGIN_SLOTS, 0), max(it.slots) + 1 + _TAIL_SLOTS)
             for it in whole
             if len(it.slots) >= _LEAST_SLOTS and it.votes.total() >= _LEAST_PERCENT
         ]
+
+    def _unheard(self, plan: Plan, settled_slot: float) -> Iterator[Speech]:
+        """Where no tracker can look, anybody may have spoken. So one microphone is owed, unless a stream has one."""
+        due = [it for it in self.reader.given_up if it[1] <= settled_slot]
+        self.reader.given_up -= due
+        slots = (slot for first, stop in due for slot in range(int(first), int(stop)))
+        uncarried = ((it, it + 1) for it in slots if not any(each.is_bare for each in self._carriers(it, plan)))
+        for first, stop in Moments(uncarried, _PAUSE_SLOTS):
+            if stop - first >= _PAUSE_SLOTS:
+                yield Speech(plan.coordinator, int(first), int(stop))
 
     def _judge(self, together: Sequence[Hearing], plan: Plan) -> None:
         """One window's hearings. A filter that serves one of them takes the others out."""

@@ -92,7 +92,13 @@ class Blindness:
             self._covered_until |= {group.reference: slot for group in orphans if group.nodes}
 
     def birth(self, slot: int, turn_slot: int, ranking: Sequence[int]) -> tuple[int, int]:
-        """The `born_slot` and `lead_slots` of a stream that enters the plans now. It repeats no orphan's sound."""
-        if self.from_slot is not None and self.from_slot < turn_slot <= self._until_slot:
+        """The `born_slot` and `lead_slots` of a stream that enters the plans now. It repeats no orphan's sound.
+
+        Only those go back to an opening who were speaking as the tracker began: a second look finds any other.
+        """
+        until_slot = self._until_slot - (_NOTICED_SLOTS - _LEAST_SLOTS // 2) * (
+            self.from_slot == self._plans.missed_opening
+        )
+        if self.from_slot is not None and self.from_slot < turn_slot <= until_slot:
             return max([self.from_slot, *(self._covered_until.get(node, 0) for node in ranking[:_NEAR_NODES])]), 0
         return slot, min(max(slot - turn_slot, 0), 255)

@@ -1,0 +1,49 @@
+"""Speech is fetched though no tracker can look at it, or its nodes reboot first (X21, SP5, KN18, TK4)."""
+
+import math
+from unittest.mock import patch
+
+import pytest
+
+from micmesh.events import is_nameless
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.lab.simulator.world import STARTED_AT
+from micmesh.node.coordinator.hearing_log import HearingLog
+from tests.gateway.test_blind_rooms import needs_sketches  # noqa: F401
+from tests.gateway.test_failover import assert_all_is_saved
+from tests.gateway.test_outages import spooled
+from tests.gateway.test_owed_sound import holes_s
+
+pytestmark = pytest.mark.slow
+
+
+def nameless_s(room: StubbedRoom, node: int | None = None) -> list[float]:
+    frames = (it for it, _ in room.frames if is_nameless(it.stream) and not it.lost and node in (None, it.reference))
+    return sorted(it.captured_at - STARTED_AT for it in frames)
+
+
+@pytest.mark.parametrize("rebooted", [1, 6])
+def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_their_nodes_reboot(rebooted: int) -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.run(6)
+        room.strike(do="radio", kbps=230, for_s=18)
+        room.run(4)
+        with patch.object(room.node(3)._member.floor, "excess_db", return_value=25.0):
+            room.run(4)
+        room.run(6)
+        room.strike(do="kill", for_s=1, **({"target": 3} if rebooted == 1 else {"target": "any", "count": 6}))
+        room.run(45)
+        times_s = nameless_s(room, 3)
+        assert min(times_s, default=math.inf) < 10 and max(times_s) > 14 and not holes_s(times_s)
+        assert_all_is_saved(room)
+        assert not spooled(room)
+
+
+@pytest.mark.parametrize("talkers", [0, 1])
+def test_a_time_that_no_tracker_could_look_at_is_fetched_unless_a_stream_was_a_bare_microphone(talkers: int) -> None:
+    with StubbedRoom(talkers=talkers) as room, patch.object(HearingLog, "look_again"):
+        room.run(8)
+        room.strike(do="radio", loss=1.0, for_s=3)
+        room.run(115)
+        times_s = nameless_s(room)
+        assert not times_s if talkers else min(times_s, default=math.inf) < 8.1 and max(times_s) > 8.8
