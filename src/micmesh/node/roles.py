@@ -113,7 +113,9 @@ class Roles:
         self._hearings.start_over()
         self._plans.blind_from = None
         self._member = Member(self._link, self._plans, self._capture, self._spool)
-        self._sketcher = Sketcher(self._link, self._plans, self._time, self._capture, self._member.floor)
+        self._sketcher = Sketcher(
+            self._link, self._plans, self._time, self._capture, self._member.floor, self._spool.block
+        )
         self._levels = JamLevels(self._link, self._plans)
         self._leave_head()
 
