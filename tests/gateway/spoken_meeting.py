@@ -121,7 +121,7 @@ def as_exported(history: list, talkers: Talkers) -> dict[str, list[Frame]]:
         for frame in frames:
             yield Kept(frame, Saved(frame.room, frame.stream, frame.seq, frame.digest, ()))
 
-    def read_back(_room, _people, tracks, *_rest):
+    def read_back(_room, _people, _moves, tracks, *_rest):
         own = {stream: it.without_others() for stream, it in tracks.items()}
         heard = (
             replace(it, audio=own[it.stream].read(at, at + it.samples, repeats=False).tobytes()) for it, at in laid

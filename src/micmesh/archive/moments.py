@@ -81,7 +81,7 @@ class SpeechFinder:
         theirs = [it for it in self._frames if plan_id_of(it) in plan_ids]
         voices |= set(map(talkers.of, theirs))
         others = [it for it in self._frames if it not in theirs]
-        alike = {*self._remarks_like(plan_ids, others)}
+        alike = {*self._remarks_like(plan_ids, others, talkers)}
         linked = [it for it in others if talkers.of(it) in voices or it in alike]
         cleared = [it for it in others if is_nameless(it) and it not in linked]
         return replace(self.speech_of(theirs, start, stop, talkers.takeovers, erased), linked=linked, cleared=cleared)
@@ -161,12 +161,17 @@ class SpeechFinder:
     def _speaking(self, streams: Iterable[str]) -> Moments:
         return _times(it for stream in streams for it in self._frames.get(stream, ()) if it.active > _UNJUDGED)
 
-    def _remarks_like(self, plan_ids: Collection[int], streams: Collection[str]) -> Iterator[str]:
+    def _remarks_like(self, plan_ids: Collection[int], streams: Collection[str], talkers: Talkers) -> Iterator[str]:
         """The nameless streams that nothing clears, and the talkers of a few words who sound like that one."""
-        is_short = {it: is_nameless(it) or len(self._speech[plan_id_of(it)]) < _UNLINKED_FRAMES for it in self._frames}
+        plans_of = defaultdict[str, set[int]](set)
+        for stream in self._frames:
+            plans_of[talkers.of(stream)].add(plan_id_of(stream))
+        long = [its for its in plans_of.values() if sum(len(self._speech[it]) for it in its) >= _UNLINKED_FRAMES]
+        known = {it for its in long for it in its if not is_nameless(str(it))}
+        is_short = {it: plan_id_of(it) not in known for it in self._frames}
         turns = self._speaking(it for it in self._frames if not is_short[it])
         theirs = self._likeness(plan_ids)
-        others = [self._likeness([it]) for it in {plan_id_of(it) for it in streams if not is_short[it]}]
+        others = [self._likeness(its) for its in long if its <= known and its.isdisjoint(plan_ids)]
         for stream in filter(is_short.get, streams):
             speech = voiced(self._speech[plan_id_of(stream)])
             verdict = theirs.may_have_said(
@@ -177,7 +182,7 @@ class SpeechFinder:
 
     def _likeness(self, plan_ids: Collection[int]) -> Likeness:
         speeches = (voiced(self._speech[it]) if is_nameless(str(it)) else self._speech[it] for it in sorted(plan_ids))
-        return Likeness([*chain(*speeches)], {node for it in plan_ids for node in self._references[it]})
+        return Likeness([*chain(*speeches)][:_VOICE_FRAMES], {node for it in plan_ids for node in self._references[it]})
 
     def _is_whole(self, stream: str) -> bool:
         return len({it.seq for it in self._frames[stream]}) - 1 == self._last_seqs.get(stream)

@@ -20,7 +20,6 @@ from micmesh.orders.spans import Moments
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Frontier, Hearings, Progress
 from micmesh.protocol.plan import EARLIEST_SLOT, Group, Plan, nameless_id
-from micmesh.protocol.rate_control import BITRATE_PROFILES
 from micmesh.protocol.timing import LEASE_FRAMES, SPOOL_S
 
 STUCK_S = 3.0  # for which a stream may get nowhere
@@ -61,13 +60,13 @@ class MissedPlans:
         self._blind_from: int | None = None
         self._back_slot = 0
 
-    def attend(self, slot: int, blind_from: int | None, must_keep: bool) -> int | None:
+    def attend(self, slot: int, blind_from: int | None, has_few_nodes: bool) -> int | None:
         """Says that the gateway hears a coordinator now. If some missed slots have just ended, returns their first.
 
-        With `must_keep`, the nodes write the sound of even a short blind spell to their disks.
+        While that coordinator `has_few_nodes`, the rest may have plans of their own.
         """
         firsts, was_long = [], self._long_blind_from
-        is_long = blind_from is not None and (must_keep or slot - blind_from > _LONG_BLIND_SLOTS)
+        is_long = blind_from is not None and (has_few_nodes or slot - blind_from > _LONG_BLIND_SLOTS)
         self._long_blind_from = max(blind_from or 0, slot - round(SPOOL_S / SLOT_S)) if is_long else math.inf
         if self._blind_from is not None and (blind_from != self._blind_from or (was_long < math.inf and not is_long)):
             firsts.append(self._blind_from)
@@ -164,7 +163,7 @@ class OwedSound:
         heard_from = max(self.remarks.heard_from, self._left_from)  # a second look's hearings are old when they come
         heard_from = min([heard_from, *(it.first_slot for it in self._nameless)])
         heard_from = heard_from if now_slot - heard_from > _LONG_BLIND_SLOTS else math.inf
-        return min(self.missed.kept_from(now_slot), self.waiting_from, heard_from)
+        return min(self.missed.kept_from(now_slot), self.waiting_from, heard_from, self.strangers.heard_from)
 
     @property
     def frontiers(self) -> list[Frontier]:
@@ -240,8 +239,7 @@ class OwedSound:
         """`noticed` are the plan ids of the groups in the plan before."""
         plans = self._context.plans
         has_few_nodes = are_too_few(plans.following, len(self._context.received.heard_at_s))
-        must_keep = has_few_nodes or not BITRATE_PROFILES[plans.congestion_level].sketches  # a split, or a jam
-        if (first_slot := self.missed.attend(self._playouts.now_slot, plans.blind_from, must_keep)) is not None:
+        if (first_slot := self.missed.attend(self._playouts.now_slot, plans.blind_from, has_few_nodes)) is not None:
             self.log_reader.read(first_slot, self._playouts.now_slot)
         elif plans.blind_from is not None and any(it in noticed for it in plan.ended):
             # One who was found late may have left on probation.

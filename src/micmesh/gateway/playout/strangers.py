@@ -7,6 +7,7 @@ A known talker explains a node's level up to that of their reference, less if th
 A level does not say whose voice it is, so the coordinator also looks at the jam's sketches afterwards: `remarks.py`.
 """
 
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -51,6 +52,11 @@ class Strangers:
         self._loudest: dict[int, tuple[int, bool]] = {}  # by batch: the node that heard a stranger, and if clearly
         self._rankings = Rankings({})
         self._judged: dict[int, None] = {}  # the last batches, each of which is judged only once
+
+    @property
+    def heard_from(self) -> float:
+        """The first slot of any speech that waits for the jam to end."""
+        return min(self._loudest) * BATCH_SLOTS - _MARGIN_SLOTS if len(self._loudest) >= _LEAST_BATCHES else math.inf
 
     def receive(self, heard: Heard, now_slot: int) -> None:
         match heard.message:
