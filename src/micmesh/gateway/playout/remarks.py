@@ -89,7 +89,7 @@ class Remarks:
         whole = [
             it
             for it in self._open
-            if not unjudged.overlap(max(it.slots), max(it.slots) + _PAUSE_SLOTS)
+            if not unjudged.overlap(max(it.slots) + _TAIL_SLOTS, max(it.slots) + _PAUSE_SLOTS)
             or max(it.slots) - min(it.slots) > _LONGEST_SLOTS
         ]
         self._open = [it for it in self._open if it not in whole]
