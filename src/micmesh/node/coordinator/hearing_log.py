@@ -26,7 +26,7 @@ _slot_of = attrgetter("slot")
 class HearingLog:
     """It belongs to the node, since a meeting's close ends the coordinator before the gateway has read the last."""
 
-    def __init__(self, link: Link, own_sketch: Callable[[int], bytes] = lambda _: b"") -> None:
+    def __init__(self, link: Link, own_sketch: Callable[[int], bytes | None] = lambda _: b"") -> None:
         """`own_sketch` gives this node's sketch of a past slot."""
         self._own_sketch = own_sketch
         self._link = link

@@ -20,7 +20,9 @@ _ENOUGH_SHARE, _TRIES = 0.85, 3  # of the nodes; after so many requests, fewer w
 
 
 class SecondLook:
-    def __init__(self, link: Link, live: PlaceFinder, first_slot: int, own_sketch: Callable[[int], bytes]) -> None:
+    def __init__(
+        self, link: Link, live: PlaceFinder, first_slot: int, own_sketch: Callable[[int], bytes | None]
+    ) -> None:
         """It begins a window earlier, to learn the nodes' levels."""
         self.tracked_slot = self.first_slot = self._arrived_slot = max(first_slot - WINDOW_SLOTS, 0)
         self.knows_voices = bool(live.places)
@@ -47,7 +49,7 @@ class SecondLook:
             return self._finder.news._replace(slot=self.tracked_slot)
         if self._has_the_page(other_nodes, now_s):
             for slot in range(self._arrived_slot, self._arrived_slot + PAGE_SLOTS):
-                self._finder.add(self._link.me, slot, self._own_sketch(slot))
+                self._finder.add(self._link.me, slot, self._own_sketch(slot) or b"")
             self._arrived_slot, self._answered, self._tries = self._arrived_slot + PAGE_SLOTS, set(), 0
         elif now_s >= self._asked_at_s + PAGE_SLOTS * SLOT_S:
             self._asked_at_s, self._tries = now_s, self._tries + 1
@@ -56,6 +58,8 @@ class SecondLook:
 
     def _has_the_page(self, other_nodes: int, now_s: float) -> bool:
         answers = len(self._answered)
+        if not other_nodes and self._own_sketch(self._arrived_slot + PAGE_SLOTS - 1) is None:
+            return False
         if not self._tries or now_s < self._asked_at_s + _ANSWERED_S:
             return 0 < other_nodes <= answers
         return answers >= _ENOUGH_SHARE * other_nodes or (
