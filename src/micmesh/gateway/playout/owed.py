@@ -8,7 +8,6 @@ from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.places import are_too_few
 from micmesh.events import is_nameless, plan_id_of
-from micmesh.gateway.carried import Carrier
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.logged_plans import Life
 from micmesh.gateway.playout.log_reader import LogReader
@@ -175,8 +174,6 @@ class OwedSound:
         """Takes a predecessor's last word in this time base. What that had yet to fetch needs the logs too."""
         self.missed = MissedPlans(last.unbegun_from_slot)
         self.remarks.reader.read_slot = max(last.unbegun_from_slot - _JUDGED_SLOTS, 0)
-        streams = (it for it in last.frontiers if it.is_open and not is_nameless(it.stream))
-        self.remarks.inherited = [Carrier(plan_id_of(it.stream), it.reference, False) for it in streams]
         if last.room_s is not None:
             self.remarks.inherited_until = last.room_s / SLOT_S + LEASE_FRAMES
         if (last.unbegun_from_slot - last.needed_from_slot) * SLOT_S > STUCK_S:

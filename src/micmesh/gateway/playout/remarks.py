@@ -57,7 +57,6 @@ class Remarks:
     def __init__(self, context: GatewayContext, playouts: Playouts) -> None:
         self.reader = HearingReader(context)
         self.inherited_until = math.inf  # a slot. What was published before it, only a predecessor knew.
-        self.inherited: list[Carrier] = []  # its streams, whose talkers may have moved since
         self._context = context
         self._playouts = playouts
         self._open: list[_Remark] = []
@@ -134,11 +133,11 @@ class Remarks:
 
     def _carriers(self, slot: int, plan: Plan) -> Iterator[Carrier]:
         """Also the streams that owe that slot already. Its sound is in two frames."""
+        is_guessed = slot < self.inherited_until and not self._context.carried.recall(slot)
         yield from (it for frame in (slot - 1, slot) for it in self._context.carried.at(frame))
         for it in self._playouts:
             if it.published.slot <= slot < (math.inf if it.stop_slot is None else it.stop_slot):
                 yield Carrier(it.plan_id, it.published.reference, True)
-        yield from self.inherited * (slot < self.inherited_until)
-        for group in plan.published if slot < self.inherited_until else ():
+        for group in plan.published if is_guessed else ():
             if group.nodes and group.first_words_slot <= slot:
                 yield Carrier(group.stream, group.reference, False)
