@@ -37,6 +37,7 @@ def test_a_line_that_is_given_to_another_talker_is_in_their_file(tmp_path, file)
     )
     assert [seconds_with_sound(file.format(name)) for name in names.values()] == [[0, 2], [1]]
     assert seconds_with_sound("2.flac") == [1, 2] and seconds_with_sound("Board/Mix.wav") == [0, 1, 2]
+    assert [it.split()[7] for it in (tmp_path / "out/turns.rttm").read_text().splitlines()] == ["Ada", "Bob", "Ada"]
 
 
 @pytest.mark.parametrize(

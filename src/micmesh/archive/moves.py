@@ -18,20 +18,20 @@ class Moves:
     def __init__(self, lines: Iterable[Line], origin_at: float, people: Sequence[Sequence[str]]) -> None:
         """`people` are each talker's streams. A line names its streams by their ids from before any takeover."""
         firsts = {plan_id_of(stream): own[0] for own in people for stream in own}
-        self._spans = defaultdict[_Move, list[range]](list)
+        self.spans = defaultdict[_Move, list[range]](list)
         for line in lines:
             plan_id, to = plan_id_of(line.stream), firsts.get(plan_id_of(line.speaker))
             if line.sure and to and to != firsts.get(plan_id):
                 span = range(*(round((at - origin_at) * RATE_HZ) for at in (line.start, line.end)))
                 for stream in (it for own in people for it in own if plan_id_of(it) == plan_id):
-                    self._spans[_Move(stream, to)].append(span)
+                    self.spans[_Move(stream, to)].append(span)
 
     def sound_of(self, own: Sequence[str], tracks: Mapping[str, Track]) -> list[Track]:
         """Of the talker with those streams. Sound that may be anybody's gives way to a line that they get."""
-        gained = {move.stream: spans for move, spans in self._spans.items() if move.to == own[0]}
+        gained = {move.stream: spans for move, spans in self.spans.items() if move.to == own[0]}
         sound = [tracks[stream].only(spans) for stream, spans in gained.items()]
         for stream in own:
-            lost = [span for move, spans in self._spans.items() if move.stream == stream for span in spans]
+            lost = [span for move, spans in self.spans.items() if move.stream == stream for span in spans]
             for span in (span for spans in gained.values() for span in spans):
                 shared = (range(max(it.start, span.start), min(it.stop, span.stop)) for it in tracks[stream].unsure)
                 lost += filter(None, shared)
