@@ -35,11 +35,12 @@ def test_a_phone_that_is_carried_out_gives_nothing_of_what_it_hears_there_once_t
     assert np.isnan(odd.between(7.5, 13)).all() and not np.isnan(odd.between(14.5, 16.5)).any()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="ED2: two phones that leave together bear each other out")
 def test_two_phones_that_are_carried_out_together_are_left_out():
     def carried(sound):
         return np.concatenate([sound[: 6 * RATE_HZ], sound[: 26 * RATE_HZ][::-1]])
 
     table = table_with(odd := Phone(2, shape=carried))
     table.join(Phone(4, shape=carried))
-    assert table.run_until(12).status(odd).state == "left_out"
+    table.run_until(12)
+    assert [table.status(it).state for it in table.phones] == 3 * ["in_step"] + 2 * ["left_out"]
+    assert np.isnan(odd.between(7.5, 12)).all()

@@ -4,6 +4,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 import numpy as np
+from scipy.cluster.hierarchy import DisjointSet
 
 from micmesh.bridge.levels import LevelFollower
 from micmesh.bridge.offsets import CLEAR, OffsetFinder
@@ -29,6 +30,7 @@ class Heard:
     breaks: int  # it rises whenever the device's earlier sound may no longer fit its later
     is_placed: bool
     is_used: bool
+    is_elsewhere: bool
 
 
 @dataclass
@@ -50,15 +52,26 @@ def _faded(sound: Samples) -> Samples:
     return np.asarray(np.nan_to_num(sound) * (1 - 2 * np.convolve(missing, _FADE, "same")).clip(0) ** 2, np.float32)
 
 
-def _whereabouts(heard: dict[int, Heard], clarities: dict[int, float]) -> dict[int, bool]:
-    """A device is elsewhere if it has lively sound of its own, and two others or more have heard none of that."""
-    found = {it: False for it, clarity in clarities.items() if clarity > CLEAR}
-    whole = [it for it in clarities if heard[it].is_placed and not np.isnan(heard[it].sound).any()]
-    for it in (it for it in whole if len(whole) > 2 and clarities[it] < _CHANCE):
-        quiet, loud = np.quantile(np.square(heard[it].sound).reshape(-1, 512).mean(axis=1), [0.05, 0.8])
-        if loud > quiet * 10 ** (_LIVELY_DB / 10):
-            found[it] = True
-    return found
+def _is_lively(sound: Samples) -> bool:
+    quiet, loud = np.quantile(np.square(sound).reshape(-1, 512).mean(axis=1), [0.05, 0.8])
+    return bool(loud > quiet * 10 ** (_LIVELY_DB / 10))
+
+
+def _whereabouts(heard: dict[int, Heard], clarities: dict[Pair, float]) -> dict[int, bool]:
+    """Devices are elsewhere if they have lively sound of their own, and a greater number have heard none of that.
+
+    One is back when it clearly shares sound with a device that is not elsewhere.
+    """
+    parties = DisjointSet({it for pair in clarities for it in pair})
+    for pair in (it for it, clarity in clarities.items() if clarity >= _CHANCE):
+        parties.merge(*pair)
+    whole = {it for it in parties if heard[it].is_placed and not np.isnan(heard[it].sound).any()}
+    gone, found = {it for it in parties if heard[it].is_elsewhere}, dict[int, bool]()
+    for party in (it & whole for it in parties.subsets()):
+        if len(party) < len(whole - party - gone) and all(_is_lively(heard[it].sound) for it in party):
+            found |= dict.fromkeys(party, True)
+    gone |= found.keys()
+    return found | {it: False for pair in clarities if clarities[pair] > CLEAR and {*pair} - gone for it in pair}
 
 
 class Analyst:
@@ -86,8 +99,9 @@ class Analyst:
         findings.late = self._place(sounds.keys() - findings.slipped.keys(), placed)
         for device, late in findings.late.items():
             self._offsets.moved(device, late)
-            if device in placed:  # or its templates would show the step as a slip, and undo it
-                self._slips.forget(device)
+        # Or its templates would undo the step. And if a new talker was taken for a slip, each turn would be another.
+        for device in placed & (findings.late.keys() | findings.slipped.keys()):
+            self._slips.forget(device)
         trusted = {it for it in sounds if heard[it].is_used} or sounds.keys()
         self._levels.push({it: heard[it].sound for it in sounds}, trusted)
         findings.ppm, findings.gains_db = dict(self._rates.ppm), dict(self._levels.gains_db)

@@ -22,6 +22,7 @@ _EARLY_S, _EARLY_WHILE_UNPLACED_S = 0.05, 0.15  # sound that is so much earlier 
 _SHORT_PAUSE_S, _LONG_PAUSE_S = 30, 600  # crystals wander: after these its delays, and then its offset, are out of date
 _UPSETS_FADE_S, _MOST_UPSETS = 40, 3.5
 _MOST_TRIES = 3
+_QUICK_RESEND_S = 0.04
 _BACKLOG_S = 1.0  # sound that its device has held for longer has waited for more than an order
 _A_PACKET = RATE_HZ // 6  # of a backlog that the pipe to its node could not take at once
 _USUAL_BUFFER = 160  # a slip of any other size may be a fraction of a sample out
@@ -37,6 +38,7 @@ class Device:
         self.is_too_late = self.suppresses_noise = self.is_unsteady = self.is_elsewhere = False
         self.is_held_up = False  # most devices are behind at once, so it is the network, and their dates stand
         self.is_catching_up = False  # its last packet was of a backlog
+        self._caught_up_s = -math.inf  # at the latest
         self.step = 1.0  # of position, for each of date
         self.gains_db: Floats = np.zeros(BANDS)
         self.taps = taps_for(self.gains_db)
@@ -78,19 +80,21 @@ class Device:
         return self._date + (position - self._position) / self.step
 
     def hear(self, first: int, samples: Samples, now_s: float, held_s: float = 0, awaited_from: int = 0) -> None:
-        start, self.is_catching_up = self.tape.end, held_s > _BACKLOG_S
+        if held_s > _BACKLOG_S:
+            self._caught_up_s = now_s + _BACKLOG_S
+        start, self.is_catching_up = self.tape.end, now_s < self._caught_up_s
         if self.is_catching_up and not self.is_placed:  # it can be placed only once it has caught up
             self.tape.keep(KEPT_S * RATE_HZ)
         self._intake.take(first, samples, now_s, held_s, awaited_from)
         if self.tape.end > start:
-            self._note_arrival(start, now_s)
+            self._note_arrival(start, len(samples) / self._intake.rate_hz, now_s)
         self.upsets *= math.exp(min(self.heard_s - now_s, 0) / _UPSETS_FADE_S)
         self.heard_s = now_s
         if self._intake.is_astray:
             self.upset()
             self.start(self._intake.rate_hz)
 
-    def _note_arrival(self, start: int, now_s: float) -> None:
+    def _note_arrival(self, start: int, packet_s: float, now_s: float) -> None:
         """Its dates go by its reports, which wait for nothing."""
         pause_s, self.sounded_s, reported_s = now_s - self.sounded_s, now_s, self._intake.reported_s
         if not start or pause_s > _LONG_PAUSE_S:
@@ -98,7 +102,10 @@ class Device:
         elif pause_s > _SHORT_PAUSE_S:
             self.delays.start_again()
         needed_s = reported_s if self.is_catching_up else now_s
-        delay = Delay(reported_s - self.date(self.tape.end) / RATE_HZ, needed_s - self.date(start - REACH) / RATE_HZ)
+        first_s, last_s = self.date(start - REACH) / RATE_HZ, self.date(self.tape.end) / RATE_HZ
+        if last_s - first_s > packet_s + _QUICK_RESEND_S:  # the room does not wait for such, nor leave it out for that
+            first_s = last_s - packet_s
+        delay = Delay(reported_s - last_s, needed_s - first_s)
         self.delays.note(delay, now_s)
         if self.is_held_up:
             self.delays.excuse()
@@ -162,7 +169,9 @@ class Device:
     def segment(self, number: int) -> Heard:
         middle = (number + 0.5) * SEGMENT
         sound = self.sound(number * SEGMENT, SEGMENT)
-        return Heard(sound, self.position(middle) - middle, self.breaks, self.is_placed, self.is_used)
+        return Heard(
+            sound, self.position(middle) - middle, self.breaks, self.is_placed, self.is_used, self.is_elsewhere
+        )
 
     def give(self, wait_s: float) -> list[Dated]:
         """What is new for its node. Sound that is in doubt waits, and is given late if it proves right."""
