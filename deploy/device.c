@@ -34,9 +34,10 @@ typedef struct {
     uint64_t run, challenge;
     uint64_t position, sent; /* the next sample to be captured, and the next to be sent */
     uint64_t start, stop;    /* the samples that may be sent */
-    bool is_open;            /* that window may grow */
+    bool is_adrift;          /* it has not been answered since it began or stalled */
+    bool is_open;            /* its window may grow */
     uint64_t floor;          /* while it is shut, the least start of the next */
-    uint64_t allowance, reported;
+    uint64_t allowance, reported, busy_until;
     uint64_t captured_at_ms, report_at_ms;
 } Device;
 
@@ -92,7 +93,8 @@ static void send_report(const Device *device) {
 static void stop_sending(Device *device) {
     device->is_open = false;
     device->floor = device->position;
-    device->stop = 0;
+    device->is_adrift = true;
+    device->stop = device->reported = device->busy_until = 0;
 }
 
 /* Begins a run. Call it again if the microphone has lost an unknown number of samples. */
@@ -114,7 +116,7 @@ void device_capture(Device *device, const int16_t *samples, size_t count, uint64
     for (size_t i = 0; i < count; i++) device->ring[device->position++ % device->ring_samples] = samples[i];
     const uint64_t rate_hz = device->rate_hz, earned = count * least(SPEED * rate_hz, MOST_SAMPLES_A_SECOND) / rate_hz;
     device->allowance = least(device->allowance + earned, BURST_S * rate_hz);
-    const bool is_answered = device->is_open && device->position < device->stop + rate_hz;
+    const bool is_answered = device->position < device->busy_until;
     const bool is_due = is_answered && device->position >= device->reported + rate_hz * PROMPTLY_EVERY_MS / 1000;
     if (is_due || now_ms >= device->report_at_ms) {
         device->reported = device->position;
@@ -129,6 +131,7 @@ static void send_next_sound(Device *device) {
     const uint64_t count = least(most(device->stop, first) - first, allowed);
     device->sent = first + count;
     device->allowance -= count;
+    if (count || device->is_open) device->busy_until = device->position + device->rate_hz;
     send_sound(device, first, device->sent);
 }
 
@@ -147,11 +150,12 @@ static void obey(Device *device, const uint8_t *order, size_t text_bytes) {
         device->start = most(device->start, start);
         device->stop = most(device->stop, least(answers, device->position));
     }
-    if (device->state != LISTENING && (device->state != STARTING || !device->is_open)) {
+    if (device->state != LISTENING && (device->state != STARTING || device->is_adrift)) {
         device->is_open = false;
         device->floor = device->position;
     }
-    if (device->state != STARTING)
+    if (device->reported) device->is_adrift = false;
+    if (answers)
         send_next_sound(device);
     else if (device->is_open) /* a bridge that has died may have lost the last sound */
         device->sent = least(device->sent, device->stop - least(device->stop, AGAIN_S * device->rate_hz));

@@ -114,12 +114,20 @@ async def test_a_phone_that_alone_was_out_of_reach_is_not_awaited_and_sends_litt
     assert_whole_and_in_time(away, 22, 26)
 
 
+UNPLACED = pytest.mark.xfail(
+    raises=AssertionError, reason="ED3: a new bridge asks for nothing once the room has stopped"
+)
+
+
+@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=UNPLACED)])
 @asynchronous
-async def test_a_meeting_that_closes_in_an_outage_gets_its_end(room):
+async def test_a_meeting_that_closes_in_an_outage_gets_its_end(room, restarts):
     await room.run_until(5)
     await room.run_until(15, away=room.phones)
     room.span = BEGINS_S, BEGINS_S + 15
     await room.run_until(23, away=room.phones)
+    if restarts:
+        room.start_a_bridge()
     assert room.awaited_from_s(room.phones[0]) < 5
     await room.run_until(31.9)
     assert_whole_and_in_time(room.phones, 2, 14)

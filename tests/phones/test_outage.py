@@ -28,8 +28,9 @@ def test_a_stop_in_an_outage_keeps_what_came_before_it():
     assert played((300, True, True), (600, True, False), (300, False, False), (800, False, True)) >= {*range(305, 860)}
 
 
-def test_an_unmute_in_an_outage_keeps_what_came_after_it():
-    taken = played((300, True, True), (300, False, False), (600, True, False), (400, True, True))
+@pytest.mark.parametrize("knew_of_the_mute", [False, True])
+def test_an_unmute_in_an_outage_keeps_what_came_after_it(knew_of_the_mute):
+    taken = played((300, True, True), (300, False, knew_of_the_mute), (600, True, False), (400, True, True))
     assert taken >= {*range(660, 1500)}
 
 
@@ -42,6 +43,23 @@ def test_a_new_bridge_gets_what_the_room_has_listened_to_without_a_break(muted):
     pair.loss, pair.receiver = 0, Receiver(Random(1))
     pair.play(600, True)
     assert {*pair.taken} >= {*range(460 if muted else 100, 1500)} and pair.muted.isdisjoint(pair.sent)
+
+
+def test_a_whole_mute_in_an_outage_keeps_both_sides():
+    away = (500, True, False), (300, False, False), (500, True, False)
+    assert played((300, True, True), *away, (800, True, True)) >= {*range(305, 760), *range(1160, 2300)}
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_no_run_of_outages_mutes_freezes_and_restarts_gets_a_mute_sent(seed):
+    pair, random = Pair(seed, delays=(1, 1, 2, 30), replays=0.1), Random(seed)
+    for _ in range(80):
+        pair.loss = random.choice([0, 0, 0.1, 1])
+        if random.random() < 0.1:
+            pair.receiver = Receiver(Random(random.random()))
+        pair.play(random.choice([10, 60, 200, 500]), random.random() < 0.6, random.random() < 0.1)
+        pair.play(30, pair.since_s is not None)
+    assert len(pair.sent) > 1000 and pair.muted.isdisjoint(pair.sent)
 
 
 def test_a_device_sends_nothing_from_before_it_first_reached_the_room():

@@ -18,7 +18,7 @@ from tests.phones.bench import asynchronous, bench, by_c, by_websocket, c_client
 
 
 class Wire(asyncio.DatagramProtocol):
-    """Between a device and the bridge. It notes what passes, and loses every tenth piece of sound once."""
+    """Between a device and the bridge. It notes what passes, and loses every fifth piece of sound once."""
 
     def __init__(self, token, port):
         self.token, self.bridge, self.lost, self.passed = Token.parse(token), ("127.0.0.1", port), set(), []
@@ -31,7 +31,7 @@ class Wire(asyncio.DatagramProtocol):
         self.passed.append(message := self.token.open(datagram))
         if sender == self.bridge:
             self.socket.sendto(datagram, self.device)
-        elif isinstance(message, Sound) and message.first % 1600 == 0 and message.first not in self.lost:
+        elif isinstance(message, Sound) and message.first % 1600 < 320 and message.first not in self.lost:
             self.lost.add(message.first)
         else:
             self.device = sender

@@ -56,6 +56,7 @@ class Device:
         self.barred_until_s = -math.inf
         self._bridge, self._id = bridge, self.token.id.hex()
         self._joined: tuple[int | None, int] | None = None  # the run and rate that the bridge knows
+        self._last_span = -math.inf, -math.inf  # of listening, that has ended
         self._held: Sound | None = None  # until the event loop has read all that has come
         self._held_at_s, self._awaited_from = now_s, 0  # as its last piece came
 
@@ -92,6 +93,7 @@ class Device:
             is_news = self.receiver.listen(span[0], now_s)
         else:
             is_news = self.receiver.stop_listening(span[1] if span else -math.inf, now_s)
+            self._last_span = span or self._last_span
         if is_news and self.line and self.receiver.run is not None:
             self.line.send(self.order(self.receiver.run, now_s))
 
@@ -102,9 +104,9 @@ class Device:
                 self.receiver.forgo(unwanted_s - _EDGE_S)
 
     def _awaited_from_s(self, now_s: float) -> float:
-        start_s, stop_s = (self.node and self.node.listening(now_s)) or ALWAYS
-        from_s = max(start_s + _EDGE_S, self._bridge.given_until_s(self._id, now_s))
-        wanted_s = self._bridge.outages.first_wanted_s(now_s, from_s, stop_s - _EDGE_S)
+        spans = self._last_span, (self.node and self.node.listening(now_s)) or ALWAYS
+        given_s, first_wanted_s = self._bridge.given_until_s(self._id, now_s), self._bridge.outages.first_wanted_s
+        wanted_s = min(first_wanted_s(now_s, max(start + _EDGE_S, given_s), stop - _EDGE_S) for start, stop in spans)
         return wanted_s - _EDGE_S * (wanted_s < now_s - PROMPT_S)
 
     def _listens(self, now_s: float) -> bool | None:

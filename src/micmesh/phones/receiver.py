@@ -17,6 +17,7 @@ MOST_MESSAGES_A_SECOND = 400
 _NEW_RUN_EVERY_S = 1.0  # each costs the bridge a search
 _AHEAD_S = 1  # while the room listens, sound may come so long before its report
 _CHALLENGE_LASTS_S = 2.0  # for opening a window, since it tells how old the report can be
+_IDLE_S = 2.0
 _SLIPS_S, _DRIFT = 0.3, 1e-3  # by which a count that nobody has checked may be out
 _GAPS_REMEMBERED, _ASK_EVERY_S, _ASKS = 32, RESEND_S / 5, 5
 # On average, sound is taken at no more than this multiple of real time. A short message counts as more.
@@ -44,6 +45,7 @@ class Receiver:
         self._start = self._stop = 0  # of the window
         self._is_open = False  # the window grows with each report
         self._position, self._expected = -1, 0
+        self._idle_since_s = math.inf  # when the first report after the last sound came
         self._follows_on = False  # whether a gap before the next sound is a loss
         self._gaps = deque[_Gap](maxlen=_GAPS_REMEMBERED)
         # Reports whose sound has yet to come: the position, and by when that shows sample 0 to have been captured.
@@ -82,11 +84,15 @@ class Receiver:
         while self._reports and (self._reports[-1][1] >= zero_s or self._reports[-1][0] > self._stop):
             self._reports.pop()
         self._reports.append((report.position, zero_s))
+        self._idle_since_s = min(self._idle_since_s, now_s)
         if self._is_open:
             self._stop = report.position
-        elif self._listens_since_s is not None and now_s < self._drawn_at_s + _CHALLENGE_LASTS_S:
-            self._open(self._surely_within(self._drawn_at_s - self._listens_since_s), now_s)
-        if is_new or (self._listens_since_s is not None and not self._is_open):
+        elif self._listens_since_s is not None and not self._has_more_to_come(now_s):
+            if now_s < self._drawn_at_s + _CHALLENGE_LASTS_S:
+                self._open(self._surely_within(self._drawn_at_s - self._listens_since_s), now_s)
+            else:
+                self._draw(now_s)
+        if is_new:
             self._draw(now_s)
         return True
 
@@ -115,7 +121,7 @@ class Receiver:
             return sound._replace(pcm=sound.pcm[: 2 * (gap.samples.stop - first)]), None
         if self._follows_on and 0 < first - self._expected < self.rate_hz:
             self._gaps.append(_Gap(range(self._expected, first)))
-        self._expected, self._follows_on = stop, True
+        self._expected, self._follows_on, self._idle_since_s = stop, True, math.inf
         return sound, self._ask_again(sound.run, now_s)
 
     def held_s(self, stop: int, now_s: float) -> float:
@@ -138,6 +144,10 @@ class Receiver:
     def forgo(self, oldest_s: float) -> None:
         """So much of the backlog."""
         self._begin_at(self._expected + round(oldest_s * self.rate_hz))
+
+    def _has_more_to_come(self, now_s: float) -> bool:
+        """Of a window that a stop has shut. A device that does not send the rest has given it up."""
+        return self._expected < self._stop and now_s < self._idle_since_s + _IDLE_S
 
     def _open(self, earlier: int, now_s: float) -> None:
         self._begin_at(max(self._position - earlier, self._expected))

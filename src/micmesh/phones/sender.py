@@ -6,7 +6,7 @@ from micmesh.bridge.outages import KEPT_S
 from micmesh.phones.wire import MOST_SAMPLES, Message, Order, Report, Resend, Sound, State
 
 _STALL_S = 0.3
-_REPORT_EVERY_S, _PROMPTLY_EVERY_S = 0.2, 0.015  # the second while the room listens and answers
+_REPORT_EVERY_S, _PROMPTLY_EVERY_S = 0.2, 0.015  # the second while orders come that let it send
 _SPEED, _MOST_SAMPLES_A_SECOND = 4, 128_000  # at which a backlog is sent
 _BURST_S, _AN_ORDER_S = 2, 0.25  # of sound
 _AGAIN_S = 2  # that a bridge may have lost as it died
@@ -19,21 +19,23 @@ class Sender:
         self._position = self._sent = self._challenge = 0
         self._start = self._stop = 0  # its window: the samples that it may send
         self._floor: int | None = 0  # while the window is shut, the least start of the next
+        self._is_adrift = True  # it has not been answered since it began or stalled
         self._allowance = 0.0  # of samples
-        self._reported = 0  # the position
+        self._reported = self._busy_until = 0  # positions
         self._captured_at_s = self._report_at_s = -math.inf
 
     def capture(self, pcm: bytes, now_s: float) -> list[Message]:
         """After a stall the count is behind the present, so it neither sends nor reports until that has caught up."""
         if now_s > self._captured_at_s + _STALL_S:
             self._floor, self._stop, self._report_at_s = self._position, 0, now_s + _STALL_S
+            self._is_adrift, self._reported, self._busy_until = True, 0, 0
         self._captured_at_s, count, rate_hz = now_s, len(pcm) // 2, self._rate_hz
         self._position += count
         self._kept += pcm
         del self._kept[: -2 * KEPT_S * rate_hz]
         earned = count * min(_SPEED, _MOST_SAMPLES_A_SECOND / rate_hz)
         self._allowance = min(self._allowance + earned, _BURST_S * rate_hz)
-        is_answered = self._floor is None and self._position < self._stop + rate_hz
+        is_answered = self._position < self._busy_until
         is_due = is_answered and self._position >= self._reported + _PROMPTLY_EVERY_S * rate_hz
         if not is_due and now_s < self._report_at_s:
             return []
@@ -46,7 +48,7 @@ class Sender:
                 return self._sound(first, min(stop, self._sent))
             case Order(self._run):
                 self._obey(message)
-                if message.state != State.STARTING:
+                if message.answers:
                     return self._next_sound()
                 if self._floor is None:
                     self._sent = min(self._sent, self._stop - _AGAIN_S * self._rate_hz)
@@ -59,8 +61,9 @@ class Sender:
         if self._floor is None:
             self._start = max(self._start, order.start)
             self._stop = max(self._stop, min(order.answers, self._position))
-        if order.state != State.LISTENING and (order.state != State.STARTING or self._floor is not None):
+        if order.state != State.LISTENING and (order.state != State.STARTING or self._is_adrift):
             self._floor = self._position
+        self._is_adrift &= not self._reported
 
     @property
     def _oldest(self) -> int:
@@ -70,6 +73,8 @@ class Sender:
         first = max(self._sent, self._start, self._oldest)
         count = max(int(min(self._stop - first, self._allowance, _AN_ORDER_S * self._rate_hz)), 0)
         self._sent, self._allowance = first + count, self._allowance - count
+        if count or self._floor is None:
+            self._busy_until = self._position + self._rate_hz
         return self._sound(first, self._sent)
 
     def _sound(self, first: int, stop: int) -> list[Message]:

@@ -20,8 +20,10 @@ export class Sender {
   #start = 0; // it may send the samples from this one up to #stop
   #stop = 0;
   #floor = 0; // while that window is shut, the least start of the next; otherwise null
+  #isAdrift = true; // it has not been answered since it began or stalled
   #allowance = 0; // of samples
   #reported = 0;
+  #busyUntil = 0;
   #capturedAtS = -Infinity;
   #reportAtS = -Infinity;
   #rate;
@@ -35,11 +37,14 @@ export class Sender {
   // After a stall the count is behind the present, so it neither sends nor reports until that has caught up.
   capture(samples, lost, nowS) {
     this.#position += lost;
-    if (lost || Math.abs(nowS - this.#capturedAtS) > STALL_S) [this.#floor, this.#stop, this.#reportAtS] = [this.#position, 0, nowS + STALL_S];
+    if (lost || Math.abs(nowS - this.#capturedAtS) > STALL_S) {
+      [this.#floor, this.#stop, this.#reportAtS] = [this.#position, 0, nowS + STALL_S];
+      [this.#isAdrift, this.#reported, this.#busyUntil] = [true, 0, 0];
+    }
     this.#capturedAtS = nowS;
     for (const it of samples) this.#ring[this.#position++ % this.#ring.length] = Math.max(-32768, Math.min(32767, Math.round(32768 * it)));
     this.#allowance = Math.min(this.#allowance + samples.length * Math.min(SPEED, MOST_SAMPLES_A_SECOND / this.#rate), BURST_S * this.#rate);
-    const isAnswered = this.#floor === null && this.#position < this.#stop + this.#rate;
+    const isAnswered = this.#position < this.#busyUntil;
     const isDue = isAnswered && this.#position >= this.#reported + PROMPTLY_EVERY_S * this.#rate;
     if (!isDue && nowS < this.#reportAtS) return;
     [this.#reported, this.#reportAtS] = [this.#position, nowS + REPORT_EVERY_S];
@@ -55,8 +60,9 @@ export class Sender {
     this.#challenge = number(4);
     if (this.#floor !== null && state === "listening" && answers > this.#floor) [this.#start, this.#floor] = [Math.max(this.#start, this.#floor), null];
     if (this.#floor === null) [this.#start, this.#stop] = [Math.max(this.#start, start), Math.max(this.#stop, Math.min(answers, this.#position))];
-    if (state !== "listening" && (state !== "starting" || this.#floor !== null)) this.#floor = this.#position;
-    if (state !== "starting") this.#sendNextSound();
+    if (state !== "listening" && (state !== "starting" || this.#isAdrift)) this.#floor = this.#position;
+    this.#isAdrift &&= !this.#reported;
+    if (answers) this.#sendNextSound();
     else if (this.#floor === null) this.#sent = Math.min(this.#sent, this.#stop - AGAIN_S * this.#rate);
     return { state, text: new TextDecoder().decode(message.slice(41)) };
   }
@@ -65,6 +71,7 @@ export class Sender {
     const first = Math.max(this.#sent, this.#start, this.#position - this.#ring.length);
     const count = Math.max(Math.floor(Math.min(this.#stop - first, this.#allowance, AN_ORDER_S * this.#rate)), 0);
     [this.#sent, this.#allowance] = [first + count, this.#allowance - count];
+    if (count || this.#floor === null) this.#busyUntil = this.#position + this.#rate;
     this.#sendSound(first, this.#sent);
   }
 
