@@ -10,6 +10,6 @@ Found by: its developer, [reading obstore's documents](../libraries.md). A teste
 
 **Fix.** A 404 counts only if the object is no longer listed. Deletions are single requests. Before it is given new sound, a bucket is tried with a small object: if that can still be read after its deletion, the store is down.
 
-**Cost.** Two or three requests every five minutes. Sound that a versioned bucket already has stays there until a person removes its old versions, and a deletion does not wait for that. Erasures and the orders are still written to it.
+**Cost.** Two or three requests every five minutes. Sound that a versioned bucket already has stays there until a person removes its old versions. No deletion is called done while it is versioned. Erasures and the orders are still written to it.
 
 **Test.** `tests/archive/test_buckets.py`

@@ -1,6 +1,6 @@
-# AR5: After a restore, a revoked token works while the store is out of reach
+# AR5: After a restore, a revoked token worked while the store was out of reach
 
-State: open
+State: fixed
 
 Found by: the developer of [UP9](UP9-the-backup-had-no-orders.md)'s fix
 
@@ -10,6 +10,8 @@ Found by: the developer of [UP9](UP9-the-backup-had-no-orders.md)'s fix
 
 **Tried.** A server with an empty disk refused to start until it had reached its bucket. A new venue then saved nothing while its bucket was away, which it must, so that was undone.
 
-**Fix to try.** Let a server's state say that its mover has read the store, and count the archive as read, at proxies and gateways, only once two say so.
+**Fix.** From the moment that a proxy finds all the servers new, it takes no old token or code until one has read its store. Saving goes on.
 
-**Test.** `tests/stored/test_procedures.py::test_a_restored_venue_takes_no_old_token_while_its_store_is_out_of_reach` is a strict expected failure.
+**Cost.** A new venue whose store is away takes only its secret, and tokens from after the proxy's start.
+
+**Test.** `tests/stored/test_procedures.py::test_a_restored_venue_takes_no_old_token_while_its_store_is_out_of_reach`

@@ -3,10 +3,13 @@
 import asyncio
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest.mock import AsyncMock, Mock
 from urllib.parse import parse_qsl, urlsplit
 
 import pytest
 
+from micmesh.archive.tiers.requests import Reply, Sweep
+from micmesh.archive.tiers.service import _Room
 from micmesh.archive.tiers.store import Bucket, StoreError
 from tests.archive.tiered import S3_SECRETS
 
@@ -78,3 +81,11 @@ def test_a_bucket_that_keeps_what_is_deleted_is_given_no_sound(service):
     with pytest.raises(StoreError, match="versioning"):
         asyncio.run(service.bucket.put("fir/1/a", b"sound"))
     assert not service.objects
+
+
+@pytest.mark.parametrize("fault", ["", "versioning"])
+def test_no_sweep_of_such_a_bucket_is_called_done(service, fault, tmp_path):
+    room = _Room(Mock(settings=Mock(token=None, folder=tmp_path, store=Mock(unchecked=service.bucket))), "fir")
+    service.fault, room._mover.answer = fault, AsyncMock(return_value=Reply())
+    problem = asyncio.run(room._work("1", Sweep([], []))).problem
+    assert fault in problem and bool(problem) == bool(fault)

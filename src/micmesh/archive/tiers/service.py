@@ -28,7 +28,7 @@ from micmesh.archive.tiers.notes import NATS_IS_SILENT
 from micmesh.archive.tiers.objects import Keys
 from micmesh.archive.tiers.requests import READS, Reply, Request, Sweep
 from micmesh.archive.tiers.room_store import RoomStore
-from micmesh.archive.tiers.store import StoreError
+from micmesh.archive.tiers.store import Bucket, StoreError
 from micmesh.common import MALFORMED
 
 _QUIET_S = 300.0  # after a file's last write, its blocks are whole
@@ -192,12 +192,18 @@ class _Room:
             self._jobs[message.reply] = asyncio.create_task(self._reply(message, id, self._jobs[id]))
 
     async def _work(self, id: str, request: Request) -> Reply:
+        async def answer() -> Reply:
+            reply, store = await self._mover.answer(request), self._service.settings.store.unchecked
+            if isinstance(request, Sweep) and isinstance(store, Bucket) and not reply.problem:
+                await store.require_deletion()
+            return reply
+
         async with asyncio.Lock() if isinstance(request, READS) else self._lock:
-            reply = await self._guarded(self._mover.answer(request))
+            reply = await self._guarded(answer())
             give_up_at_s = time.monotonic() + _STALL_S * isinstance(request, Sweep)
             while reply.problem == NATS_IS_SILENT and time.monotonic() < give_up_at_s:
                 await asyncio.sleep(_DIAL_EVERY_S)
-                reply = await self._guarded(self._mover.answer(request))
+                reply = await self._guarded(answer())
         asyncio.get_running_loop().call_later(_REPLY_KEPT_S, self._jobs.pop, id, None)
         return reply
 

@@ -200,6 +200,10 @@ class Bucket:
                 if name in await self.names(folder):
                     raise
 
+    async def require_deletion(self) -> None:
+        async with _failing(self._url, _TIMEOUT_S, self._error):
+            await self._refuse_versioning()
+
     async def _refuse_versioning(self) -> None:
         """Such a bucket only hides what is deleted. A version's id does not prove that it is kept, so this tries."""
         if time.monotonic() > self._tried_at_s + _TRY_AGAIN_AFTER_S:

@@ -49,6 +49,7 @@ class Custodian:
         self.is_in_touch = False  # the archive answered its last request
         self.doubts = defaultdict[str, dict[str, Doubt]](dict)  # by meeting and id
         self._liaison, self._archive, self._reader, self._access_log = liaison, archive, reader, access_log
+        liaison.awaits_a_store = lambda: room.name in archive.awaiting_stores
         self._shared_at = self._swept_at = self._noticed_at = -1  # versions of the ledger
         self._expiring: set[str] = set()  # meetings whose retention has passed, for all that this proxy knows
         self._watched: dict[str, None] = {}  # in turn: meetings in which sound may be withheld

@@ -55,6 +55,7 @@ class Liaison:
         self.read_at_s = -math.inf  # this proxy has all that the archive had then, on the steady clock
         self.on_closed: Callable[[str], None] = lambda _: None  # takes a meeting whose hours have passed
         self._clock_ahead_s = math.inf  # of the steady one: the clock of the last gateway that answered
+        self.awaits_a_store: Callable[[], bool] = bool  # the archive's servers are new, and have yet to read it
         self._has_a_witness = False  # it has been in step with a gateway that had read the archive
         self._gateways = gateways
         places = len(gateways.terms(room.name)) if room.name in gateways else 0
@@ -75,7 +76,7 @@ class Liaison:
     @property
     def knows_the_past(self) -> bool:
         """Until it has the archive's word, its folder and every gateway's may be old, however they look."""
-        return self.has_read_the_archive or self._has_a_witness
+        return (self.has_read_the_archive or self._has_a_witness) and not self.awaits_a_store()
 
     @property
     def heard_at_s(self) -> float:
