@@ -47,6 +47,11 @@ class PlanPacer:
             self._epoch = plan.epoch
             self._waiting.append((published_at, plan))
             self._unpassed.append((published_at, plan.epoch))
+        elif plan.epoch == self._epoch:  # it was stored long before it was told, and a resume goes by the later date
+            if self._waiting:
+                self._waiting[-1] = max(self._waiting[-1][0], published_at), plan
+            else:
+                self._sent_at = max(self._sent_at, published_at)
         elif plan.epoch > max(self._epoch, self.told_epoch):
             doubted, self.told_epoch = [plan], plan.epoch
         earlier = [EarlierGroups(it.room, it.epoch, it.groups, it.inseparable) for it in doubted]
