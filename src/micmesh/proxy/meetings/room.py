@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from micmesh.archive.moments import AFTER_S, BEFORE_S
-from micmesh.events import plan_id_of
+from micmesh.events import is_nameless, plan_id_of
 from micmesh.orders import doubts
 from micmesh.orders.facts import (
     FIRST,
@@ -260,6 +260,11 @@ class Room:
         unsure = {plan_id_of(it) for it in talker.streams if run_of(it) not in runs}
         forget = self.giver.forget(meeting.facts, {*talker.plans} - unsure)
         self.ledger.add(*(Suspect(meeting.id, forget.id, plan) for plan in sorted(unsure)))
+        for other in (
+            it for it in meeting.talkers.values() if it.number != talker.number and it.name == talker.name != ""
+        ):
+            for plan in other.plans * all(map(is_nameless, other.streams)):  # the link keeps a search from clearing it
+                self.ledger.add(Suspect(meeting.id, forget.id, plan), Link(meeting.id, plan, talker.plans[0]))
         for (plan, _), take in runs.items():
             if plan in unsure:
                 self.giver.forget(meeting.facts, [plan], forget.id, (take, FIRST, LAST))
