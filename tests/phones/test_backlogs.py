@@ -31,7 +31,7 @@ class Room:
         for it in self.phones:
             it.sender, it.ends = Sender(it.seat, RATE_HZ), os.pipe2(os.O_NONBLOCK)
             it.playout, it.delay_s = BridgedSound(it.ends[0]), 0.005
-            it.line = Line(lambda message, it=it: self._post(it, message), lambda: None)
+            it.line = Line(lambda message, it=it: self.post(it, message), lambda: None)
         self.start_a_bridge()
 
     def start_a_bridge(self):
@@ -53,7 +53,7 @@ class Room:
             now_s = BEGINS_S + self.tick / 200
             for it in self.phones if self.tick % 2 == 0 else ():
                 block = 32768 * it.sound[80 * self.tick - 160 : 80 * self.tick]
-                self._post(it, *it.sender.capture(block.astype("<i2").tobytes(), now_s))
+                self.post(it, *it.sender.capture(block.astype("<i2").tobytes(), now_s))
                 while due := it.playout.read(now_s):
                     it.got[due.first_sample - round(BEGINS_S * RATE_HZ) :][: due.samples.shape[1]] = due.samples[0]
             while self._air and self._air[0][0] <= self.tick:
@@ -65,7 +65,7 @@ class Room:
     def awaited_from_s(self, phone):
         return phone.device.node.awaited_from_s(BEGINS_S + self.tick / 200) - BEGINS_S
 
-    def _post(self, phone, *messages):
+    def post(self, phone, *messages):
         for message in messages:
             if not phone.is_stalled and self._random.random() >= self.loss:
                 heapq.heappush(self._air, (self.tick + round(200 * phone.delay_s), next(self._numbers), phone, message))
@@ -76,7 +76,7 @@ class Room:
         elif isinstance(message, Sound):
             phone.device.hear(message, now_s)
         else:
-            self._post(phone, *phone.sender.receive(message))
+            self.post(phone, *phone.sender.receive(message))
 
 
 @pytest.fixture
@@ -102,6 +102,18 @@ async def test_an_outage_of_the_network_or_the_bridge_loses_nothing(room, restar
     await room.run_until(31)
     assert_whole_and_in_time(room.phones, 2, 30)
     assert all(room.awaited_from_s(it) == 26 for it in room.phones)
+
+
+@asynchronous
+async def test_nor_does_one_after_which_a_connection_delivers_old_reports(room):
+    await room.run_until(5)
+    await room.run_until(19, away=room.phones)
+    for it in room.phones:
+        order = it.device.order(it.seat, BEGINS_S + 19)
+        it.is_stalled = False
+        room.post(it, Report(it.seat, RATE_HZ, order.answers + 320, order.challenge))
+    await room.run_until(31)
+    assert_whole_and_in_time(room.phones, 2, 30)
 
 
 @asynchronous

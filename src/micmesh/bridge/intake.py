@@ -12,7 +12,7 @@ from micmesh.dsp.primitives.units import RATE_HZ, Samples
 RESEND_S, _MOST_WAITING = 0.5, 256  # for which later packets wait behind a missing one
 _AHEAD_S = 0.5  # a packet that is numbered so much later than the time allows is a stray
 _ASTRAY_S = 0.5  # after so long with only strays and repeats, the numbering has changed
-_BURST_S, _MOST_SPEED, _LEAST_PACKET_S = 6.0, 1.5, 0.002  # a token bucket, in seconds of sound. A backlog adds to it
+_BURST_S, _MOST_SPEED, _LEAST_PACKET_S = 6.0, 1.5, 0.002  # a token bucket, in seconds of sound
 _HALF_FILTER, _CUTOFF = 24, 0.95  # 1.5 ms of delay
 _SHORTEST_ZEROS_S, _LONGEST_ZEROS_S, _USUAL_BUFFER_S = 0.0025, 0.1, 0.01
 _EDGE, _LEAST_EDGE = 32, 1.5 / 32768  # a sound that is fainter just before zeros may have faded into them
@@ -65,10 +65,12 @@ class Intake:
         return is_young and len(self._waiting) < _MOST_WAITING and stop < self._next + self.rate_hz
 
     def _can_afford(self, count: int, now_s: float, held_s: float) -> bool:
+        if self._spent_until_s == -math.inf:
+            self._spent_until_s = now_s - held_s - _BURST_S
         if self._spent_until_s > now_s:
             return False
         cost_s = max(count / self.rate_hz, _LEAST_PACKET_S) / _MOST_SPEED
-        self._spent_until_s = max(self._spent_until_s, now_s - _BURST_S - min(held_s, KEPT_S)) + cost_s
+        self._spent_until_s = max(self._spent_until_s, now_s - KEPT_S) + cost_s
         return True
 
     def _skip_to(self, first: int) -> None:

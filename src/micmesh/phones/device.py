@@ -21,7 +21,8 @@ from micmesh.web.chatter import Chatter
 from micmesh.web.connections import Seats
 
 _AWAY_S = 2.0
-_EDGE_S = 1.0  # of a span of listening, which a device may lack with no outage
+_EDGE_S = 1.0  # at the start of a span of listening, which a device may lack with no outage
+_END_S = 0.5  # likewise of its end
 _MOST_TEXT = 250  # characters, so that an order fits a datagram
 
 
@@ -106,7 +107,7 @@ class Device:
     def _awaited_from_s(self, now_s: float) -> float:
         spans = self._last_span, (self.node and self.node.listening(now_s)) or ALWAYS
         given_s, first_wanted_s = self._bridge.given_until_s(self._id, now_s), self._bridge.outages.first_wanted_s
-        wanted_s = min(first_wanted_s(now_s, max(start + _EDGE_S, given_s), stop - _EDGE_S) for start, stop in spans)
+        wanted_s = min(first_wanted_s(now_s, max(start + _EDGE_S, given_s), stop - _END_S) for start, stop in spans)
         return wanted_s - _EDGE_S * (wanted_s < now_s - PROMPT_S)
 
     def _listens(self, now_s: float) -> bool | None:
