@@ -15,6 +15,7 @@ from micmesh.protocol.plan import nameless_id
 from tests.speech import STARTED_AT, frames_of, voice
 
 ADA, BOB = (voice(4.096, -30, from_s) for from_s in (1, 20))
+NOISE = np.random.default_rng(0).normal(0, 0.003, len(BOB))
 REMARK = str(nameless_id(1, 3))
 
 
@@ -37,7 +38,7 @@ def share(sound: np.ndarray, of: np.ndarray) -> float:
 
 
 def test_speech_in_an_outage_is_only_in_the_file_of_the_nearest_microphone(tmp_path: Path) -> None:
-    files = exported(tmp_path, bare("1", 0.4 * BOB), bare("2", BOB))
+    files = exported(tmp_path, bare("1", 0.4 * BOB + NOISE), bare("2", BOB + NOISE))
     assert [share(files[it], BOB) for it in ("talker-Ada", "talker-Bob", "mixdown", "1")] == [0, 1, 1.4, 0.4]
 
 
@@ -57,3 +58,13 @@ def test_a_jam_that_two_linked_streams_have_is_heard_once(tmp_path: Path) -> Non
 def test_a_nameless_remark_is_not_also_in_the_file_of_one_whose_head_half_took_it(tmp_path, active, is_hers) -> None:
     files = exported(tmp_path, [replace(it, active=active) for it in frames_of("1", BOB)], bare(REMARK, BOB))
     assert (share(files["talker-Ada"], BOB), share(files["talker-Someone"], BOB)) == (is_hers, 1)
+
+
+def test_a_more_sensitive_microphone_is_not_taken_for_a_nearer_one(tmp_path: Path) -> None:
+    files = exported(tmp_path, bare("1", ADA + NOISE), bare("2", 4 * (0.5 * ADA + NOISE)))
+    assert share(files["talker-Ada"], ADA) == 1
+
+
+def test_an_outage_in_a_talkers_own_turn_stays_in_their_file(tmp_path: Path) -> None:
+    hers = [replace(it, active=0.9) if it.seq < 8 else it for it in bare("1", 0.4 * ADA + NOISE)]
+    assert share(exported(tmp_path, hers, bare("2", ADA + NOISE))["talker-Ada"], ADA) == 0.4
