@@ -12,7 +12,10 @@ from msgspec.structs import replace
 from micmesh.events import Frame, Gap, digest, to_audio
 from micmesh.gate import faded_percent
 from micmesh.lab.rooms.synthetic import synthetic_readers
+from micmesh.orders.facts import FIRST, LAST, Erase, Forget, Release
+from micmesh.orders.takes import take_of
 from micmesh.protocol.plan import nameless_id
+from micmesh.proxy.meetings.archive_reader import Found
 from tests.proxy.virtual_venue import VirtualVenue
 from tests.speech import voice
 
@@ -135,5 +138,40 @@ def test_an_outage_at_the_end_of_a_turn_does_not_destroy_the_next_speakers_words
         await hall.speak(hall.cast(f"{ADA}-later", BOB, 1, actives, degraded=True), hall.cast(BOB, BOB, 2))
         await hall.erase_ada(meeting)
         assert hall.frames_on_disk(BOB) == 7 and BOB in hall.withheld  # all but the turn's margin
+
+    hall.play(story)
+
+
+def test_a_search_that_another_proxys_has_overtaken_doubts_nothing(hall: Hall) -> None:
+    """It may have read the archive after that one's erasure, and before its own proxy heard of it."""
+
+    async def overtaken(room, id, span, *_) -> Found:
+        (forget,), take = hall.orders.ledger.meeting(id).all(Forget), take_of(hall.id_of(ADA))
+        whole = ((FIRST, LAST),)
+        hall.room.archive.order(room, Erase(id, take, whole, f"{ADA}-*"), Release(id, forget.id, take, whole))
+        return Found([], [(span.start, span.stop)], 0, 0, guessed=[(span.start, span.stop)])
+
+    async def story() -> None:
+        hall._speech = overtaken
+        meeting = await hall.begin()
+        await hall.speak(hall.cast(BOB, BOB, 2))
+        await hall.erase_ada(meeting)
+        assert hall.served == {BOB} and not hall.withheld
+
+    hall.play(story)
+
+
+def test_the_remark_of_a_guessed_talker_is_doubted_once_a_person_has_erased_their_streams(hall: Hall) -> None:
+    async def story() -> None:
+        meeting = await hall.begin()
+        await hall.speak(hall.remark(ADA, 9))
+        for order in ("mute", "unmute"):
+            await hall.switch(order)
+            await asyncio.sleep(2)
+        await hall.speak(hall.cast(f"{ADA}-later", ADA, 1))
+        await hall.order("DELETE", "/{talker}", meeting=meeting, talker="1")
+        assert await hall.settle(meeting, erase=True) in (200, 503)
+        await asyncio.sleep(15)
+        assert hall.on_disk == hall.withheld == {REMARK}
 
     hall.play(story)

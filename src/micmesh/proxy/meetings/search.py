@@ -48,7 +48,7 @@ async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveRe
     for part in unsearched(room, meeting, forget):
         families[room.ledger.family(part.piece.term)].append(part)
     streams = [it.stream for it in meeting.all(Voice) if plan_id_of(it.stream) in forget.plans]
-    speeches = dict[int, Found]()
+    speeches, known = dict[int, Found](), {*meeting.all(Release)}
     for family, parts in families.items():
         places = Moments(span for it in parts for span in it.places).spans
         span = Span(places[0][0], places[-1][1] + FRAME_S)
@@ -58,6 +58,9 @@ async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveRe
         if streams and parts[0].piece.named_by(forget):
             speeches[family] = await reader.speech(room.name, meeting.id, span, streams, family)
     deleted = await _deleted_by_hand(room, meeting, forget, archive) | await _unsaved(room, meeting, forget, archive)
+    released = {*(await archive.orders(room.name)).ledger.meeting(meeting.id).all(Release)}
+    if any(it.cause == forget.id for it in released - known):
+        return  # another proxy has searched meanwhile, so this one may have read what that one left
     meeting, spoken = room.ledger.meeting(meeting.id), _spoken_before(room, meeting, forget)
     lacking = max((it.lacking for it in speeches.values()), default="")
     for family, speech in speeches.items():
@@ -90,14 +93,14 @@ def suspect(room: Room, id: str, forget: Forget, linked: list[str]) -> None:
     named = {plan for it in (view.talkers.values() if view else ()) if it.name for plan in it.plans}
     given = {it.plan for it in meeting.all(Link) if it.merge and not is_nameless(str(it.into))}  # by staff, to a talker
     kept = {(it.cause, it.take) for it in meeting.all(Release)}
-    orders = [it.id for it in meeting.all(Forget) if it == moment or {*it.plans} >= {*forget.plans}]
+    orders = [it.id for it in meeting.all(Forget) if meeting.moment_of(it) == moment or {*it.plans} >= {*forget.plans}]
     began = dict.fromkeys(linked, -math.inf) | {it.stream: it.began_at for it in meeting.all(Voice)}
     for stream, at in began.items() if forget.plans else ():
         piece, plan = room.verdicts.take(take_of(stream)).piece_at(at), plan_id_of(stream)
         is_earlier = not (piece.listen and piece.listen.has_seen(moment)) and at < room.ledger.ceiling(
             moment, piece.term
         )
-        is_anybodys = is_nameless(stream) and plan not in given and not forget.is_a_verdict
+        is_anybodys = is_nameless(stream) and plan not in given
         is_anybodys &= kept.isdisjoint((Suspect(id, it, plan).id, take_of(stream)) for it in orders * is_anybodys)
         if is_earlier and (is_anybodys or plan in plans) and plan >= 0 and plan not in {*erased, *known, *named}:
             room.ledger.add(Suspect(id, forget.id, plan))
