@@ -175,3 +175,17 @@ def test_the_remark_of_a_guessed_talker_is_doubted_once_a_person_has_erased_thei
         assert hall.on_disk == hall.withheld == {REMARK}
 
     hall.play(story)
+
+
+@pytest.mark.parametrize("erase", [False, True])
+def test_a_doubted_remark_is_withheld_in_the_streams_that_overheard_it_too(hall: Hall, erase: bool) -> None:
+    async def story() -> None:
+        meeting = await hall.begin()
+        await hall.speak(hall.remark(ADA, 9), hall.cast(BOB, ADA, 2, (0.0,) * 16))
+        await hall.erase_ada(meeting)
+        assert not hall.served and len(hall.doubts(meeting)) == 1
+        assert await hall.settle(meeting, erase=erase) == 200
+        await asyncio.sleep(15)
+        assert hall.served == (set() if erase else {BOB, REMARK}) and not hall.withheld
+
+    hall.play(story)

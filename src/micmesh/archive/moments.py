@@ -35,6 +35,7 @@ class Speech(Struct):
     spoken: list[Moment] = []  # the part of the moments that their own frames show
     linked: list[str] = []  # other streams that may be theirs by the voice, which can be wrong
     guessed: list[Moment] = []  # the part of the moments that nobody has judged, or that follows an unsaved end
+    remarks: dict[str, Moment] = {}  # those of `linked` that are short, from the first speech of each to its last
     cleared: list[str] = []  # nameless streams that are another's
 
 
@@ -84,7 +85,9 @@ class SpeechFinder:
         alike = {*self._remarks_like(plan_ids, others, talkers)}
         linked = [it for it in others if talkers.of(it) in voices or it in alike]
         cleared = [it for it in others if is_nameless(it) and it not in linked]
-        return replace(self.speech_of(theirs, start, stop, talkers.takeovers, erased), linked=linked, cleared=cleared)
+        remarks = {it: (spans[0][0], spans[-1][1]) for it in alike if (spans := self._speaking([it]).spans)}
+        found = self.speech_of(theirs, start, stop, talkers.takeovers, erased)
+        return replace(found, linked=linked, remarks=remarks, cleared=cleared)
 
     def speech_of(
         self,

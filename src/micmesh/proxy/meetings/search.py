@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from micmesh.archive.moments import AFTER_S, BEFORE_S
@@ -14,8 +14,8 @@ from micmesh.orders import talkers
 from micmesh.orders.facts import FIRST, LAST, Erase, Fact, Forget, Link, Release, Suspect, Voice, Withhold
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import Moment, Moments
-from micmesh.orders.takes import take_of
-from micmesh.orders.verdict import FRAME_S, Piece, Take, every_stream_of, frames_touching, touched_by
+from micmesh.orders.takes import beside, take_of
+from micmesh.orders.verdict import FRAME_S, TOUCH_S, Piece, Take, every_stream_of, frames_touching, touched_by
 from micmesh.proxy.meetings.archive_reader import ArchiveReader, Found
 from micmesh.proxy.meetings.room import Room
 
@@ -80,6 +80,17 @@ async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveRe
         cause = Suspect(meeting.id, forget.id, plan_id_of(stream)).id  # which another proxy may add at any time
         room.ledger.add(Release(meeting.id, cause, take_of(stream), ((FIRST, LAST),)))
     suspect(room, meeting.id, forget, linked)
+    for speech in speeches.values():
+        room.ledger.add(*_beside(room, meeting.id, speech.remarks))
+
+
+def _beside(room: Room, id: str, remarks: Mapping[str, Moment]) -> Iterator[Withhold]:
+    """Other streams may have overheard a remark that is in doubt. One verdict settles both."""
+    for stream, (start, stop) in remarks.items():
+        take, places = take_of(stream), (start - TOUCH_S / 2, stop - FRAME_S + TOUCH_S / 2)
+        covers = (it for it in room.verdicts.take(take).piece_at(start).covers if it.verdict.kind == "suspected")
+        if doubted := Moments(span for it in covers if it.is_for(stream) for span in it.places & [places]):
+            yield Withhold(id, take, _spans(doubted), "voice", beside(plan_id_of(stream)))
 
 
 def suspect(room: Room, id: str, forget: Forget, linked: list[str]) -> None:
