@@ -1,6 +1,8 @@
 # A11: A `saved` named a wiped node, and a rebooted node led with an old epoch
 
-State: partly fixed
+State: fixed
+
+Also: WK23
 
 Found by: the review of 0b20f5c, in its check of the promises.
 
@@ -40,3 +42,11 @@ At first a `saved` from before the client came waited too. In seed 581001 a clie
 The test is `tests/gateway/test_receipts.py::test_a_slow_reader_gets_every_saved_and_none_that_names_a_keeper_that_was_wiped_meanwhile`.
 
 What stays open is those 0.4 s, since a wipe can always follow a keeper's last word.
+
+## The last 0.4 s
+
+A `saved` now waits until two keepers that hold its frame have spoken after the archive's answer, by more than a datagram's way. Any answer counts, so that usually takes one slot.
+So there was one moment at which both keepers and the archive had the frame. A wipe that follows is a fault after the saving, whether or not the `saved` has reached its client by then: no wait can put a message's arrival before every later event.
+A `saved` that is held up on its way still names keepers of the last 0.4 s, and history names those of its time.
+
+In `lively`, the median time to `saved` rose from 433 to 471 ms. The expected failure passes.

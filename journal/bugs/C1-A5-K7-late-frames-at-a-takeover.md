@@ -1,6 +1,6 @@
 # C1, A5, K7: Readers dropped frames that came late at a takeover
 
-State: partly fixed
+State: fixed
 
 Found by: the review of 0b20f5c, in its parts on order and on the trial patches, and in its check of the promises.
 
@@ -29,3 +29,8 @@ and `::test_a_talker_keeps_their_id_through_a_takeover_whose_earlier_frames_come
 
 **Cost.** At such a takeover `Client.frames` gives that talker up to 10 s late. In 11 rooms of the stubbed audit, with clients that mostly came and went, that was 13 of the 585 takeovers
 that they saw. Captions and outputs do not wait.
+
+## After 0.4
+
+The limit of 10 s is gone. The gateway always ends this wait, with the frames or their `gap`, and the talker's `end` ends it too.
+So `Client.frames` holds that one talker for as long as the archive is away, or for a minute if the frames were destroyed. A client that had kept up never waits, and nor do `Client.events`, captions or outputs.

@@ -1,6 +1,6 @@
 # C10: A client without `epoch=` misses a plan that was stored and never told
 
-State: open
+State: fixed
 
 Found by: the review of 0b20f5c, in its part on order.
 
@@ -21,3 +21,8 @@ In room 831 of the stubbed audit a client with `epoch=` missed such a plan too. 
 Both attempts fail `test_a_client_with_no_epoch_gets_the_plan_of_a_successor_that_has_no_frame_and_then_no_older_one`, which sends the same query.
 
 **Cost.** None.
+
+## After 0.4
+
+The proof holds only for events of the type `groups`, whose epochs must not fall. A plan that the last summary lacks may never have been told, so such a client now gets it as an `earlier_groups`, with the same fields. It may get that twice.
+A client that ignores the new type is no worse off than before. The test demands the plan in that form, also if the archive was silent for 25 s.

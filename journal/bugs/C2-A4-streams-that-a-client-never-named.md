@@ -1,6 +1,6 @@
 # C2, A4: A resumed client was never sent whole saved streams
 
-State: partly fixed
+State: fixed
 
 Found by: the review of 0b20f5c, in its part on order, and in its check of the promises.
 
@@ -28,3 +28,10 @@ The expected failure is `test_a_client_gets_a_stream_that_had_ended_and_is_rescu
 
 **Cost.** Two parameters and one event, which only a client that asks is sent. A resume with `since=` repeats up to 256 links.
 An empty `from=` without `since=0` gets no live sound while the archive is away. Nor does `from=` alone, after two restarts in a quiet room or one that no node remembers.
+
+## After 0.4
+
+One answer cannot suit both clients, but the two mistakes are not alike: a client can drop a repeat, and cannot notice a loss. So a stream that was rescued since a client joined is now always sent to one that does not name it.
+A client that names the 32 streams that finished last, as it is asked to, gets no frame twice unless over 32 others finished between that stream's end and its rescue. `since=` removes that too. The expected failure passes.
+
+A first frame that is merely saved again counts as rescued too. In seed 583001 a client that had joined fresh was so sent two streams from before it came, which the audit took for a gap. It lacked nothing that it was owed.

@@ -53,3 +53,8 @@ In the jam 39 of the 154 began with a far microphone, and the rest with no signa
 One room of 12 nodes was played as real processes, on three shared cores (seed 752001). It had six jams, and its gateway was wiped in each. Its 89 spells of late frames were in
 jams, or catching up. History had no gap, and every archived frame had its `saved`. The archive lacks 10 of 11,499 live frames, all from the last half second of a gateway.
 Its heads were overloaded and rested 17 times. It broke the 1 dB promise, two streams were not live again in time, and one successor carried another talker. Those were not traced.
+
+## After 0.4
+
+Nothing was changed here. Each row costs only time, and a right answer now comes before a prompt one: [the smaller side of a split](../one-leader.md) waits too.
+Keeping the owed slots in the journal and the archive, in place of the announcement, would lift the bound of 64. It was not built, since a successor with neither would then lose those slots.

@@ -1,6 +1,6 @@
 # I9: Epochs fell when the proxy went back to an older leader
 
-State: partly fixed
+State: fixed
 
 Found by: the review of 0b20f5c, in its part on a deployed venue.
 
@@ -30,3 +30,8 @@ The expected failure is `tests/proxy/test_leaders.py::test_a_proxy_that_has_lost
 
 A resuming client's stream ids do show the newer term. A gateway with a lower one now closes that connection with 1013, so no client that resumes goes back
 (`tests/gateway/test_receipts.py::test_a_gateway_does_not_take_a_client_back_that_has_had_a_later_ones_frames`). The proxy still follows the older leader, so the expected failure stands, and such a client waits until the split ends or the archive answers.
+
+## Leading on evidence
+
+The older leader is on the smaller side, and [now publishes nothing there](../one-leader.md), also once its successor has died. So whom the proxy follows no longer matters, and the test of that has given way to
+`tests/gateway/test_split_rooms.py::test_a_leader_in_a_minority_does_not_go_on_behind_a_successor_that_has_died`. A split of over ten minutes is [T11](T11-a-stream-goes-on-after-its-takeover.md).

@@ -14,4 +14,6 @@ This is the part of KN11 that broke P5 and P77.
 
 **Cost.** If a gateway learned of the erasure late, a client that resumes during the search gets no `saved` for the few frames around the order, though it had them.
 
-**Test.** `tests/gateway/test_receipts.py::test_a_client_that_resumes_gets_no_saved_for_frames_that_an_erasure_has_withheld_from_the_first`.
+**Since then** such frames [get no gap at all](KN9-no-live-sound-during-a-search.md), and this rule and its cost are gone.
+
+**Test.** `tests/gateway/test_door.py::test_a_client_that_resumes_while_an_erasure_waits_gets_no_gap_and_later_all_that_is_spared`.

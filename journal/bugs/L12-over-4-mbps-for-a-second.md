@@ -25,3 +25,8 @@ stop its signal in a healthy room, and the other side's new coordinator still br
 
 **Cost.** That room took a second longer to catch up, and had 871 late frames for 810. Sound that several nodes lack is fetched more slowly; that was not measured.
 When senders die, heads filter with so many fewer for 2 s, or until the next regrouping if they were under four. What that costs in gain was not measured. Four or more cost one more plan.
+
+## After 0.4
+
+A leader on the smaller side [now waits](../one-leader.md), and for its first 30 s has its nodes send only references. The expected failure passes, and has a new case for the time after that.
+Yielding for the whole split was tried first. But that side then sends no sketches, and nodes keep only 100 s of them. If the other side is in fact dead, talkers would be missed, which is worse than a full channel.

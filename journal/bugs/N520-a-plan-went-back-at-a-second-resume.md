@@ -1,6 +1,6 @@
 # N520: A client without `epoch=` got an older plan at its second resume
 
-State: open
+State: fixed
 
 Found by: the independent check of the promises, with seed 890002
 
@@ -17,3 +17,9 @@ A resume promises that plan, and such a client cannot show whether it has had it
 **Test.** The expected failure is `tests/gateway/test_saying_what_one_has.py::test_a_client_that_got_only_the_last_plan_is_not_taken_back_when_it_resumes_again`.
 
 **Cost.** None so far.
+
+## After 0.4
+
+The fault was that one query got two answers. A stream's extent says when it was rescued, so the doubt now outlasts the rescue: of the plans before it, only the last is sent as `groups`, both times. The others come as [`earlier_groups`](C10-a-plan-that-was-never-told.md).
+
+Waiting for the rescue was built first. It gave exact answers, but took live sound from such a client for up to a minute.

@@ -2,6 +2,8 @@
 
 State: open
 
+Also: WK15
+
 Found by: `micmesh explore --lasting --seed 772014`, at b0bde145 and cc0e9a8e.
 
 **How it showed.** The archive was paused, the gateway was cut off one way, and two seconds later it lost its disk. 21 frames that a client had got never had their `saved`.
@@ -14,3 +16,10 @@ But a frame that may wait for any time must be degraded. In a stubbed room of th
 So every outage of the archive would lose all its gain, to keep 0.7 s of digests after two more faults. It would still fail if the cut came within the 0.7 s. It was taken out again.
 
 **Test.** `tests/gateway/test_saving.py::test_an_unheard_gateway_that_loses_its_disk_while_the_archive_is_paused_takes_nothing_along` requires the sound. The frames themselves are its expected failure.
+
+## After 0.4
+
+A second attempt made every frame wait for a keeper, but only until its deadline. The expected failure stays with it, since no answer can come, and [pauses then sent filtered frames late](../second-copy.md).
+
+No wait closes this. A frame's content is fixed once any keeper may have heard it. The first frame after a one-way cut is filtered, and the gateway cannot know whether it was heard.
+It can then only leave with no copy (P24), leave late and not degraded (P9), or be withheld (P10). The last two are the brief's.

@@ -17,3 +17,11 @@ But with a server that is silent or stuck, that search had no end. A client that
 A starved gateway can thus take over a minute to say `saved` for its predecessors' last frames.
 
 **Test.** `tests/gateway/test_closing.py` has the feed's wait. What is open has none: only that audit shows it, since virtual time charges nothing for reading.
+
+## After 0.4
+
+The survey reads the newest page first, but kept the unsaved frames that it found until its end. They are now saved as each page is read. With the survey's end withheld, such frames had no `saved` before, and have it within 6 s now
+(`tests/gateway/test_second_copy.py::test_a_successor_saves_what_was_stored_early_without_waiting_for_the_end_of_its_survey`).
+A lab's room still closes only after the survey, as it must. Seed 460001 was not played again.
+
+Starved rooms of seed 583001 did not close within the lab's 15 s either. The test after that one shows it, as an expected failure.

@@ -2,9 +2,9 @@
 
 State: fixed
 
-Found by: a tester of saving, with real processes.
+Also: SA5
 
-This is also SA5.
+Found by: a tester of saving, with real processes.
 
 **How it showed.** Everything lost power, the gateways booted 65 s behind, and the standby was up before the archive. Some 850 frames were dated into the minute before the cut.
 An hour behind (SA5), its term was the lower too. Clients missed whole streams, and the next gateway fetched that speech again, dated before its meeting.

@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Also: KN47
+
 Found by: [an attack on the fixes](../attacks.md#resuming-stitching-and-exports) of resuming, stitching and exports.
 
 **How it showed.** The audit's `order_takeover` said "which went on" in 11 of 19 stubbed rooms with a split. In one, on real processes, a stream had 238 frames past
@@ -29,3 +31,11 @@ The test is `tests/gateway/test_split_rooms.py::test_the_smaller_side_of_a_split
 
 It stays open where the smaller side has a witness that the other does not reach, and the expected failure now has a proxy on each side. To close that, a standby would have to wait whenever the archive has failed together with the leader, and a leader whenever most nodes have.
 That was not built: it ends live sound for the whole of such an outage, to prevent a repeat that readers drop.
+
+## Leading on evidence
+
+[That is now built](../one-leader.md), more cheaply than feared. Whatever each side reaches, only the one with most of the nodes goes on. That also bounds what a plain link repeats after a split (KN47), which the test holds to 1 s.
+
+**What is left.** After ten minutes the silent nodes count no more, and both sides go on. No longer wait closes that. If the other side is dead, the living nodes' sound is lost after 45 minutes, and a loss is worse than a repeat that readers drop.
+
+**Test.** `tests/gateway/test_split_rooms.py::test_a_stream_that_is_taken_over_in_a_split_gets_no_more_frames`, and the four after it, of which the last is the expected failure.

@@ -1,6 +1,6 @@
 # X2: A client that asks for the whole history without `epoch=` misses the first plans
 
-State: open
+State: fixed
 
 Found by: [the independent check of the promises](../promise-checks.md#seed-850001-at-3d6d4c4), with seed 850001.
 
@@ -20,3 +20,7 @@ Nor could the gateway remember whom it has told, since it cannot tell clients ap
 expected failure without `epoch=`. The other client has `tests/gateway/test_resuming.py::test_a_client_that_left_before_the_first_frame_is_not_taken_back_to_an_earlier_plan`.
 
 **Cost.** None.
+
+## After 0.4
+
+The earlier plans now come as `earlier_groups`, as in [C10](C10-a-plan-that-was-never-told.md), and the test demands that.

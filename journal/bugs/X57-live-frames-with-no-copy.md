@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Also: KN52, WK6, WK52
+
 Found by: [the independent check of the promises](../promise-checks.md#seed-860001-at-57b24ba), with seed 860001.
 
 **How it showed.** In [seed 860001](../promise-checks.md#seed-860001-at-57b24ba), 17 live frames never reached the archive (P24). Other streams have all their moments.
@@ -36,3 +38,21 @@ If a former gateway brings such frames in its journal after the 10 s, their `sav
 ## After 0.4
 
 A frame now goes to the keepers before it goes to a client, and a late one [waits for a copy](../second-copy.md). A frame that is on time still does not wait.
+
+## What the checks showed
+
+Four checks at 92963b18 (seeds 582001 to 582004) lost 44 live frames, and 35 of them had left in the last 40 ms before a kill. Most were not due, and their channel was clear.
+The cause was none of the above. A gateway that is short of processor time, or in a jam, gathered frames for 38 or 64 ms before it sent them to its keepers, and gave them to clients meanwhile.
+
+[The rule](../second-copy.md) is now that a frame is on the air before it leaves, and that a degraded one also waits for an answer until it is due.
+
+Seed 583001 then lost 20 more, most in the same way: the lab's radio keeps a datagram until its station rests, which was a step after the frames had left. A real radio does not.
+
+**What is left.** A filtered frame waits for no answer and no sync. Making it wait was built, and 10 of 30 pauses of the gateway then sent a filtered frame past its deadline, against none.
+So it is lost if every keeper misses it and the gateway's disk goes within the 20 ms until its repeat, or if the whole room loses power during the journal's sync. It was never `saved`.
+In a jam with no archive a due frame still leaves with no copy. Waiting would keep P24 there, but it is just what the brief forbids (P10).
+
+**KN52.** A test of repeated kills passed by its timing: the lab's virtual kills drop unsynced writes, and about 1 timing in 24 lost a frame. All 24 timings pass now.
+The test of a whole room's power cut was lucky in the same way, and turned when a sync of 9.9 ms met its cut. It is now aimed at both sides of the sync's end, and the cut within the sync is an expected failure.
+
+**Test.** `tests/gateway/test_second_copy.py`, and `tests/gateway/test_failover.py::test_a_power_cut_of_the_gateway_and_every_node_loses_no_frame_that_was_heard`.

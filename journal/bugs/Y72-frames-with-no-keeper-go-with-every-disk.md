@@ -16,3 +16,8 @@ If they are, P25 wants the frame withheld. If they are not, P10 wants it sent. C
 **Test.** `tests/gateway/test_lease.py::test_frames_that_an_unheard_gateway_has_stored_outlive_its_disk_and_all_the_servers`, an expected failure.
 
 **Cost.** None.
+
+## After 0.4
+
+Waiting does close this, and only waiting: a gateway that no node hears would publish nothing. That was the rule before C7, and it was not put back.
+These frames were on four disks when they left, which is more than a saved frame needs three minutes later. No wait makes a frame outlive the loss of all its disks.

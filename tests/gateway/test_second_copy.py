@@ -25,6 +25,10 @@ def wipe_as_a_frame_leaves(room: StubbedRoom, after_s: float = 0.0) -> set[str]:
     return live - {it.digest for it in room.archived() if isinstance(it, Frame)}
 
 
+def an_endless_survey():
+    return patch.object(Writer, "is_surveyed", property(lambda _: False, lambda *_: None), create=True)
+
+
 def test_a_starved_gateway_puts_a_frame_on_the_air_before_it_gives_it_to_a_client() -> None:
     with StubbedRoom(talkers=1, loss=0) as room:
         room.run(1)
@@ -64,10 +68,21 @@ def test_a_successor_saves_what_was_stored_early_without_waiting_for_the_end_of_
         room.strike(do="partition", target="gateway", one_way=True, for_s=3)
         room.run(2.9)
         live = {frame.digest for frame, _ in room.frames}
-        with patch.object(Writer, "is_surveyed", property(lambda _: False, lambda *_: None), create=True):
+        with an_endless_survey():
             room.strike(do="kill", target="gateway", for_s=0.3, disk="empty")
             room.run(6)
         assert live <= {it.digest for it, _ in room.notices if isinstance(it, Saved)}
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Q605: a room closes only after its gateway's survey")
+def test_a_room_closes_in_the_time_that_the_lab_allows_though_its_survey_takes_longer() -> None:
+    with StubbedRoom(nodes=3, talkers=1) as room, an_endless_survey():
+        room.strike(do="kill", target="gateway", for_s=0.3)
+        room.run(2)
+        room.gateway.close(room.now)
+        room.run(15)
+        assert room.gateway.finished
 
 
 @pytest.mark.slow

@@ -1,0 +1,12 @@
+# KN21: A few `saved` came over two minutes late
+
+State: closed
+
+Found by: [the independent check of the promises](../promise-checks.md), with seeds 950001 and 960101.
+
+**How it showed.** Twelve frames got their `saved` 121 to 130 s late, as the room closed.
+
+**What was tried.** The records are gone, and a real-time run does not repeat. P29 held in all twenty small rooms of seeds 582001 to 582004 and 583001, though most were starved. Their slowest `saved` took 89 s, under a takeover every ten seconds.
+
+Two causes that fit have been mended since: frames that were stored early [waited for the end of a starved survey](Q605-no-close-after-a-long-run-of-faults.md), and a frame [could miss every request for want of a report](ST1-lost-reports-held-saved-up.md).
+A `saved` behind a hole still waits for a minute after the last takeover, which is [X57](X57-live-frames-with-no-copy.md).
