@@ -389,7 +389,9 @@ def test_a_gateway_whose_date_is_behind_closes_its_predecessors_stream_without_m
         end.synced_by |= {1, 2}
         writer.add(end)
 
-    publisher = Publisher("fir", Mock(link=Mock(keys=Mock(pair_key=lambda _: bytes(32)))), Names(2), writer, save)
+    publisher = Publisher(
+        "fir", Mock(link=Mock(keys=Mock(pair_key=lambda _: bytes(32)))), Names(2), writer, Mock(), save
+    )
     closed = ClosedStreams("fir", writer, publisher.save_end, Mock())
     place = last.stream, last.seq + 1, 0, last.captured_at + SLOT_S, 0
     closed.add(Frontier(*place, has_ended=not is_taken_over, successor="9-b" if is_taken_over else None))
