@@ -27,3 +27,8 @@ Two devices that ran 0.1% fast were put after the others, so that ratio is now t
 ## Short files
 
 Names cannot tell `mic1.wav` and `mic2.wav` from `part1.wav` and `part2.wav`. So every series that names suggest is joined for a trial, and only the seams stay that other devices' sound bears out ([ED6](bugs/ED6-split-files.md)).
+
+## The tester's cases again
+
+Joined WAVs, files of 3 s, files of 10 s, small drops, false gaps and a wrong rate were each tried in five fresh rooms (seeds 811 to 815, at 220ce3b6). All 30 runs gave three files for three talkers.
+29 had over 90% of the seconds right. False gaps in room 811 had 35 of 39, where that room's other runs had 36 or 37. The scripts of FW1 and FW3 no longer showed those, once each.

@@ -69,3 +69,14 @@ def test_a_short_file_of_another_time_is_not_joined_to_its_devices_series(tmp_pa
     it = edit()
     assert it.left_out.keys() == {"phone/part-7.wav"}
     it.assert_at("phone/part-0.wav", [[0, 21]])
+
+
+@pytest.mark.slow
+def test_short_takes_that_were_started_by_hand_are_not_joined(tmp_path, edit, mics):
+    late_s, longer_s = np.random.default_rng(0).uniform(0, 0.15, (2, 3, 3))
+    for device, take in np.ndindex(3, 3):
+        first_s = 20 * take + late_s[device, take]
+        wav(
+            tmp_path / f"{'abc'[device]}{take}.wav", cut(mics[device], (first_s, first_s + 12 + longer_s[device, take]))
+        )
+    assert len(edit().used) == 9

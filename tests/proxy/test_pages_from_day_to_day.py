@@ -43,8 +43,8 @@ def test_a_meetings_code_works_as_soon_as_it_is_given_out():
 
 
 @with_an_archive
-@pytest.mark.parametrize("is_deleted", [False, True])
-def test_a_posters_reader_keeps_the_lines_when_the_meeting_ends_until_it_is_deleted(monkeypatch, is_deleted):
+@pytest.mark.parametrize("then", ["a deletion", "an unlisted meeting", "nothing"])
+def test_a_posters_reader_keeps_the_lines_when_the_meeting_ends_until_it_is_deleted(monkeypatch, then):
     script_captions(monkeypatch, [("1", "good morning", True)])
 
     async def story():
@@ -55,7 +55,11 @@ def test_a_posters_reader_keeps_the_lines_when_the_meeting_ends_until_it_is_dele
             await owner.request("POST", *MEETINGS, "current", "close")
             await expect(page.locator("#state")).to_contain_text(re.compile("has ended|No meeting"))
             assert await page.locator("#lines p").count() == 1 and await page.is_visible("#save")
-            if is_deleted:
+            if then == "an unlisted meeting":
+                await owner.request("POST", *MEETINGS, body={"title": "Unlisted", "retention_days": 1})
+                await expect(page.locator("#lines p")).to_have_count(0)
+                await owner.request("POST", *MEETINGS, "current", "close")
+            if then == "a deletion":
                 await owner.request("DELETE", *MEETINGS, (await owner.request("GET", *MEETINGS, "latest"))["id"])
                 await expect(page.locator("#lines p")).to_have_count(0)
                 assert await page.title() == "Captions"

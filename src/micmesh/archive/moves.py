@@ -32,8 +32,8 @@ class Moves:
         sound = [tracks[stream].only(spans) for stream, spans in gained.items()]
         for stream in own:
             lost = [span for move, spans in self.spans.items() if move.stream == stream for span in spans]
+            sound.append(rest := tracks[stream].without(lost))
             for span in (span for spans in gained.values() for span in spans):
                 shared = (range(max(it.start, span.start), min(it.stop, span.stop)) for it in tracks[stream].unsure)
-                lost += filter(None, shared)
-            sound.append(tracks[stream].without(lost))
+                rest.overheard = [*rest.overheard, *filter(None, shared)]  # which a mix keeps
         return sound

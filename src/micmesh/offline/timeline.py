@@ -82,9 +82,18 @@ def matches(take: Take, timeline: Sequence[Piece]) -> bool:
 
 
 def unbroken(take: Take, found: Sequence[Sequence[Piece]]) -> list[range]:
-    """The samples of each stretch that matches the rest of its timeline with no time missing."""
+    """The samples of each stretch that matches the rest of its timeline with no time missing.
+
+    Two devices may have paused for equally long, so a stretch ends wherever any one take shows a pause.
+    """
     rest = [it for its in found if any(it.take is take for it in its) for it in its if it.take is not take]
-    return [range(run.first * HOP, run.stop * HOP) for run in _Timeline(rest).runs(take)] if rest else []
+    spans = [(run.first, run.stop) for run in _Timeline(rest).runs(take)] if rest else []
+    for witness in sorted(dict.fromkeys(it.take for it in rest), key=len)[-_MOST_ASKED:]:
+        for before, after in pairwise(_Timeline([Piece.whole(witness)]).runs(take)):
+            if after.steps[0].offset != before.steps[-1].offset:
+                spans = [it for a, b in spans for it in ((a, min(b, before.stop)), (max(a, after.first), b))]
+                spans = [(a, b) for a, b in spans if a < b]
+    return [range(first * HOP, stop * HOP) for first, stop in spans]
 
 
 class _Timeline:
