@@ -364,7 +364,7 @@ paths:
     parameters: *of_a_talker
     get:
       summary: What erasing the talker would take. It changes nothing.
-      responses: { "200": { description: '`{"own_s", "others_s", "moments": [[START, STOP]]}`', content: { application/json: {} } }, default: *refused }
+      responses: { "200": { description: '`{"own_s", "others_s", "moments": [[START, STOP]], "withheld_s", "withheld_talkers"}`', content: { application/json: {} } }, default: *refused }
   /v1/rooms/{room}/meetings/{meeting}/talkers/{talker}/audio:
     parameters: *of_a_talker
     get:
