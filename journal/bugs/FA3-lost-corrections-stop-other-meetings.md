@@ -13,3 +13,5 @@ Found by: a tester of [the catalogue of texts](../catalogued-texts.md), which ca
 **Cost.** While one server is off and another has restarted, a talker's erasure still waits, with the sound withheld. The silent server may alone know that staff gave a line to somebody else, and that sound must not be destroyed.
 
 **Test.** `tests/archive/test_others_lost_corrections.py`, `tests/proxy/test_search_past_a_refusal.py`
+
+**Rerun.** The tester's script held twice. With one server off and another restarted, the search now answers, but the script still fails, since it wants the transcript and the erasure too.

@@ -13,3 +13,5 @@ Found by: a tester of [the change that spares a slow server](../slow-servers.md)
 **Cost.** A page that every store has partly lost cannot be read while a server is off.
 
 **Test.** `tests/archive/test_emptied_stores.py`
+
+**Rerun.** The tester's script held twice.

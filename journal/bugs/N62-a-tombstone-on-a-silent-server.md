@@ -18,3 +18,5 @@ If one server is off and another has restarted, `archive retain` only withholds 
 
 **If no proxy or gateway has heard of it,** as after `archive delete` with both off, the two servers hold just what they would if nothing had been deleted. So [their frames wait](WK37-a-reading-ends-early.md) for the third.
 `tests/gateway/test_unvouched_history.py::test_no_client_gets_sound_that_only_a_silent_server_knows_to_be_deleted` shows that. The archive's own token still reads them if one server is sure, and its command then exits with 1.
+
+**Rerun.** On real processes, a client got 118 deleted frames before this, and none after.
