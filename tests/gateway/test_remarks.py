@@ -126,6 +126,23 @@ def test_a_remark_at_a_time_with_no_stream_is_owed_so_that_an_erasure_waits_for_
     assert room.gateway.owed_from > STARTED_AT + 12
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize(("nodes", "is_owed"), [((5, 0), True), ((0, 5), False)])
+def test_anothers_filter_carries_a_remark_only_if_its_reference_hears_that_best(nodes, is_owed: bool) -> None:
+    def hear(finder: stubs._ScriptedFinder, until_slot: int, *from_identity: object) -> None:
+        refresh(finder, until_slot, *from_identity)
+        finder.news = finder.news._replace(speech=[Speech(0xFF, 0.99, nodes, None)] * (6 < room.world.now_s < 6.5))
+
+    refresh = stubs._ScriptedFinder.refresh
+    with (
+        StubbedRoom(talkers=1) as room,
+        patch.object(stubs._ScriptedFinder, "refresh", hear),
+        patch.object(stubs._ScriptedHead, "_audio", lambda *_: stubs._constant(0)),
+    ):
+        room.run(14)
+        assert room.frames[-1][0].reference == 0 and any(is_nameless(it.stream) for it, _ in room.frames) == is_owed
+
+
 def test_the_last_look_at_a_meeting_is_prompt(room: StubbedRoom) -> None:
     staff = listening_from_boot(room)
     room.run(4)

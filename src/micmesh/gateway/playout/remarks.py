@@ -113,7 +113,7 @@ class Remarks:
                 yield Speech(plan.coordinator, int(first), int(stop))
 
     def _judge(self, together: Sequence[Hearing], plan: Plan) -> None:
-        """One window's hearings. A filter that serves one of them takes the others out."""
+        """One window's hearings. A filter takes out whoever is at another place, or speaks beside its talker."""
         served = {it.stream for it in together}
         for hearing in together:
             slots = [
@@ -122,7 +122,8 @@ class Remarks:
                 if not (hearing.stream and slot < self.inherited_until)
                 and not any(
                     it.plan_id == hearing.stream
-                    or (it.reference in hearing.nodes and (it.is_bare or it.plan_id not in served))
+                    or (it.is_bare and it.reference in hearing.nodes)
+                    or (it.reference == hearing.nodes[0] and it.plan_id not in served)
                     for it in self._carriers(slot, plan)
                 )
             ]
