@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Also: WK26
+
 Found by: the review of 0b20f5c, in its part on order, and in its check of the promises.
 
 **How it showed.** A stream stayed degraded for over 30 s after an overload, beside idle nodes. A head that could never keep up kept it so for good.

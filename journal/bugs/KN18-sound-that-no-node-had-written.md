@@ -1,6 +1,8 @@
 # KN18: Sound that no node had written goes when they all reboot
 
-State: open
+State: partly fixed
+
+Also: WK36
 
 Found by: a reader of the documents.
 
@@ -8,6 +10,10 @@ Found by: a reader of the documents.
 
 **Cause.** Nodes write their own sound only once saving is 6 s behind.
 
-**Next.** No fix has been tried. Nodes could always write it, sealed. The last 2 s would still go, and every disk would always have sound on it, which the documents now rule out.
+**Fix.** They also write once the gateway has been silent for 1.5 s, unless the room lacks processor time.
 
-**Test.** `tests/gateway/test_remarks.py::test_a_short_outage_of_the_gateway_is_fetched_though_every_node_reboots_in_it` is an expected failure.
+**Open.** They write 2 s at a time, so that much goes with a power cut. No fix can save the last write. A node that reboots with no room time loses its sound, and so does an outage of over 45 minutes; neither was tried.
+
+**Cost.** Every restart of a gateway makes the nodes code and write some seconds of sound.
+
+**Test.** `tests/gateway/test_remarks.py::test_a_short_outage_of_the_gateway_is_fetched_though_every_node_reboots_in_it`. Its case `[11.5]` is the expected failure.

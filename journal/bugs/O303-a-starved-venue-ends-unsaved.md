@@ -2,6 +2,8 @@
 
 State: partly fixed
 
+Also: KN32
+
 Found by: a run of `venue-1020` as real processes, at e23a81a6, on 22 cores that other work shared.
 
 **How it showed.** Nothing crashed, and no saved frame was lost or changed. But 96% of 129,369 frames were late, `saved` was up to 109 s behind, and the gain was -18 dB.

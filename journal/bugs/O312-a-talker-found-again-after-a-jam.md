@@ -1,6 +1,6 @@
 # O312: A talker who is found anew after a jam may have the jam's speech twice
 
-State: open
+State: partly fixed
 
 Found by: `test_speech_is_not_lost_if_every_node_reboots_in_a_jam`, which failed once, on a draft whose messages were a byte longer.
 
@@ -14,6 +14,8 @@ That removed the repeat of 10 s in the expected failure's room, and in four vari
 Then a second talker began in a jam in which every node rebooted, and the plans were made to link them wrongly to the first. In two rooms of 12 nodes their stream began 13.6 s and 3.9 s later than without the change.
 That speech was then in no stream from their nearest node. In two rooms of 6 nodes nothing changed. All of these rooms had stubbed acoustics, and how often a real link is wrong after a jam was not measured.
 The gateway cannot tell a wrong link from a right one, and a repeat is the lesser harm, so the change was not kept.
+
+**In an export** such a span is now heard once, if the two linked streams have the same sound. That does not trust the link ([the decision](../speech-once.md); `tests/archive/test_speech_once.py`). Live clients and history still get both.
 
 **Test.** The expected failure is `tests/gateway/test_blind_rooms.py::test_a_talker_who_had_only_far_nodes_in_a_jam_is_not_repeated_once_found_anew`.
 

@@ -1,6 +1,6 @@
 # T10: Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ
 
-State: fixed
+State: partly fixed
 
 Found by: [an attack on the fixes](../attacks.md#resuming-stitching-and-exports) of resuming, stitching and exports.
 
@@ -37,4 +37,4 @@ The proof above shows that no gateway can know the error. But it does know that 
 A field in the link would have changed the keepers' signed records, and such a stream may have no link. The id reaches every reader.
 
 It costs up to 0.25 s that comes twice, where such a stream overlaps an earlier gateway's. The expected failure now passes with such an id, and `tests/gateway/test_power_cuts.py::test_a_streams_id_says_whether_its_gateways_clock_was_compared_with_the_last_ones` shows that gateways give it.
-Streams that 0.4 stored have no such mark.
+Streams that 0.4 stored have no such mark, so a reader can still lose 0.2 s of them. That is an expected failure in `tests/test_stitching.py`.

@@ -47,7 +47,11 @@ The second look won, and is kept. The levels stay too, since they outlive a coor
 
 **Now owed.** That look was lost with its coordinator, or if the gateway was away as it was told. The gateway now keeps the list of slots that nobody has looked at, and asks whoever coordinates until it has the answer ([the decision](../owed-speech.md)).
 
-**Open:** the second look still fails if the tracker misses them ([SP5](SP5-a-remark-that-no-tracker-hears.md)), if their nodes reboot, or if they spoke over 100 s before the air was clear. The last raises an alarm.
+**After a reboot.** Nodes now write their sound as soon as the levels show a stranger, and sketch the past from their disks if their memory lacks it.
+A time that no tracker has looked at after 100 s, as in a starved room, is fetched from one microphone, unless a stream has one there.
+`tests/gateway/test_unheard_speech.py` and `test_look_after_a_reboot.py` failed without these. They have stubbed acoustics: the real tracker was not tried on coded sound.
+
+**Open:** nobody looks back if the gateway and every node reboot together, since room time then begins anew. No fix was tried. The expected failure is in `test_look_after_a_reboot.py`.
 
 **Test.** `tests/gateway/test_blind_rooms.py`, which plays real jams, and `tests/gateway/test_owed_sound.py::test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_rebooted`.
 `tests/gateway/test_blind_rooms.py::test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near` has a scripted second tracker. In one case the coordinator dies.

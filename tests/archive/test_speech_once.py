@@ -68,3 +68,9 @@ def test_a_more_sensitive_microphone_is_not_taken_for_a_nearer_one(tmp_path: Pat
 def test_an_outage_in_a_talkers_own_turn_stays_in_their_file(tmp_path: Path) -> None:
     hers = [replace(it, active=0.9) if it.seq < 8 else it for it in bare("1", 0.4 * ADA + NOISE)]
     assert share(exported(tmp_path, hers, bare("2", ADA + NOISE))["talker-Ada"], ADA) == 0.4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TK4: a nameless stream is a bare microphone")
+def test_a_nameless_interjection_lacks_the_talker_whom_it_interrupts(tmp_path: Path) -> None:
+    files = exported(tmp_path, frames_of("1", ADA), bare(REMARK, BOB + 0.4 * ADA))
+    assert share(files["talker-Someone"], ADA) < 0.1

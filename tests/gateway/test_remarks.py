@@ -143,6 +143,12 @@ def test_anothers_filter_carries_a_remark_only_if_its_reference_hears_that_best(
         assert room.frames[-1][0].reference == 0 and any(is_nameless(it.stream) for it, _ in room.frames) == is_owed
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN31: it is fetched only once no talker has taken it")
+def test_a_remark_comes_within_the_time_for_first_words(room: StubbedRoom) -> None:
+    room.run(17)
+    assert max(at - it.captured_at for it, at in room.frames if is_nameless(it.stream)) < 3
+
+
 def test_the_last_look_at_a_meeting_is_prompt(room: StubbedRoom) -> None:
     staff = listening_from_boot(room)
     room.run(4)

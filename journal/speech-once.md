@@ -1,0 +1,28 @@
+*Current.*
+
+# Speech that no head gave to a talker is exported once
+
+**The problem.** In meetings full of remarks, 7 to 9% of the speech was in a [nameless stream](owed-speech.md) and in another. Speech in an outage was in every talker's file.
+A published frame cannot be changed, so the export decides (`archive/repeats.py`). Each stream's own file keeps everything.
+
+Twelve rooms of `benchmarks.remarks`, with development voices, had 53 s twice, of 676. Of that, 32 s were a chair who was heard under an interjection, at the same moment.
+
+| Option | Outcome |
+|---|---|
+| While a nameless remark sounds, a talker's file has only what their head is sure of | **Kept.** The other 21 s became 12.5, and 57 s under a wrong name became 46. Nothing more was lacking. |
+| Subtract the chair's stream from the remark, by weighted least squares in each bin | In eight rooms 22.6 s became 14.5 at best. A second of sound cannot fit a room's echo. Not kept. |
+| Of two linked streams with the same sound, keep the louder | **Kept.** A wrong link then loses nothing that the sound shows to be another voice. |
+| In an outage, keep only the loudest microphone that has one voice | In three rooms with faults, 140 s of copies became 49. But 1 s of faint interjections was then in no file, and [a sensitive microphone took its neighbour's words](bugs/GV1-an-export-moved-words-to-the-neighbour.md). |
+| The same, but not in the mix, not in the talker's own turn, and by the level over each microphone's floor | **Kept.** In four rooms, 373 s of copies became 223, and the talkers' files lacked 0.2 s more. |
+| Fetch an interjection in an outage again, as a nameless stream | No less was lacking, and more came twice. Not kept. |
+
+So the aim of no speech twice is not met ([TK4](bugs/TK4-one-talkers-file-had-anothers-turn.md)).
+
+## Every remark
+
+`python -m benchmarks.remarks 554000` now reads the real export. At 9b51cdaa it printed 8 remarks of which under half was exported.
+
+## Leak and ghosts
+
+In three real-day rooms, a stream had 0 to 4 frames that were lost in a rest and sent as a microphone. In 18 of 19 streams the guard's open rests leaked more than those, and the other had next to none of either.
+Of ten nameless streams, one had no talker, and so counted as a ghost. Neither was changed.
