@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from micmesh.dsp.primitives.units import RATE_HZ
-from tests.bridge.table import Phone
+from tests.bridge.table import Phone, Table
 from tests.bridge.test_bridge import table_with
 
 pytestmark = pytest.mark.slow
@@ -35,12 +35,14 @@ def test_a_phone_that_is_carried_out_gives_nothing_of_what_it_hears_there_once_t
     assert np.isnan(odd.between(7.5, 13)).all() and not np.isnan(odd.between(14.5, 16.5)).any()
 
 
-def test_two_phones_that_are_carried_out_together_are_left_out():
+HALF = pytest.mark.xfail(raises=AssertionError, reason="ED2: when half of the phones leave, nothing says which half")
+
+
+@pytest.mark.parametrize("stay", [3, pytest.param(2, marks=HALF)])
+def test_two_phones_that_are_carried_out_together_are_left_out(stay):
     def carried(sound):
         return np.concatenate([sound[: 6 * RATE_HZ], sound[: 26 * RATE_HZ][::-1]])
 
-    table = table_with(odd := Phone(2, shape=carried))
-    table.join(Phone(4, shape=carried))
-    table.run_until(12)
-    assert [table.status(it).state for it in table.phones] == 3 * ["in_step"] + 2 * ["left_out"]
+    table = Table(*map(Phone, range(stay)), odd := Phone(3, shape=carried), Phone(4, shape=carried)).run_until(12)
+    assert [table.status(it).state for it in table.phones] == stay * ["in_step"] + 2 * ["left_out"]
     assert np.isnan(odd.between(7.5, 12)).all()

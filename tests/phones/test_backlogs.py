@@ -13,7 +13,11 @@ import numpy as np
 import pytest
 
 from micmesh.bridge.bridge import Bridge
+from micmesh.bridge.device import Device
 from micmesh.devices.bridged_sound import BridgedSound
+from micmesh.lab.rooms import render
+from micmesh.lab.scenario import parse
+from micmesh.lab.scene import Scene
 from micmesh.phones.device import Line
 from micmesh.phones.sender import Sender
 from micmesh.phones.table import Table
@@ -154,3 +158,19 @@ async def test_a_slow_or_lossy_network_loses_nothing(room, loss, delay_s):
         it.delay_s, room.loss = delay_s, loss
     await room.run_until(16)
     assert_whole_and_in_time(room.phones, 2, 14)
+
+
+ONCE = pytest.mark.xfail(raises=AssertionError, reason="PH3: a new talker can be taken for a slip")
+
+
+@pytest.mark.parametrize("most", [1, pytest.param(0, marks=ONCE)])
+@asynchronous
+async def test_talkers_who_take_turns_are_no_slips(room, most, monkeypatch):
+    keys = {"nodes": 4, "talkers": 2, "size_m": [7, 5, 3], "rt60_s": 0.3, "at_once": 1.0}
+    scene = Scene.load(render(parse({"seed": 3, "duration_s": 60, "room": [keys]}))["aspen"])
+    sounds, upsets = np.array([scene.mic(it, 0, 20 * RATE_HZ) for it in range(4)]), []
+    monkeypatch.setattr(Device, "upset", lambda it: upsets.append(it.number))
+    for it in room.phones:
+        it.sound = 0.3 * sounds[it.seat] / np.abs(sounds).max()
+    await room.run_until(20)
+    assert len(upsets) <= most
