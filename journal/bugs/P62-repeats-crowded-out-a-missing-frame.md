@@ -1,6 +1,6 @@
 # P62: Behind slow disks, needless repeats held up a frame that the keepers lacked
 
-State: partly fixed
+State: closed
 
 Found by: a seeded test that turned with a change of timing. At b0bde145 it fails with three seeds of four.
 
@@ -18,3 +18,5 @@ waited over a sync for its turn, and `saved` for the later frames of its stream 
 ## After 0.4
 
 It did not show in that test with seeds 1 to 8, at 7da82d50 or after. Nothing was changed for it.
+
+Nor did it show with seeds 1 to 12 after the later changes to repeats.

@@ -300,6 +300,8 @@ def test_a_token_for_one_meeting_gets_no_other_meetings_past_and_all_of_the_pres
     got = [*door.leaving(of_kind(room.history, Frame))]
     assert got[0] == Gap("aspen", first, 0, 9, "expired", withheld=True)
     assert [len(seqs(got, it)) for it in (first, second, third)] == [0, 10, 10]
+    told = [*door.leaving(of_kind(room.history, Saved))]
+    assert not saves(told, first) and len(saves(told, second)) == 10
 
 
 @pytest.mark.parametrize("is_behind", [False, True])
