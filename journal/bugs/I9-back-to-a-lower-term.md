@@ -33,5 +33,5 @@ A resuming client's stream ids do show the newer term. A gateway with a lower on
 
 ## Leading on evidence
 
-The older leader is on the smaller side, and [now publishes nothing there](../one-leader.md), also once its successor has died. So whom the proxy follows no longer matters, and the test of that has given way to
+The older leader is on the smaller side, and [now publishes nothing there](../one-leader.md). Once its successor has died, it starts again with a higher term. So whom the proxy follows no longer matters, and the test of that has given way to
 `tests/gateway/test_split_rooms.py::test_a_leader_in_a_minority_does_not_go_on_behind_a_successor_that_has_died`. A split of over ten minutes is [T11](T11-a-stream-goes-on-after-its-takeover.md).

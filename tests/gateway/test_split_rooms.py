@@ -227,8 +227,9 @@ def test_a_leader_in_a_minority_does_not_go_on_behind_a_successor_that_has_died(
         assert room.gateway is not old and old.leads
         room.strike(do="kill", target="gateway")
         room._room._client.term, before = 0, len(room.frames)
-        room.run(5)
-        assert len(room.frames) == before
+        room.run(9)
+        epochs = [frame.epoch for frame, _ in room.frames]
+        assert min(epochs[before:]) > max(epochs[:before])
 
 
 @pytest.mark.slow
@@ -411,3 +412,28 @@ def test_a_leader_that_has_lost_the_proxy_and_the_archive_gives_way_to_a_standby
         room.run(7)
         assert len(takeovers(room)) == reaches_the_standby
         assert_seamless(room, talkers=1)
+
+
+@pytest.mark.slow
+def test_a_room_with_most_nodes_off_and_its_standby_down_goes_on_after_a_pause_of_its_leader() -> None:
+    with StubbedRoom(nodes=7, talkers=1, standby_gateway=True) as room:
+        room.run(3)
+        room.world.kill(standby_seat(room), "kept")
+        room.strike(do="kill", target="any", count=4)
+        room.run(3)
+        room.strike(do="pause", target="gateway", for_s=2)
+        room.run(16)
+        assert max(frame.captured_at for frame, _ in room.frames) > room.now - 0.5 and not holes_s(heard_s(room))
+
+
+@pytest.mark.slow
+def test_a_standby_takes_over_from_an_unplugged_leader_that_it_hears_though_most_nodes_are_off() -> None:
+    with StubbedRoom(nodes=7, talkers=1, standby_gateway=True) as room, with_a_proxy_on_each_side():
+        room.run(3)
+        room.strike(do="kill", target="any", count=4)
+        staff, seat = SimulatedStaff(room.world), standby_seat(room)
+        staff.reaches = lambda it: it == seat
+        staff.open(UNORDERED)
+        room.strike(do="partition", target="archive", count=3)
+        room.run(24)
+        assert max(frame.captured_at for frame, _ in room.frames) > room.now - 0.5 and len(takeovers(room)) == 1
