@@ -37,3 +37,21 @@ and only the last order was placed again when a gateway gave the true age. Now t
 A tester broke the first version in five ways, FO1 to FO5. Making a start wait let it overtake a later stop. A second order to listen is not free, since it
 begins a new take. And two archive servers are not enough to confirm a revocation while a proxy serves on a gateway's word alone.
 The stories then showed (seed 770038) that an unmute must also count from its arrival when its giver weighs a stop that it had missed.
+
+## The second pass
+
+The same mistake was in several places: an order was confirmed by one set of holders, and a proxy answered on the word of another.
+So reading `latest`, or denying an id, needs the gateway (OR7, GO4). Confirming an opening only with the archive would have done too, but then no meeting could be opened in its outage.
+The 3 s for which a word lasts are a lease, so a revocation's answer waits them out (WK8), and the copier and the codes keep to it too (GO2, GO3).
+
+| Run | Result |
+|---|---|
+| `--answers --redundant` at 7da82d50, seeds 820000 to 820039, with any 503 taken to stand | 14 fail: 5 destroy sound, 4 mean the wrong meeting, 2 shorten a retention, 2 obey a refused start, and 1 withholds. |
+| The same at 92963b18, 400 seeds from 810000 | 3 fail: OR7, one that passes since OR6's fix, and a tie. |
+| With those two mended, 400 from 811000 | 1 fails, in a close's answer (OR7). |
+| d34d0ecd without GO5's fix, 2,000 from 830000, in one run | None fails. They saved 369,016 frames, and destroyed 185,764 by order. |
+| A tester's record of random orders on real processes, 120 s each, with kills, pauses and cuts | Clean at the first try: seeds 201 to 205, and 211 to 215 with a standby and restored folders. |
+| Each of six machines dead in turn, with two proxies and a standby | A meeting is opened, muted, closed and deleted. A dead node leaves the stops unconfirmed, and a dead server unswept, and the commands say so. |
+| A mute until six nodes have confirmed it; medians of 20, alternately, on a busy machine | 129, 128 and 127 ms at 7da82d50, and 134, 142 and 143 ms at d34d0ecd. The worst were 481 and 308 ms. |
+
+The tie was a mute at a cut-off proxy, and an unmute at the other a few milliseconds later. No clock can order those, so the stop wins. The oracle now allows that within 0.1 s.
