@@ -52,6 +52,7 @@ The 3 s for which a word lasts are a lease, so a revocation's answer waits them 
 | d34d0ecd without GO5's fix, 2,000 from 830000, in one run | None fails. They saved 369,016 frames, and destroyed 185,764 by order. |
 | A tester's record of random orders on real processes, 120 s each, with kills, pauses and cuts | Clean at the first try: seeds 201 to 205, and 211 to 215 with a standby and restored folders. |
 | Each of six machines dead in turn, with two proxies and a standby | A meeting is opened, muted, closed and deleted. A dead node leaves the stops unconfirmed, and a dead server unswept, and the commands say so. |
+| 36 planted bugs: those of mutes, tokens, destroying and answers, and two of keepers | 3 survived. One's test was failing anyway in that copy, one's was not on its part's list, and one test of WK1 was too weak. Each is caught now. |
 | A mute until six nodes have confirmed it; medians of 20, alternately, on a busy machine | 129, 128 and 127 ms at 7da82d50, and 134, 142 and 143 ms at d34d0ecd. The worst were 481 and 308 ms. |
 
 The tie was a mute at a cut-off proxy, and an unmute at the other a few milliseconds later. No clock can order those, so the stop wins. The oracle now allows that within 0.1 s.

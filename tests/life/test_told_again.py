@@ -130,7 +130,10 @@ async def test_a_successor_erases_nothing_for_a_missed_mute_if_another_proxy_sho
     await stands(desk.ask(A, "POST", id, "mute"))
     await (desk.ask(B, "POST", id, "unmute") if unmutes else asyncio.sleep(0))
     said = await it.say()
+    it.cut(GATEWAYS, of=B)
     await it.replace_the_gateway()
+    await it.mend(GATEWAYS)
+    await it.wait(5)
     await desk.heal()
     assert it.is_whole(said)
 
