@@ -149,6 +149,20 @@ def test_a_remark_comes_within_the_time_for_first_words(room: StubbedRoom) -> No
     assert max(at - it.captured_at for it, at in room.frames if is_nameless(it.stream)) < 3
 
 
+def test_a_remark_that_a_close_cuts_short_is_fetched_on_less_evidence() -> None:
+    def hear(finder: stubs._ScriptedFinder, until_slot: int, *from_identity: object) -> None:
+        refresh(finder, until_slot, *from_identity)
+        finder.news = finder.news._replace(speech=[Speech(0xC0, 0.15, (5,), None)] * (5.7 < room.world.now_s < 6))
+
+    refresh = stubs._ScriptedFinder.refresh
+    with StubbedRoom(talkers=1) as room, patch.object(stubs._ScriptedFinder, "refresh", hear):
+        staff = listening_from_boot(room)
+        room.run(6)
+        staff.close()
+        room.run(8)
+        assert any(is_nameless(it.stream) for it, _ in room.frames)
+
+
 def test_the_last_look_at_a_meeting_is_prompt(room: StubbedRoom) -> None:
     staff = listening_from_boot(room)
     room.run(4)

@@ -161,7 +161,7 @@ def test_a_search_that_another_proxys_has_overtaken_doubts_nothing(hall: Hall) -
     hall.play(story)
 
 
-def test_the_remark_of_a_guessed_talker_is_doubted_once_a_person_has_erased_their_streams(hall: Hall) -> None:
+def test_the_remark_of_a_guessed_talker_is_doubted_before_and_after_their_streams_are_erased(hall: Hall) -> None:
     async def story() -> None:
         meeting = await hall.begin()
         await hall.speak(hall.remark(ADA, 9))
@@ -170,7 +170,9 @@ def test_the_remark_of_a_guessed_talker_is_doubted_once_a_person_has_erased_thei
             await asyncio.sleep(2)
         await hall.speak(hall.cast(f"{ADA}-later", ADA, 1))
         await hall.order("DELETE", "/{talker}", meeting=meeting, talker="1")
-        assert await hall.settle(meeting, erase=True) in (200, 503)
+        assert REMARK not in hall.served
+        hers = [id for id, it in hall.custodian.doubts[meeting].items() if it.only.startswith(ADA)]
+        assert await hall.settle(meeting, erase=True, doubts=hers) == 200
         await asyncio.sleep(15)
         assert hall.on_disk == hall.withheld == {REMARK}
 

@@ -28,14 +28,14 @@ class HearingReader:
         self.given_up = Moments()  # and those at which none will, until they are taken
         self.hearings: list[Hearing] = []  # in order, until they are taken
         self._context = context
-        self._stop_slot = math.inf  # of the sound
+        self.stop_slot = math.inf  # of the sound
         self._ask_at_s = -math.inf
         self._has_answer = True
 
     @property
     def unread_from(self) -> float:
         """A hearing reaches back by a window."""
-        return math.inf if self.read_slot - WINDOW_SLOTS >= self._stop_slot else self.read_slot - WINDOW_SLOTS
+        return math.inf if self.read_slot - WINDOW_SLOTS >= self.stop_slot else self.read_slot - WINDOW_SLOTS
 
     def receive(self, page: Hearings, now_slot: int) -> None:
         if not page.first_slot <= self.read_slot or page.stop_slot > now_slot + WINDOW_SLOTS:
@@ -44,14 +44,14 @@ class HearingReader:
         news = told & [*((first, stop + WINDOW_SLOTS) for first, stop in self.blind), (self.read_slot, math.inf)]
         hearings = {*self.hearings, *(it for it in page.hearings if it.slot - 1 in news)}
         self.hearings = sorted(hearings, key=attrgetter("slot", "nodes", "voiced"))
-        spans = [*((it.start, it.stop) for it in listening.earlier_spans), (listening.first_slot, self._stop_slot)]
+        spans = [*((it.start, it.stop) for it in listening.earlier_spans), (listening.first_slot, self.stop_slot)]
         blind = ((self.blind | [(self.read_slot, page.stop_slot)]) - (told - page.blind)) & spans
         self.blind = Moments(it for it in blind if it[1] - it[0] >= _LEAST_BLIND_SLOTS or it[1] == page.stop_slot)
         self.read_slot, self._has_answer = max(self.read_slot, page.stop_slot), True
 
     def ask(self, coordinator: int, now_slot: int, sound_ends_s: float, now_s: float) -> None:
         time, listening = self._context.time, self._context.listening
-        self._stop_slot = int(time.room_s(sound_ends_s) / SLOT_S) - 1 if now_s >= sound_ends_s else math.inf
+        self.stop_slot = int(time.room_s(sound_ends_s) / SLOT_S) - 1 if now_s >= sound_ends_s else math.inf
         resumed = listening.first_slot_from(max(self.read_slot - 2 * WINDOW_SLOTS, int(time.first_slot)))
         self.read_slot = min(max(self.read_slot, resumed, now_slot - round(SPOOL_S / SLOT_S)), max(now_slot, 0))
         if self.blind.overlap(-math.inf, now_slot - KEPT_SKETCHES):

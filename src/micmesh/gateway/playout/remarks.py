@@ -29,6 +29,7 @@ _LONGEST_SLOTS = round(10 / SLOT_S)
 _SAME_PLACE_NODES = 3
 _LEAST_SLOTS = 2
 _LEAST_PERCENT = 70  # its hearings' chances of being speech, added up
+_LEAST_CUT_PERCENT = 10  # if the sound stopped before the tracker had its usual windows
 
 
 @dataclass
@@ -99,8 +100,11 @@ class Remarks:
         return unheard + [
             Speech(it.node, max(min(it.slots) - 1 - _MARGIN_SLOTS, 0), max(it.slots) + 1 + _TAIL_SLOTS)
             for it in whole
-            if len(it.slots) >= _LEAST_SLOTS and it.votes.total() >= _LEAST_PERCENT
+            if len(it.slots) >= _LEAST_SLOTS and it.votes.total() >= self._least_percent(it)
         ]
+
+    def _least_percent(self, remark: _Remark) -> int:
+        return _LEAST_CUT_PERCENT if self.reader.stop_slot <= max(remark.slots) + _PAUSE_SLOTS else _LEAST_PERCENT
 
     def _unheard(self, plan: Plan, settled_slot: float) -> Iterator[Speech]:
         """Where no tracker can look, anybody may have spoken. So one microphone is owed, unless a stream has one."""

@@ -104,9 +104,11 @@ def suspect(room: Room, id: str, forget: Forget, linked: list[str]) -> None:
     named = {plan for it in (view.talkers.values() if view else ()) if it.name for plan in it.plans}
     given = {it.plan for it in meeting.all(Link) if it.merge and not is_nameless(str(it.into))}  # by staff, to a talker
     kept = {(it.cause, it.take) for it in meeting.all(Release)}
-    orders = [it.id for it in meeting.all(Forget) if meeting.moment_of(it) == moment or {*it.plans} >= {*forget.plans}]
+    orders = [
+        it.id for it in meeting.all(Forget) if meeting.moment_of(it) == moment or {*it.plans} >= {*forget.plans} > set()
+    ]
     began = dict.fromkeys(linked, -math.inf) | {it.stream: it.began_at for it in meeting.all(Voice)}
-    for stream, at in began.items() if forget.plans else ():
+    for stream, at in began.items() if forget.plans or known else ():
         piece, plan = room.verdicts.take(take_of(stream)).piece_at(at), plan_id_of(stream)
         is_earlier = not (piece.listen and piece.listen.has_seen(moment)) and at < room.ledger.ceiling(
             moment, piece.term
