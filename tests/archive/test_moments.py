@@ -64,3 +64,10 @@ def test_a_head_that_wavers_after_an_outage_destroys_nothing() -> None:
 
 def test_a_head_that_half_takes_a_neighbour_for_its_talker_destroys_none_of_their_speech() -> None:
     assert speech("..###...............", "...~~~.......~......").moments == [(12.5, 14.5)]
+
+
+def test_saved_sound_that_is_lost_for_now_is_only_doubted() -> None:
+    finder = SpeechFinder()
+    finder.lose(5, 10)
+    found = finder.speech_of(["1-0"], 0, 20)
+    assert found.moments == [(0, 20)] and [(round(start), round(stop)) for start, stop in found.guessed] == [(5, 10)]

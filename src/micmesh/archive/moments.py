@@ -53,6 +53,7 @@ class SpeechFinder:
         self._speech = defaultdict[int, list[Frame]](list)  # by plan id: the first, or all of a nameless stream
         self._references = defaultdict[int, set[int]](set)  # likewise, of all their speech
         self._last_seqs: dict[str, int] = {}  # of the streams that have ended
+        self._lost: list[Moment] = []
 
     @property
     def streams(self) -> list[str]:
@@ -66,6 +67,10 @@ class SpeechFinder:
             self._references[plan_id].add(frame.reference)
             if is_a_remark or len(self._speech[plan_id]) < _VOICE_FRAMES:
                 self._speech[plan_id].append(frame)
+
+    def lose(self, start: float, stop: float) -> None:
+        """Saved sound of that time is missing, and may be restored. Nobody can say who spoke in it."""
+        self._lost.append((start - 2 * FRAME_S, stop + 2 * FRAME_S))
 
     def end(self, end: End) -> None:
         self._last_seqs[end.stream] = end.seq
@@ -126,10 +131,10 @@ class SpeechFinder:
         # Others' sound between two holes is no pause in their speech.
         spoken = (_with_margins(judged) & [(start, stop)]).spans
         gone = [(first - FRAME_S, last + FRAME_S) for first, last in erased]
-        found = [*(Moments(found) - gone), *spoken]
+        found = [*(Moments(found) - gone - self._lost), *spoken]
         destroyed = Moments(found)
         doubted = _with_margins(it for it in unjudged if (destroyed & [it]).spans != [it])
-        guessed = ((((Moments(tails) - gone) | doubted) - found) & [(start, stop)]).spans
+        guessed = ((((Moments(tails + self._lost) - gone) | doubted) - found) & [(start, stop)]).spans
         moments = Moments(((max(first, start), min(last, stop)) for first, last in found + guessed), _SAME_TIME_S)
         speech_s = {
             stream: sum(it.stop - it.start for it in frames if it.active > _UNJUDGED and destroyed.overlap(*it[1:3]))

@@ -139,7 +139,9 @@ async def find_speech(
     lacking = ""
     try:
         async for event in spans.events_to_search(servers, room, span):
-            if not isinstance(event, Frame):
+            if isinstance(event, spans.Span):
+                finder.lose(event.start, event.stop)
+            elif not isinstance(event, Frame):
                 finder.end(event)
             elif is_wanted(event.stream):
                 finder.receive(event)
