@@ -20,7 +20,19 @@ So the aim of no speech twice is not met ([TK4](bugs/TK4-one-talkers-file-had-an
 
 ## Every remark
 
-`python -m benchmarks.remarks 554000` now reads the real export. At 9b51cdaa it printed 8 remarks of which under half was exported.
+`python -m benchmarks.remarks 554000` now reads the real export: 20 rooms of 12 to 60 nodes, with the readers that are kept for reporting.
+A first run lost 8 remarks and crashed ([SP7](bugs/SP7-a-joined-track-crashed-the-coordinator.md)). One of those showed a fault of the gateway's rule. These are the same rooms with both fixed, so they are not fresh.
+
+| Of 500 remarks | |
+|---|--:|
+| Under half is in the export ([SP5](bugs/SP5-a-remark-that-no-tracker-hears.md)) | 7 |
+| Half is in another's file | 33 |
+| Seconds in a nameless stream and in another, of 1,126 | 55, of which 41 are a chair under an interjection |
+| Of 60 private pieces, those with a trace in history | 0 |
+| Among 160 noises, nameless streams with no speech; talkers with none | 1; 1 |
+
+Six of the seven were in rooms with clatter. The other ended 0.2 s before a close, and the tracker had had one window of it. Such a remark is now fetched on less evidence; its room was not run again.
+Other seeds had lost 2 and 3 before these changes, with 61 to 115 in another's file. The old code was not run on these seeds, so the 7 may be chance or a step back.
 
 ## Leak and ghosts
 
