@@ -1,6 +1,8 @@
 # C1, A5, K7: Readers dropped frames that came late at a takeover
 
-State: fixed
+State: partly fixed
+
+Also: GS4
 
 Found by: the review of 0b20f5c, in its parts on order and on the trial patches, and in its check of the promises.
 
@@ -32,5 +34,5 @@ that they saw. Captions and outputs do not wait.
 
 ## After 0.4
 
-The limit of 10 s is gone. The gateway always ends this wait, with the frames or their `gap`, and the talker's `end` ends it too.
-So `Client.frames` holds that one talker for as long as the archive is away, or for a minute if the frames were destroyed. A client that had kept up never waits, and nor do `Client.events`, captions or outputs.
+Waiting without limit was built, and taken out again. A tester let the leader lose its cable 0.7 s before it died, with the archive away. `Client.events` was live at once, and `Client.frames` gave nothing for the whole outage, and held it all in memory (GS4).
+That breaks P48, and is worse than a new id.

@@ -7,7 +7,7 @@ Found by: [the independent check of the promises](../promise-checks.md), with se
 **How it showed.** It came again in seed 582002. A steady client got no frame for 19 s after a takeover, while the lab's recorder got them. The archive was away for just that time.
 Of 19 such waits of over 2.5 s in twelve rooms, nine were outages of the whole archive. The others, of 3 to 10 s, were on starved cores, where a reading of the archive takes that long; those were not traced one by one.
 
-**Cause.** That client says only `from=`, and lacked a frame of the dead gateway. It may then lack a plan too, which only the archive has. The successor's frames would hide that at its next resume, so it waits. The recorder gives `epoch=`, and goes on live.
+**Cause.** That client says only `from=`, and lacked a frame of the dead gateway. It may then lack a plan too, which only the archive has. The successor's frames would hide that at its next resume, so it waits. The recorder gives `epoch=`, and goes on live if it lacks under a second.
 
 **Why it stays.** It costs time, and nothing is missed. A limit of 2 s would trade that for plans that never come as `groups`, since epochs must not fall.
 

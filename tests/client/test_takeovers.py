@@ -120,16 +120,12 @@ def test_a_talker_waits_for_the_frames_of_a_gateway_that_the_client_never_met_an
     assert given([*early, *said("9-c", range(40, 41), 40), *said("7-b", range(20, 30), 20)], 41) == expected
 
 
-def test_a_talker_goes_on_under_a_new_id_if_their_stream_ends_and_earlier_frames_have_not_come() -> None:
-    later: list[Event] = [*said("7-b", range(25, 30), 25), End("aspen", "7-b", 4)]
-    frames = given([*said("7-a", range(20)), takeover("7-b", 25), *later], 25)
-    assert frames[20:] == [("7-b", seq) for seq in range(5)]
-
-
-def test_a_talker_goes_on_once_a_gap_says_that_earlier_frames_will_not_come() -> None:
-    later: list[Event] = [*said("7-b", range(25, 185), 25), Gap("aspen", "7-a", 20, 24, "damaged")]
-    frames = given([*said("7-a", range(20)), takeover("7-b", 25), *later], 180)
-    assert frames[20:] == [("7-a", seq) for seq in range(25, 185)]
+@pytest.mark.parametrize("ends", [False, True])
+def test_a_talker_goes_on_under_a_new_id_if_earlier_frames_do_not_come(ends: bool) -> None:
+    count = 5 if ends else 160
+    later: list[Event] = [*said("7-b", range(25, 25 + count), 25), *[End("aspen", "7-b", count - 1)] * ends]
+    frames = given([*said("7-a", range(20)), takeover("7-b", 25), *later], 20 + count)
+    assert frames[20:] == [("7-b", seq) for seq in range(count)]
 
 
 @pytest.mark.parametrize("count", [0, 5])
@@ -141,6 +137,7 @@ def test_frames_that_wait_are_given_in_order_once_their_talkers_last_stream_has_
     assert given(events, 30 + count)[20:] == [("7-b", seq) for seq in range(10 + count)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C1: a talker waits for earlier frames for only 10 s")
 def test_a_talker_keeps_their_id_however_late_the_earlier_frames_come() -> None:
     events: list[Event] = [*said("7-a", range(20)), takeover("7-b", 25), *said("7-b", range(25, 200), 25)]
     assert given([*events, *said("7-a", range(20, 25))], 200) == [("7-a", seq) for seq in range(200)]

@@ -211,6 +211,22 @@ def test_a_mute_is_confirmed_through_the_standby_when_the_leader_does_not_answer
     asyncio.run(story())
 
 
+@pytest.mark.slow
+@blindly
+def test_an_unmute_is_not_confirmed_while_only_a_standby_that_waits_has_it(archive: Archive) -> None:
+    async def story() -> None:
+        standby, inner, spare, outer = live_room(), free_access(), free_access(), free_access()
+        standby.orders.term = 0
+        async with standby.serving(spare), proxy({"aspen": f"{inner.url},{spare.url}"}, outer, lab_opens_at=None):
+            async with live_room().serving(inner):
+                await opening(client := Client(outer.url))
+            await client.request("POST", *CURRENT, "mute")
+            await unheard_order(client, "unmute")
+            assert standby.listening.state.stop is None
+
+    asyncio.run(story())
+
+
 @blindly
 def test_a_mute_that_reaches_no_gateway_is_left_in_the_archive_and_so_is_the_unmute(archive: Archive) -> None:
     async def story() -> None:

@@ -24,6 +24,7 @@ from micmesh.proxy.routing.gateways import Gateways
 from micmesh.web.access import RefusalError
 from micmesh.web.status import ListeningReport, Telling
 
+_TAKEOVER_S = 3.0
 CONFIRM_WITHIN_S = 0.7  # after that, the answer to a mute names the nodes that have not confirmed it
 _CONFIRM_EVERY_S = 0.04
 _TELL_EVERY_S = 1.0
@@ -182,10 +183,18 @@ class Liaison:
             await self.tell()
 
     async def tell_the_nodes(self) -> bool:
-        """As `tell`, but a standby may stand in, and after a stop the nodes get a moment to confirm."""
+        """As `tell`, but a standby may stand in, and after a stop the nodes get a moment to confirm.
+
+        Only a leader starts the nodes, and a standby whose leader is silent may wait for minutes before it leads.
+        """
         give_up_at_s = time.monotonic() + CONFIRM_WITHIN_S
         while await self.tell() or await self._tell_a_standby():
-            if not (self.report and self.report.unmuted_nodes) or time.monotonic() > give_up_at_s:
+            answers = [it.report for it in self._each if it.is_in_touch and it.report]
+            is_alone = len(answers) < len(self._each) and self._gateways.lacks_standby(self.room.name)
+            if is_alone and not any(it.leads or it.is_stopped for it in answers):
+                if time.monotonic() > give_up_at_s + _TAKEOVER_S:
+                    return False
+            elif not (self.report and self.report.unmuted_nodes) or time.monotonic() > give_up_at_s:
                 return True
             await asyncio.sleep(_CONFIRM_EVERY_S)
         return False
