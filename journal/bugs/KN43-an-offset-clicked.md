@@ -8,7 +8,7 @@ Found by: a reading of the journal, at 7da82d50
 
 **Cause.** Only the filter took it out.
 
-**Fix.** It is taken out as a recording is read.
+**Fix.** It is taken out as a recording is read, if most blocks have it. At first any mean was, which cost gain after a faint second.
 Two more leads were not reproduced. No NaN reaches the filter: files have theirs zeroed, and both calls refuse it. A first half second that was 80 dB too loud left all 36 seconds right, at the same median of 19.3 dB.
 
 **Cost.** None.

@@ -21,6 +21,7 @@ from micmesh.proxy.captions.attendee_process import AttendeeProcess
 from micmesh.proxy.captions.attendees import Bulletin
 from micmesh.proxy.meetings import archive_reader
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
+from micmesh.proxy.transcripts.script import Script
 from micmesh.web.access import Access
 from tests.proxy.earlier import view_of
 
@@ -73,7 +74,7 @@ def test_a_reading_of_the_archive_whose_process_hangs_fails_and_so_holds_up_no_o
         asyncio.run(
             asyncio.wait_for(
                 ArchiveReader([], None, None).transcribe(
-                    view_of("m", "aspen", "Board", 0, 1, closed_at=1), [], {}, None
+                    view_of("m", "aspen", "Board", 0, 1, closed_at=1), [], Script(), None
                 ),
                 60,
             )

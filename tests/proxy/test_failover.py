@@ -85,7 +85,7 @@ def test_a_name_with_two_addresses_leads_to_the_one_that_answers(monkeypatch):
     async def story():
         async with two_proxies() as site:
             with socket.create_server(("127.0.0.2", site.front[1].port)):  # it accepts, and says nothing
-                assert await Client(f"venue.test:{site.front[1].port}", SECRET).rooms() == ["aspen"]
+                assert await Client(f"http://venue.test:{site.front[1].port}", SECRET).rooms() == ["aspen"]
 
     def look_up(name, *rest, real=socket.getaddrinfo, **named):
         addresses = ("127.0.0.2", "127.0.0.1") if name == "venue.test" else (name,)

@@ -34,7 +34,9 @@ class Recording:
         for step in BLOCK * max(1, len(samples) // BLOCK // _EXCERPTS), BLOCK:
             starts = range(0, len(samples) - 1, step)
             if levels := [*filter(None, (_level(samples[at : at + BLOCK]) for at in starts))]:
-                offset = float(np.median([it.mean() for at in starts if np.ptp(it := samples[at : at + BLOCK])]))
+                means = [it.mean() for at in starts if np.ptp(it := samples[at : at + BLOCK])]
+                low, middle, high = np.quantile(means, [0.25, 0.5, 0.75]).tolist()
+                offset = 0.0 if low <= 0 <= high else middle  # one of chance would be a step in any faint stretch
                 return cls(name, samples, _USUAL_RMS / 3 / float(np.median(levels)), [range(len(samples))], offset)
         return None
 
