@@ -1,6 +1,6 @@
 # KN21: A few `saved` came over two minutes late
 
-State: closed
+State: open
 
 Found by: [the independent check of the promises](../promise-checks.md), with seeds 950001 and 960101.
 
@@ -10,3 +10,7 @@ Found by: [the independent check of the promises](../promise-checks.md), with se
 
 Two causes that fit have been mended since: frames that were stored early [waited for the end of a starved survey](Q605-no-close-after-a-long-run-of-faults.md), and a frame [could miss every request for want of a report](ST1-lost-reports-held-saved-up.md).
 A `saved` behind a hole still waits for a minute after the last takeover, which is [X57](X57-live-frames-with-no-copy.md).
+
+Seed 583002 then broke P29 by 2 s, in a starved room with an archive server away: 53 frames waited up to 80 s. That was not traced.
+
+**Test.** `tests/gateway/test_saved_behind_a_hole.py::test_a_saved_behind_a_hole_comes_within_30_s_though_a_node_never_returns` is an expected failure for the one cause that is known.

@@ -91,7 +91,7 @@ def test_a_saved_says_how_many_frames_it_passes_over_soon_after_every_node_has_o
     assert b"skips" not in labels(told[1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X57: a node that is away may have the frames")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X57, KN21: a node that is away may have the frames")
 def test_a_saved_behind_a_hole_comes_within_30_s_though_a_node_never_returns() -> None:
     assert asyncio.run(saved_behind_a_hole(Core(), HAS_ALL_THE_FRAMES, 464))
 
