@@ -23,6 +23,7 @@ from micmesh.phones.sender import Sender
 from micmesh.phones.table import Table
 from micmesh.phones.wire import Report, Sound
 from tests.bridge.table import BEGINS_S, Phone
+from tests.bridge.test_absent_phones import carried_out
 from tests.phones.bench import RATE_HZ, asynchronous
 
 pytestmark = pytest.mark.slow
@@ -174,3 +175,18 @@ async def test_talkers_who_take_turns_are_no_slips(room, most, monkeypatch):
         it.sound = 0.3 * sounds[it.seat] / np.abs(sounds).max()
     await room.run_until(20)
     assert len(upsets) <= most
+
+
+FIRST = pytest.mark.xfail(raises=AssertionError, reason="GP1: a backlog that comes before the others' is not checked")
+
+
+@pytest.mark.parametrize("sooner_s", [0, pytest.param(3, marks=FIRST)])
+@asynchronous
+async def test_a_phone_that_was_carried_out_in_an_outage_gives_little_of_that(room, sooner_s):
+    (absent := room.phones[0]).sound = carried_out(0, 7).sound
+    await room.run_until(5)
+    await room.run_until(19 - sooner_s, away=room.phones)
+    await room.run_until(19, away=room.phones[1:])
+    await room.run_until(28)
+    assert_whole_and_in_time(room.phones[1:], 2, 27)
+    assert np.isnan(absent.between(9.5, 28)).all()

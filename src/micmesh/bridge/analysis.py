@@ -74,6 +74,12 @@ def _whereabouts(heard: dict[int, Heard], clarities: dict[Pair, float]) -> dict[
     return found | {it: False for pair in clarities if clarities[pair] > CLEAR and {*pair} - gone for it in pair}
 
 
+def find_elsewhere(heard: dict[int, Heard]) -> dict[int, bool]:
+    """For a segment of a backlog, from which nothing else is learned."""
+    spectra = whitened(np.array([_faded(it.sound) for it in heard.values()]) * _TAPER)
+    return _whereabouts(heard, OffsetFinder().push(dict(zip(heard, spectra, strict=True))))
+
+
 class Analyst:
     def __init__(self) -> None:
         self._offsets, self._rates = OffsetFinder(), RateFollower()

@@ -12,7 +12,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from micmesh.bridge.analysis import Analyst, Findings
+from micmesh.bridge.analysis import Analyst, Findings, find_elsewhere
 from micmesh.bridge.dated import Dated
 from micmesh.bridge.device import Device
 from micmesh.bridge.outages import Outages
@@ -65,7 +65,7 @@ class Bridge:
         self._numbers = count()
         self._analyst = Analyst()
         self._next_segment, self._has_job_out = 0, False
-        self._common_ppm = 0.0
+        self._common_ppm, self._checked_segment = 0.0, 0
 
     def join(self, device: str, rate_hz: int, now_s: float) -> None:
         """A new numbering begins. If the device was here before, its rate and its levels are remembered."""
@@ -134,6 +134,7 @@ class Bridge:
 
     def take_job(self, now_s: float) -> Callable[[], Findings] | None:
         """About once a second there is one. Its result must go to `finish`."""
+        self._check_the_backlog(now_s)
         number = math.floor((now_s - _SEGMENT_WAIT_S) * RATE_HZ / SEGMENT) - 1
         if self._has_job_out or number < self._next_segment:
             return None
@@ -169,6 +170,14 @@ class Bridge:
                 self._learn_the_paths(date, now_s)
         for it in sounding:
             it.set_rate(findings.ppm.get(it.number, 0.0) + self._common_ppm)
+
+    def _check_the_backlog(self, now_s: float) -> None:
+        """Jobs see only the present, and a device may have been carried out during the outage."""
+        behind = [it for it in self._sounding(now_s) if it.is_catching_up and it.is_used]
+        number = min((it.heard_until for it in behind), default=0) // SEGMENT - 1
+        if len(behind) > 2 and number != self._checked_segment:
+            self._checked_segment, heard = number, {it.number: it.segment(number) for it in behind}
+            self._find_the_absent([it for it in self._sounding(now_s) if it.is_placed], find_elsewhere(heard))
 
     def _is_the_network_slow(self, now_s: float) -> bool:
         """Devices that fail to count a pause do so one at a time."""
