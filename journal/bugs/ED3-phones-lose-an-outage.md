@@ -1,13 +1,28 @@
 # ED3: Speech in an outage of the phones' Wi-Fi is lost
 
-State: open
+State: partly fixed
 
 Found by: a tester of phones and files, at 7da82d50
 
 **How it showed.** With nothing passing for 6 s, 5 s of speech were in no stream. With the bridge killed once, 7 and 8 s were.
 
-**Cause.** A device keeps one second, and the bridge asks for no more.
+**Cause.** A device kept one second, and the bridge asked for no more. A node also denied any sound that was over 5 s late, which is final.
 
-**The fix to try.** Let devices keep minutes, and let the bridge ask for the spans in which it knows that the room listened. That changes their protocol.
+**Fix.** A device keeps two minutes, and an order names the samples from a time of listening. The bridge tells each node what may still come. [The decision](../phones-backlog.md) has the rules, the costs and three failures.
 
-**Test.** `tests/phones/test_outage.py`, as a strict expected failure. No fix has been tried yet.
+**What is left.** If the room stops listening after the bridge has died and before the new one has placed the devices, the speech since its death is lost: the bridge places devices only by present sound.
+Of several mutes in one outage, what lies between them is lost. A device gives up its backlog if it stalls or reloads, and a phone that was joining has none. No fix has been tried for these.
+About 0.4 s are left out on either side of a mute that a device missed.
+
+**Test.** `tests/phones/test_outage.py`, `test_backlogs.py` (with a strict expected failure for the first remainder), `test_twins.py`, and `tests/node/test_owed_by_a_bridge.py`.
+
+**Rerun.** The script threw away a sender's answers to orders, which now carry all sound, so a copy sends them. Seconds of speech that were in no stream, of 45:
+
+| Fault | Missing |
+|---|--:|
+| 6 s outage | 0, 0, and 1 from before the outage, in three rooms |
+| Bridge killed | 0, 1 and 0. That one lay in open streams with no lost frame, and was not traced |
+| None | 0 |
+| 30 s outage; 19 s before anybody had a stream | 0; 0 |
+| 25 s, in which the meeting closes | 0 before the close |
+| 25 s, with a whole mute in it | The mute, and the second of the unmute |

@@ -1,6 +1,6 @@
 # TL7: The bridge throws away resent sound if the round trip is over 40 ms
 
-State: open
+State: fixed
 
 Found by: a tester of the clients and connectors
 
@@ -9,6 +9,10 @@ The first run was also short of processor time. Whether those seconds were silen
 
 **Cause.** `Intake.take` (`bridge/intake.py`) waits `_RESEND_S`, which is 40 ms, and then writes a hole. The resent block comes after that, and is dropped as a repeat. So each lost datagram is a hole for good, though the bridge received its sound.
 
-**The fix to try.** Stop waiting for the sake of live frames, but put late sound into its hole, and give it to the node for its recording. The wait could also follow the round trip, up to `MOST_WAIT_S`.
+**Fix.** Later packets wait behind a missing one for 0.5 s, in which it is asked for five times. That wait does not count as the device's lateness. Filling the hole afterwards was not tried, since a node records only in order.
 
-**Test.** `tests/bridge/test_late_resends.py`, as a strict expected failure.
+**Cost.** The frames that wait are degraded, as they were with a hole.
+
+**Test.** `tests/bridge/test_late_resends.py`, and `test_a_slow_or_lossy_network_loses_nothing`.
+
+**Rerun.** In two runs no second was missing, and 14% of frames were degraded.
