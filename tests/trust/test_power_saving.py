@@ -52,9 +52,10 @@ def test_clocks_are_close_enough_for_a_stream_to_change_microphones_while_multic
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN35: beacons that are held so long leave clocks apart")
 def test_they_are_also_if_it_is_held_for_three_beacons():
-    room = ClockRoom(seed=1, nodes=12, radio=Radio(loss=0.02, wifi=Wifi(driver_us=300, dtim_ms=307.2)))
-    room.run_to(20)
-    assert np.ptp(room.errors_s(10, 20, list(room.lives)), axis=0).max() < 2e-3
+    for seed in range(1, 41):  # only some rooms show it
+        room = ClockRoom(seed=seed, nodes=12, radio=Radio(loss=0.02, wifi=Wifi(driver_us=300, dtim_ms=307.2)))
+        room.run_to(20)
+        assert np.ptp(room.errors_s(10, 20, list(room.lives)), axis=0).max() < 2e-3
 
 
 @pytest.mark.parametrize(
