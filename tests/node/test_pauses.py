@@ -40,10 +40,11 @@ def test_it_pauses_if_it_would_mute_loud_sound_that_nobody_accounts_for():
     assert reports(after_a_turn(True), OURS, [replace(another_voice(0.4, 0.1), active=0.01)], False) == [Pause(1, 100)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A7: such pauses made storms worse, and were taken back")
 def test_with_no_loudspeakers_a_wrong_doubt_ends_a_stream_before_a_neighbour_outweighs_its_talker():
     """The talker has said 60 frames' worth, and each of the neighbour's frames is worth 8."""
     said = reports(after_a_turn(False), OURS, [another_voice(0.2, 0.001)] * 8, True, in_doubt=True)
-    assert 1 <= said.index(Pause(1, 100)) <= 3
+    assert Pause(1, 100) in said[:4]
 
 
 @pytest.mark.parametrize(

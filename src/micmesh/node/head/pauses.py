@@ -1,9 +1,8 @@
 """Silence says that a stream's talker is not speaking. A stream that cannot say so pauses: it ends until they speak.
 
 Loudspeakers make another voice as loud as the talker's own, at every microphone. Silence may then hide their words,
-and the bare microphone would soon make the stream another person's. So would any more of it, in a stream that has
-already let in much. The head goes on filtering the place, and tells the coordinator of the next onset there.
-See journal/paused-streams.md.
+and the bare microphone would soon make the stream another person's. The head goes on filtering the place, and tells
+the coordinator of the next onset there. See journal/paused-streams.md.
 """
 
 from collections import Counter
@@ -53,7 +52,7 @@ class Pauses:
             return None
         # A stream that is open for a place with none may be all that has its talker's words there.
         is_idle = guard.is_silent or self._another_stream_speaks(plan, group)
-        must_pause = guard.is_mixed or (guard.others_are_amplified and is_idle)
+        must_pause = guard.others_are_amplified and (is_idle or guard.is_mixed)
         return Pause(group.track, group.stream) if must_pause else None
 
     def _another_stream_speaks(self, plan: Plan, group: Group) -> bool:
