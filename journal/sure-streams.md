@@ -1,4 +1,4 @@
-*Current.* It follows [purity.md](purity.md).
+*Current,* but for its doubt of a stream's own track, and the doubts that it never mutes: [paused-streams.md](paused-streams.md) replaces those. It follows [purity.md](purity.md).
 
 # A stream is silent only while it is sure of its talker
 

@@ -4,6 +4,8 @@ State: partly fixed
 
 Found by: the review of 0b20f5c, in its check of the promises.
 
+Also: KN29, WK9, WK43
+
 **How it showed.** In 1 frame of 370 to 730 with no fault, and in 2.4% under the audit's faults.
 
 **Cause.** Part of it cannot be mended. Let two histories give the same microphone signals, with noises n1 and n2 at the reference. The frame is the same in both. The promise in the second keeps it within 1.122 |n2| of
@@ -47,3 +49,6 @@ and the one after it, and `tests/dsp/test_tracker.py::test_a_track_leaps_to_anot
 **Cost.** [The paired rooms](../fixes.md#the-second-batch) have the figures.
 
 **Later,** streams were made to [mute only while they are sure of their talkers](../sure-streams.md), which also traces KN29. In 60 fresh rooms misses went only from 594 to 568. That page lists the kinds that are left.
+
+**Later still,** a stream that can be neither silent nor open [ends until its talker speaks](../paused-streams.md). That holds under loudspeakers. In 60 fresh rooms misses went from 696 to 348, which is about 1 frame in 500. That page has the kinds that are left, with what was tried for each.
+Its tests are `tests/node/test_pauses.py`, and the last of `tests/lab/test_amplified_room.py`.

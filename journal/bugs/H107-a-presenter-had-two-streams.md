@@ -17,3 +17,5 @@ Found by: playing 14 fresh rooms with a presenter. Four had it, with 18 to 87 mi
 The expected failure is `tests/dsp/test_talkers.py::test_a_presenter_who_sounds_a_little_different_at_another_place_gets_no_second_stream`.
 
 **Cost.** Somebody who sounds like a holder, and has never spoken at once with them, gets a new, linked stream at each turn.
+
+**Later,** a double [ends until its talker speaks](../paused-streams.md), 0.4 s after the voice has left it. Keynote 7103 had 78 misses in one, and now has none there.

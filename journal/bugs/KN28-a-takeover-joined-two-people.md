@@ -24,3 +24,5 @@ A room of one microphone is excepted, since no head can judge it. A plain link i
 **Test.** `tests/gateway/test_splices.py::test_a_stream_marks_what_it_lets_in_until_it_has_carried_its_talker_for_a_second`
 
 **Cost.** More degraded frames in a stream's first second, and in the rests after a takeover.
+
+**Later,** three fresh storms had 46 takeovers, none of which changed its talker by the checker, and no jump ([the figures](../paused-streams.md#under-faults)). With a roving microphone, one did at 92963b18. The expected failure is `tests/gateway/test_resting_takeover.py`.

@@ -1,6 +1,6 @@
 # O142: Behind noise gates most frames were degraded
 
-State: open
+State: partly fixed
 
 Found by: a tester of U52's fix, on virtual time.
 
@@ -29,3 +29,7 @@ The second room's frames cannot keep the promise in 16 bits, so the first room's
 **Test.** `tests/dsp/test_guard.py::test_a_plain_frame_with_noise_of_its_own_is_not_faint_because_a_gate_was_closed_before` (an expected failure).
 
 **Cost.** None.
+
+**Later,** the hidden misses were mended. For 10 s of sound after a reference has closed to digital silence, and up to 60 s if it often does, its floor counts as too faint to know.
+A room like the last had 94 misses, and has none, with 81% of its frames degraded, from 24%. An ordinary room with such gates went from 58% to 66%. The gain is the same.
+The test is `tests/dsp/test_guard.py::test_a_gate_that_closes_to_digital_silence_may_hide_a_faint_room_for_a_while`. The needless marks stay, as proved above.

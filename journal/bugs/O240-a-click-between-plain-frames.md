@@ -27,3 +27,7 @@ Of the eight misses, three follow a filtered frame whose error is 30 dB greater 
 The expected failure is `tests/dsp/test_guard.py::test_a_very_clean_passthrough_keeps_its_1_db_after_a_filtered_frame`.
 
 **Cost.** The filter lets more of 30 to 50 Hz through: it is 17 dB down at 40 Hz. No figure changed for that.
+
+**Later,** a passthrough was marked as degraded if the frame before it, filtered or silent, has a foretold error of over 25 dB above its microphone's floor. That test now passes.
+Three rooms with `snr_db` of 46 and 52 had 12% of degraded frames, from 9%, at the same gain. They had one miss with that and without, so they show only its cost.
+An error that the net does not foretell still rings, which is that test's second case, an expected failure.

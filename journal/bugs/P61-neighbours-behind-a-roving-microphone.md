@@ -30,3 +30,5 @@ A stream that passes 0 dB is the presenter's, with hundreds of misses. Muting on
 
 **Later,** the attempt was put back [with a bound](../sure-streams.md): a doubt is muted only to keep a stream its talker's, and no stream waits under loudspeakers. That ends the third cause, and most of the second.
 The first is open, and so is a talker at a new track whom nothing doubts: `tests/dsp/test_talkers.py::test_a_talker_who_takes_the_microphone_at_a_new_place_is_doubted_there`, an expected failure.
+
+Under loudspeakers a stream now also [ends until its talker speaks](../paused-streams.md), so one that has gone to a neighbour is not silent through their later turns. The neighbours are still mixed up, and that now shows as a wrong link.

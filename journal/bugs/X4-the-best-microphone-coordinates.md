@@ -48,3 +48,6 @@ Four rooms of 14 nodes and three restless talkers (seeds 4001 to 4004, 26 s, vir
 **Cost.** Protocol: `Rankings.near`, which older stations ignore; rankings go twice a second, for up to 12 kbps more. In those rooms 25.0% of frames were late, against 25.5%; in the seven, 25.7% against 22.6%, which includes sound that is now fetched after jams. In a jam of 250 kbps they wait a second longer, on average.
 In five calm pairs of 14 nodes, in which a talker's first best node was made to coordinate, (1) changed the gain by -0.7 to +2.6 dB, and +0.7 in the mean.
 A coordinator that sends repeats a lost signal late while it tracks, which may cost its talker more degraded frames: [runs of real processes](../attacks.md#fallbacks-and-load) were too noisy to tell.
+
+**A later attempt was not kept.** A frame with a fragile end was itself replaced by the far better microphone, so that nothing holds the next one. The expected failure then passes, so a fix is possible after all.
+But it showed no benefit in four real rooms. Two did not change at all, one of them with fallbacks 4.3 dB below the best. A third had 1.0% of degraded frames for 0.7%, and the fourth took another course. It was not tried under faults.

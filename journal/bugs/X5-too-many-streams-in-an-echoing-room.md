@@ -4,6 +4,8 @@ State: partly fixed
 
 Found by: [the independent check of the promises](../promise-checks.md#seed-850001-at-3d6d4c4), with seed 850001.
 
+Also: KN50
+
 **How it showed.** In [the check of seed 850001](../promise-checks.md), a room of 12 nodes had up to eight streams at once. Its three talkers sway by 15 cm and turn their heads, and it
 echoes for 0.5 s. Two heads had three or four streams each, on cores that were 95% busy, and rested 34 times. Four streams were still degraded, or degraded again, 30 s after the last fault.
 [C8](C8-A9-a-resting-head-keeps-its-streams.md) moves nothing while every head is queueing. On virtual time no head rests, and both 0b20f5c and 3d6d4c4 reach seven streams.
@@ -34,3 +36,5 @@ The mesh is still played once, but only a spare stream that lasts for most of th
 The room's sway changed nothing in 24 rooms given to the tracker alone. In nine with nodes at one end it cost 0.1 dB, and took the changes of track from 4 to 2.
 Protocol: a `TrackSnapshot` is one byte longer. Its effect on whole rooms under faults was not measured.
 The overload was not run again as real processes. Under faults, one room of swaying talkers still had doubles, from [another cause](A7-the-1-db-promise-is-missed.md).
+
+`tests/audit/test_echoing_room.py` demands of every run again that it has no spare stream, as an expected failure that no timeout can satisfy (KN50).
