@@ -91,7 +91,8 @@ So that part is gone, and under loudspeakers no stream goes back through a blind
 | 7403 | not run | 82, 7, 0 | 38, 2, 0 |
 | 7404, with a roving microphone | 19, 4, 1 | 34, 30, 0 | 36, 45, 0 |
 
-Fallbacks soon outweigh the talker of a short stream. So no stream pauses for a minute after a change of coordinator, or a loss of sketches. That was not measured.
+Fallbacks soon outweigh the talker of a short stream. So no stream pauses for a minute after a change of coordinator, or a loss of sketches.
+That room then had 5 wrong links, but 151 misses and one `order_takeover`. So a lasting stream has its old fault back for that minute. Two people under one name were judged the worse. It is one room.
 
 ## What is left
 | Kind | Tried | To try |

@@ -25,4 +25,4 @@ A room of one microphone is excepted, since no head can judge it. A plain link i
 
 **Cost.** More degraded frames in a stream's first second, and in the rests after a takeover.
 
-**Later,** three fresh storms had 46 takeovers, none of which changed its talker by the checker, and no jump ([the figures](../paused-streams.md#under-faults)). With a roving microphone, one did at 92963b18. The expected failure is `tests/gateway/test_resting_takeover.py`.
+**Later,** three fresh storms had 46 takeovers, none of which changed its talker by the checker, and no jump ([the figures](../paused-streams.md#under-faults)). A fourth, with a roving microphone, had one that did, as it had at 92963b18. The expected failure is `tests/gateway/test_resting_takeover.py`.
