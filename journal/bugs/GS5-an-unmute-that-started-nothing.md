@@ -1,6 +1,6 @@
 # GS5: An unmute was confirmed while no gateway could start the nodes
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of the fixes of leading, with real processes.
 
@@ -13,3 +13,6 @@ Found by: a tester of the fixes of leading, with real processes.
 **Cost.** A muted room cannot begin to listen during that wait, unless its gateway is started without `--standby`.
 
 **Test.** `tests/proxy/test_missed_mutes.py::test_an_unmute_is_not_confirmed_while_only_a_standby_that_waits_has_it`.
+
+The meeting is not `confirmed` meanwhile. **Open:** what is said in that wait is still in no stream. Letting the standby order the start was not tried.
+`tests/gateway/test_unmuting_with_no_leader.py` is an expected failure.

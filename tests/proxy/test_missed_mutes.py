@@ -222,7 +222,7 @@ def test_an_unmute_is_not_confirmed_while_only_a_standby_that_waits_has_it(archi
                 await opening(client := Client(outer.url))
             await client.request("POST", *CURRENT, "mute")
             await unheard_order(client, "unmute")
-            assert standby.listening.state.stop is None
+            assert standby.listening.state.stop is None and not (await client.request("GET", *CURRENT))["confirmed"]
 
     asyncio.run(story())
 

@@ -131,10 +131,19 @@ class Liaison:
 
     def is_confirmed(self, meeting: MeetingView) -> bool:
         """As `is_in_effect`, but what the nodes have confirmed stands while no gateway answers."""
-        if meeting.state == "open" or (latest := self.room.ledger.latest) is None or latest.meeting != meeting.id:
+        if meeting.state == "open":
+            return not self._awaits_a_leader
+        if (latest := self.room.ledger.latest) is None or latest.meeting != meeting.id:
             return True
         report = self.report_on(meeting)
         return CONFIRMED + meeting.label in meeting.notes and not (report and report.unmuted_nodes)
+
+    @property
+    def _awaits_a_leader(self) -> bool:
+        """The room is to listen, and the one of its gateways that answers does not lead."""
+        answers = [it.report for it in self._each if it.is_in_touch and it.report]
+        is_alone = 0 < len(answers) < len(self._each) and self._gateways.lacks_standby(self.room.name)
+        return is_alone and not any(it.leads or it.is_stopped for it in answers)
 
     def knows_the_code(self, meeting: MeetingView) -> bool:
         """One that it did not make itself may have been replaced, for all but the archive knows."""
@@ -189,9 +198,7 @@ class Liaison:
         """
         give_up_at_s = time.monotonic() + CONFIRM_WITHIN_S
         while await self.tell() or await self._tell_a_standby():
-            answers = [it.report for it in self._each if it.is_in_touch and it.report]
-            is_alone = len(answers) < len(self._each) and self._gateways.lacks_standby(self.room.name)
-            if is_alone and not any(it.leads or it.is_stopped for it in answers):
+            if self._awaits_a_leader:
                 if time.monotonic() > give_up_at_s + _TAKEOVER_S:
                     return False
             elif not (self.report and self.report.unmuted_nodes) or time.monotonic() > give_up_at_s:
