@@ -38,3 +38,6 @@ Other seeds had lost 2 and 3 before these changes, with 61 to 115 in another's f
 
 In three real-day rooms, a stream had 0 to 4 frames that were lost in a rest and sent as a microphone. In 18 of 19 streams the guard's open rests leaked more than those, and the other had next to none of either.
 Of ten nameless streams, one had no talker, and so counted as a ghost. Neither was changed.
+
+A real day (seeds from 900500) ran at 7da82d50 and at fa24c039, which has changes to identity too. Without loudspeakers 45 and 51 rooms finished, so they are not all pairs.
+The median gain went from 9.5 to 9.1 dB, leak from -26.4 to -25.5 dB, and ghosts from 11 to 56. So the ghosts are not mended.

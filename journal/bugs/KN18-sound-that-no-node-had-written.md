@@ -15,5 +15,6 @@ Found by: a reader of the documents.
 **Open.** They write 2 s at a time, so that much goes with a power cut. No fix can save the last write. A node that reboots with no room time loses its sound, and so does an outage of over 45 minutes; neither was tried.
 
 **Cost.** Every restart of a gateway makes the nodes code and write some seconds of sound.
+That shifted a seeded catch-up past its 25 s. So a second look now waits, for up to 70 s, while fetches use all the spare air.
 
 **Test.** `tests/gateway/test_remarks.py::test_a_short_outage_of_the_gateway_is_fetched_though_every_node_reboots_in_it`. Its case `[11.5]` is the expected failure.

@@ -3,9 +3,11 @@
 import math
 from collections import Counter
 from collections.abc import Iterator, Mapping
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack
 from functools import cache
 from itertools import count, pairwise
+from multiprocessing import get_context
 from unittest.mock import patch
 
 import numpy as np
@@ -67,7 +69,8 @@ def test_speech_is_not_lost_if_every_node_reboots_in_a_jam() -> None:
 @pytest.mark.slow
 def test_in_twenty_such_rooms_no_talker_is_lost_and_many_have_no_speech_twice() -> None:
     """One room in five has some twice (Q604)."""
-    rooms = [copies_through_a_reboot_in_a_jam(seed) for seed in range(1, 21)]
+    with ProcessPoolExecutor(4, get_context("fork")) as pool:  # a fork keeps the fixture's patches
+        rooms = list(pool.map(copies_through_a_reboot_in_a_jam, range(1, 21)))
     assert min(map(min, rooms)) >= 1 and rooms.count([1, 1]) >= 13, rooms
 
 

@@ -168,7 +168,9 @@ def test_a_long_outage_is_not_dated_by_a_stream_from_before_the_power_cut_that_b
         assert len(past) == pytest.approx(2 / SLOT_S, abs=2) and all(map(has_its_sound, past))
 
 
-_TOO_MUCH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O221: a gateway that must exit has 21 s")
+_TOO_MUCH = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="O221, KN19: a gateway that must exit has 21 s"
+)
 
 
 @pytest.mark.slow

@@ -15,6 +15,7 @@ from micmesh.web.alarms import Alarm
 _ASK_EVERY_S = 1.0
 _BEHIND_SLOTS = round(3 / SLOT_S)
 _LEAST_BLIND_SLOTS = 3  # the tracker's windows on either side reach across fewer
+_PATIENT_SLOTS = round(70 / SLOT_S)  # a second look that begins by then still ends in time
 _GIVEN_UP_SLOTS = round(10 / SLOT_S)  # at once
 _GONE_SHOWN_S = 600.0
 
@@ -63,4 +64,6 @@ class HearingReader:
         if (self.blind or self.unread_from < math.inf) and (is_urgent or now_s >= self._ask_at_s):
             self._ask_at_s, self._has_answer = now_s + _ASK_EVERY_S, False
             first, stop = next(iter(self.blind), (0, 0))
+            if self._context.budget.is_short and now_slot - first < _PATIENT_SLOTS and self.stop_slot == math.inf:
+                first = stop = 0  # a second look would take air from the catch-up, which must end before any is judged
             self._context.link.send(inbox_topic(coordinator), HearingsRequest(self.read_slot, (int(first), int(stop))))
