@@ -57,7 +57,6 @@ def test_erasing_a_talker_does_not_destroy_what_another_said_in_an_object_that_m
             assert found.lacking or not destroyed.overlap(LOST.captured_at, LOST.captured_at + 0.01)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="GA5: a clip does not ask what is missing")
 def test_a_clip_of_lost_sound_is_refused(capsysbinary):
     @play
     async def _(venue):

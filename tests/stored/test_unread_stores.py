@@ -32,7 +32,6 @@ def test_no_search_is_whole_before_a_restored_venue_has_read_its_store(tmp_path)
         assert status == 503 or not found["whole"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="GA4: orders under an unknown key are passed over")
 def test_a_backup_under_another_archive_token_brings_back_no_revoked_token(tmp_path):
     with unpacked(tmp_path) as venue:
         venue.start_the_archive()

@@ -124,6 +124,10 @@ class OrderCopies:
         for name in (_Name(*it.groups()) for it in map(_NAME.fullmatch, listed) if it):
             if name.key in self._keys:
                 names[name.tag].append(name)
+        if any(it[1] not in names for it in map(_NAME.fullmatch, listed) if it):
+            raise StoreError(
+                f"the store's {self._folder} was written with another archive token; start this server once with that"
+            )
         drafts, self._drafts = self._drafts, {f"{self._folder}/{it}" for it in listed if it.endswith(".draft")}
         return names, sorted(drafts & self._drafts)
 

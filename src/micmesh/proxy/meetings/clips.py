@@ -126,7 +126,10 @@ def _main(urls: Sequence[str]) -> None:
 async def _answer(servers: Servers, clip: Clip) -> None:
     servers.meeting, servers.sight = clip.meeting, clip.sight
     try:
-        answer = _Answer(await cut(clip, (frame async for frame, _ in spans.frames_of(servers, clip.room, clip.span))))
+        kept = spans.kept_of(servers, clip.room, clip.span, missing := spans.Missing())
+        answer = _Answer(await cut(clip, (it.frame async for it in kept)))
+        if missing.is_short or any(it.stream in clip.streams for it in missing.because("damaged")):
+            raise InputError("some of that sound is damaged, or on an archive server that did not answer")
     except InputError as error:
         answer = _Answer(problem=str(error))
     packed = msgspec.msgpack.encode(answer)
