@@ -30,3 +30,11 @@ def test_it_stays_out_when_another_phone_stops(stops):
 def test_the_second_of_four_to_leave_is_left_out_too(first_leaves_s):
     Table(Phone(0), Phone(1), carried_out(2, first_leaves_s), second := carried_out(3, 8)).run_until(14)
     assert np.isnan(second.between(11, 14)).all()
+
+
+def test_phones_that_stay_are_used_though_most_have_left_together():
+    def carried(sound):
+        return np.concatenate([sound[: 6 * RATE_HZ], sound[: 26 * RATE_HZ][::-1]])
+
+    table = Table(Phone(0), Phone(1), *(Phone(it, shape=carried) for it in (2, 3, 4))).run_until(12)
+    assert not any(np.isnan(it.between(2, 11)).any() for it in table.phones[:2])

@@ -4,7 +4,6 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 import numpy as np
-from scipy.cluster.hierarchy import DisjointSet
 
 from micmesh.bridge.levels import LevelFollower
 from micmesh.bridge.offsets import CLEAR, OffsetFinder
@@ -30,7 +29,6 @@ class Heard:
     breaks: int  # it rises whenever the device's earlier sound may no longer fit its later
     is_placed: bool
     is_used: bool
-    is_elsewhere: bool
 
 
 @dataclass
@@ -52,26 +50,15 @@ def _faded(sound: Samples) -> Samples:
     return np.asarray(np.nan_to_num(sound) * (1 - 2 * np.convolve(missing, _FADE, "same")).clip(0) ** 2, np.float32)
 
 
-def _is_lively(sound: Samples) -> bool:
-    quiet, loud = np.quantile(np.square(sound).reshape(-1, 512).mean(axis=1), [0.05, 0.8])
-    return bool(loud > quiet * 10 ** (_LIVELY_DB / 10))
-
-
-def _whereabouts(heard: dict[int, Heard], clarities: dict[Pair, float]) -> dict[int, bool]:
-    """Devices are elsewhere if they have lively sound of their own, and a greater number have heard none of that.
-
-    One is back when it clearly shares sound with a device that is not elsewhere.
-    """
-    parties = DisjointSet({it for pair in clarities for it in pair})
-    for pair in (it for it, clarity in clarities.items() if clarity >= _CHANCE):
-        parties.merge(*pair)
-    whole = {it for it in parties if heard[it].is_placed and not np.isnan(heard[it].sound).any()}
-    gone, found = {it for it in parties if heard[it].is_elsewhere}, dict[int, bool]()
-    for party in (it & whole for it in parties.subsets()):
-        if len(party) < len(whole - party - gone) and all(_is_lively(heard[it].sound) for it in party):
-            found |= dict.fromkeys(party, True)
-    gone |= found.keys()
-    return found | {it: False for pair in clarities if clarities[pair] > CLEAR and {*pair} - gone for it in pair}
+def _whereabouts(heard: dict[int, Heard], clarities: dict[int, float]) -> dict[int, bool]:
+    """A device is elsewhere if it has lively sound of its own, and two others or more have heard none of that."""
+    found = {it: False for it, clarity in clarities.items() if clarity > CLEAR}
+    whole = [it for it in clarities if heard[it].is_placed and not np.isnan(heard[it].sound).any()]
+    for it in (it for it in whole if len(whole) > 2 and clarities[it] < _CHANCE):
+        quiet, loud = np.quantile(np.square(heard[it].sound).reshape(-1, 512).mean(axis=1), [0.05, 0.8])
+        if loud > quiet * 10 ** (_LIVELY_DB / 10):
+            found[it] = True
+    return found
 
 
 def find_elsewhere(heard: dict[int, Heard]) -> dict[int, bool]:

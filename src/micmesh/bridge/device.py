@@ -169,9 +169,7 @@ class Device:
     def segment(self, number: int) -> Heard:
         middle = (number + 0.5) * SEGMENT
         sound = self.sound(number * SEGMENT, SEGMENT)
-        return Heard(
-            sound, self.position(middle) - middle, self.breaks, self.is_placed, self.is_used, self.is_elsewhere
-        )
+        return Heard(sound, self.position(middle) - middle, self.breaks, self.is_placed, self.is_used)
 
     def give(self, wait_s: float) -> list[Dated]:
         """What is new for its node. Sound that is in doubt waits, and is given late if it proves right."""
