@@ -8,7 +8,6 @@ from tests.bridge.table import Phone, Table
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(raises=AssertionError, reason="GP2: the greater party is taken for the room")
 def test_phones_that_stay_are_heard_when_most_are_carried_out():
     def carried(sound):
         return np.concatenate([sound[: 6 * RATE_HZ], sound[: 26 * RATE_HZ][::-1]])
