@@ -6,6 +6,7 @@ import pytest
 
 from micmesh.phones.device import Line
 from micmesh.phones.receiver import Receiver
+from micmesh.phones.sender import Sender
 from micmesh.phones.wire import Report, Sound, State
 from tests.phones.bench import Bench
 
@@ -35,3 +36,15 @@ def test_a_second_run_waits_while_the_first_reports(tmp_path):
         table.take_report(device, report, lines[run], at_s)
     assert State.LISTENING in {it.state for it in orders[1]}
     assert State.DISMISSED not in {it.state for it in orders[1]}
+
+
+@pytest.mark.parametrize("block", [480, 128])
+def test_all_of_the_real_senders_sound_is_taken(block):
+    sender, receiver, taken, reports = Sender(7, 48_000), Receiver(Random(0)), [], 0
+    receiver.listen(0.0, 0.0)
+    for first in range(0, 30 * 48_000, block):
+        for report in sender.capture(bytes(2 * block), now_s := first / 48_000):
+            reports += 1
+            receiver.take_report(report, now_s)
+            taken += [receiver.take_sound(it, now_s)[0] for it in sender.receive(receiver.order(7, State.STOPPED))]
+    assert all(taken) and sum(it.stop - it.first for it in taken) > 29 * 48_000 and reports + len(taken) < 30 * 400
