@@ -13,3 +13,5 @@ Found by: a tester of the clients and connectors, at 92963b18
 **Cost.** None.
 
 **Test.** `tests/proxy/test_crossing_transcripts.py`
+
+**Rerun.** The tester's script still exits with 1, since it takes any failure for a refusal. The guest, the export and the search then agreed.

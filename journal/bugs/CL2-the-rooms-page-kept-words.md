@@ -13,3 +13,5 @@ Found by: a tester of the clients and connectors, at 92963b18
 **Cost.** None.
 
 **Test.** `tests/proxy/test_crossing_transcripts.py`, in Chromium.
+
+**Rerun.** The tester's script no longer showed it, once.

@@ -13,3 +13,5 @@ Found by: a tester of the clients and connectors, at 92963b18
 **Cost.** Each search sets about four of those, until none is left.
 
 **Test.** `tests/proxy/test_crossing_transcripts.py`
+
+**Rerun.** The tester's script no longer showed it, once.

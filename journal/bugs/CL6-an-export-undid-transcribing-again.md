@@ -13,3 +13,5 @@ Found by: a tester of the clients and connectors, at 92963b18
 **Cost.** A stored line has one more field, and a meeting one more note. Older ones count as 0.
 
 **Test.** `tests/proxy/test_crossing_transcripts.py`
+
+**Rerun.** The tester's script no longer showed it, once.

@@ -13,3 +13,5 @@ Found by: a tester of the clients and connectors, at 92963b18
 **Cost.** Words of the last second that no draft had are only in the transcript.
 
 **Test.** `tests/proxy/test_crossing_transcripts.py`, in Chromium.
+
+**Rerun.** The tester's script no longer showed it, once.

@@ -1,6 +1,6 @@
 # GA4: A backup that is restored under another archive token brings revoked tokens back
 
-State: open
+State: fixed
 
 Found by: a tester of the archive's fixes, on real processes
 
@@ -9,6 +9,10 @@ An owner's token that had been revoked before the backup got 200, and opened a m
 
 **Cause.** `OrderCopies._list_the_store` passes over objects whose key it lacks. So `KeepOrders` succeeds, and the store counts as read.
 
-**The fix to try.** Raise StoreError for them, as `RoomStore` does for sound, at least until the server has declared its store.
+**Fix.** The store counts as unread while any meeting's orders are only under a key that the server lacks.
+
+**Cost.** Tokens get 503 until the server has had the right one.
+
+**Rerun.** The tester's script no longer showed it, once.
 
 **Test.** `tests/stored/test_unread_stores.py::test_a_backup_under_another_archive_token_brings_back_no_revoked_token`

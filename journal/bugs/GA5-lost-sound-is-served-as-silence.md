@@ -1,6 +1,6 @@
 # GA5: A clip of lost sound is silence, and transcribing it again gives up its lines
 
-State: open
+State: partly fixed
 
 Found by: a tester of the archive's fixes, on real processes
 
@@ -9,6 +9,8 @@ Found by: a tester of the archive's fixes, on real processes
 
 **Cause.** `clips._answer` reads its frames with no `Missing`. And a new reading replaces the old lines whether or not it has their sound.
 
-**The fix to try.** Refuse a clip whose `Missing` is a fault. Keep the old lines of sound that the new reading lacks.
+**Fix.** Such a clip is refused, as the tester's script then showed.
+
+**The fix to try** for the rest: keep the old lines of sound that the new reading lacks.
 
 **Test.** `tests/archive/test_absent_sound.py::test_a_clip_of_lost_sound_is_refused`. The lines have none yet.

@@ -13,3 +13,5 @@ Found by: a tester of the fixes to words, at 7da0276c
 **Cost.** One more write of the orders for each correction.
 
 **Test.** `tests/proxy/test_crossing_transcripts.py`
+
+**Rerun.** The tester's script no longer showed it, once.

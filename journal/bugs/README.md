@@ -5,107 +5,117 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 24
+## Open: 22
 
 | Id | What happened |
 |---|---|
-| [C10](C10-a-plan-that-was-never-told.md) | A client without `epoch=` misses a plan that was stored and never told |
-| [ED3](ED3-phones-lose-an-outage.md) | Speech in an outage of the phones' Wi-Fi is lost |
-| [FA3](FA3-lost-corrections-stop-other-meetings.md) | A refused hour of texts stops other meetings' erasures, and the search |
-| [FA4](FA4-emptied-stores-say-no-audio.md) | Two stores that have lost their sound say that there is none |
-| [FS3](FS3-a-connections-first-frames.md) | A connection's first frames can come late and unmarked |
 | [G10](G10-missed-card-delays.md) | The survey misses some late cards, and fits the rest only roughly |
-| [KN9](KN9-no-live-sound-during-a-search.md) | A client that resumes while an erasure waits gets no live sound |
-| [KN18](KN18-sound-that-no-node-had-written.md) | Sound that no node had written goes when they all reboot |
+| [GA2](GA2-a-half-refilled-room-passes-verify.md) | A dropped room that is only partly refilled passes another room's `verify` |
+| [GA3](GA3-an-unread-store-passes-for-empty.md) | A restored venue whose store is away says that it has no meetings |
+| [GA6](GA6-a-backup-across-a-close-is-called-whole.md) | A backup that runs across a close restores the meeting without its sound, and nothing says so |
+| [KN7, WK21](KN7-a-gateways-secrets-destroy-its-room.md) | A gateway's secrets can destroy its room's saved sound |
+| [KN16](KN16-a-room-stays-ahead.md) | A room whose clock got ahead stays ahead |
 | [KN19](KN19-speech-missing-after-faults.md) | Some speech was in no stream after several faults |
-| [KN27](KN27-a-booted-node-leads-too-soon.md) | A node that has just booted can lead with an old epoch |
-| [KN45](KN45-a-missed-write-is-called-rot.md) | A write that missed a server is called damage |
-| [N520](N520-a-plan-went-back-at-a-second-resume.md) | A client without `epoch=` got an older plan at its second resume |
-| [O142](O142-a-noise-gate-degraded-most-frames.md) | Behind noise gates most frames were degraded |
+| [KN21](KN21-a-saved-came-two-minutes-late.md) | A few `saved` came over two minutes late |
+| [KN26](KN26-a-client-waited-while-others-were-served.md) | A client got nothing for 17 to 29 s while others were served |
+| [KN31](KN31-frames-wait-with-no-fault.md) | Frames come up to 9 s late with no fault |
+| [KN35](KN35-a-dozing-client-parts-the-clocks.md) | A dozing Wi-Fi client stops all filtering, and can part the clocks |
+| [KN42](KN42-separate-finds-a-talker-too-many.md) | `separate` can find one talker too many |
+| [KN48](KN48-other-voices-and-wrong-words.md) | Other voices leak in, and one word in seven is wrong |
 | [O311](O311-more-talkers-than-nodes.md) | A talker for whom no node is left has no stream |
-| [O312](O312-a-talker-found-again-after-a-jam.md) | A talker who is found anew after a jam may have the jam's speech twice |
 | [O350](O350-withheld-early-by-every-clock.md) | Sound that every clock dated too early is withheld before the room's retention is over |
 | [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
-| [Q604](Q604-islands-found-the-same-talkers.md) | After every node reboots in a jam, some speech comes more than once |
 | [SP5](SP5-a-remark-that-no-tracker-hears.md) | A remark that no tracker hears is still in no stream |
-| [TL7](TL7-late-resends-are-thrown-away.md) | The bridge throws away resent sound if the round trip is over 40 ms |
-| [WK37](WK37-a-reading-ends-early.md) | A gateway's reading can end early with no gap |
+| [WK39](WK39-phones-cannot-check-the-host.md) | With no certificate, phones cannot check the host |
+| [WK40](WK40-phones-beside-other-nodes.md) | Phones are not kept in step with other machines' nodes |
 | [WK47](WK47-outputs-leave-out-late-speech.md) | An output leaves out speech that is over 300 ms old |
-| [X2](X2-the-plans-before-the-first-frame.md) | A client that asks for the whole history without `epoch=` misses the first plans |
+| [WO2](WO2-a-rare-word-becomes-a-name.md) | A rare word can still become a listed name |
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 
-## Partly fixed: 50
+## Partly fixed: 54
 
 | Id | What happened |
 |---|---|
 | [A7](A7-the-1-db-promise-is-missed.md) | The 1 dB promise is missed |
-| [A11](A11-wiped-keepers-and-booted-leaders.md) | A `saved` named a wiped node, and a rebooted node led with an old epoch |
 | [B15](B15-erasing-on-a-full-disk.md) | A keeper with a full disk lost a whole file by erasing one frame |
 | [C1, A5, K7](C1-A5-K7-late-frames-at-a-takeover.md) | Readers dropped frames that came late at a takeover |
-| [C2, A4](C2-A4-streams-that-a-client-never-named.md) | A resumed client was never sent whole saved streams |
 | [C7, A6](C7-A6-frames-wait-for-the-lease.md) | Frames are withheld though the gateway has them |
 | [C8, A9](C8-A9-a-resting-head-keeps-its-streams.md) | A head rested for up to 72 s, and kept its streams meanwhile |
 | [D8](D8-two-crystals-confirm-room-time.md) | Stolen nodes could move the room's calendar, and stop the room for good |
-| [D11](D11-rosters-remember-removals.md) | A change to an old roster let a revoked node back in |
 | [E7](E7-a-recording-given-twice.md) | A recording that was there twice ruined `micmesh separate` |
 | [ED2](ED2-a-phone-was-carried-out.md) | A phone that was carried out put what it heard there into the meeting |
+| [ED3](ED3-phones-lose-an-outage.md) | Speech in an outage of the phones' Wi-Fi is lost |
 | [F4](F4-one-voice-becomes-two-people.md) | One voice that went to and fro became two people |
 | [G2](G2-dropped-samples.md) | After a card dropped samples, 1.6 s of sound were given as another moment's |
 | [G3, A13](G3-A13-clocks-kept-their-errors.md) | A clock kept its error for ever |
 | [G8](G8-the-survey-misfires.md) | The survey took prompt cards for late ones |
+| [GA5](GA5-lost-sound-is-served-as-silence.md) | A clip of lost sound is silence, and transcribing it again gives up its lines |
+| [GP1](GP1-a-backlog-from-another-room.md) | A phone that is carried out during an outage brings the other room's sound |
+| [GS5](GS5-an-unmute-that-started-nothing.md) | An unmute was confirmed while no gateway could start the nodes |
 | [H2, A12](H2-A12-a-link-was-never-told.md) | A talker was recognised, and nobody was told |
 | [H103](H103-a-leavers-stream-waited-as-their-successors.md) | A leaver's stream took their successor's first turn, and then waited in silence |
 | [H106](H106-a-remark-under-the-loudspeakers.md) | The presenter outweighed a short remark, whose stream then stayed silent |
 | [H107](H107-a-presenter-had-two-streams.md) | A presenter had two streams, each silent at times |
-| [I9](I9-back-to-a-lower-term.md) | Epochs fell when the proxy went back to an older leader |
+| [KN18](KN18-sound-that-no-node-had-written.md) | Sound that no node had written goes when they all reboot |
 | [KN28](KN28-a-takeover-joined-two-people.md) | A takeover joined two people |
+| [KN37](KN37-phones-out-of-step.md) | Phones can be out of step, and one early phone got all the others left out |
 | [L1](L1-neighbours-lose-their-streams.md) | In an echoing hall, people who sit still lose their streams |
 | [L2](L2-late-senders-taken-for-a-queue.md) | A room stayed at congestion level 5 after an overload |
 | [L6](L6-strangers-at-enrolment-and-ports.md) | A stranger could be approved, take new nodes, or race for a port |
 | [L12](L12-over-4-mbps-for-a-second.md) | A room can offer over 4,000 kbps in its worst second |
-| [N62, N66](N62-a-tombstone-on-a-silent-server.md) | A deleted meeting was served while the only server with its tombstone was off |
 | [N134](N134-a-dropout-lowers-the-floor.md) | One microphone that was faint for a second took away the gain of all talkers |
 | [N161](N161-withdrawn-in-an-outage-and-restored.md) | A code that was replaced while the archive was away came back with a restore |
+| [O142](O142-a-noise-gate-degraded-most-frames.md) | Behind noise gates most frames were degraded |
 | [O143](O143-one-of-two-talkers-lost-in-an-outage.md) | Of two people who spoke at once in an outage, one was often not captioned |
 | [O221](O221-a-run-that-ends-just-after-a-long-outage.md) | A run of the lab that ends just after a long outage lacks that outage's sound |
 | [O240](O240-a-click-between-plain-frames.md) | A faint click between two plain frames cost a very clean microphone its 1 dB |
 | [O303](O303-a-starved-venue-ends-unsaved.md) | A starved venue of 1,020 nodes ended with frames unsaved |
-| [OP2, KN12](OP2-no-deletion-without-the-store.md) | No deletion was ordered for sound that could not be read |
+| [O312](O312-a-talker-found-again-after-a-jam.md) | A talker who is found anew after a jam may have the jam's speech twice |
 | [P61](P61-neighbours-behind-a-roving-microphone.md) | Neighbours who pass a roving microphone get each other's streams |
-| [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
+| [PH3](PH3-a-new-talker-is-taken-for-a-slip.md) | A new talker is taken for a phone's slip |
 | [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
+| [Q604](Q604-islands-found-the-same-talkers.md) | After every node reboots in a jam, some speech comes more than once |
 | [Q605](Q605-no-close-after-a-long-run-of-faults.md) | After a long run of faults, no client was told that the lab's room had closed |
 | [R202](R202-consecutive-files-were-laid-over-each-other.md) | `micmesh separate` laid short consecutive files over each other |
 | [S2](S2-a-flood-from-the-operators-address.md) | A mute waits behind TLS greetings from the operator's own address |
+| [T10](T10-two-clocks-at-a-plain-link.md) | Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ |
 | [T11](T11-a-stream-goes-on-after-its-takeover.md) | In a split room, a stream goes on after its takeover |
+| [TK4](TK4-one-talkers-file-had-anothers-turn.md) | One talker's file had another's turn |
 | [U50](U50-a-suspended-machine.md) | A machine that was suspended took the room's time back |
 | [U52](U52-a-microphone-that-dies.md) | A microphone that dies in mid-speech takes two seconds of its talker with it |
 | [V70](V70-a-stream-waited-for-its-best-microphone.md) | A stream waited for its best microphone without end |
 | [W70](W70-alike-voices-became-one-person.md) | Two people whose voices are alike were taken for one |
-| [WK31](WK31-one-disk.md) | Under plain `micmesh host`, every copy is on one disk |
 | [X4](X4-the-best-microphone-coordinates.md) | A fallback is far below the best microphone |
 | [X5](X5-too-many-streams-in-an-echoing-room.md) | Three talkers got up to eight streams, and their heads were overloaded |
 | [X21](X21-nobody-is-found-in-a-jam.md) | Speech is lost if every node reboots in a jam |
 | [X57](X57-live-frames-with-no-copy.md) | A gateway that dies takes along the live frames that have no copy yet |
 | [Y10](Y10-erased-sound-was-fetched.md) | Sound that was erased while the gateway was away reached live clients |
 
-## Closed, not reproduced: 5
+## Closed, not reproduced: 12
 
 | Id | What happened |
 |---|---|
 | [KN13](KN13-expired-sound-with-no-term.md) | Keepers were said to keep expired sound of a stream whose id has no term |
+| [KN14](KN14-what-an-erasure-cannot-do.md) | Limits of erasing and muting that were listed as faults |
+| [KN17](KN17-no-copy-was-left.md) | Sound is gone if the archive is away and nearly every disk is lost |
+| [KN36](KN36-jumps-behind-noise-gates.md) | Streams seemed to jump with a gate on every microphone |
+| [KN39](KN39-a-frozen-browser.md) | A frozen browser never came back |
+| [KN40](KN40-lone-breaches-of-order.md) | Lone jumps, and frames that did not match their node |
+| [KN46](KN46-a-mute-after-hundreds.md) | A mute costs more with each earlier one of its meeting |
 | [L11](L11-breaches-that-were-not-traced.md) | Breaches with no known cause |
 | [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
 | [O101](O101-a-jump-in-a-calm-room.md) | A stream jumped once in a room with no fault |
+| [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 625
+## Fixed: 705
 
 | Id | What happened |
 |---|---|
 | [A1](A1-every-node-reboots-in-an-outage.md) | Speech was lost when every node rebooted while the gateway was away |
 | [A2](A2-a-mute-in-an-outage.md) | A mute while the gateway was away lost the speech from before it |
 | [A8](A8-gaps-and-repeats-at-plain-links.md) | Plain links hid gaps and repeats |
+| [A11](A11-wiped-keepers-and-booted-leaders.md) | A `saved` named a wiped node, and a rebooted node led with an old epoch |
 | [AC1, AC7](AC1-latest-is-the-meeting-before.md) | At a cut-off proxy, `latest` was the meeting before |
 | [AC2](AC2-an-extended-meeting-expires.md) | A paused proxy destroyed a meeting whose retention had been extended |
 | [AC3, AC16](AC3-most-tries-won.md) | Two tries at a cut-off proxy outvoted a later, confirmed change |
@@ -119,6 +129,11 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [AR1](AR1-a-failed-sweep-was-called-done.md) | A sweep that had failed was called done |
 | [AR2](AR2-what-a-bucket-was-assumed-to-do.md) | A bucket was believed to have deleted |
 | [AR3](AR3-a-broken-listing-passed-for-whole.md) | A listing that broke off passed for whole |
+| [AR4](AR4-plans-went-with-the-servers.md) | Plans and links did not outlast three wiped servers and a dead leader |
+| [AR5](AR5-a-restore-without-its-store.md) | After a restore, a revoked token worked while the store was out of reach |
+| [AR6](AR6-an-hour-of-too-much-text.md) | An hour with over 8 MB of text could not be read |
+| [AR7](AR7-a-gateway-took-one-server.md) | A gateway took a single server for its archive |
+| [AR8](AR8-a-full-disk-gave-a-traceback.md) | An export to a full disk ended in a traceback |
 | [B1, D3](B1-D3-orders-dated-by-a-wrong-clock.md) | A gateway that booted with its clock behind misdated every order |
 | [B2, D1](B2-D1-a-restore-erased-later-meetings.md) | Restoring the proxy's folder erased every meeting since the backup |
 | [B3, D2](B3-D2-one-date-expired-meetings.md) | One wrong date expired every meeting |
@@ -137,11 +152,13 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [B17](B17-note-the-day-again.md) | A server that had lost its note of a day passed the scrub |
 | [B18, H3](B18-H3-a-number-was-given-again.md) | A talker's number went to another person |
 | [B19, K4](B19-K4-pages-of-a-silent-server.md) | A meeting that only a silent server had was read as silence |
+| [C2, A4](C2-A4-streams-that-a-client-never-named.md) | A resumed client was never sent whole saved streams |
 | [C3](C3-announcements-were-cut-short.md) | A full announcement forgot speech, or muted a talker |
 | [C4](C4-frames-before-their-link.md) | A successor's frames came before its link |
 | [C5](C5-a-takeover-was-too-sure.md) | A takeover repeated over 1 s |
 | [C6](C6-gateways-deposed-each-other.md) | Two gateways deposed each other for as long as a room was split |
 | [C9](C9-a-term-from-the-future.md) | A clock that was ahead made epochs fall later |
+| [C10](C10-a-plan-that-was-never-told.md) | A client without `epoch=` misses a plan that was stored and never told |
 | [C11](C11-a-vanished-stream-never-ended.md) | A stream that had vanished never ended |
 | [C12](C12-whole-streams-twice.md) | The Python client got whole streams twice |
 | [C13](C13-speech-from-an-outage-was-never-fetched.md) | Speech from during an outage was never fetched |
@@ -153,9 +170,12 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [CL2](CL2-the-rooms-page-kept-words.md) | The room's page kept words that were taken out |
 | [CL3](CL3-german-was-read-as-english.md) | `archive export` read a German meeting as English |
 | [CL4](CL4-a-search-passed-over-meetings.md) | A search passed over meetings that had no transcript yet, and was whole |
+| [CL5](CL5-posting-phones-lose-speech.md) | Phones that use POST lose most speech on slow Wi-Fi |
 | [CL6](CL6-an-export-undid-transcribing-again.md) | An export undid Transcribe again |
 | [CL7](CL7-the-last-sentence-left-the-phones.md) | The last sentence left the phones at the close |
+| [CL8](CL8-a-second-tab-takes-a-posting-phones-place.md) | A second tab takes the place of a phone that uses POST |
 | [CL9](CL9-a-paused-proxy-undid-a-correction.md) | A paused proxy undid a later correction |
+| [CL10](CL10-four-leads-on-words.md) | Four smaller faults of names, searches and repeats |
 | [CO1](CO1-unmarked-late-frames.md) | Frames that had waited between gateway and proxy came unmarked |
 | [D4](D4-expired-sound-stayed-in-memory.md) | An expired meeting's last minute was served without end |
 | [D5](D5-guard-the-gateways-port.md) | With no token, anyone could block a mute or crash a gateway |
@@ -163,6 +183,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [D7](D7-no-nodes-confirmed-a-mute.md) | A mute was confirmed by 0 of 0 nodes |
 | [D9](D9-a-recorded-order-switched-microphones-on.md) | A stolen node switched the microphones on with a recorded order |
 | [D10](D10-voices-outlived-the-close.md) | Voices outlived the close |
+| [D11](D11-rosters-remember-removals.md) | A change to an old roster let a revoked node back in |
 | [D12](D12-believe-a-gateway-less.md) | Whoever ran one room's gateway could harm every room |
 | [D13](D13-no-meeting-no-history.md) | An `audio` token heard past meetings once the proxy had lost its folder |
 | [D14](D14-nodes-kept-a-deleted-meeting.md) | Nodes kept two minutes of a deleted meeting |
@@ -184,12 +205,15 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [ED7](ED7-small-drops.md) | Many small drops on two devices ruined a separation |
 | [ED8](ED8-false-gaps.md) | Steps in time stamps put silence into whole sound |
 | [ED9](ED9-a-wrong-rate.md) | Files with a wrong rate gave the meeting twice |
+| [ED10](ED10-the-doctor-fails-healthy-phones.md) | The doctor fails healthy phones before a meeting |
 | [F1](F1-a-successor-judged-by-its-fallbacks.md) | The checkers gave a successor to the wrong talker |
 | [F2](F2-a-head-in-doubt-muted.md) | The guard muted frames that it knew to be risky |
 | [F3](F3-an-unheard-double-stayed.md) | A double that no head had reported on stayed for ever |
 | [F6](F6-a-passthrough-can-miss.md) | A passthrough can miss the 1 dB promise |
 | [FA1](FA1-a-restore-switched-the-microphones-on.md) | A restored backup switched the microphones on |
 | [FA2](FA2-a-slow-server-was-needed.md) | A slow server was left out, though its store was needed |
+| [FA3](FA3-lost-corrections-stop-other-meetings.md) | A refused hour of texts stopped other meetings' erasures, and the search |
+| [FA4](FA4-emptied-stores-say-no-audio.md) | Two stores that had lost their sound said that there was none |
 | [FO1](FO1-an-unmute-outlasts-a-later-mute.md) | An unmute that waits undoes a later, confirmed mute |
 | [FO2](FO2-a-needless-unmute-cuts-the-sound.md) | An unmute of a room that listens cuts a hole in its sound |
 | [FO3](FO3-a-second-erasure-takes-a-kept-stream.md) | A second erasure destroys a stream that a person has kept |
@@ -197,6 +221,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [FO5](FO5-a-restart-mutes-the-next-meeting.md) | A cut-off proxy that restarts mutes the next meeting |
 | [FS1](FS1-historys-saved-waited.md) | History's `saved` waited for keepers that were switched off |
 | [FS2](FS2-an-idle-rooms-wrong-date-stayed.md) | A date that was ahead in an idle room outlasted its mending |
+| [FS3](FS3-a-connections-first-frames.md) | A connection's first frames can come late and unmarked |
 | [FW1](FW1-good-files-are-sped-up.md) | `separate` sped up good files to match those with a wrong rate |
 | [FW2](FW2-an-absent-phone-is-let-back-in.md) | A phone that was carried out is used again when another phone stops |
 | [FW3](FW3-joined-wavs-with-no-size.md) | Joined WAVs that state no size were noise after the join |
@@ -208,6 +233,24 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [G7](G7-a-click-in-an-early-copy.md) | A frame that was sent ahead could end in a click |
 | [G9](G9-false-alarms-of-the-checker.md) | The checker failed frames that were right |
 | [G11](G11-the-rate-of-room-time.md) | Room time's rate ran away while masters kept dying |
+| [GA1](GA1-an-erasure-takes-a-missing-objects-bystanders.md) | Erasing a talker destroys everybody's speech in an object that could be restored |
+| [GA4](GA4-a-store-under-another-token-passes-for-read.md) | A backup that is restored under another archive token brings revoked tokens back |
+| [GO1](GO1-a-doubt-plays-an-erased-talker.md) | A doubt's clip played an erased talker |
+| [GO2](GO2-a-paused-proxy-serves-a-revoked-token.md) | A paused proxy went on giving a revoked token live sound |
+| [GO3](GO3-another-room-vouches-for-a-code.md) | Another room's gateway vouched for an old code |
+| [GO4](GO4-no-such-meeting-by-the-archive.md) | A proxy that reached only the archive said that an open meeting did not exist |
+| [GO5](GO5-a-room-that-was-not-given.md) | A proxy confirmed `--private` in a room whose gateway it had not been given |
+| [GS1, GS2](GS1-GS2-two-needless-waits.md) | With most nodes off, a room waited ten minutes for nothing |
+| [GS3](GS3-a-restart-forgot-the-split.md) | A gateway that started again during a split forgot that it was on the smaller side |
+| [GV1](GV1-an-export-moved-words-to-the-neighbour.md) | An export cut a talker's words out of her file |
+| [GV2](GV2-a-second-search-doubted-the-meeting.md) | A second proxy's search withheld the rest of the meeting |
+| [GV3](GV3-a-guessed-talkers-remarks-survived.md) | A guessed talker's nameless remarks outlived her erasure |
+| [GV4](GV4-an-erasure-split-a-bystander.md) | An erasure split a bystander into two talkers |
+| [GV5](GV5-a-doubted-remark-was-served.md) | A doubted remark was served in another's stream |
+| [GW1](GW1-one-meetings-generation-reached-others.md) | Transcribing one meeting again gave up the other meetings' lines |
+| [GW2](GW2-a-poster-kept-erased-lines.md) | A poster's page kept a closed meeting's lines after an erasure |
+| [GW4](GW4-a-failed-correction-beat-a-later-one.md) | A correction that failed twice beat a later one |
+| [GW5](GW5-takes-were-joined-across-a-break.md) | `separate` joined short takes across a break |
 | [H1](H1-outage-words-under-wrong-names.md) | What was said in an outage was repeated under other people's names |
 | [H4](H4-a-guessed-link-erased-a-talker.md) | A guessed link overruled a name, or erased another person |
 | [H5, E5](H5-E5-a-knock-stopped-captions.md) | One knock took a talker out of the captions for minutes |
@@ -232,6 +275,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [I6](I6-no-mute-through-the-standby.md) | A room could not be muted, though the proxy reached its standby |
 | [I7](I7-hopping-between-two-gateways.md) | After a split, an export hopped between two microphones |
 | [I8](I8-erased-frames-are-not-unsaved.md) | After a missed mute, the alarm that saving is behind never cleared |
+| [I9](I9-back-to-a-lower-term.md) | Epochs fell when the proxy went back to an older leader |
 | [I10](I10-the-authorities-read-again.md) | With TLS and captions, the proxy stalled every 2 s |
 | [J1](J1-a-listener-only-listens.md) | A WebRTC listener could fill the machine's memory |
 | [J2, J7, J8](J2-J7-J8-outputs-and-the-past.md) | One listener could end all outputs, and after a break they played the past, or nothing |
@@ -248,18 +292,29 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [K5](K5-a-meeting-that-the-archive-never-heard-of.md) | A restore erased a meeting that was held while the archive was away |
 | [K6](K6-a-deletion-that-was-not-done.md) | A deletion was answered as done, and was not |
 | [KN2](KN2-a-new-code-was-refused.md) | A captions link was refused in a meeting's first half second |
+| [KN3](KN3-a-phone-sends-a-second-of-a-mute.md) | A phone that misses a mute sends a second of it |
 | [KN4, KN5, WK2](KN4-a-meeting-that-only-one-proxy-knew.md) | An opening that only a cut-off proxy had |
+| [KN9](KN9-no-live-sound-during-a-search.md) | A client that resumes while an erasure waits gets no live sound |
 | [KN10, WK34](KN10-a-search-waits-for-a-dead-server.md) | An erased talker stayed on the disks while one server stayed dead |
 | [KN11](KN11-a-saved-after-a-gap.md) | A client got `saved` for frames that it had had a gap for |
 | [KN15](KN15-a-close-as-the-clocks-go-back.md) | A close in the moment after the clocks were put back was dated ahead |
+| [KN20](KN20-frames-with-no-copy-for-seconds.md) | Frames that left in a jam had no copy seconds later |
+| [KN22](KN22-a-narrow-link-gave-no-large-answer.md) | A narrow link never gave a large answer |
 | [KN23](KN23-a-bare-from-missed-saved.md) | A client that resumed with `from=` alone missed a dead gateway's `saved` |
 | [KN24](KN24-a-plan-that-was-told-late.md) | A resume skipped a plan that the archive had been slow to confirm |
 | [KN25](KN25-unmarked-frames-after-a-resume.md) | Frames reached a client that had just resumed late and unmarked |
+| [KN27](KN27-a-booted-node-leads-too-soon.md) | A node that has just booted can lead with an old epoch |
+| [KN30](KN30-a-short-remark-escaped-an-erasure.md) | A remark of under 2 s over the loudspeakers escaped its talker's erasure |
 | [KN34](KN34-followers-told-of-a-halt-too-late.md) | Followers told a halted time master too late |
 | [KN38](KN38-the-browsers-benchmark-misjudged-its-frames.md) | The benchmark with browsers misjudged its frames |
 | [KN41](KN41-a-pause-before-the-pipe-was-open.md) | A node that was paused before it had opened its pipe exited |
 | [KN43](KN43-an-offset-clicked.md) | A recorder's offset clicked at the ends of `separate`'s sound |
 | [KN44](KN44-a-closed-demo-reported-losses.md) | After a close, the demo's report counted the rest as lost |
+| [KN45](KN45-a-missed-write-is-called-rot.md) | A write that missed a server was called damage |
+| [KN49](KN49-an-archive-of-0-2-seemed-empty.md) | An archive of 0.2 passed for an empty one |
+| [KN51](KN51-an-old-journal-was-taken-over-again.md) | A gateway with an old journal took a closed meeting's streams over again |
+| [KN54](KN54-fresh-stories-failed.md) | One fresh story in 200 to 700 failed, so any change could turn a pinned one |
+| [KN55](KN55-tests-skipped-in-silence.md) | CI skipped tests in silence |
 | [L3](L3-a-server-takes-all-memory.md) | One flipped bit made an archive server take all memory |
 | [L4](L4-decoded-again.md) | A rescued frame that was decoded again could fail a whole export |
 | [L5](L5-an-idle-rooms-time-went-back.md) | An idle room's time could go back after a blackout |
@@ -320,6 +375,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [N48](N48-a-doubt-after-the-close.md) | A doubt after a meeting's close refused all its exports, and another meeting's streams became its talkers |
 | [N60](N60-a-restart-forgets-that-a-stop-was-reckoned.md) | A restarted proxy forgot that it had only reckoned a stop's time, and destroyed the sound before it |
 | [N61](N61-erased-in-an-outage.md) | A talker who was erased in an outage was sent to clients as the gateway caught up |
+| [N62, N66](N62-a-tombstone-on-a-silent-server.md) | A deleted meeting was served while the only server with its tombstone was off |
 | [N63](N63-retain-goes-by-the-archivists-date.md) | `archive retain` destroyed sound without `--yes` if the archivist's date was early |
 | [N64](N64-the-first-second-of-a-doubted-mute.md) | The first second of a missed mute was kept and served, if the room's clock then stepped |
 | [N65](N65-released-sound-stayed-a-gap.md) | Sound that was withheld and released stayed a gap in the gateway's memory |
@@ -406,6 +462,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [N500](N500-a-backup-outbid-a-close-after-a-power-cut.md) | After a power cut, a backup still switched the microphones on after a close |
 | [N501](N501-the-survey-crowds-out-saving.md) | On a narrow link, a new gateway's survey crowds out saving |
 | [N510](N510-a-clip-outlived-its-erasure.md) | A clip that was being downloaded arrived whole after its talker's erasure |
+| [N520](N520-a-plan-went-back-at-a-second-resume.md) | A client without `epoch=` got an older plan at its second resume |
 | [O1](O1-an-empty-signal-ended-a-head.md) | An empty signal ended a head |
 | [O2](O2-a-stop-that-was-dated-anew.md) | A restored proxy erased the last frames of a meeting that it stopped by itself |
 | [O40](O40-an-expiry-takes-new-sound-by-its-date.md) | The room's retention erased new sound that had an old date |
@@ -494,6 +551,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [O365](O365-a-close-just-after-the-clocks-were-set.md) | A close just after the clocks were put back was dated ahead |
 | [O366](O366-a-close-whose-giver-lost-its-folder.md) | A close misses a blindly opened meeting, if its proxy then loses its folder |
 | [OP1, UP5](OP1-a-server-did-not-know-its-store.md) | A server took any place for its store |
+| [OP2, KN12](OP2-no-deletion-without-the-store.md) | No deletion was ordered for sound that could not be read |
 | [OP3](OP3-a-variable-overruled-the-store.md) | A variable in the environment overruled `--store` |
 | [OR1, OR5](OR1-a-repeat-takes-the-next-meeting.md) | A repeated request acted on the next meeting, or the next link |
 | [OR2, WK49](OR2-a-rooms-link-outlives-its-maker.md) | A room's link outlived the token that made it |
@@ -504,16 +562,22 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [OR8](OR8-the-poster-shows-earlier-lines.md) | A meeting that was put on the poster showed what had been said before |
 | [OR9](OR9-titles-cross-in-a-split.md) | In a split, an earlier title or name replaced a later one |
 | [OR10](OR10-a-change-of-nodes-called-refused.md) | A change of nodes or phones was called refused, though it was made |
+| [OR11](OR11-a-cleared-name-joins-two-talkers.md) | Clearing a name joined two talkers for good |
+| [OR12](OR12-erased-lists-other-meetings.md) | A meeting's `erased` had other meetings' times |
+| [OR13](OR13-a-late-approval.md) | A repeated change of nodes was made again after the gateway had restarted |
 | [P60](P60-a-talker-who-broke-in-was-muted.md) | A talker who broke in on the loudspeakers was muted |
 | [PG1](PG1-a-line-that-was-given-away.md) | Erasing a talker destroyed a line that staff had given to another |
 | [PG3](PG3-the-poster-stuck-on-private.md) | A poster's page stuck on a private meeting |
 | [PG4](PG4-a-private-meeting-looked-public.md) | Nothing showed that a meeting was private |
 | [PG5](PG5-the-poster-was-wiped.md) | A poster's reader lost the lines when the meeting ended |
 | [PG6](PG6-earlier-meetings-did-nothing.md) | The button for earlier meetings did nothing |
+| [PG7, PG11](PG7-a-revocation-ended-links-unsaid.md) | The page People did not say what a revocation ends, and offered an owner who could let nobody in |
 | [PG8](PG8-a-doubt-is-judged-blindly.md) | A person can judge a doubt only blindly |
 | [PG9](PG9-text-and-sound-disagreed.md) | A line's sound stayed in the first talker's file |
 | [PG12](PG12-small-faults-of-the-pages.md) | Small faults of the pages |
 | [PG13](PG13-an-open-form-undid-a-correction.md) | A form that was left open undid a colleague's correction |
+| [PH1](PH1-a-phone-takes-only-its-first-channel.md) | A phone's page took only the first channel |
+| [PH2](PH2-a-device-gets-anothers-node.md) | After a restart a device could get another's node |
 | [Q1](Q1-a-deletion-took-the-next-meeting.md) | `archive delete --all` destroyed what the room said next |
 | [Q2](Q2-a-restored-meeting-ended-too-early.md) | A restored meeting was deleted with 200, and its sound stayed |
 | [Q3](Q3-a-backup-switched-the-microphones-on.md) | A backup switched the microphones on after a confirmed close |
@@ -606,11 +670,15 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [SP3](SP3-a-moved-talker-was-muted.md) | The export muted a talker who had changed seats |
 | [SP4](SP4-a-dropout-muted-a-vote.md) | A radio dropout muted a known talker's remark |
 | [SP6](SP6-a-partner-was-never-asked.md) | A head's partner was never asked for a frame |
+| [SP6](SP6-an-erasure-withheld-every-remark.md) | An erasure withheld every nameless remark, and spared short talkers |
+| [SP7](SP7-a-joined-track-crashed-the-coordinator.md) | The coordinator crashed as it told of a hearing |
 | [ST1](ST1-lost-reports-held-saved-up.md) | Lost reports kept a frame from one request to the archive after another |
+| [ST2](ST2-a-dead-head-was-asked-first.md) | A dead head was asked for a frame that its partner had |
+| [ST3](ST3-a-plan-with-two-dates.md) | A plan that had two dates came again after the next one |
+| [ST4](ST4-a-remark-fell-between-two-connections.md) | A resumed client never got a nameless stream |
 | [T1](T1-an-older-plan-after-the-greeting.md) | A fresh client that resumed at once was taken back to an older plan |
 | [T2](T2-owed-sound-from-before-a-client-joined.md) | A resumed client missed owed sound from before it had joined |
 | [T3](T3-saves-of-owed-sound.md) | A client that named only frames missed the `saved` events of owed sound |
-| [T10](T10-two-clocks-at-a-plain-link.md) | Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ |
 | [T12](T12-a-plan-that-no-summary-has.md) | A client with `epoch=` missed a plan that was stored as the archive went away |
 | [T13](T13-an-older-plan-when-the-archive-returns.md) | A client without `epoch=` was taken back to an older plan when the archive returned |
 | [T50](T50-what-a-power-cut-took-back.md) | A power cut could take back an export, a revocation or an erasure |
@@ -618,12 +686,18 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [TC1](TC1-a-suspended-gateway.md) | A gateway whose machine was suspended dated new speech over old |
 | [TC2](TC2-ntp-slews-the-gateway.md) | When NTP slewed the leader's clock, the room fell silent |
 | [TC3](TC3-full-logs-never-emptied.md) | Once the keepers' logs were full, saving never began again |
+| [TK1](TK1-erasing-a-silent-talker-took-an-outage.md) | Erasing a silent talker destroyed what others said in an outage |
+| [TK2](TK2-an-erasure-swallowed-anothers-remark.md) | An erasure took another's last remark from the nodes |
+| [TK3](TK3-an-erasure-took-a-neighbours-vote.md) | Erasing a silent talker destroyed her neighbours' remarks |
+| [TK5](TK5-a-fading-guess-destroyed-speech.md) | An `active` that only faded in an outage destroyed the next speaker's words |
+| [TK6](TK6-an-erasure-took-what-was-not-fetched.md) | An erasure destroyed remarks from a time with no stream |
 | [TL1](TL1-listen-drops-a-moved-talker.md) | `micmesh listen` drops the words of a talker who has changed seats |
 | [TL2](TL2-listen-stops-in-a-mute.md) | `micmesh listen` stops during a mute of over 30 s |
 | [TL3](TL3-readers-hang-after-a-power-cut.md) | ffmpeg and an export hang after the proxy's machine loses power |
 | [TL4](TL4-small-messages-are-dropped.md) | The bridge drops the sound of devices that send small blocks |
 | [TL5](TL5-a-second-run-dismisses-the-first.md) | A second device with the same token dismisses the one that is working |
 | [TL6](TL6-a-lone-captioner-loses-words.md) | Live captions lose words when the only captioner's recogniser fails |
+| [TL7](TL7-late-resends-are-thrown-away.md) | The bridge throws away resent sound if the round trip is over 40 ms |
 | [TO1](TO1-half-past-nine.md) | `archive delete` read 09.30 as 0.3 s after nine |
 | [TO2](TO2-a-deletion-before-saving.md) | `archive delete` exited with 0, and sound of its span was then saved |
 | [TO3](TO3-a-dropped-room-never-expires.md) | A dropped room's meetings never expire once the proxy is replaced |
@@ -633,10 +707,14 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [TO7](TO7-the-doctor-passes-a-dead-node.md) | The doctor passes a node that died in the check's last seconds |
 | [TO8](TO8-an-export-before-saving-is-whole.md) | `archive export` is called whole while its sound is yet to be saved |
 | [TP1](TP1-links-outlive-the-secret.md) | A room's links outlived a change of the venue's secret |
+| [TP2](TP2-a-restored-meeting-is-called-whole.md) | A restored meeting that lacked its last minutes was called whole |
 | [TP3](TP3-a-new-microphone-got-a-revoked-node.md) | A new microphone got a revoked node, and was never heard |
+| [TP4](TP4-a-dropped-room-is-not-refilled.md) | Replacing the servers lost a room that was off their list |
 | [TP5](TP5-a-restart-loses-the-former-secret.md) | A restart just after a change of the secret lost titles, and revived a link |
 | [TP6](TP6-a-fast-date-emptied-corrected-lines.md) | With a date that was ahead, an export lacked every corrected line |
 | [TP7](TP7-one-wrong-date-closes-a-meeting.md) | One proxy's wrong date closed an open meeting |
+| [TP8](TP8-a-slow-date-calls-an-export-whole.md) | On a machine whose date is behind, an export that lacks unsaved sound is called whole |
+| [TP9](TP9-a-live-store-is-called-forgotten.md) | A shared store that was in use was called forgotten |
 | [TR1](TR1-a-search-called-itself-whole.md) | A search called itself whole, and lacked meetings |
 | [TR2](TR2-two-readings-both-stood.md) | A correction by an old id brought back words that were taken out |
 | [TR4](TR4-unread-sound-passed-for-read.md) | Sound that no recogniser could read was stored as read |
@@ -649,6 +727,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [TR11](TR11-the-earlier-correction-stood.md) | A correction lost to an earlier one from a clock that was ahead |
 | [TR12](TR12-a-correction-missed-a-screen.md) | A correction missed the readers of a proxy that had captioned for itself |
 | [TR13](TR13-a-draft-became-a-second-line.md) | A leftover draft became a second line |
+| [TR14](TR14-an-undone-correction-stayed-on-screens.md) | A correction that was undone stayed on the screens |
 | [U1](U1-a-private-stretch-on-the-poster.md) | What was said in private appeared on the room's links |
 | [U2](U2-a-correction-missed-its-readers.md) | A correction did not reach an open meeting's readers |
 | [U3](U3-a-phone-kept-a-corrected-line.md) | A phone that came back kept a line that had been corrected |
@@ -683,20 +762,30 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [V12](V12-roles-that-never-left-memory.md) | Every head and coordinator that a node had been stayed in its memory |
 | [V50](V50-a-rooms-folder-under-another-name.md) | `micmesh host` ran a room's folder under another name |
 | [V51](V51-limits-with-no-alarm.md) | A room could pass its limits with no alarm |
+| [VC1](VC1-a-wrong-stored-rate-was-kept-too-long.md) | A stored rate of another crystal was kept too long |
+| [VC2](VC2-a-paused-talker-got-a-blind-spell.md) | A paused talker's next stream had another person's speech from a blind spell |
 | [W50](W50-first-words-matched-anybody.md) | A stream born of one word was given to the next stranger |
 | [W51](W51-a-head-muted-a-place-that-the-tracker-heard.md) | A head muted a place that the tracker heard |
 | [W52](W52-a-stream-was-muted-as-it-moved.md) | A stream was muted as it moved |
 | [WK1](WK1-a-dead-gateways-missed-mute.md) | Sound from after a missed mute stays if its gateway dies first |
 | [WK8](WK8-a-revoked-token-at-another-proxy.md) | A confirmed revocation took seconds to hold at another proxy |
+| [WK13, WK54](WK13-a-backup-lacked-the-old-keys.md) | After a change of token, a backup of the store could not be opened |
+| [WK20](WK20-the-documents-disagreed.md) | The documents disagreed with each other, or left things out |
 | [WK28](WK28-the-poster-shows-the-next-meeting.md) | Whoever had scanned a room's poster read every later meeting |
 | [WK29](WK29-host-spoke-plain-http.md) | `micmesh host` took the owner's token over plain HTTP |
 | [WK30](WK30-another-venue-took-new-nodes.md) | Another venue's gateway took new nodes |
+| [WK31](WK31-one-disk.md) | Under plain `micmesh host`, nothing said that every copy is on one disk |
 | [WK32](WK32-short-speech-in-an-outage.md) | Under 1.5 s of speech in a gateway's outage was not fetched |
 | [WK33](WK33-a-doubted-voice-is-overheard.md) | A talker whose stream was in doubt could be heard in the others |
+| [WK35](WK35-old-names-stayed-on-the-servers.md) | Names that format 3 had erased stayed on the servers' disks |
+| [WK37](WK37-a-reading-ends-early.md) | A gateway's reading could end early with no gap |
 | [WK46](WK46-a-span-had-outside-words.md) | A span's transcript had corrected words from outside it |
+| [WK55](WK55-a-host-could-not-give-its-cards-delay.md) | `micmesh host` could not give its cards' delay |
+| [WK58](WK58-the-figures-left-out-the-ghosts.md) | The figures said that a real day broke no other promise |
 | [WK63](WK63-the-reference-disagreed.md) | The help and `openapi.yaml` lacked fields that the reference has |
 | [WO1](WO1-the-word-list-changed-the-meaning.md) | A word list replaced rightly heard words |
 | [X1](X1-the-audit-stops-at-a-damaged-export.md) | The audit gives no verdict on a run that has lost frames |
+| [X2](X2-the-plans-before-the-first-frame.md) | A client that asks for the whole history without `epoch=` misses the first plans |
 | [X3](X3-a-kill-is-dated-before-it-lands.md) | The audit blames a gateway for a frame that left while it was being killed |
 | [X10](X10-a-restart-in-a-mute-repeats-speech.md) | A gateway that restarts in a mute publishes earlier speech again, and links nobody |
 | [X11](X11-no-end-for-a-successor-without-frames.md) | A resumed client gets the link of a successor that has no frames, and never its `end` |

@@ -13,3 +13,5 @@ Found by: a tester of the operator's tools, at 92963b18
 **Cost.** None.
 
 **Test.** `tests/field/test_revoked_cards.py`
+
+**Rerun.** The tester's script no longer showed it, once.

@@ -13,3 +13,5 @@ Found by: a tester of the operator's tools, at 92963b18
 **Cost.** One more question to the servers for each reading.
 
 **Test.** `tests/proxy/test_crossing_transcripts.py`
+
+**Rerun.** The tester's script no longer showed it, once.

@@ -9,6 +9,7 @@ from scipy.signal import resample_poly
 
 from micmesh.client.asr import load_recogniser
 from micmesh.client.asr.engine import Request, bare, evenly_timed
+from micmesh.client.asr.spelling import respelt
 from micmesh.client.asr.whisper import Whisper
 from micmesh.lab.rooms import espeak
 
@@ -104,3 +105,9 @@ class Scripted(Whisper):
 def test_whisper_reads_repeats_again_in_longer_windows_and_cuts_only_those_that_never_end(readings, text):
     whisper = Scripted(*readings)
     assert text_of(whisper.read(Request(np.zeros(32_000, np.float32)))) == text and not whisper.unread
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="WO2: the sound may be 15 to 1 against an entry")
+def test_a_rare_word_that_was_heard_rightly_stays_beside_a_like_name():
+    words = evenly_timed(["the", " grate"], 0, 1)
+    assert respelt(words, ["Grace"], "the".__eq__, lambda text: -2.0 * ("Grace" in text)) == words
