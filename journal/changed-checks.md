@@ -597,25 +597,40 @@ Every hunk that takes a line out of an old test or of the audit was read. None w
 
 ## After 0.4
 
-Each group of changes had a second reader who had not written it. They read the diffs, and ran nothing.
+Each group of changes had a second reader who had not written it. They read the diffs, up to 2a28449d, and ran only one old form again.
+Nobody read the remade `stored/format-4`, most of the new tests, or all of the scripts that were adapted to rerun bugs on real processes.
 
 These limits are back: 25 s to catch up in each room, one limit for a deletion from full servers, at most seven blind rooms with speech twice, no spare stream in any run of the echoing room (KN50, as an expected failure of X5), and a search's first answer.
 `make audit` has a run with `--heads each`. A skip that is not listed fails `.ci/run` (KN55). The venue's audit has not been run with its stricter search.
+Also back are the known talker's hearings in the blind rooms, two keepers in every `saved`, the ids that 0.4 stored (as an expected failure of T10), and the full tests of FO2, FO3 and FO5. A timeout fails the echoing room.
+The chair still repeats a refused order, but `audit/strict/refusals.py` now wants a fault for each refusal. It has judged no real audit that had one.
 
 All other changes were found as strict or stricter, but for these:
 
 | Check | What is easier | Needed? |
 |---|---|---|
-| `audit/chair.py` | A refused order, but for a mute, is tried for up to 90 s. No judge reads `refused_at`. | The repeats are. Needless refusals should be judged. |
-| 48 tests with `@blindly` | They give orders at a cut-off proxy with its refusal patched out. | Yes. `life/test_told.py` has the shipped path. |
+| 49 tests with `@blindly` | They give orders at a cut-off proxy with its refusal patched out. | Yes. `life/test_told.py` has the shipped path. |
 | `life/staff.py` | An unmute is dated when the proxy takes it, so this oracle cannot see FO1. | `life/answers.py` draws that case. |
 | `proxy/test_lasting_access.py` | A restarted proxy must serve tokens before the gateway is wiped, and not after. | Yes, by X51 |
 | `dsp/test_guard.py`, in doubt | A level of 0.5 is muted at once, where 0.3 was. A new test has 0.3 from its third frame. | Yes, by P61 |
-| `gateway/test_blind_rooms.py` | Its stub drops the known talker's hearings, so it cannot see those fetched twice. | To be put back |
 | `gateway/test_catch_up.py` | It judges after 32 punctual frames. | Yes, by KN25. FS3 is what it then misses. |
-| `gateway/test_receipts.py` | A `saved` from before the client came is not checked for two keepers. | To be put back |
-| `test_stitching.py` | Ids that 0.4 stored are no longer tried with a slower clock. | To be put back |
-| `audit/test_echoing_room.py` | A timeout counts as its expected failure. | It needs an exception of its own. |
-| The tests of FO2, FO3 and FO5 | Those that stayed ask less than those of c8a4a7c4. | To be put back |
 | `benchmarks/browsers.py` | The truth goes through the bridge's levelling, so harm by that is not seen. | Yes, by KN38 |
 | `trust/test_lobby_attacks.py` | Nothing asserts the warning of taken nodes. | Yes: WK30 removed it. |
+| `audit/privacy.py` | An unjudged run under 0.3 s after any judged frame no longer counts as the erased talker's speech. | After a silent frame, by TK1. Not after sure speech, where it is still erased. |
+| `audit/chair.py`, doubts | It has each doubt about an erased voice erased at once. So none lasts, and none is kept. | Yes, by TK1: the judge wants those moments gone. |
+| `audit/chair.py`, whom it erases | It never picks a nameless remark. | In part. Remarks had displaced the talkers, but it could erase both. |
+| `life/answers.py` | A start within 0.1 s after a stop that no gateway had need not listen. None of its sound is judged. | Yes: P116 lets the stop win. |
+| `life/test_wrong_dates.py` | The forgotten meeting has 0.01 hours, not 12. The old form fails. | Yes: it passed only by TP7's bug. |
+| `gateway/test_failover.py`, a power cut of all | The case that passes cuts just as the journal is synced. A cut within the sync is an expected failure of X57. | No. The old cut at 1 s passed by luck, but should have stayed as a third case. |
+| `gateway/test_door.py`, a fresh client | Nothing checks that it gets a young stream's present while an erasure waits and the archive is away. | No. To be put back |
+| `gateway/test_resuming.py` | With one server dead and two restarted, no old frame comes until the third is back. | Yes, by N62 |
+| `gateway/test_saying_what_one_has.py`, C10 and X2 | The expected failures wanted `groups`. They pass with `earlier_groups`, which an older client does not know. | Yes: P2 forbids `groups` there. |
+| `lab/simulator/hosting.py` | A standby always knows that a killed gateway is down, as it would not after a power cut. So no kill starts the wait in which GS5 was. | No. It could play both. |
+| `proxy/test_destroying.py`, with the proxy off | The case moved to `gateway/test_unvouched_history.py`, and no longer goes through a proxy. | Yes: N62 is mended in the gateway. |
+| `archive/test_store_settings.py` | It no longer checks that `verify` fails on a store under another token, and says what to do. GA4's test checks only `scrub`'s status. | WK13 ended that case. The check could have moved to GA4's. |
+| `archive/test_others_lost_corrections.py` | FA3's expected failure read to the end of the hour. The test that passes reads one second, at three places. | No. It could do both. |
+| `dsp/test_guard.py`, `dsp/test_talkers.py`, `node/test_head.py` | The tests of a stream that doubts its own track are gone. Nothing checks that an own voice which the filter misses under loudspeakers is still heard. | The mechanism is gone, and `node/test_pauses.py` has its successor. That case should have stayed. |
+| `field/test_guide.py` | It also waits until the meeting is no longer `saving`. | Not known. Two exports differed once, and that was not traced. |
+| `phones/test_outage.py` | The outages of 0.3 s and 6 s are checked up to blocks 445 and 1,300, not 1,400. | No. The outages themselves are still covered. |
+| The script that reran TR5 | Any refusal counts as the right one. | No |
+| The script that soaked corrections | Of two lines of one moment in a reading, only the last is judged. | No |
