@@ -1,6 +1,5 @@
-"""Loudspeakers in a whole room on virtual time: from the tracker's word to the client and the archive."""
+"""The virtual desk in a whole room on virtual time: from the tracker's word to the client and the archive."""
 
-import json
 from unittest.mock import patch
 
 import pytest
@@ -8,7 +7,6 @@ import soundfile
 
 from micmesh.commands.cli import main
 from micmesh.dsp.codec.pcm import pcm_of
-from micmesh.events import is_nameless
 from micmesh.gateway.clear import ClearFrames
 from micmesh.lab.emulation.memory_archive import MemoryArchive
 
@@ -35,16 +33,3 @@ def test_only_with_loudspeakers_does_the_desk_run_and_its_frames_reach_the_clien
         heard = b"".join(soundfile.read(it, dtype="int16")[0].tobytes() for it in files)
         assert len(made) > 50
         assert min(len(made & stored), sum(pcm_of(it) in heard for it in made)) > 0.9 * len(made)
-
-
-@pytest.mark.slow
-def test_a_stream_ends_while_another_has_the_microphone_and_its_talker_is_on_time_in_a_linked_one(tmp_path) -> None:
-    room = ROOM.replace("talkers = 1", "talkers = 2")
-    (scenario := tmp_path / "hall.toml").write_text(f"duration_s = 30\n[[room]]\n{room}pa = 'roving'")
-    assert main(["run", str(scenario), "--virtual", "--out", str(tmp_path / "run")]) == 0
-    events = [json.loads(it) for it in (tmp_path / "run/events.jsonl").read_text().splitlines()]
-    frames = [it for it in events if it["type"] == "frame" and not is_nameless(it["stream"])]
-    linked = {it["stream"] for it in events if it["type"] == "same_talker"}
-    resumed = [it for it in frames if it["stream"] in linked]
-    assert len(linked) >= 2 and len(resumed) > len(frames) / 4
-    assert sum(it["degraded"] or it["late"] for it in resumed) < 0.2 * len(resumed)

@@ -15,7 +15,7 @@ from micmesh.node.coordinator.coordinator import Coordinator
 from micmesh.node.head.head import Head
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Pause, VoiceReport
+from micmesh.protocol.messages import VoiceReport
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from micmesh.protocol.snapshots import Snapshots
@@ -54,22 +54,6 @@ def questioners_group(room: ToyRoom):
 def test_under_loudspeakers_no_stream_goes_back_through_a_blind_spell(is_amplified: bool, monkeypatch) -> None:
     monkeypatch.setattr("micmesh.node.coordinator.blindness.Blindness.birth", lambda *_: (2, 0))
     assert (questioners_group(hall(is_amplified)).born_slot > 2) == is_amplified
-
-
-@pytest.mark.parametrize("lost_slots", [0, 20])
-def test_no_stream_pauses_soon_after_a_fault(lost_slots: int) -> None:
-    link, room = BareLink(ME), hall(is_amplified=True, presenter_stops_s=8)
-    plans = PlanFollower(link)
-    coordinator = Coordinator(link, plans, TrueTime(link), Snapshots(link), 0)
-    for slot in range(100):
-        if 70 <= slot < 70 + lost_slots:
-            coordinator.step((slot + 1) * SLOT_S)
-        else:
-            hear(coordinator, room, slot)
-    group = plans.newest.published[0]
-    coordinator.receive(Heard(group.head, Pause(group.track, group.stream), 100 * SLOT_S))
-    hear(coordinator, room, 100)
-    assert (group.stream in plans.newest.ended) == (not lost_slots)
 
 
 def test_a_questioner_has_no_backfill_while_the_loudspeakers_are_still_heard() -> None:

@@ -23,7 +23,6 @@ PLAIN_STEP_PER_FLOOR = 0.6  # of a passthrough: adds 3% to the microphone's own 
 _FLOOR_FOUND_BLOCKS = 100  # a stream is born in mid-sentence, and its quietest block so far may be loud
 _GATED_BLOCKS, _MOST_GATED_BLOCKS = 160, 960  # of sound, for which one closing of a gate counts, and many do
 _FADE = np.sin(np.pi / 2 * np.minimum(np.arange(BLOCK, dtype=np.float32) / 64, 1)) ** 2  # 4 ms
-_MIXED_IMPURITY = 0.4
 _RINGING_PER_ERROR = 1e-3  # in power: what any filter that is run over the stream spreads into the next frame
 _FADE_PER_ERROR = 0.25  # the most that fading from or to silence may add to a frame's error
 
@@ -48,23 +47,6 @@ class Guard:
     @property
     def knows_the_floor(self) -> bool:
         return self._blocks >= _FLOOR_FOUND_BLOCKS
-
-    @property
-    def is_between_turns(self) -> bool:
-        return self._policy.is_between_turns
-
-    @property
-    def is_silent(self) -> bool:
-        return self._last.is_silent
-
-    @property
-    def is_mixed(self) -> bool:
-        """Whether the stream has let in so much other sound that it may soon pass for another person's."""
-        return self._policy.impurity() > _MIXED_IMPURITY
-
-    @property
-    def others_are_amplified(self) -> bool:
-        return self._policy.others_are_amplified
 
     def begin_a_stream(self) -> None:
         """What has gone out so far is not in the stream that it guards from now on."""

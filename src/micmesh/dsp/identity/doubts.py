@@ -36,7 +36,7 @@ def doubts(
     likeliest = dict.fromkeys(
         (talker.last_stream, track)
         for _, talker, track in sorted(found, key=lambda it: -it[0])
-        if talker.is_live and talker.paused_slot is None and speakers.get(track) is not talker
+        if talker.is_live and speakers.get(track) is not talker
     )
     return tuple(sorted([*likeliest][:_MOST_DOUBTS]))
 

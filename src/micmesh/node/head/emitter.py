@@ -12,7 +12,6 @@ from micmesh.dsp.mwf.separator import Separator
 from micmesh.node.head.assignment import Assignment
 from micmesh.node.head.doubts import MAYBE_SPEAKING, Doubts
 from micmesh.node.head.jitter_buffer import JitterBuffer
-from micmesh.node.head.pauses import Pauses
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import (
@@ -71,7 +70,6 @@ class Emitter:
         self._floor = floor  # of this node's microphone, since it booted
         self._assignment = Assignment()
         self._doubts = Doubts(plans, separator)
-        self._pauses = Pauses(separator)
         self._guards: dict[int, Guard] = {}
         self._moves: dict[int, int] = {}
         self._asked_slots: dict[int, int] = {}  # when each reference was last asked for detail
@@ -84,7 +82,6 @@ class Emitter:
     def arrange(self, plan: Plan, assignment: Assignment) -> None:
         """A guard lasts as long as its track is among the assignment, and stays put."""
         self._assignment, self._wanted_slots = assignment, {}
-        self._pauses.arrange(plan)
         if assignment.groups:
             self._forget_the_moved(plan)
         tracks = [group.track for group in assignment.groups]
@@ -104,8 +101,7 @@ class Emitter:
         partner = plan.partner_of(self._link.me)
         is_alone = partner is not None and self._has_fallen_silent(partner, plan, slot)
         self._doubts.count_a_slot()
-        for planned in self._assignment.groups:
-            its_plan, group = self._resumed(planned, slot) or (plan, planned)
+        for group in self._assignment.groups:
             estimate, emits = estimates[group.track], group.head == self._link.me
             if plan.inseparable and not group.is_candidate:  # the stream is everybody's
                 active = max(self._separator.speaking_chance(it.track) for it in plan.groups if it.nodes)
@@ -115,8 +111,6 @@ class Emitter:
             if group.is_candidate:
                 guard.begin_a_stream()
             decision = self._decide(group, slot, estimate, doubt.may_be_elsewhere)
-            if emits and not on_probation and (report := self._pauses.report(plan, group, slot, estimate, guard)):
-                self.reports.append(report)
             if doubt.passes_the_gate and not (decision and decision.is_silent):
                 estimate = replace(estimate, active=max(estimate.active, UNJUDGED))
             is_published = not (on_probation or group.is_candidate)
@@ -125,7 +119,7 @@ class Emitter:
             if decision is None:  # the gateway will send a degraded frame
                 continue
             emits |= partner is not None and (is_alone or self._wanted_slots.get(group.stream) == slot)
-            judged = _Judged(its_plan, group, slot, estimate, decision, guard)
+            judged = _Judged(plan, group, slot, estimate, decision, guard)
             if is_published and emits:
                 self._send(judged)
             elif is_published and partner is not None:
@@ -158,13 +152,6 @@ class Emitter:
         has_speech = others_speak or any(it.has_speech for it in self._emitted.values())
         # With DANSE, other heads depend on this one's members even while its own talker is silent.
         self._jitter_buffer.note_speech(self._settings.danse or has_speech)
-
-    def _resumed(self, group: Group, slot: int) -> tuple[Plan, Group] | None:
-        """A stream that goes on after a pause is born at its onset, a little before the plan that names it begins."""
-        if not group.is_candidate or not (newest := self._plans.newest):
-            return None
-        born = (it for it in newest.published if it.track == group.track and it.born_slot <= slot)
-        return next(((newest, it) for it in born if (it.nodes, it.head) == (group.nodes, group.head)), None)
 
     def _has_fallen_silent(self, partner: int, plan: Plan, slot: int) -> bool:
         """It may have died, and the plan that says so takes half a second."""
