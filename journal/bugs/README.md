@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 22
+## Open: 23
 
 | Id | What happened |
 |---|---|
@@ -13,6 +13,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [GA2](GA2-a-half-refilled-room-passes-verify.md) | A dropped room that is only partly refilled passes another room's `verify` |
 | [GA3](GA3-an-unread-store-passes-for-empty.md) | A restored venue whose store is away says that it has no meetings |
 | [GA6](GA6-a-backup-across-a-close-is-called-whole.md) | A backup that runs across a close restores the meeting without its sound, and nothing says so |
+| [GP3](GP3-drops-in-an-outage-leak-a-mute.md) | A phone that drops samples in an outage sends the start of a mute |
 | [KN7, WK21](KN7-a-gateways-secrets-destroy-its-room.md) | A gateway's secrets can destroy its room's saved sound |
 | [KN16](KN16-a-room-stays-ahead.md) | A room whose clock got ahead stays ahead |
 | [KN19](KN19-speech-missing-after-faults.md) | Some speech was in no stream after several faults |
@@ -108,7 +109,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 705
+## Fixed: 706
 
 | Id | What happened |
 |---|---|
@@ -240,6 +241,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [GO3](GO3-another-room-vouches-for-a-code.md) | Another room's gateway vouched for an old code |
 | [GO4](GO4-no-such-meeting-by-the-archive.md) | A proxy that reached only the archive said that an open meeting did not exist |
 | [GO5](GO5-a-room-that-was-not-given.md) | A proxy confirmed `--private` in a room whose gateway it had not been given |
+| [GP2](GP2-most-phones-leave-and-the-meeting-is-lost.md) | When most phones are carried out, the rest of the meeting is lost |
 | [GS1, GS2](GS1-GS2-two-needless-waits.md) | With most nodes off, a room waited ten minutes for nothing |
 | [GS3](GS3-a-restart-forgot-the-split.md) | A gateway that started again during a split forgot that it was on the smaller side |
 | [GV1](GV1-an-export-moved-words-to-the-neighbour.md) | An export cut a talker's words out of her file |
