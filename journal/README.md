@@ -88,6 +88,11 @@ current, or names the page that replaced it.
 | [front-door.md](front-door.md) | The front door copies bytes unread, and clients share one list of events in place of a queue each. |
 | [front-door-attack.md](front-door-attack.md) | Roles, codes, floods and mute held under two independent attacks. What they found is mended, but for two small things. |
 | [slips.md](slips.md) | Dropped blocks in a recording are found by matching each second against the room's recent pattern of paths. |
+| [erasing-remarks.md](erasing-remarks.md) | An erasure doubts only the nameless remarks that its voice and place do not clear. |
+| [speech-once.md](speech-once.md) | Speech that no head gave to a talker is exported once. |
+| [one-leader.md](one-leader.md) | Only the side of a split with most of the nodes goes on. |
+| [paused-streams.md](paused-streams.md) | Ending a stream between turns was tried, and taken back. |
+| [phones-backlog.md](phones-backlog.md) | A device keeps minutes, and sends only what has been answered. |
 | [following.md](following.md) | A recording that slips every few seconds is followed frame by frame, and short files are joined where the sound agrees. |
 | [folders.md](folders.md) | Every track of a folder is read by its content, and the pieces are laid on one timeline. |
 | [library.md](library.md) | `micmesh.separate` runs the mesh's stages in a plain loop, with no radio and no lab. |

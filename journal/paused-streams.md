@@ -1,4 +1,4 @@
-*Current.* It follows [sure-streams.md](sure-streams.md), and replaces part of its rule.
+*The pauses were [taken back](#taken-back), and 2a28449d has their code. The rest is current.* It follows [sure-streams.md](sure-streams.md), and replaces part of its rule.
 
 # A stream that can be neither silent nor open ends, until its talker speaks
 
@@ -116,3 +116,15 @@ It was tried on the sound of seven rooms, six of them with loudspeakers: GCC-PHA
 
 The jumps on record are of 2 to 6 ms. To find those, a healthy room would end a stream at one splice in four, and a fallback's other signal is often the one that was lost. So it was not built.
 It could serve where a clock is known to be in doubt, as with [late cards](bugs/G10-missed-card-delays.md) or [a dozing client](bugs/KN35-a-dozing-client-parts-the-clocks.md). That was not tried.
+
+## Taken back
+Wrong links put two people under one name, which is worse than a miss. So three forms were played in eight new rooms with loudspeakers, with the voices for development:
+keynotes 7701, 7702, 7705 and 7706, and panels 7700 to 7702 and 7706. Gain, the degraded share and leak are medians.
+
+| | Misses | `snr_checked` | Gain, dB | Degraded, % | Leak, dB | Ghosts | Unlinked changes | Wrong links |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| None of this page's changes | 703 | 13,428 | 7.2 | 3.4 | -26 | 17 | 24 | 0 |
+| All of them | 10 | 12,474 | 6.8 | 1.8 | -20 | 15 | 37 | 5 |
+| All but the pauses | 4 | 12,813 | 9.1 | 1.6 | -27 | 8 | 24 | 0 |
+
+One room has 644 of the 703. So in these rooms the other changes did the good, and the pauses only harm. They were taken out. No whole day has been played without them.

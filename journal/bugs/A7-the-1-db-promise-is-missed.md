@@ -51,4 +51,4 @@ and the one after it, and `tests/dsp/test_tracker.py::test_a_track_leaps_to_anot
 **Later,** streams were made to [mute only while they are sure of their talkers](../sure-streams.md), which also traces KN29. In 60 fresh rooms misses went only from 594 to 568. That page lists the kinds that are left.
 
 **Later still,** a stream that can be neither silent nor open [ends until its talker speaks](../paused-streams.md). That holds under loudspeakers. In 60 fresh rooms misses went from 696 to 348, which is about 1 frame in 500. That page has the kinds that are left, with what was tried for each.
-Its tests are `tests/node/test_pauses.py`, and the last of `tests/lab/test_amplified_room.py`.
+The pauses were [taken back](../paused-streams.md#taken-back), and the changes to the guard stay.

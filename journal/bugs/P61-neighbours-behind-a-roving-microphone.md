@@ -32,3 +32,5 @@ A stream that passes 0 dB is the presenter's, with hundreds of misses. Muting on
 The first is open, and so is a talker at a new track whom nothing doubts: `tests/dsp/test_talkers.py::test_a_talker_who_takes_the_microphone_at_a_new_place_is_doubted_there`, an expected failure.
 
 Under loudspeakers a stream now also [ends until its talker speaks](../paused-streams.md), so one that has gone to a neighbour is not silent through their later turns. The neighbours are still mixed up, and that now shows as a wrong link.
+
+**Since then,** streams [no longer pause](../paused-streams.md#taken-back), and the tests of pauses have gone with them.

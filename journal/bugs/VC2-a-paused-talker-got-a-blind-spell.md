@@ -13,3 +13,5 @@ Found by: a tester of [paused streams](../paused-streams.md), and their develope
 **Cost.** Under loudspeakers, what a talker with no stream says in a blind spell is nameless.
 
 **Test.** `tests/node/test_under_loudspeakers.py::test_under_loudspeakers_no_stream_goes_back_through_a_blind_spell`
+
+**Since then,** streams [no longer pause](../paused-streams.md#taken-back), and the tests of pauses have gone with them.
