@@ -128,3 +128,4 @@ keynotes 7701, 7702, 7705 and 7706, and panels 7700 to 7702 and 7706. Gain, the 
 | All but the pauses | 4 | 12,813 | 9.1 | 1.6 | -27 | 8 | 24 | 0 |
 
 One room has 644 of the 703. So in these rooms the other changes did the good, and the pauses only harm. They were taken out. No whole day has been played without them.
+The last row still sent its onsets. With those gone too, which shifts every later draw of the radio, the four panels had 36 misses where it had 4, and gained 3.5 to 12.7 dB. So counts of misses in so few rooms say little.

@@ -117,7 +117,7 @@ class Erasures:
 
     @property
     def digest(self) -> str:
-        return digest_of(repr([*map(tuple, self)]).encode()) if self else "0"
+        return digest_of(repr([tuple(it) for it in self]).encode()) if self else "0"
 
     def within(self, time: Moments) -> "Erasures":
         return Erasures(Erasure(*key, tuple(places & time)) for key, places in self._places.items())
