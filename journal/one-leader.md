@@ -28,3 +28,16 @@ The old leader stopped in time, and then published 14 frames in the instant in w
 
 Half a room that loses power together with one gateway's machine silences the rest for ten minutes, where it took 10 s. Its sound is fetched afterwards. A gateway that is started without `--standby` takes over at once.
 A firewall that rejects the proxy's connections, and does not drop them, passes for a dead gateway. The standby's word takes about 6 kbps. A takeover in `lively` took 1.7 to 3.0 s at 7da82d50, and 1.8 to 2.5 s now, nine times each.
+
+## What all the fixes cost a full machine
+`venue-1020`, cut to 100 s, was played in turn at 7da82d50 and at 2a28449d, on 32 cores with nothing else running. Every run lacked processor time, and saved every frame. A third run of the newer code did not fit.
+
+| Run | Gain, dB | Late, % | Misses of 1 dB |
+|---|--:|--:|--:|
+| Old, with the host busy | 5.3 | 2.7 | 23 |
+| New, with the host busy | 5.4 | 4.5 | 486 |
+| Old | 8.9 | 0.5 | 12 |
+| New | 8.5 | 2.1 | 13 |
+| Old | 8.9 | 0.8 | 21 |
+
+The newer code had more late frames in both pairs. Neither that nor the 486 misses were traced.
