@@ -1,6 +1,6 @@
 # KN14: Limits of erasing and muting that were listed as faults
 
-State: closed, as limits that were read again and not changed
+State: open
 
 Also: WK12, WK17, WK18, WK38, WK42
 

@@ -1,6 +1,6 @@
 # KN46: A mute costs more with each earlier one of its meeting
 
-State: closed, as a limit that costs only time
+State: open
 
 Found by: a reader of the journal and the documents
 

@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 23
+## Open: 25
 
 | Id | What happened |
 |---|---|
@@ -15,6 +15,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [GA6](GA6-a-backup-across-a-close-is-called-whole.md) | A backup that runs across a close restores the meeting without its sound, and nothing says so |
 | [GP3](GP3-drops-in-an-outage-leak-a-mute.md) | A phone that drops samples in an outage sends the start of a mute |
 | [KN7, WK21](KN7-a-gateways-secrets-destroy-its-room.md) | A gateway's secrets can destroy its room's saved sound |
+| [KN14](KN14-what-an-erasure-cannot-do.md) | Limits of erasing and muting that were listed as faults |
 | [KN16](KN16-a-room-stays-ahead.md) | A room whose clock got ahead stays ahead |
 | [KN19](KN19-speech-missing-after-faults.md) | Some speech was in no stream after several faults |
 | [KN21](KN21-a-saved-came-two-minutes-late.md) | A few `saved` came over two minutes late |
@@ -22,6 +23,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [KN31](KN31-frames-wait-with-no-fault.md) | Frames come up to 9 s late with no fault |
 | [KN35](KN35-a-dozing-client-parts-the-clocks.md) | A dozing Wi-Fi client stops all filtering, and can part the clocks |
 | [KN42](KN42-separate-finds-a-talker-too-many.md) | `separate` can find one talker too many |
+| [KN46](KN46-a-mute-after-hundreds.md) | A mute costs more with each earlier one of its meeting |
 | [KN48](KN48-other-voices-and-wrong-words.md) | Other voices leak in, and one word in seven is wrong |
 | [O311](O311-more-talkers-than-nodes.md) | A talker for whom no node is left has no stream |
 | [O350](O350-withheld-early-by-every-clock.md) | Sound that every clock dated too early is withheld before the room's retention is over |
@@ -92,17 +94,15 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [X57](X57-live-frames-with-no-copy.md) | A gateway that dies takes along the live frames that have no copy yet |
 | [Y10](Y10-erased-sound-was-fetched.md) | Sound that was erased while the gateway was away reached live clients |
 
-## Closed, not reproduced: 12
+## Closed, not reproduced: 10
 
 | Id | What happened |
 |---|---|
 | [KN13](KN13-expired-sound-with-no-term.md) | Keepers were said to keep expired sound of a stream whose id has no term |
-| [KN14](KN14-what-an-erasure-cannot-do.md) | Limits of erasing and muting that were listed as faults |
 | [KN17](KN17-no-copy-was-left.md) | Sound is gone if the archive is away and nearly every disk is lost |
 | [KN36](KN36-jumps-behind-noise-gates.md) | Streams seemed to jump with a gate on every microphone |
 | [KN39](KN39-a-frozen-browser.md) | A frozen browser never came back |
 | [KN40](KN40-lone-breaches-of-order.md) | Lone jumps, and frames that did not match their node |
-| [KN46](KN46-a-mute-after-hundreds.md) | A mute costs more with each earlier one of its meeting |
 | [L11](L11-breaches-that-were-not-traced.md) | Breaches with no known cause |
 | [L14](L14-two-machines-offsets.md) | The assertion on two machines' offsets failed once |
 | [O101](O101-a-jump-in-a-calm-room.md) | A stream jumped once in a room with no fault |
