@@ -1,6 +1,6 @@
 # GA2: A dropped room that is only partly refilled passes another room's `verify`
 
-State: open
+State: fixed
 
 Found by: a tester of the archive's fixes, on real processes
 
@@ -9,6 +9,8 @@ The dropped room's own `verify` was not run in between.
 
 **Cause.** `Servers.is_unfilled` compares only which days the servers have, and one segment gives a server the day.
 
-**The fix to try.** Compare each day's counts and catalogues, or fail until a whole scrub has marked that server sure of the room.
+**Fix.** Once a server has restarted, `verify` compares every other room's counts and catalogues, of sound and of texts (`archive/census.py`). What is still lacking a moment later fails it.
+
+**Cost.** A few requests for each day of such a room, until a gateway or a whole `scrub` has made its servers alike.
 
 **Test.** `tests/archive/test_absent_sound.py::test_a_room_of_which_a_new_server_has_one_segment_is_not_filled`

@@ -1,6 +1,6 @@
 # GA3: A restored venue whose store is away says that it has no meetings
 
-State: open
+State: fixed
 
 Found by: a tester of the archive's fixes, on real processes
 
@@ -9,6 +9,8 @@ Reading or deleting a stored meeting got 404, "or it has expired". The meeting w
 
 **Cause.** Since AR5 tokens wait for `Servers.awaiting_stores`. The search, the lookup of a meeting and the archive's commands do not.
 
-**The fix to try.** While a room awaits its store, answer 503 for an unknown meeting, and call no search or listing whole.
+**Fix.** While a room awaits its store, an unknown meeting gets 503, no search is whole, and `archive list` and `verify` exit with 1 and say why.
 
-**Test.** `tests/stored/test_unread_stores.py::test_no_search_is_whole_before_a_restored_venue_has_read_its_store`
+**Cost.** A new venue whose store is away gives those answers too.
+
+**Test.** `tests/stored/test_unread_stores.py::test_no_search_is_whole_before_a_restored_venue_has_read_its_store`, which restores a venue of real processes.

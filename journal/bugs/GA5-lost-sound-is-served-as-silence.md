@@ -1,6 +1,6 @@
 # GA5: A clip of lost sound is silence, and transcribing it again gives up its lines
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of the archive's fixes, on real processes
 
@@ -11,6 +11,9 @@ Found by: a tester of the archive's fixes, on real processes
 
 **Fix.** Such a clip is refused, as the tester's script then showed.
 
-**The fix to try** for the rest: keep the old lines of sound that the new reading lacks.
+A line that is given up now stands, as a provisional one, until its sound has been read again. Of a line that lies across the edge of the loss, the new reading of its remaining sound is shown.
 
-**Test.** `tests/archive/test_absent_sound.py::test_a_clip_of_lost_sound_is_refused`. The lines have none yet.
+**Cost.** While a meeting is transcribed again, its old lines show until they are replaced.
+
+**Test.** `tests/archive/test_absent_sound.py::test_a_clip_of_lost_sound_is_refused`,
+`tests/proxy/test_crossing_transcripts.py::test_lines_that_an_earlier_run_stores_after_transcribing_again_are_given_up`

@@ -68,7 +68,6 @@ def test_a_clip_of_lost_sound_is_refused(capsysbinary):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(raises=AssertionError, reason="GA2: only the servers' days are compared")
 def test_a_room_of_which_a_new_server_has_one_segment_is_not_filled(tmp_path):
     async def begin_to_refill():
         async with aclosing(RoomArchive(servers.urls, "fir", TOKEN)) as archive:
@@ -80,10 +79,9 @@ def test_a_room_of_which_a_new_server_has_one_segment_is_not_filled(tmp_path):
         servers.kill(0, wipe=True)
         asyncio.run(servers.restart(0))
         asyncio.run(begin_to_refill())
-        assert asyncio.run(Servers(servers.urls, TOKEN).is_unfilled("fir"))
+        assert asyncio.run(Servers(servers.urls, TOKEN).lacks("fir"))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="GA6: nothing in a meeting's copy says what sound the store had")
 def test_a_backup_that_has_a_closed_meeting_and_not_its_sound_is_not_called_sound():
     listen = Listen("0a1b2c3d", "proxy", 1, (), 0.0, "la", 1, None, None)
     close = Stop(listen.meeting, "proxy", 2, (("proxy", 1),), 0.0, closes=True)

@@ -100,7 +100,11 @@ def test_lines_that_an_earlier_run_stores_after_transcribing_again_are_given_up(
     late, left, corrected = line("a", "English", 0, 50), line("a", "more", 60, 90), line("a", "typo", 100, 120)
     anew = replace(line("b", "Deutsch", 0, 50), generation=1)
     script = script_of(*(it.packed() for it in (anew, late, left, corrected)), *edit(corrected, "text", "right", 1))
-    assert [it.text for it in script.lines] == ["Deutsch", "right"] and at(70) not in read_of(left.stream, script.read)
+    assert [it.text for it in script.lines if not it.provisional] == ["Deutsch", "right"]
+    assert [it.text for it in script.lines if it.provisional] == ["more"]  # its sound may be lost
+    assert at(70) not in read_of(left.stream, script.read)
+    script.add([replace(line("b", "mehr", 60, 90), generation=1).packed()])
+    assert [it.text for it in script.lines] == ["Deutsch", "mehr", "right"]
 
 
 def test_transcribing_one_meeting_again_gives_up_no_line_of_another():

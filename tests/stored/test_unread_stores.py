@@ -22,7 +22,6 @@ def restore(venue, store):
     venue.start_the_proxy()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="GA3: only tokens wait for a store that no server has read")
 def test_no_search_is_whole_before_a_restored_venue_has_read_its_store(tmp_path):
     with unpacked(tmp_path) as venue:
         venue.change_secrets(**S3_SECRETS)
@@ -30,6 +29,8 @@ def test_no_search_is_whole_before_a_restored_venue_has_read_its_store(tmp_path)
         status_of(venue, "scrub")  # by its end the servers have tried the store
         status, found = venue.call("GET", "transcripts?q=samples")
         assert status == 503 or not found["whole"]
+        assert venue.call("GET", f"rooms/{ASPEN}/meetings/{MANIFEST['meetings']['erasure']['id']}")[0] == 503
+        assert status_of(venue, "list") == 1
 
 
 def test_a_backup_under_another_archive_token_brings_back_no_revoked_token(tmp_path):

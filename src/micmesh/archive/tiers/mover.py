@@ -93,7 +93,7 @@ class Mover:
         self._outer = outer
         self.problem = ""  # why its own work last failed, for `Status`
         self._replica, self._files, self._store, self._kept_pages = replica, files, store, kept_pages
-        self._texts, self._orders = CataloguedTexts(replica, store.texts), store.orders_of(replica)
+        self._texts, self._orders = CataloguedTexts(replica, store.texts), store.orders_of(replica, self)
         self._copied: set[tuple[int, int]] = set()  # files, by number and size
         self._copied_growing: dict[int, float] = {}  # by number, the last file's `growing_s` when it was copied
         self._added: list[Segment] = []
@@ -156,14 +156,27 @@ class Mover:
         """See `OrderCopies`."""
         if checked is not None:
             await self._orders.check(checked)
-        await self._orders.keep(self._declare_the_store, self._copy_the_sound_of, afresh=afresh)
+        await self._orders.keep(self._declare_the_store, afresh=afresh)
 
-    async def _copy_the_sound_of(self, time: Moments) -> None:
+    async def store_sound(self, time: Moments) -> list[Entry]:
+        """See `order_copies.Sound`."""
         files = [it for it in await self._files.files() if (it.number, it.size_bytes) not in self._copied]
         held = [sure(await self._files.labels_in(it)) for it in files]
         for block in sorted({slot.block for its in held for slot in _by_slot(its)}):
             if time & time_of(pages_of(block)):
                 await self._copy(block, {}, believes=True)
+        entries = list[Entry]()
+        for day in await self._store.days() | sure(await self._replica.days()):
+            if time & time_of_day(day):
+                entries += sure(await read_catalogue(self._replica, day))
+                entries += (Entry(it.slot, it.mask, it.counts) for it in (await self._store.day(day)).names)
+        sound = {it for it in entries if it.slot.tag not in (SOUNDLESS, UNKNOWN)}
+        return sorted(it for it in sound if time & time_of(pages_of(it.slot.block)))
+
+    async def expect_sound(self, entries: Sequence[Entry]) -> None:
+        """See `order_copies.Sound`."""
+        days = {number: await self._store.day(number) for number in sorted({it.slot.day for it in entries})}
+        await self._enter([it for it in entries if days[it.slot.day].lacks(*it)])
 
     async def move(self, copy_after_s: float, leave_after_s: float) -> int:
         """Empties a few of the files that are old enough, or else copies a few. Returns how many bytes are left."""

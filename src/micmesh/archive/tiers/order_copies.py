@@ -8,8 +8,8 @@ An open meeting has no copy, since a backup of that would switch the microphones
 import os
 import re
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
-from typing import NamedTuple
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NamedTuple, Protocol
 
 import msgspec
 
@@ -17,6 +17,7 @@ from micmesh.archive.orders import UNFILED, digest_of_part, part_of
 from micmesh.archive.replica import TEXT, Filed, Replica
 from micmesh.archive.tiers.notes import sure
 from micmesh.archive.tiers.objects import Keys
+from micmesh.archive.tiers.requests import Entry
 from micmesh.archive.tiers.slots import digest_of
 from micmesh.archive.tiers.store import Store, StoreError
 from micmesh.common import MALFORMED
@@ -36,10 +37,25 @@ class _Name(NamedTuple):
     key: str  # the id of its key
 
 
+class _Copy(Document, frozen=True):
+    sound: tuple[Entry, ...] = ()  # what the store had of it, since a backup that is made file by file can lack that
+
+
+class Sound(Protocol):
+    """Of the same store."""
+
+    async def store_sound(self, time: Moments) -> list[Entry]:
+        """Gives the store all that NATS has of that time. Returns what it then has, or should have."""
+
+    async def expect_sound(self, entries: Sequence[Entry]) -> None:
+        """What the store lacks of those counts as lost, unless it was erased."""
+
+
 class OrderCopies:
     """Coroutines raise StoreError. Run one at a time."""
 
-    def __init__(self, replica: Replica, store: Store, folder: str, keys: Keys) -> None:
+    def __init__(self, replica: Replica, sound: Sound, store: Store, folder: str, keys: Keys) -> None:
+        self._sound = sound
         self._replica, self._store, self._folder, self._keys = replica, store, f"{folder}/{ORDERS}", keys
         self._boot, self._index = "", dict[str, Filed]()  # of NATS, by part
         self._kept_at: tuple[str, int] | None = None  # the boot and the sequence up to which the tiers are alike
@@ -47,13 +63,7 @@ class OrderCopies:
         self._drafts: set[str] = set()  # at the last listing
         self._damaged: set[_Name] = set()
 
-    async def keep(
-        self,
-        declare: Callable[[], Awaitable[None]],
-        copy_sound: Callable[[Moments], Awaitable[None]],
-        *,
-        afresh: bool = False,
-    ) -> None:
+    async def keep(self, declare: Callable[[], Awaitable[None]], *, afresh: bool = False) -> None:
         """Makes the tiers alike, if NATS has changed or if `afresh`. It calls `declare` once NATS lacks nothing.
 
         A meeting's sound goes first, or a backup could have a closed meeting that lacks its end and does not say so.
@@ -76,14 +86,15 @@ class OrderCopies:
             if kept is None:
                 if (ledger := await self._from_nats(id)) is None:
                     continue
+                sound = list[Entry]()
                 try:
                     if time := _recorded_in(ledger.meeting(id)):
-                        await copy_sound(time)
+                        sound = await self._sound.store_sound(time)
                 except StoreError as error:  # which must keep no deletion or revocation out
                     failure = error
                     if not names[tag]:
                         continue
-                kept = None if ledger.meeting(id).state == "open" else await self._copy(tag, id, ledger)
+                kept = None if ledger.meeting(id).state == "open" else await self._copy(tag, id, ledger, sound)
             (self._copied.add if kept else self._copied.discard)(tag)
             for name in (it for it in names[tag] if it in merged and it != kept):
                 await self._store.delete(self._path(name))
@@ -147,9 +158,10 @@ class OrderCopies:
         await self._list_nats()
         return is_taken
 
-    async def _copy(self, tag: str, id: str, ledger: Ledger) -> _Name:
+    async def _copy(self, tag: str, id: str, ledger: Ledger, sound: Sequence[Entry]) -> _Name:
         path = self._path(name := _Name(tag, self._digest(id), os.urandom(8).hex(), self._keys.current))
-        await self._store.put(path, self._keys.seal(ledger.export(id), path), erases=True)
+        copy = _Copy(id, (document := ledger.export(id)).facts, document.ages, tuple(sound))
+        await self._store.put(path, self._keys.seal(copy, path), erases=True)
         return name
 
     async def _from_nats(self, id: str) -> Ledger | None:
@@ -167,7 +179,9 @@ class OrderCopies:
             return None
         if (packed := self._keys.open(name.key, sealed, self._path(name))) is None:
             self._damaged.add(name)
-        return _decoded(packed or b"")
+        if copy := _decoded(packed or b""):
+            await self._sound.expect_sound(copy.sound)
+        return copy
 
     def _path(self, name: _Name) -> str:
         return f"{self._folder}/of_{'_'.join(name)}"
@@ -179,8 +193,8 @@ def _recorded_in(meeting: Meeting) -> Moments:
     return Moments((it.first, it.last) for it in meeting.all(Extent) if is_kept)
 
 
-def _decoded(packed: bytes) -> Document | None:
+def _decoded(packed: bytes) -> _Copy | None:
     try:
-        return msgspec.msgpack.decode(packed, type=Document)
+        return msgspec.msgpack.decode(packed, type=_Copy)
     except MALFORMED:
         return None

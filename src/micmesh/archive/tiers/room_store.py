@@ -56,6 +56,11 @@ class Day:
         others = (it for it in self.names if it.slot.block == slot.block and it.slot != slot)
         return self.erasures.take_all(slot, mask) and not (slot.tag == SOUNDLESS and any(others))
 
+    def lacks(self, slot: Slot, mask: int, counts: tuple[int, ...]) -> bool:
+        """Whether its objects have fewer of a slot's segments than those, and no erasure accounts for that."""
+        held = greatest(it.counts for it in self.in_slot(slot))
+        return not self.is_gone(slot, mask) and greatest([held, self.erasures.owed(slot, counts)]) != held
+
     def is_unswept(self, name: Name) -> bool:
         return name.erased != self.erasures.in_slot(name.slot).digest or self.is_gone(name.slot, name.mask)
 

@@ -114,6 +114,8 @@ class Meetings:
         meeting = (
             parts.room.current if id == "current" else parts.room.latest if id == "latest" else parts.room.view(id)
         )
+        if meeting is None and id != "current" and parts.liaison.awaits_a_store():
+            raise RefusalError(503, "the archive's servers are new, and have yet to read their store; try again")
         if meeting is None or not (
             self.is_listed(meeting) or (or_being_erased and parts.custodian.is_erasing(meeting))
         ):

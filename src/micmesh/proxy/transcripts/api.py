@@ -109,6 +109,7 @@ class TranscriptApi:
         if await self._complete_the_owed(rooms):
             listed, is_whole = await _or_unavailable(self._index.having(terms, rooms, before, _MEETINGS_FOUND + 1))
             is_whole &= not any(name in rooms for name, _ in self._index.owed)
+        is_whole &= not any(self._meetings.of(it).liaison.awaits_a_store() for it in rooms)
         found = list[dict[str, object]]()
         for name, id in listed[:_MEETINGS_FOUND]:
             room, _, custodian = self._meetings.of(name)

@@ -185,9 +185,13 @@ class Script:
 
     @cached_property
     def _chosen(self) -> list[Line]:
-        """One reading of each moment, and the silences. What only another reading had is owed."""
+        """One reading of each moment, and the silences. What only another reading had is owed.
+
+        A line that is given up stands until its sound has been read again, since that sound may be lost.
+        """
         given_up = self.given_up
         standing = [it for it in self.heard.values() if it.id not in given_up]
+        standing += (replace(it, provisional=True) for it in self.heard.values() if it.id in given_up and it.stream)
         kept, finally_read = list[Line](), read_by(it for it in standing if not it.provisional)
 
         def rank(it: Line) -> tuple[object, ...]:
