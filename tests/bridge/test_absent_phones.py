@@ -9,6 +9,11 @@ from tests.bridge.table import Phone, Table
 pytestmark = pytest.mark.slow
 
 
+def carried(sound):
+    """From 6 s on, all such phones hear one other room."""
+    return np.concatenate([sound[: 6 * RATE_HZ], sound[: 26 * RATE_HZ][::-1]])
+
+
 def carried_out(seat, at_s):
     def shape(sound):
         seconds = np.arange(len(sound)) / RATE_HZ
@@ -33,8 +38,6 @@ def test_the_second_of_four_to_leave_is_left_out_too(first_leaves_s):
 
 
 def test_phones_that_stay_are_used_though_most_have_left_together():
-    def carried(sound):
-        return np.concatenate([sound[: 6 * RATE_HZ], sound[: 26 * RATE_HZ][::-1]])
-
     table = Table(Phone(0), Phone(1), *(Phone(it, shape=carried) for it in (2, 3, 4))).run_until(12)
     assert not any(np.isnan(it.between(2, 11)).any() for it in table.phones[:2])
+    assert all(np.isnan(it.between(7.5, 12)).all() for it in table.phones[2:])

@@ -35,7 +35,6 @@ def test_a_phone_that_is_carried_out_gives_nothing_of_what_it_hears_there_once_t
     assert np.isnan(odd.between(7.5, 13)).all() and not np.isnan(odd.between(14.5, 16.5)).any()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="ED2: two phones that leave together bear each other out")
 @pytest.mark.parametrize("stay", [3, 2])
 def test_two_phones_that_are_carried_out_together_are_left_out(stay):
     def carried(sound):

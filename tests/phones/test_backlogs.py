@@ -23,7 +23,7 @@ from micmesh.phones.sender import Sender
 from micmesh.phones.table import Table
 from micmesh.phones.wire import Report, Sound
 from tests.bridge.table import BEGINS_S, Phone
-from tests.bridge.test_absent_phones import carried_out
+from tests.bridge.test_absent_phones import carried, carried_out
 from tests.phones.bench import RATE_HZ, asynchronous
 
 pytestmark = pytest.mark.slow
@@ -44,7 +44,9 @@ class Room:
         self._table = Table(self._file, None, self.bridge)
         for it in self.phones:
             it.device = self._table.add(it.name)
-            it.device.seat(SimpleNamespace(name=it.name, pipe=it.ends[1], listening=lambda _: self.span))
+            it.device.seat(
+                SimpleNamespace(name=it.name, is_revoked=False, pipe=it.ends[1], listening=lambda _: self.span)
+            )
 
     def close(self):
         for end in (end for it in self.phones for end in it.ends):
@@ -64,6 +66,8 @@ class Room:
             while self._air and self._air[0][0] <= self.tick:
                 self._deliver(*heapq.heappop(self._air)[2:], now_s)
             await asyncio.sleep(0)
+            if self.tick % 4 == 0:
+                self._table.follow(now_s)
             if job := self.bridge.take_job(now_s):
                 self.bridge.finish(job(), now_s)
 
@@ -131,12 +135,7 @@ async def test_a_phone_that_alone_was_out_of_reach_is_not_awaited_and_sends_litt
     assert_whole_and_in_time(away, 22, 26)
 
 
-UNPLACED = pytest.mark.xfail(
-    raises=AssertionError, reason="ED3: a new bridge asks for nothing once the room has stopped"
-)
-
-
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=UNPLACED)])
+@pytest.mark.parametrize("restarts", [False, True])
 @asynchronous
 async def test_a_meeting_that_closes_in_an_outage_gets_its_end(room, restarts):
     await room.run_until(5)
@@ -177,16 +176,46 @@ async def test_talkers_who_take_turns_are_no_slips(room, most, monkeypatch):
     assert len(upsets) <= most
 
 
-FIRST = pytest.mark.xfail(raises=AssertionError, reason="GP1: a backlog that comes before the others' is not checked")
-
-
-@pytest.mark.parametrize("sooner_s", [0, pytest.param(3, marks=FIRST)])
+@pytest.mark.parametrize(("sooner_s", "restarts"), [(0, False), (3, False), (0, True), (3, True)])
 @asynchronous
-async def test_a_phone_that_was_carried_out_in_an_outage_gives_little_of_that(room, sooner_s):
+async def test_a_phone_that_was_carried_out_in_an_outage_gives_nothing_of_that(room, sooner_s, restarts):
     (absent := room.phones[0]).sound = carried_out(0, 7).sound
     await room.run_until(5)
     await room.run_until(19 - sooner_s, away=room.phones)
+    if restarts:
+        room.start_a_bridge()
     await room.run_until(19, away=room.phones[1:])
     await room.run_until(28)
     assert_whole_and_in_time(room.phones[1:], 2, 27)
-    assert np.isnan(absent.between(9.5, 28)).all()
+    assert np.isnan(absent.between(7, 28)).all()
+
+
+@asynchronous
+async def test_nor_does_one_that_alone_was_out_of_reach(room):
+    absent, outside = room.phones[0], slice(6 * RATE_HZ, 12 * RATE_HZ)
+    absent.sound[outside] = carried_out(0, 0).sound[outside]
+    await room.run_until(5)
+    await room.run_until(12, away=[absent])
+    await room.run_until(18)
+    assert np.isnan(absent.between(6, 12)).all()
+    assert_whole_and_in_time([absent], 15, 17)
+
+
+@asynchronous
+async def test_nor_do_two_that_left_together_and_come_back_first(room):
+    for it in room.phones[:2]:
+        it.sound = Phone(it.seat, shape=carried).sound
+    await room.run_until(5.5)
+    await room.run_until(16, away=room.phones)
+    await room.run_until(19, away=room.phones[2:])
+    await room.run_until(28)
+    assert_whole_and_in_time(room.phones[2:], 2, 27)
+    assert all(np.isnan(it.between(6, 28)).all() for it in room.phones[:2])
+
+
+@asynchronous
+async def test_a_phone_that_never_comes_back_costs_the_others_nothing_but_time(room):
+    await room.run_until(5)
+    await room.run_until(12, away=room.phones)
+    await room.run_until(30, away=room.phones[:1])
+    assert_whole_and_in_time(room.phones[1:], 2, 29)

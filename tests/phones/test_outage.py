@@ -20,8 +20,8 @@ def played(*spells):
 
 @pytest.mark.parametrize("away", [30, 600, 11_000])
 def test_every_block_comes_in_the_end(away):
-    taken = played((300, True, True), (away, True, False), (200 + away // 2, True, True))
-    assert taken >= {*range(100, 400 + away + away // 2)}
+    taken = played((300, True, True), (away, True, False), (max(200 + away // 2, 1200 - away), True, True))
+    assert taken >= {*range(100, max(400 + away + away // 2, 1400))}
 
 
 def test_a_stop_in_an_outage_keeps_what_came_before_it():
@@ -48,6 +48,24 @@ def test_a_new_bridge_gets_what_the_room_has_listened_to_without_a_break(muted):
 def test_a_whole_mute_in_an_outage_keeps_both_sides():
     away = (500, True, False), (300, False, False), (500, True, False)
     assert played((300, True, True), *away, (800, True, True)) >= {*range(305, 760), *range(1160, 2300)}
+
+
+@pytest.mark.parametrize("knew_of_the_first", [False, True])
+@pytest.mark.parametrize("listens_again", [False, True])
+def test_what_lies_between_two_mutes_in_one_outage_is_kept(knew_of_the_first, listens_again):
+    away = (300, False, knew_of_the_first), (500, True, False), (300, False, False)
+    assert played((300, True, True), *away, (800, listens_again, True)) >= {*range(660, 1060)}
+
+
+def test_a_new_bridge_gets_the_end_of_a_meeting_that_has_closed():
+    (pair := Pair()).play(300, True)
+    pair.loss = 1
+    pair.play(500, True)
+    pair.play(200, False)
+    pair.loss, pair.receiver = 0, Receiver(Random(1))
+    pair.receiver.stop_listening(8.01, 10.0, 0.01)
+    pair.play(600, False)
+    assert {*pair.taken} >= {*range(100, 760)} and pair.muted.isdisjoint(pair.sent)
 
 
 @pytest.mark.parametrize("seed", range(8))

@@ -1,13 +1,16 @@
 """The bridge's slow work, once a second: offsets, rates, slips and levels. It may run on a thread of its own."""
 
 from collections import Counter
+from collections.abc import Mapping
+from copy import copy
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from micmesh.bridge.levels import LevelFollower
-from micmesh.bridge.offsets import CLEAR, OffsetFinder
-from micmesh.bridge.rates import SEGMENT, RateFollower
+from micmesh.bridge.offsets import OffsetFinder
+from micmesh.bridge.rates import SEGMENT, RateFollower, echoes_of
+from micmesh.bridge.whereabouts import Whereabouts
 from micmesh.dsp.primitives.units import Floats, Samples
 from micmesh.dsp.sync.pairs import Pair
 from micmesh.dsp.sync.slips import SlipFinder, whitened
@@ -16,8 +19,6 @@ _TAPER = np.hanning(SEGMENT).astype(np.float32) ** 0.25
 _FADE = np.hanning(129).astype(np.float32) / 64
 _GROSS = 256  # samples. A step upsets the filter and the tracker more than a smaller error of offset does.
 _PATIENCE = 4  # segments, after which devices that share no sound with the rest are dated by their arrivals
-_CHANCE = 18  # the clearest match of two rooms' sounds was 15, and the least clear within one room 28
-_LIVELY_DB = 6.0  # from a segment's quiet moments to its loud ones. A steady noise has less, and speech more
 
 
 @dataclass(frozen=True)
@@ -41,6 +42,7 @@ class Findings:
     gains_db: dict[int, Floats] = field(default_factory=dict)
     suppressions_db: dict[int, float] = field(default_factory=dict)
     are_elsewhere: dict[int, bool] = field(default_factory=dict)  # of the devices for which this segment shows it
+    whereabouts: Whereabouts | None = None  # a copy
 
 
 def _faded(sound: Samples) -> Samples:
@@ -50,27 +52,17 @@ def _faded(sound: Samples) -> Samples:
     return np.asarray(np.nan_to_num(sound) * (1 - 2 * np.convolve(missing, _FADE, "same")).clip(0) ** 2, np.float32)
 
 
-def _whereabouts(heard: dict[int, Heard], clarities: dict[int, float]) -> dict[int, bool]:
-    """A device is elsewhere if it has lively sound of its own, and two others or more have heard none of that."""
-    found = {it: False for it, clarity in clarities.items() if clarity > CLEAR}
-    whole = [it for it in clarities if heard[it].is_placed and not np.isnan(heard[it].sound).any()]
-    for it in (it for it in whole if len(whole) > 2 and clarities[it] < _CHANCE):
-        quiet, loud = np.quantile(np.square(heard[it].sound).reshape(-1, 512).mean(axis=1), [0.05, 0.8])
-        if loud > quiet * 10 ** (_LIVELY_DB / 10):
-            found[it] = True
-    return found
-
-
-def find_elsewhere(heard: dict[int, Heard]) -> dict[int, bool]:
-    """For a segment of a backlog, from which nothing else is learned."""
-    spectra = whitened(np.array([_faded(it.sound) for it in heard.values()]) * _TAPER)
-    return _whereabouts(heard, OffsetFinder().push(dict(zip(heard, spectra, strict=True))))
+def clarities_of(sounds: Mapping[int, Samples]) -> dict[Pair, float]:
+    """For a segment from which nothing else is learned."""
+    spectra = whitened(np.array([*map(_faded, sounds.values())]) * _TAPER)
+    return OffsetFinder().push(dict(zip(sounds, spectra, strict=True)))
 
 
 class Analyst:
     def __init__(self) -> None:
         self._offsets, self._rates = OffsetFinder(), RateFollower()
         self._slips, self._levels = SlipFinder(), LevelFollower()
+        self._whereabouts = Whereabouts()
         self._breaks: dict[int, int] = {}
         self._waited = Counter[int]()  # segments that each device has been heard for since it broke
 
@@ -83,9 +75,18 @@ class Analyst:
         self._waited.update(sounds.keys())
         spectra = dict(zip(sounds, whitened(np.array([*sounds.values()]) * _TAPER), strict=True))
         placed = {it for it in sounds if heard[it].is_placed}
-        findings.are_elsewhere = _whereabouts(heard, self._offsets.push(spectra))
+        clarities = self._offsets.push(spectra)
+        whole = {it: sounds[it] for it in placed if not np.isnan(heard[it].sound).any()}
+        found = self._whereabouts.judge(sounds, clarities)
+        findings.are_elsewhere = {
+            it: is_out for it, is_out in found.items() if not is_out or (it in whole and len(whole) > 2)
+        }
+        findings.whereabouts = copy(self._whereabouts)
         if pairs := self._offsets.pairs(sounds):
-            self._rates.push(number, sounds, {it: heard[it].shift for it in sounds}, pairs)
+            self._rates.push(number, echoes := echoes_of(sounds, pairs), {it: heard[it].shift for it in sounds})
+            used = {it for it in self._breaks if it not in heard or heard[it].is_used}
+            if used <= whole.keys():  # or those that are heard may be the ones that have left
+                self._whereabouts.learn({it: whole[it] for it in used}, clarities, echoes)
             lags = self._slips.push({it: spectra[it] for it in placed}, pairs, number)
             findings.pairs = pairs
             findings.slipped = {it: lag.late for it, lag in lags.items()}
@@ -103,6 +104,7 @@ class Analyst:
 
     def _note_changes(self, heard: dict[int, Heard], present: set[int]) -> None:
         for gone in self._breaks.keys() - present:
+            self._whereabouts.keep_only(present)
             del self._breaks[gone], self._waited[gone]
             for estimator in self._offsets, self._rates, self._slips, self._levels:
                 estimator.forget(gone)

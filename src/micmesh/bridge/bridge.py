@@ -12,12 +12,13 @@ from typing import Literal
 
 from msgspec import Struct
 
-from micmesh.bridge.analysis import Analyst, Findings, find_elsewhere
+from micmesh.bridge.analysis import Analyst, Findings
 from micmesh.bridge.dated import Dated
 from micmesh.bridge.device import Device
 from micmesh.bridge.outages import Outages
 from micmesh.bridge.paths import LESSON, Paths
 from micmesh.bridge.rates import SEGMENT
+from micmesh.bridge.vetting import Vetting
 from micmesh.bridge.watch import SlipWatch
 from micmesh.common import InputError
 from micmesh.dsp.primitives.units import RATE_HZ, Samples
@@ -63,9 +64,9 @@ class Bridge:
         self._watches: dict[Device, SlipWatch] = {}
         self._paths, self._next_lesson = Paths(), 0
         self._numbers = count()
-        self._analyst = Analyst()
+        self._analyst, self._vetting = Analyst(), Vetting()
         self._next_segment, self._has_job_out = 0, False
-        self._common_ppm, self._checked_segment = 0.0, 0
+        self._common_ppm = 0.0
 
     def join(self, device: str, rate_hz: int, now_s: float) -> None:
         """A new numbering begins. If the device was here before, its rate and its levels are remembered."""
@@ -104,7 +105,15 @@ class Bridge:
         if (lesson := math.floor((now_s - self.wait_s) * RATE_HZ / LESSON) - 1) >= self._next_lesson:
             self._next_lesson = lesson + 1
             self._learn_the_paths(lesson * LESSON, now_s)
-        given = it.give(self.wait_s)
+        return self._give(it, now_s)
+
+    def take_vetted(self, device: str, now_s: float) -> list[Dated]:
+        """Sound that has been vetted since the device's last packet."""
+        it = self._devices.get(device)
+        return self._give(it, now_s) if it and not it.doubted and it.given_until < it.vetted_until else []
+
+    def _give(self, it: Device, now_s: float) -> list[Dated]:
+        given = it.give(self.wait_s, now_s)
         if given and (until_s := it.given_until / RATE_HZ) > now_s - _SILENT_S:
             self.outages.note_heard(max(given[0].first / RATE_HZ, now_s - _SILENT_S), until_s)
         return given
@@ -134,18 +143,20 @@ class Bridge:
 
     def take_job(self, now_s: float) -> Callable[[], Findings] | None:
         """About once a second there is one. Its result must go to `finish`."""
-        self._check_the_backlog(now_s)
-        number = math.floor((now_s - _SEGMENT_WAIT_S) * RATE_HZ / SEGMENT) - 1
+        sounding, number = self._sounding(now_s), math.floor((now_s - _SEGMENT_WAIT_S) * RATE_HZ / SEGMENT) - 1
+        self._vetting.step(self._devices.values(), sounding, number, now_s)
+        if all(it.is_catching_up for it in sounding):  # then devices are placed by their backlogs, once two have come
+            number = min([number, *(it.heard_until // SEGMENT - 1 for it in sounding if not it.is_placed)])
+            if not sounding or len(sounding) < min(len(self._devices), 2):
+                return None
         if self._has_job_out or number < self._next_segment:
             return None
-        self._next_segment = number + 1
-        if not (heard := {it.number: it.segment(number) for it in self._sounding(now_s)}):
-            return None
-        self._has_job_out = True
+        heard = {it.number: it.segment(number) for it in sounding}
+        self._next_segment, self._has_job_out = number + 1, True
         return partial(self._analyst.analyse, number, heard, {it.number for it in self._devices.values()})
 
     def finish(self, findings: Findings, now_s: float) -> None:
-        self._has_job_out = False
+        self._has_job_out, self._vetting.present = False, findings.whereabouts or self._vetting.present
         sounding = self._sounding(now_s)
         were_placed = sum(it.is_placed for it in sounding)
         for it in sounding:
@@ -171,26 +182,20 @@ class Bridge:
         for it in sounding:
             it.set_rate(findings.ppm.get(it.number, 0.0) + self._common_ppm)
 
-    def _check_the_backlog(self, now_s: float) -> None:
-        """Jobs see only the present, and a device may have been carried out during the outage."""
-        behind = [it for it in self._sounding(now_s) if it.is_catching_up and it.is_used]
-        number = min((it.heard_until for it in behind), default=0) // SEGMENT - 1
-        if len(behind) > 2 and number != self._checked_segment:
-            self._checked_segment, heard = number, {it.number: it.segment(number) for it in behind}
-            self._find_the_absent([it for it in self._sounding(now_s) if it.is_placed], find_elsewhere(heard))
-
     def _is_the_network_slow(self, now_s: float) -> bool:
         """Devices that fail to count a pause do so one at a time."""
         placed = [it for it in self._sounding(now_s) if it.is_placed]
         return sum(it.delays.may_be_held_up for it in placed) > max(len(placed) / 2, 1)
 
     def _find_the_absent(self, placed: list[Device], are_elsewhere: Mapping[int, bool]) -> None:
-        """Half of the devices stay, and at least two. Only common sound brings one back."""
+        """Half of the devices stay, and at least two, unless echoes show which have left."""
         for it in placed:
             if it.is_elsewhere:  # so that it does not give that sound when it returns
                 it.given_until = max(it.given_until, self._next_segment * SEGMENT)
             others_here = sum(not each.is_elsewhere for each in placed if each is not it)
-            may_go = it.is_elsewhere or others_here >= max(len(placed) / 2, 2)
+            may_go = (
+                it.is_elsewhere or it.number in self._vetting.present.left or others_here >= max(len(placed) / 2, 2)
+            )
             it.is_elsewhere = are_elsewhere.get(it.number, it.is_elsewhere) and may_go
 
     def _learn_the_paths(self, date: int, now_s: float) -> None:

@@ -4,6 +4,7 @@ A *date* is a time on the host's clock, in samples. A *position* is a place on t
 """
 
 import math
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -24,9 +25,20 @@ _UPSETS_FADE_S, _MOST_UPSETS = 40, 3.5
 _MOST_TRIES = 3
 _QUICK_RESEND_S = 0.04
 _BACKLOG_S = 1.0  # sound that its device has held for longer has waited for more than an order
+_UNVETTED_S = 2.5  # older sound waits for `Vetting`, since no job has seen it
 _A_PACKET = RATE_HZ // 6  # of a backlog that the pipe to its node could not take at once
 _USUAL_BUFFER = 160  # a slip of any other size may be a fraction of a sample out
 _GAIN_SLACK_DB, _GAIN_STEP_DB = 0.5, 0.25  # the filter has to follow each change, so they are rare and small
+
+
+@dataclass
+class Hold:
+    """While a device has one, it gives only what has been vetted."""
+
+    since_s: float
+    given_until: int  # as it began
+    segment: int  # the next to be vetted
+    was_elsewhere: tuple[bool, bool] = False, False  # in the two before that
 
 
 class Device:
@@ -43,6 +55,7 @@ class Device:
         self.gains_db: Floats = np.zeros(BANDS)
         self.taps = taps_for(self.gains_db)
         self.given_until = 0  # the date up to which its node has its sound
+        self.vetted_until = self.backlog_until = 0  # dates
         self.start(rate_hz)
 
     def start(self, rate_hz: int) -> None:
@@ -57,6 +70,7 @@ class Device:
         self.is_placed, self._tries = False, 0
         self._date, self._position = now_s * RATE_HZ, float(self.tape.end)  # of one sample
         self.delays = Delays()
+        self.hold: Hold | None = None
         self.doubted: range | None = None  # positions at which it may have slipped
 
     @property
@@ -88,6 +102,7 @@ class Device:
         self._intake.take(first, samples, now_s, held_s, awaited_from)
         if self.tape.end > start:
             self._note_arrival(start, len(samples) / self._intake.rate_hz, now_s)
+            self.backlog_until = self.heard_until if held_s > _BACKLOG_S else self.backlog_until
         self.upsets *= math.exp(min(self.heard_s - now_s, 0) / _UPSETS_FADE_S)
         self.heard_s = now_s
         if self._intake.is_astray:
@@ -171,16 +186,20 @@ class Device:
         sound = self.sound(number * SEGMENT, SEGMENT)
         return Heard(sound, self.position(middle) - middle, self.breaks, self.is_placed, self.is_used)
 
-    def give(self, wait_s: float) -> list[Dated]:
+    def blank(self, segment: int) -> None:
+        self.tape.blank(*(round(self.position(it * SEGMENT)) for it in (segment, segment + 1)))
+
+    def give(self, wait_s: float, now_s: float) -> list[Dated]:
         """What is new for its node. Sound that is in doubt waits, and is given late if it proves right."""
         if self.doubted:
             return [Dated(self.given_until, np.zeros(0, np.float32), wait_s)]
-        if self.is_placed and (not self.is_used or self.heard_until < self.given_until + KEPT // 2):
+        if self.is_placed and (not self.is_used or (not self.hold and self.heard_until < self.given_until + KEPT // 2)):
             self.tape.keep(KEPT)
         if not self.is_used or (self.delays.is_behind and not (self.is_held_up and self.delays.may_be_held_up)):
             return []
         first = max(self.given_until, math.ceil(self.date(max(self.tape.end - self.tape.kept, 0))))
-        if (stop := self.heard_until) <= first:
+        self._hold_if_old(max(first, self.vetted_until), now_s)
+        if (stop := min(self.heard_until, self.vetted_until) if self.hold else self.heard_until) <= first:
             return []
         self.given_until = stop = stop if stop <= first + KEPT else first + _A_PACKET
         sound = np.convolve(self.sound(first - TAPS + 1, stop - first + TAPS - 1), self.taps, "valid").clip(-1, 1)
@@ -188,3 +207,15 @@ class Device:
             return [Dated(first, sound, wait_s)]
         runs = np.flatnonzero(np.diff(missing, prepend=True, append=True)).reshape(-1, 2).tolist()
         return [Dated(first + start, sound[start:stop], wait_s) for start, stop in [(0, 0), *runs]]
+
+    def _hold_if_old(self, date: int, now_s: float) -> None:
+        start, stop = round(self.position(date)) + 2 * REACH, round(self.position((now_s - _UNVETTED_S) * RATE_HZ))
+        if (
+            not self.hold
+            and start < stop
+            and not np.isnan(self.tape.between(start, max(min(stop, self.tape.end), start))).all()
+        ):
+            self.hold = Hold(now_s, self.given_until, 0)
+        if self.hold:
+            self.hold.segment = max(self.hold.segment, date // SEGMENT)
+            self.tape.keep(KEPT_S * RATE_HZ)

@@ -30,19 +30,18 @@ class OffsetFinder:
         self._delays: dict[Pair, deque[float]] = {}
         self._likeness: dict[Pair, float] = {}
 
-    def push(self, spectra: Mapping[int, Spectra]) -> dict[int, float]:
-        """Returns each device's clearest match with another, to be held against `CLEAR`.
+    def push(self, spectra: Mapping[int, Spectra]) -> dict[Pair, float]:
+        """Returns how clearly each pair has heard the same, to be held against `CLEAR`.
 
         A device that agrees less with the rest is further from the talker, so that much of its delay is travel.
         """
-        delays, further, clarities = {}, dict.fromkeys(spectra, 0.0), dict.fromkeys(spectra, 0.0)
+        delays, further, clarities = {}, dict.fromkeys(spectra, 0.0), {}
         for a, b in combinations(sorted(spectra), 2):
             paths = fft.ifft(spectra[b] * spectra[a].conj(), _POINTS)
             power = np.abs(np.concatenate([paths[-_REACH:], paths[:_REACH]])) ** 2
             height = float(power[best := int(power.argmax())])
-            clarity = height / (float(power[max(best - _NEAR, 0) : best + _NEAR].mean()) + 1e-30)
+            clarity = clarities[a, b] = height / (float(power[max(best - _NEAR, 0) : best + _NEAR].mean()) + 1e-30)
             for device in a, b:
-                clarities[device] = max(clarities[device], clarity)
                 further[device] -= _TRAVEL * math.log(height + 1e-9) / max(len(spectra) - 2, 2)
             if clarity > CLEAR:
                 self._likeness[a, b] = self._likeness.get((a, b), 0) * (1 - 1 / _KEPT_DELAYS) + height

@@ -5,6 +5,7 @@ paths are left out, since they move with a talker's head; the rest matches only 
 """
 
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -27,15 +28,28 @@ _LEAST_SCORE = 25
 _OUTLIER_PPM = 3.0
 
 
-class _Segment:
-    def __init__(self, sounds: Mapping[int, Samples], shifts: Mapping[int, float], pairs: Sequence[Pair]) -> None:
-        frames = {it: sliding_window_view(sound, _WINDOW)[:: _WINDOW // 2] for it, sound in sounds.items()}
-        spectra = {it: phases(fft.rfft(its * _HANN)[:, _BINS]) for it, its in frames.items()}
-        paths = fft.ifft([(spectra[b] * spectra[a].conj()).sum(axis=0) for a, b in pairs], _WINDOW // 2)
-        power = np.abs(paths) ** 2
-        weak = fft.fft(paths * (power < _STRONG_PATH * power.mean(axis=1, keepdims=True)))[:, : len(_BINS)]
-        self.echoes: dict[Pair, Spectra] = dict(zip(pairs, weak, strict=True))
-        self.shifts = shifts
+def echoes_of(sounds: Mapping[int, Samples], pairs: Sequence[Pair]) -> dict[Pair, Spectra]:
+    """Each pair's whitened cross-spectrum in one segment, without its strong paths."""
+    frames = {it: sliding_window_view(sound, _WINDOW)[:: _WINDOW // 2] for it, sound in sounds.items()}
+    spectra = {it: phases(fft.rfft(its * _HANN)[:, _BINS]) for it, its in frames.items()}
+    paths = fft.ifft([(spectra[b] * spectra[a].conj()).sum(axis=0) for a, b in pairs], _WINDOW // 2)
+    power = np.abs(paths) ** 2
+    weak = fft.fft(paths * (power < _STRONG_PATH * power.mean(axis=1, keepdims=True)))[:, : len(_BINS)]
+    return dict(zip(pairs, weak, strict=True))
+
+
+def likeness(products: Sequence[Spectra], reach: int) -> float:
+    """Of two segments' echoes, in standard deviations of chance: the best match within so many samples."""
+    curves = fft.irfft(np.pad(np.array(products), ((0, 0), (_BINS[0], 0))), 2 * _WINDOW)
+    chances = np.roll(curves, _WINDOW // 8, 1)[:, : _WINDOW // 4].std(axis=1, keepdims=True)  # a dry room's lie near
+    near = np.roll(curves, 2 * reach, 1)[:, : 4 * reach] / (chances + 1e-20)
+    peaks = near.max(axis=1)
+    return float(peaks.max(where=peaks > -near.min(axis=1), initial=0))  # or it is the side lobe of a trough
+
+
+class _Segment(NamedTuple):
+    echoes: dict[Pair, Spectra]
+    shifts: Mapping[int, float]
 
 
 class RateFollower:
@@ -44,13 +58,11 @@ class RateFollower:
         self._scores: dict[Pair, Floats] = {}  # how well each of `_PPMS` has fitted
         self._past: dict[int, _Segment] = {}
 
-    def push(
-        self, number: int, sounds: Mapping[int, Samples], shifts: Mapping[int, float], pairs: Sequence[Pair]
-    ) -> None:
+    def push(self, number: int, echoes: Mapping[Pair, Spectra], shifts: Mapping[int, float]) -> None:
         """`shifts` are how far along its tape each device was read, less the time, in the middle of that segment."""
-        now = _Segment(sounds, shifts, pairs)
+        now = _Segment(dict(echoes), shifts)
         self._past = {at: it for at, it in self._past.items() if number - at <= _AGES[-1]} | {number: now}
-        self.ppm = {it: 0.0 for pair in pairs for it in pair} | self.ppm
+        self.ppm = {it: 0.0 for pair in echoes for it in pair} | self.ppm
         for scores in self._scores.values():
             scores *= _KEPT_SHARE
         for age in (it for it in _AGES if number - it in self._past):
@@ -67,8 +79,8 @@ class RateFollower:
 
     def start_again(self, device: int) -> None:
         """Its tape has broken, so its past sound shows nothing more. Its votes still hold."""
-        for segment in self._past.values():
-            segment.echoes = {pair: it for pair, it in segment.echoes.items() if device not in pair}
+        for number, (echoes, shifts) in self._past.items():
+            self._past[number] = _Segment({pair: it for pair, it in echoes.items() if device not in pair}, shifts)
 
     def forget(self, device: int) -> None:
         self.start_again(device)

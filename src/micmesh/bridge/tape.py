@@ -45,6 +45,9 @@ class Tape:
         self.skip(resumes - self.end)
         self.append(rest)
 
+    def blank(self, start: int, stop: int) -> None:
+        self._sound[max(start - self._first, 0) : max(min(stop, self.end) - self._first, 0)] = np.nan
+
     def between(self, start: int, stop: int) -> Samples:
         if self._first <= start and stop <= self.end:
             return self._sound[start - self._first : stop - self._first]

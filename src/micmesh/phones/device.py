@@ -10,12 +10,12 @@ import numpy as np
 from msgspec import Struct
 
 from micmesh.bridge.bridge import Bridge
-from micmesh.bridge.outages import PROMPT_S
-from micmesh.common import InputError
+from micmesh.bridge.outages import KEPT_S, PROMPT_S
+from micmesh.common import RATE_HZ, InputError
 from micmesh.devices.bridged_sound import write_dated
-from micmesh.orders.spans import ALWAYS
+from micmesh.orders.spans import ALWAYS, Moment
 from micmesh.phones.nodes import DeviceNode
-from micmesh.phones.receiver import MOST_MESSAGES_A_SECOND, Receiver
+from micmesh.phones.receiver import MOST_MESSAGES_A_SECOND, Count, Receiver
 from micmesh.phones.wire import Message, Order, Sound, State, Token
 from micmesh.web.chatter import Chatter
 from micmesh.web.connections import Seats
@@ -23,6 +23,7 @@ from micmesh.web.connections import Seats
 _AWAY_S = 2.0
 _EDGE_S = 1.0  # at the start of a span of listening, which a device may lack with no outage
 _END_S = 0.5  # likewise of its end
+_STORED_WITHIN_S = 0.1  # a count is stored again once it has moved by that
 _MOST_TEXT = 250  # characters, so that an order fits a datagram
 
 
@@ -34,6 +35,7 @@ class Record(Struct):
     # A phone has come by the link, and is forgotten with its seat. A card is the host's own, and is not stored.
     kind: Literal["phone", "added", "card"]
     node: str = ""  # its name, while the device has a seat
+    count: Count | None = None  # by which the next bridge can tell that it has dropped samples since
 
 
 class Line(NamedTuple):
@@ -46,7 +48,7 @@ class Line(NamedTuple):
 class Device:
     def __init__(self, record: Record, bridge: Bridge, now_s: float) -> None:
         self.record, self.token = record, Token.parse(record.token)
-        self.receiver = Receiver(SystemRandom())
+        self.receiver = Receiver(SystemRandom(), record.count)
         self.node: DeviceNode | None = None
         self.line: Line | None = None  # by which its last fresh report came
         self.heard_at_s = now_s
@@ -57,13 +59,14 @@ class Device:
         self.barred_until_s = -math.inf
         self._bridge, self._id = bridge, self.token.id.hex()
         self._joined: tuple[int | None, int] | None = None  # the run and rate that the bridge knows
-        self._last_span = -math.inf, -math.inf  # of listening, that has ended
+        self._ended: list[Moment] = []  # spans of listening, of which the device may still have sound
         self._held: Sound | None = None  # until the event loop has read all that has come
         self._held_at_s, self._awaited_from = now_s, 0  # as its last piece came
 
     def seat(self, node: DeviceNode) -> None:
         self.node, self.record.node, self.refusal = node, node.name, ""
         node.awaited_from_s = self._awaited_from_s
+        self._bridge.join(self._id, RATE_HZ, self.heard_at_s)  # so that the others' backlogs wait for its own
 
     def unseat(self) -> None:
         self._leave_the_bridge()
@@ -82,21 +85,32 @@ class Device:
             except InputError as error:
                 self._leave_the_bridge()
                 self.refusal = str(error)
+                self.follow_its_node(now_s)
 
     def _leave_the_bridge(self) -> None:
-        if self._joined:
-            self._bridge.leave(self._id)
+        self._bridge.leave(self._id)
         self._joined = None
 
     def follow_its_node(self, now_s: float) -> None:
-        span = self.node.listening(now_s) if self.node and self._joined else None
+        span = self.node.listening(now_s) if self.node and not self.refusal else None
         if span and span[1] == math.inf:
             is_news = self.receiver.listen(span[0], now_s)
         else:
-            is_news = self.receiver.stop_listening(span[1] if span else -math.inf, now_s)
-            self._last_span = span or self._last_span
+            start_s, stop_s = span or (-math.inf, -math.inf)
+            if (is_news := self.receiver.stop_listening(stop_s, now_s, start_s)) and span:
+                self._ended = [it for it in (*self._ended, span) if it[1] > now_s - KEPT_S]
         if is_news and self.line and self.receiver.run is not None:
             self.line.send(self.order(self.receiver.run, now_s))
+
+    def note_its_count(self) -> None:
+        old, new = self.record.count, self.receiver.count
+        if not (old and new and old.run == new.run and abs(old.zero_s - new.zero_s) < _STORED_WITHIN_S):
+            self.record.count = new
+
+    def give_what_has_waited(self, now_s: float) -> None:
+        if self.node and (pipe := self.node.pipe) is not None:
+            for dated in self._bridge.take_vetted(self._id, now_s):
+                write_dated(pipe, dated)
 
     def forgo_what_others_have_heard(self, now_s: float) -> None:
         if (backlog_s := self.receiver.backlog_s) > PROMPT_S:
@@ -105,7 +119,7 @@ class Device:
                 self.receiver.forgo(unwanted_s - _EDGE_S)
 
     def _awaited_from_s(self, now_s: float) -> float:
-        spans = self._last_span, (self.node and self.node.listening(now_s)) or ALWAYS
+        spans = *self._ended, (self.node and self.node.listening(now_s)) or ALWAYS
         given_s, first_wanted_s = self._bridge.given_until_s(self._id, now_s), self._bridge.outages.first_wanted_s
         wanted_s = min(first_wanted_s(now_s, max(start + _EDGE_S, given_s), stop - _END_S) for start, stop in spans)
         return wanted_s - _EDGE_S * (wanted_s < now_s - PROMPT_S)

@@ -106,6 +106,8 @@ class Table:
 
     async def save(self) -> None:
         async with self._saving:
+            for device in self.devices.values():
+                device.note_its_count()
             records = [it.record for it in self.devices.values() if it.record.kind != "card"]
             if (content := msgspec.json.encode(_Stored(self.invitation, records))) != self._saved:
                 try:
@@ -118,15 +120,18 @@ class Table:
         async with vital.alongside(self._keep_in_step(), self._keep_saving()):
             while True:
                 await asyncio.sleep(_FOLLOW_EVERY_S if self.devices else 1)
-                now_s = host_s()
-                for device in [it for it in self.devices.values() if it.node]:
-                    device.follow_its_node(now_s)
-                    if device.record.kind == "card":
-                        continue
-                    if device.node and device.node.is_revoked:
-                        self.remove(device)
-                    elif now_s > device.heard_at_s + _LEAVES_AFTER_S:
-                        self._unseat(device)
+                self.follow(host_s())
+
+    def follow(self, now_s: float) -> None:
+        for device in [it for it in self.devices.values() if it.node]:
+            device.follow_its_node(now_s)
+            device.give_what_has_waited(now_s)
+            if device.record.kind == "card":
+                continue
+            if device.node and device.node.is_revoked:
+                self.remove(device)
+            elif now_s > device.heard_at_s + _LEAVES_AFTER_S:
+                self._unseat(device)
 
     async def _keep_in_step(self) -> None:
         while True:
