@@ -12,12 +12,17 @@ Found by: a tester of phones and files, at 7da82d50
 In four simulated rooms of 3 to 8 microphones, a device's clearest match in a segment was never under 28, and that of a device in another room never over 15. The limit is 18.
 
 **A fix that failed.** Leaving out the smaller of two parties that share no sound mended two phones of five. But with three of five gone, a tester lost all 33 later seconds of the meeting (GP2), so it was undone.
-The sound alone does not say which party has left. Whose paths have changed might.
+
+**The second fix.** A pair's echoes stay the same only while it lies where it lay. When two parties hear different talk, one whose echoes match those of before has stayed, and the other is left out until it hears the room again (`bridge/whereabouts.py`).
+In six simulated rooms a pair matched its own past in 43 to 100% of seconds, and another room's in none of 1,680.
+Two guesses at why a test's other room matched were wrong. Its echoes are short, so chance had to be measured near the peak.
 
 **Cost.** A phone that rustles in a silent room is out until the next common sound.
 
-**What is left.** Up to about 2 s pass before the bridge can know. Phones that leave together bear each other out. A phone that comes back into reach of the Wi-Fi brings its last 6 s unchecked.
+**What is left.** Up to about 2 s pass before the bridge can know, and for a party, until somebody speaks in the room. A room of two phones cannot tell which has left.
+No bridge can mend those. A phone that alone hears speech gives the same samples whether that is a remark beside it on the table or a voice in the corridor, and a frame is due in 250 ms. With two phones, either history fits both.
 
-**Test.** `tests/bridge/test_mishaps.py`, with a strict expected failure for two phones, and `test_absent_phones.py`.
+**Test.** `tests/bridge/test_mishaps.py`, with a strict expected failure for the first seconds, and `test_absent_phones.py`.
 
 **Rerun.** No second had the voice from outside, and the phone was out within 2 s. One second of 45 was missing, when another phone was too late on the busy machine.
+With three of five carried out together, those three were out in 2 s, two seconds had their voice, and none of the meeting's later speech was missing.

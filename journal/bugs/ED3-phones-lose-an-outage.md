@@ -10,11 +10,12 @@ Found by: a tester of phones and files, at 7da82d50
 
 **Fix.** A device keeps two minutes, and an order names the samples from a time of listening. The bridge tells each node what may still come. [The decision](../phones-backlog.md) has the rules, the costs and three failures.
 
-**What is left.** If the room stops listening after the bridge has died and before the new one has placed the devices, the speech since its death is lost: the bridge places devices only by present sound.
-Of several mutes in one outage, what lies between them is lost. A device gives up its backlog if it stalls or reloads, and a phone that was joining has none. No fix has been tried for these.
+**Later.** The bridge serves every span of listening in turn, so what lies between two mutes is kept. A new bridge asks for the room's last span even if that has ended, and places devices by their backlogs.
+
+**What is left.** A device gives up its backlog if it stalls or reloads, and a phone that was joining has none.
 About 0.4 s are left out on either side of a mute that a device missed.
 
-**Test.** `tests/phones/test_outage.py`, `test_backlogs.py` (with a strict expected failure for the first remainder), `test_twins.py`, and `tests/node/test_owed_by_a_bridge.py`.
+**Test.** `tests/phones/test_outage.py`, `test_backlogs.py`, `test_twins.py`, and `tests/node/test_owed_by_a_bridge.py`.
 
 **Rerun.** The script threw away a sender's answers to orders, which now carry all sound, so a copy sends them. Seconds of speech that were in no stream, of 45:
 
@@ -25,4 +26,6 @@ About 0.4 s are left out on either side of a mute that a device missed.
 | None | 0 |
 | 30 s outage; 19 s before anybody had a stream | 0; 0 |
 | 25 s, in which the meeting closes | 0 before the close |
+| 25 s, with two mutes in it | 0 in the outage, away from the mutes |
+| 20 s, in which the bridge is killed and the meeting closes | 1, not traced |
 | 25 s, with a whole mute in it | The mute, and the second of the unmute |

@@ -1,6 +1,6 @@
 # GP1: A phone that is carried out during an outage brings the other room's sound
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of the fixes to phones. The fix of [ED3](ED3-phones-lose-an-outage.md) caused it.
 
@@ -8,12 +8,16 @@ Found by: a tester of the fixes to phones. The fix of [ED3](ED3-phones-lose-an-o
 
 **Cause.** The bridge looked for absent phones only in present sound.
 
-**Fix.** It also looks at each second of a backlog, once all the devices that are catching up have sent it.
+**A fix that fell short.** It looked at a backlog while giving it. That left the first 2 s, and all that a phone sent before two others had come back.
 
-**What is left.** The first 2 s, as in [ED2](ED2-a-phone-was-carried-out.md). And all that a phone sends before two others have come back, since its backlog does not wait for theirs. Making it wait is the fix to try.
+**Fix.** Sound that is over 2.5 s old reaches a node only once it has been compared with the other devices' sound of that time (`bridge/vetting.py`). A second from elsewhere is dropped, with the one on each side.
+A backlog waits for devices that were lost in the same outage. If they do not come, lively sound that no other device bears out is dropped.
 
-**Cost.** A phone that is found absent gives none of the rest of its backlog. The check runs on the bridge's main thread.
+**Cost.** If a few phones never come back, the room is 10 s later. If half or more do not, it is up to 105 s late. If only one of several phones has a backlog, its speech is lost, as all of it was before ED3's fix.
+The comparison runs on the bridge's main thread. A room of one or two phones cannot tell which has left, live or late ([ED2](ED2-a-phone-was-carried-out.md)).
+In twelve simulated rooms with no fault, nodes got no less sound than before.
 
-**Test.** `test_a_phone_that_was_carried_out_in_an_outage_gives_little_of_that`, with a strict expected failure for a phone that comes back first.
+**Test.** `test_a_phone_that_was_carried_out_in_an_outage_gives_nothing_of_that`, and the three after it.
 
-**Rerun.** In one run, one second had the other room's voice, and two of the meeting were missing.
+**Rerun.** On a real host, with the absent phone back 4 s before the others, no second had the other room's voice, and none of the outage's speech was missing. Nor was any when one phone of four never came back.
+The tester's script had to send what a sender answers to orders, which now carries all sound.

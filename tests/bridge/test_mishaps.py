@@ -5,6 +5,7 @@ import pytest
 
 from micmesh.dsp.primitives.units import RATE_HZ
 from tests.bridge.table import Phone, Table
+from tests.bridge.test_absent_phones import carried_out
 from tests.bridge.test_bridge import table_with
 
 pytestmark = pytest.mark.slow
@@ -33,6 +34,12 @@ def test_a_phone_that_is_carried_out_gives_nothing_of_what_it_hears_there_once_t
     assert "no other device hears" in table.status(odd).reason
     table.run_until(17)
     assert np.isnan(odd.between(7.5, 13)).all() and not np.isnan(odd.between(14.5, 16.5)).any()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="ED2: live sound leaves before a segment of it has been compared")
+def test_nor_anything_before_that_shows():
+    table_with(odd := carried_out(2, 6)).run_until(9)
+    assert np.isnan(odd.between(6, 9)).all()
 
 
 @pytest.mark.parametrize("stay", [3, 2])

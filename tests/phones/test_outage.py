@@ -57,6 +57,17 @@ def test_what_lies_between_two_mutes_in_one_outage_is_kept(knew_of_the_first, li
     assert played((300, True, True), *away, (800, listens_again, True)) >= {*range(660, 1060)}
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="ED3: a device that stalls gives up its backlog")
+def test_a_freeze_in_an_outage_loses_nothing():
+    (pair := Pair()).play(300, True)
+    pair.loss = 1
+    for is_frozen in False, True, False:
+        pair.play(200, True, is_frozen)
+    pair.loss = 0
+    pair.play(600, True)
+    assert {*pair.taken} >= {*range(100, 1400)}
+
+
 def test_a_new_bridge_gets_the_end_of_a_meeting_that_has_closed():
     (pair := Pair()).play(300, True)
     pair.loss = 1

@@ -20,7 +20,7 @@ _LIVELY_DB = 6.0  # from a segment's quiet moments to its loud ones. A steady no
 _MOMENT = 512  # samples
 _KEPT_SEGMENTS, _UNSURE_SEGMENTS = 30, 2  # the last ones may be partly from the other room
 _SWAY = 32  # samples, by which crystals may have parted
-_SAME_ECHOES = 6.0  # two rooms gave at most 7.1, and one room more than this in four segments of five
+_SAME_ECHOES = 6.0  # two rooms gave at most 5.4, and one room more than this in 7 segments of 10
 _OF_THE_BEST = 1 / 3  # since a room of the same shape has somewhat like echoes
 
 
