@@ -13,10 +13,12 @@ import pytest
 from micmesh import vital
 from micmesh.client import Client, live
 from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.events import Frame
 from micmesh.outputs.desk import Desk
 from micmesh.proxy import output_api
 from tests.cable import Cable, cable
 from tests.gateway.scripted_room import ScriptedRoom, free_access, venue
+from tests.outputs.test_mixer import frame
 
 _PATIENCE_S = 30
 
@@ -61,6 +63,28 @@ def test_a_desk_that_starts_while_its_gateway_is_away_plays_silence_and_then_sou
                 assert await sounds(desk)
 
     asyncio.run(story())
+
+
+def test_late_speech_is_played_only_to_outputs_that_are_older_than_it(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def events(*_: object, **__: object) -> AsyncIterator[Frame]:
+        """A remark of 0.2 s comes 1 s late, once the second output has begun."""
+        await has_begun.wait()
+        for seq in range(3):
+            yield frame("1", seq, seq, age_s=1 - seq * SLOT_S)
+        await asyncio.Future()
+
+    async def story() -> list[bool]:
+        async with talking() as (_, link), vital.alongside((desk := Desk(Client(link.url), "aspen")).run()):
+            with desk.tap(["mix"]) as old:
+                for _ in range(50):
+                    await old.get()
+                with desk.tap(["mix"]) as new:
+                    has_begun.set()
+                    return [any([(await it.get()).any() for _ in range(25)]) for it in (old, new)]
+
+    has_begun = asyncio.Event()
+    monkeypatch.setattr(Client, "events", events)
+    assert asyncio.run(story()) == [True, False]
 
 
 def test_a_desk_that_is_refused_does_not_end_the_one_beside_it() -> None:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from micmesh.common import RATE_HZ, Samples
 from micmesh.events import Frame, to_audio
 from micmesh.orders.facts import Link
-from micmesh.outputs.mixer import BLOCK, LATENCY_S, Mixer, soft_clip
+from micmesh.outputs.mixer import BLOCK, LATENCY_S, MOST_BEHIND_S, Mixer, soft_clip
 from tests.proxy.earlier import Meeting, Talker, room_of
 
 SLOT_S = 0.064
@@ -59,11 +59,38 @@ def test_a_drifting_room_and_a_jittery_network_cause_no_click(drift_ppm: float) 
     assert np.abs(np.diff(out, 2)).max() < 0.002  # a sample dropped or repeated would make 0.012
 
 
-def test_a_backlog_after_an_outage_is_skipped_and_adds_no_delay() -> None:
-    ages_s = [0.14 + max(0, (60 - slot) * SLOT_S / 1.1) * (slot >= 20) for slot in range(80)]
-    out = play(on_time(frame("1", slot, slot, age_s=age_s) for slot, age_s in enumerate(ages_s)), 6)["1"]
+def test_a_backlog_after_an_outage_is_played_with_no_click_and_its_delay_is_made_up() -> None:
+    ages_s = [0.14 + max(0, (60 - slot) * SLOT_S / 1.1) * (slot >= 20) for slot in range(400)]
+    out = play(on_time(frame("1", slot, slot, age_s=age_s) for slot, age_s in enumerate(ages_s)), 30)["1"]
     assert not out[round(1.6 * RATE_HZ) : round(3.7 * RATE_HZ)].any()
+    after = out[round(3.8 * RATE_HZ) : 25 * RATE_HZ]
+    assert np.abs(np.diff(after, 2)).max() < 0.002 and after.reshape(-1, BLOCK).std(axis=1).min() > 0.06
+    assert np.flatnonzero(out)[-1] / RATE_HZ == pytest.approx(400 * SLOT_S + LATENCY_S, abs=0.02)
+
+
+@pytest.mark.parametrize("gated", [True, False])
+def test_a_stream_that_is_behind_is_on_time_again_after_a_pause(gated: bool) -> None:
+    frames = [frame("1", slot, slot, age_s=max(1.5 - slot * SLOT_S, 0.14)) for slot in range(80)]
+    out = play(on_time(replace(it, active=float(not 30 <= it.seq < 60)) for it in frames), 8, gated=gated)["1"]
     assert np.flatnonzero(out)[-1] / RATE_HZ == pytest.approx(80 * SLOT_S + LATENCY_S, abs=0.002)
+
+
+def test_a_nameless_remark_is_played_whole_and_delays_nobody() -> None:
+    chair = on_time(replace(frame("1", slot, slot), active=1) for slot in range(120))
+    remark = [replace(frame("2", seq, 10 + seq, age_s=5 - seq * SLOT_S), active=0.5, late=True) for seq in range(16)]
+    out = play(chair + on_time(remark), 9)
+    assert np.count_nonzero(out["2"]) > 0.99 * 16 * 1024
+    assert np.array_equal(out["1"], play(chair, 9)["1"])
+
+
+def test_an_outage_that_every_stream_has_from_a_bare_microphone_is_played_once() -> None:
+    def fetched(stream: int, slot: int) -> Frame:
+        is_lost, age_s = 20 <= slot < 36, (2.5 + stream / 10 - slot * SLOT_S) * (slot >= 20)
+        it = frame(str(stream), slot, slot, 0.01 * is_lost, max(age_s, 0.14))
+        return replace(it, active=0.5 * is_lost, degraded=is_lost)
+
+    (played,) = play(on_time(fetched(stream, slot) for stream in range(3) for slot in range(80)), 6).values()
+    assert np.count_nonzero(played) > 0.99 * 16 * 1024
 
 
 @pytest.mark.parametrize(("age_s", "opens_at_slot"), [(0.14, 18), (0.25, 20)])
@@ -96,9 +123,9 @@ def test_a_talker_keeps_their_channel_until_all_are_taken() -> None:
     assert channels("101", "102", "116", "117") == [None, 1, 16, 2]
 
 
-def test_nothing_is_played_of_the_history_that_comes_after_a_break() -> None:
+def test_nothing_is_played_of_the_old_history_that_comes_after_a_break() -> None:
     """The connection is away from 2 s to 62 s. The history then comes at 30 times the speed of speech."""
-    frames = [frame("1", slot, slot, level=0.01 * (31 < slot < 960)) for slot in range(1050)]
+    frames = [frame("1", slot, slot, level=0.01 * (31 < slot < (63 - MOST_BEHIND_S) / SLOT_S)) for slot in range(1050)]
     arrivals = [(max(at_s, 62 + (at_s - 2) / 30) if at_s > 2 else at_s, it) for at_s, it in on_time(frames)]
     marked = [(at_s, replace(it, late=at_s - (it.captured_at - 1e9) > 0.25)) for at_s, it in arrivals]
     assert not play(marked, 67)
@@ -112,7 +139,11 @@ def test_a_stream_whose_end_was_missed_is_forgotten() -> None:
     assert not mixer._streams
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WK47: an output leaves out what is over 300 ms old")
 def test_an_output_has_a_new_talkers_first_words() -> None:
     frames = [frame("1", slot, slot, age_s=max(1.5 - slot * SLOT_S, 0.14)) for slot in range(50)]
     assert np.count_nonzero(play(on_time(frames), 8)["1"]) > 0.95 * 50 * 1024
+
+
+def test_a_new_mixer_does_not_play_the_past_of_a_young_stream() -> None:
+    frames = [frame("1", slot + 80, slot, 0.01 * (slot < -5)) for slot in range(-80, 20)]
+    assert not play([(max(at_s, 0), replace(it, late=at_s < -0.2)) for at_s, it in on_time(frames)], 3)
