@@ -138,6 +138,16 @@ def test_a_room_that_is_starved_again_whenever_it_stops_saving_work_tries_ever_l
     assert np.diff([0, *tries_s])[:5] == pytest.approx([5, 10, 20, 40, 40], abs=0.5)
 
 
+def test_a_room_filters_again_within_25_s_however_often_it_has_relapsed():
+    pace, members, tries_s = Pace(Starvation(), 0), Membership(0), []
+    for now_s in np.arange(0, 200, 0.25):
+        late_ms = 5 if pace.shortage.name == "SEVERE" else 50
+        members.note(Heard(1, Sketches(0, (b"",), 0, 0, 0, late_ms=late_ms), now_s))
+        pace.review(members, now_s, senders=[1])
+        tries_s += [now_s] * (pace.shortage.name != "SEVERE")
+    assert 19 < np.diff([*tries_s, 200]).max() < 21  # and a report tells of the last 3 s
+
+
 def test_late_spares_do_not_stop_punctual_senders_and_a_busy_machine_keeps_its_economies():
     pace, members = Pace(Starvation(), 0), Membership(0)
     for now_s in np.arange(0, 40, 0.25):

@@ -19,6 +19,7 @@ _SEVERELY_LATE_SPARES_S = 0.07  # keepers and requests for the past then wait to
 _SURGE_S = 6.0  # for which a boot, or the death of a head, shows in their reports
 _SETTLED_S = 3.5  # a report tells of the last 3 s
 _SHORTEST_HOLD_S, _LONGEST_HOLD_S, _RELAPSE_S = 5.0, 40.0, 10.0
+_LONGEST_SEVERE_HOLD_S = 20.0  # nothing is filtered in it, and streams must be sound again within 30 s
 _HARMLESS_REFRESH_S = 0.25  # no follower misses a heartbeat that is so late
 _SLACK_PER_REFRESH = 3
 _SLACK_STEP_S = 0.5  # every node must check the signature of a heartbeat that differs from the last
@@ -31,14 +32,15 @@ class _Spell:
     Each time that this happens all the same, the next is held twice as long.
     """
 
-    def __init__(self, has_begun: bool, now_s: float) -> None:
+    def __init__(self, has_begun: bool, now_s: float, longest_s: float) -> None:
+        self._longest_s = longest_s
         self._hold_s = _SHORTEST_HOLD_S
         self._until_s = now_s + self._hold_s if has_begun else -math.inf
 
     def lasts(self, shows: bool, now_s: float) -> bool:
         if shows and now_s > self._until_s:
             has_relapsed = now_s < self._until_s + _RELAPSE_S
-            self._hold_s = min(2 * self._hold_s, _LONGEST_HOLD_S) if has_relapsed else _SHORTEST_HOLD_S
+            self._hold_s = min(2 * self._hold_s, self._longest_s) if has_relapsed else _SHORTEST_HOLD_S
         if shows:
             self._until_s = now_s + self._hold_s
         return now_s < self._until_s
@@ -56,8 +58,8 @@ class Pace:
         self.hold_s = 0.0  # for which the access point holds multicast back
         self.room = RoomWait()
         self.rests_until_s = -math.inf  # the tracker
-        self._starved = _Spell(self.shortage >= Shortage.STARVED, now_s)
-        self._severe = _Spell(self.shortage >= Shortage.SEVERE, now_s)
+        self._starved = _Spell(self.shortage >= Shortage.STARVED, now_s, _LONGEST_HOLD_S)
+        self._severe = _Spell(self.shortage >= Shortage.SEVERE, now_s, _LONGEST_SEVERE_HOLD_S)
         self._spares_coped_at_s = now_s
         self._sends_since_s: dict[int, float] = {}
         self._refreshes = RecentWorst()
