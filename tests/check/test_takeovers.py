@@ -187,6 +187,13 @@ def test_an_archived_frame_is_owed_its_saved(tmp_path: Path) -> None:
     assert run.report(tmp_path)["broken"] == {"saved_never_said": 1}
 
 
+def test_a_saved_is_owed_within_ten_seconds_of_the_end_however_long_the_run_goes_on(tmp_path: Path) -> None:
+    run = MadeUpRun(room(), stream())
+    saved, received_at = run.live.pop(2 * 40 + 1)
+    run.live.append((saved, received_at + 60))
+    assert run.report(tmp_path)["broken"] == {"saved_late": 1}
+
+
 @pytest.mark.parametrize(("takeover", "backfill"), [(True, 0), (False, 1)])
 def test_a_successor_has_no_allowance_for_backfill(takeover: bool, backfill: int, tmp_path: Path) -> None:
     frames = named("0", stream()[:SEAM]) + named("1", stream(0)[SEAM:], epoch=2)

@@ -18,12 +18,12 @@ class FarFinder(FinderOfMarks):
         self.news = self.news._replace(speech=[it._replace(nodes=(3,)) for it in self.news.speech])
 
 
-_ANEW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: nobody looks into an earlier time base")
+_ANEW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: no second look reaches back over 70 s")
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("with_the_gateway", [False, pytest.param(True, marks=_ANEW)])
-def test_a_second_look_finds_a_talker_in_a_jam_after_which_every_node_has_rebooted(with_the_gateway: bool) -> None:
+@pytest.mark.parametrize(("with_the_gateway", "for_s"), [(False, 1), (True, 1), pytest.param(True, 70, marks=_ANEW)])
+def test_a_second_look_finds_a_talker_in_a_jam_after_which_every_node_has_rebooted(with_the_gateway, for_s) -> None:
     with (
         StubbedRoom(talkers=1) as room,
         patch.object(second_look, "PlaceFinder", FarFinder),
@@ -32,9 +32,9 @@ def test_a_second_look_finds_a_talker_in_a_jam_after_which_every_node_has_reboot
         room.run(6)
         jam(room, 14)
         room.run(12)
-        room.strike(do="kill", target="any", count=6, for_s=1)
+        room.strike(do="kill", target="any", count=6, for_s=for_s)
         if with_the_gateway:
-            room.strike(do="kill", target="gateway", for_s=1)
-        room.run(35)
+            room.strike(do="kill", target="gateway", for_s=for_s)
+        room.run(34 + for_s)
         times_s = [it for it in nameless_s(room, 3) if it < 15]
         assert times_s and times_s[0] < 9 and times_s[-1] > 14 and not holes_s(times_s)

@@ -168,13 +168,8 @@ def test_a_long_outage_is_not_dated_by_a_stream_from_before_the_power_cut_that_b
         assert len(past) == pytest.approx(2 / SLOT_S, abs=2) and all(map(has_its_sound, past))
 
 
-_TOO_MUCH = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="O221, KN19: a gateway that must exit has 21 s"
-)
-
-
 @pytest.mark.slow
-@pytest.mark.parametrize("for_s", [340, pytest.param(450, marks=_TOO_MUCH)])
+@pytest.mark.parametrize("for_s", [340, 450])
 def test_a_gateway_that_must_exit_just_after_a_long_outage_dates_and_fetches_it(for_s: float) -> None:
     faults = fault_at(1, "kill", "any", 2, count=4), fault_at(1, "kill", "gateway", for_s)
     frames_of(Trial(Schedule(1, faults, 4, cast=(ScriptedTalker(-math.inf, math.inf, math.inf),))))
@@ -189,8 +184,12 @@ def test_a_gateway_that_must_exit_while_it_fetches_a_far_past_ends_its_streams_b
         room.run(167)
         assert any(it.is_undated or it.was_undated for it in leader_of(room)._streams.playouts)
         room.gateway.close(room.now)
-        room.run(CLOSING_S)
-        assert room.gateway.finished
+        closed_at = room.now
+        while not room.gateway.finished:
+            assert room.now < max(closed_at, room.frames[-1][1]) + CLOSING_S
+            room.run(0.1)
+        times_s = times_by_talker(room)
+        assert sum(min(it) < 10 and max(it) > 160 for it in times_s) >= 3
 
 
 @pytest.fixture(params=[False, True], ids=["as soon as it can", "after 25 s"])
@@ -571,7 +570,7 @@ def has_on_hand(room: StubbedRoom, true_s: float) -> bool:
 
 @pytest.mark.slow
 def test_a_gateway_that_comes_back_to_a_muted_room_fetches_all_that_was_said_however_long_that_takes() -> None:
-    with patch.object(breaks, "_CLOSING_S", (1.0, 1.0)), StubbedRoom(talkers=1) as room:
+    with patch.object(breaks, "STALLED_S", 1.0), StubbedRoom(talkers=1) as room:
         room.cast.append(ScriptedTalker(8, math.inf, math.inf))
         listen_and_lose_the_gateway(room, 45, {45: "mute"})
         published_when_idle = set()

@@ -21,7 +21,7 @@ from tests.gateway.spoken_meeting import Script, by_stream, fates, play
 from tests.gateway.staff import listening_from_boot
 
 CHAIR, MEMBER, EMPTY_SEAT = range(3)
-_UNWRITTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN18: nodes write their sound every 2 s")
+_UNWRITTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN18: a power cut takes the last write")
 
 
 @pytest.mark.slow
@@ -73,6 +73,23 @@ def test_a_remark_under_a_louder_noise_is_in_the_export(tmp_path) -> None:
     with patch.object(Scene, "recorded", with_a_hiss):
         played = play(script, tmp_path, nodes=8, talkers=2, size_m=[6, 5, 3], rt60_s=0.35, layout="boardroom")
     assert fates(script, *played)[0].in_export > 0.5
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("dies_at_s", [5.5, 6.5])
+def test_speech_is_in_the_export_though_its_nearest_microphone_dies_under_a_young_head(tmp_path, dies_at_s) -> None:
+    def until_it_dies(scene: Scene, node: int, start: int, stop: int):
+        is_dead = (np.arange(start, stop) > 16_000 * dies_at_s) & (node == 5)
+        return np.where(is_dead, hiss[np.arange(start, stop) % len(hiss)], recorded(scene, node, start, stop))
+
+    script, recorded = Script(2), Scene.recorded
+    hiss = np.random.default_rng(0).normal(0, 5e-5, 16_000).astype(np.float32)
+    script.order("open", 2)
+    script.say("turn", 0, 8, 3)
+    with patch.object(Scene, "recorded", until_it_dies):
+        played = play(script, tmp_path, nodes=8, talkers=2, size_m=[6, 5, 3], rt60_s=0.35, layout="boardroom")
+    print(fates(script, *played))
+    assert fates(script, *played)[0].in_export > 0.95
 
 
 @pytest.fixture
@@ -200,7 +217,7 @@ def test_a_time_that_no_tracker_could_look_at_raises_an_alarm(room: StubbedRoom)
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("at_s", [8.5, pytest.param(11.5, marks=_UNWRITTEN)])
+@pytest.mark.parametrize("at_s", [8.5, 11.1, pytest.param(11.8, marks=_UNWRITTEN)])
 def test_a_short_outage_of_the_gateway_is_fetched_though_every_node_reboots_in_it(at_s: float) -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(8)

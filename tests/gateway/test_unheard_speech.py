@@ -46,4 +46,25 @@ def test_a_time_that_no_tracker_could_look_at_is_fetched_unless_a_stream_was_a_b
         room.strike(do="radio", loss=1.0, for_s=3)
         room.run(115)
         times_s = nameless_s(room)
-        assert not times_s if talkers else min(times_s, default=math.inf) < 8.1 and max(times_s) > 8.8
+        assert min(times_s, default=math.inf) < 7.9, "the sketches that were on their way were lost too"
+        assert max(times_s) < 8.3 if talkers else max(times_s) > 8.8
+
+
+def test_a_moment_that_a_starved_tracker_has_skipped_is_fetched_if_a_vote_would_fit_in_it() -> None:
+    with StubbedRoom(talkers=0) as room, patch.object(HearingLog, "look_again"):
+        room.run(8)
+        with patch.object(HearingLog, "note_sketch"):
+            room.run(0.7)
+        room.run(115)
+        assert len([it for it in nameless_s(room) if 8 < it < 8.5]) >= 7
+
+
+def test_a_gateway_that_must_exit_first_fetches_what_no_tracker_has_looked_at() -> None:
+    with StubbedRoom(talkers=0) as room, patch.object(HearingLog, "look_again"):
+        room.run(8)
+        with patch.object(HearingLog, "note_sketch"):
+            room.run(20)
+        room.gateway.close(room.now)
+        room.run(10)
+        times_s = [it for it in nameless_s(room) if it > 8]
+        assert room.gateway.finished and times_s and times_s[0] < 8.1 and times_s[-1] > 27.5 and not holes_s(times_s)

@@ -28,7 +28,7 @@ from micmesh.web.alarms import Alarm
 REVIEW_EVERY_S = 0.25
 _FRESH_S = 1.0
 ABSENCE_S = 8.0
-_CLOSING_S = 6.0, 3.0  # to catch up once the sound stops; less if the gateway must save through a queue and exit
+STALLED_S = 6.0  # in which no stream gets on, once the sound has stopped
 _HELD_UP_S = 1.0
 _MOST_ENDING = 64  # streams that wait for a node to hear the gateway; each is in every announcement
 _CATCH_UP_S = 15
@@ -61,20 +61,12 @@ class Breaks:
         """Whether a stream that should be live is not."""
         return any(it not in self._stuck_since_s for it in self._playouts.in_state(State.CATCHING_UP))
 
-    def give_up_late_streams(self, now_s: float, closes_s: float, dated_for_s: float) -> None:
-        """A gateway that must exit has a few seconds, and may be given longer for a past that it first had to date."""
-        closing_s = now_s - max(closes_s, self._playouts.began_s)
-        if closing_s > _CLOSING_S[self._context.budget.rtt.is_congested]:
-            for playout in self._playouts:
-                if closing_s > dated_for_s or not (playout.is_undated or playout.was_undated):
-                    playout.end_now()
-
     def end_stalled_streams(self, now_s: float, sound_ends_s: float) -> None:
         """After a mute, streams that get nowhere end. The rest of their sound is owed."""
         if not self._context.received.channel.hearing_for_s(now_s):
             self._advanced_s = now_s
         self._advanced_s = max([self._advanced_s, *(it.published_at_s for it in self._playouts)])
-        if now_s <= max(sound_ends_s, self._playouts.began_s, self._advanced_s) + _CLOSING_S[0]:
+        if now_s <= max(sound_ends_s, self._playouts.began_s, self._advanced_s) + STALLED_S:
             return
         self._advanced_s, last_slot = now_s, int(self._context.time.room_s(sound_ends_s) / SLOT_S)
         for playout in [it for it in self._playouts if not (it.is_unknown and it.stop_slot is not None)]:

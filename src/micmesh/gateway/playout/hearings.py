@@ -50,16 +50,25 @@ class HearingReader:
         self.blind = Moments(it for it in blind if it[1] - it[0] >= _LEAST_BLIND_SLOTS or it[1] == page.stop_slot)
         self.read_slot, self._has_answer = max(self.read_slot, page.stop_slot), True
 
+    def look_back_to(self, slot: int) -> None:
+        """It is from before this time base, and is left alone unless a second look can still get to it."""
+        if 0 < (began_slot := int(self._context.time.first_slot)) - slot < _PATIENT_SLOTS:
+            self.blind |= [(max(slot, 0), began_slot)]
+
+    def give_up(self, stop_slot: float, now_s: float) -> None:
+        """It waits no longer for a second look at the slots before that one."""
+        if gone := self.blind & [(-math.inf, stop_slot)]:
+            self.blind, self.given_up = self.blind - gone, self.given_up | gone
+            text = "for a while the room could find no new talker, so some speech may be faint, and has no name"
+            self._context.alarms.report(Alarm.FRAMES_LOST, text, now_s, _GONE_SHOWN_S)
+
     def ask(self, coordinator: int, now_slot: int, sound_ends_s: float, now_s: float) -> None:
         time, listening = self._context.time, self._context.listening
         self.stop_slot = int(time.room_s(sound_ends_s) / SLOT_S) - 1 if now_s >= sound_ends_s else math.inf
         resumed = listening.first_slot_from(max(self.read_slot - 2 * WINDOW_SLOTS, int(time.first_slot)))
         self.read_slot = min(max(self.read_slot, resumed, now_slot - round(SPOOL_S / SLOT_S)), max(now_slot, 0))
         if self.blind.overlap(-math.inf, now_slot - KEPT_SKETCHES):
-            gone = self.blind & [(-math.inf, now_slot - KEPT_SKETCHES + _GIVEN_UP_SLOTS)]
-            self.blind, self.given_up = self.blind - gone, self.given_up | gone
-            text = "for a while the room could find no new talker, so some speech may be faint or in no stream"
-            self._context.alarms.report(Alarm.FRAMES_LOST, text, now_s, _GONE_SHOWN_S)
+            self.give_up(now_slot - KEPT_SKETCHES + _GIVEN_UP_SLOTS, now_s)
         is_urgent = self._has_answer and (now_s >= sound_ends_s or now_slot - self.read_slot > _BEHIND_SLOTS)
         if (self.blind or self.unread_from < math.inf) and (is_urgent or now_s >= self._ask_at_s):
             self._ask_at_s, self._has_answer = now_s + _ASK_EVERY_S, False

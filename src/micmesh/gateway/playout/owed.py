@@ -163,7 +163,8 @@ class OwedSound:
         heard_from = max(self.remarks.heard_from, self._left_from)  # a second look's hearings are old when they come
         heard_from = min([heard_from, *(it.first_slot for it in self._nameless)])
         heard_from = heard_from if now_slot - heard_from > _LONG_BLIND_SLOTS else math.inf
-        return min(self.missed.kept_from(now_slot), self.waiting_from, heard_from, self.strangers.heard_from)
+        on_disks = (first for first, _ in self.remarks.reader.blind.spans[:1] if first < self._context.time.first_slot)
+        return min(self.missed.kept_from(now_slot), self.waiting_from, heard_from, self.strangers.heard_from, *on_disks)
 
     @property
     def frontiers(self) -> list[Frontier]:
@@ -178,6 +179,12 @@ class OwedSound:
             self.remarks.inherited_until = last.room_s / SLOT_S + LEASE_FRAMES
         if (last.unbegun_from_slot - last.needed_from_slot) * SLOT_S > STUCK_S:
             self.log_reader.read(last.needed_from_slot or EARLIEST_SLOT, last.unbegun_from_slot)
+
+    def look_back_to(self, last: Progress) -> None:
+        """Likewise in an earlier time base. The hearings since then are gone, but nodes may have written the sound."""
+        if last.room_s is not None and last.unbegun_from_slot:
+            slot = self._playouts.slot_at(last.at - last.room_s + last.unbegun_from_slot * SLOT_S)
+            self.remarks.reader.look_back_to(slot)
 
     def refetch(self, frontier: Frontier, seqs: range, now_s: float) -> None:
         """Fetches the sound of those frames into a short stream that is linked to theirs."""

@@ -28,6 +28,7 @@ _MARGIN_SLOTS, _TAIL_SLOTS = 4, 6  # the tracker misses the faint start of a wor
 _LONGEST_SLOTS = round(10 / SLOT_S)
 _SAME_PLACE_NODES = 3
 _LEAST_SLOTS = 2
+_WORD_SLOTS = round(0.3 / SLOT_S)  # no remark can hide in fewer
 _LEAST_PERCENT = 70  # its hearings' chances of being speech, added up
 _LEAST_CUT_PERCENT = 10  # if the sound stopped before the tracker had its usual windows
 
@@ -113,8 +114,8 @@ class Remarks:
         slots = (slot for first, stop in due for slot in range(int(first), int(stop)))
         uncarried = ((it, it + 1) for it in slots if not any(each.is_bare for each in self._carriers(it, plan)))
         for first, stop in Moments(uncarried, _PAUSE_SLOTS):
-            if stop - first >= _PAUSE_SLOTS:
-                yield Speech(plan.coordinator, int(first), int(stop))
+            if stop - first >= _WORD_SLOTS:
+                yield Speech(plan.coordinator, max(int(first) - _MARGIN_SLOTS, 0), int(stop) + _MARGIN_SLOTS)
 
     def _judge(self, together: Sequence[Hearing], plan: Plan) -> None:
         """One window's hearings. A filter takes out whoever is at another place, or speaks beside its talker."""
@@ -125,7 +126,7 @@ class Remarks:
                 for slot in hearing.slots
                 if not (hearing.stream and slot < self.inherited_until)
                 and not any(
-                    it.plan_id == hearing.stream
+                    (it.plan_id == hearing.stream and not _was_deaf(it, hearing, plan))
                     or (it.is_bare and it.reference in hearing.nodes)
                     or (it.reference == hearing.nodes[0] and it.plan_id not in served)
                     for it in self._carriers(slot, plan)
@@ -146,3 +147,9 @@ class Remarks:
         for group in plan.published if is_guessed else ():
             if group.nodes and group.first_words_slot <= slot:
                 yield Carrier(group.stream, group.reference, False)
+
+
+def _was_deaf(carrier: Carrier, hearing: Hearing, plan: Plan) -> bool:
+    """Its reference did not hear that well, and has since been replaced, as when a microphone dies."""
+    group = next((it for it in plan.published if it.stream == carrier.plan_id and it.nodes), None)
+    return group is not None and carrier.reference not in (*hearing.nodes, *group.nodes[:1])

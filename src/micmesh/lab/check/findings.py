@@ -16,6 +16,7 @@ MEANINGS = {
     "saved_live_not_archived": "the archive lacks a live frame, and no fault excuses that",
     "saved_moment_missing": "faults took a live frame, and the archive has its moment in no linked stream",
     "saved_never_said": "the archive has a live frame that never had its saved",
+    "saved_late": "a live frame had no saved until over 10 s after the run's sound had ended",
     "order_gap": "a stream skipped a seq, or a takeover left a gap",
     "order_unfinished": "a stream has no end and no successor, and stops short of the run's last 2 s",
     "order_repeat": "a stream repeated a seq or went on after its end, or a takeover repeated over 1 s",

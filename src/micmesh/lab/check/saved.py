@@ -19,6 +19,7 @@ from micmesh.lab.check.sound import Sound
 from micmesh.lab.check.takeovers import is_made_good
 
 _CLOCK_RESOLUTION_S = 2e-6  # times are logged to a microsecond
+_LAST_EMITTED_S, _LAST_SAVED_S = 6.0, 10.0  # after a run's sound: what left by the first is saved by the second
 
 
 class _Sync(msgspec.Struct):
@@ -106,6 +107,9 @@ def check_saved(
         excused += int(may_lack.sum())
         flag(findings, "saved_live_not_archived", stream, missing & ~may_lack)
         flag(findings, "saved_never_said", stream, unsaved & ~missing & damage.can_save)
+        is_due = stream.frames["emitted_s"] < run.scenario.duration_s + _LAST_EMITTED_S
+        is_late = first_saved_s(history, stream) > run.scenario.duration_s + _LAST_SAVED_S
+        flag(findings, "saved_late", stream, is_due & is_late & ~unsaved & damage.can_save)
         if may_lack.any() and damage.can_archive:
             holes = may_lack & damage.recorded(sound.spans_s, np.inf)
             holes &= ~is_made_good(sound.spans_s, stream.id, history, sounds, archived)

@@ -19,7 +19,7 @@ from micmesh.protocol.security.keyring import Keyring
 from micmesh.protocol.station import Capture
 
 BOOT_S = 3.0  # stations boot this long before the room's sample 0 sounds
-CLOSING_S = 10.0  # after the last sample, a run waits this long at most for its streams to end and be saved
+CLOSING_S = 10.0  # with no event after the last sample, a run stops waiting for its streams to end and be saved
 STANDBY_SEAT = GATEWAY_ID + 1  # the lab's name for a second gateway; on the radio it too is `GATEWAY_ID`
 SOUND_BUFFER = 2 * RATE_HZ
 

@@ -92,7 +92,7 @@ class Trial:
             self._sound_ends_s = STARTED_AT + world.now_s + 0.1
             for machine in self._machines.values():
                 machine.close(self._sound_ends_s)
-            self._wait("closing", CLOSING_S, lambda: self._is_finished() and not promises.is_behind(math.inf))
+            self._wait_for_closing()
         if not promises.broken:
             living = [server for server in self.archive.memory.servers if server.answers]
             settle(promises, [event for page in self.archive.memory.read_back(ROOM) for event in page.events], living)
@@ -119,6 +119,20 @@ class Trial:
         self._wait("saving", until_s - world.now_s, lambda: promises.saved_until > STARTED_AT + calm_from_s)
         behind_at = STARTED_AT - _BEHIND_S
         self._wait("catching up", until_s - world.now_s, lambda: not promises.is_behind(behind_at + world.now_s))
+
+    def _wait_for_closing(self) -> None:
+        """A past whose stream had yet to begin has the time that `_wait_for_saving` allows, while its frames come."""
+
+        def is_closed() -> bool:
+            return self._is_finished() and not promises.is_behind(math.inf)
+
+        def is_fetching() -> bool:
+            return any(it[-1].emitted_at > STARTED_AT + world.now_s - _BEHIND_S for it in promises.heard.values() if it)
+
+        world, promises = self.world, self.promises
+        until_s = world.now_s + CLOSING_S - 2 * STEP_S
+        self._wait("closing", CLOSING_S, lambda: is_closed() or (world.now_s > until_s and is_fetching()))
+        self._wait("catching up", self._damage.calm_from_s + RECOVERY_S + self._longest_s - world.now_s, is_closed)
 
     def _hear(self, event: Event) -> None:
         self.world.faults.observer.see_event(event)

@@ -38,6 +38,7 @@ class Session:
         self._duration_s = site.job.scenario.duration_s
         self._recording_ended = asyncio.Event()
         self._recording_failed = False
+        self._recorded_at_s = 0.0  # when the recording was last seen to go on
         placement = site.placement
         # Several machines must all come to the same room keys, and the token is the one secret that they share.
         secret = (placement.token or "").encode() if len(placement.machines) > 1 else secrets.token_bytes()
@@ -90,11 +91,15 @@ class Session:
         (self._site.job.folder / "usage.json").write_text(json.dumps(usage))
 
     async def _await_the_recording(self) -> None:
-        try:
-            async with asyncio.timeout(self._duration_s + CLOSING_S + _RECORDER_GRACE_S - self._site.time.now_s()):
-                await self._recording_ended.wait()
-        except TimeoutError:
-            self._recording_failed = self._site.placement.me == 0
+        """For as long as it grows, or on another machine, as long as the recorder's machine answers."""
+        events, size = self._site.job.folder / "events.jsonl", 0
+        while not self._recording_ended.is_set():
+            if (grown := events.stat().st_size if events.exists() else 0) > size:
+                size, self._recorded_at_s = grown, self._site.time.now_s()
+            if self._site.time.now_s() > max(self._recorded_at_s, self._duration_s) + CLOSING_S + _RECORDER_GRACE_S:
+                self._recording_failed = self._site.placement.me == 0
+                return
+            await asyncio.sleep(_TEND_EVERY_S)
 
     async def _await_other_clients(self) -> None:
         """One that is still being given the last of history would otherwise be cut off with the gateways."""
@@ -161,5 +166,6 @@ class Session:
     async def _await_the_close(self) -> None:
         await self.injector.sleep_until(self._duration_s)
         while (status := await self._peers.status(0)) is None or not status.closed:
+            self._recorded_at_s = self._recorded_at_s if status is None else self._site.time.now_s()
             await asyncio.sleep(_TEND_EVERY_S)
         self._recording_ended.set()

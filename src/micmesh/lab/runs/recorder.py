@@ -8,6 +8,7 @@ from pathlib import Path
 
 from micmesh.client.live import Client, UnreachableError
 from micmesh.events import Event
+from micmesh.lab.emulation.equipment import CLOSING_S
 from micmesh.lab.runs.run_writer import RunWriter
 
 _WRITE_EVERY_S = 0.1
@@ -23,7 +24,10 @@ async def record(
     unix_s: Callable[[], float],
     clear: bool = False,
 ) -> None:
-    """Returns when every room has closed (all its streams ended and saved), or at `deadline_at`."""
+    """Returns when every room has closed (all its streams ended and saved), or at `deadline_at`.
+
+    Each event puts that off until `CLOSING_S` later, so that a room that is behind is recorded whole.
+    """
     client = Client(url, token)
     received: list[tuple[Event, float]] = []
 
@@ -45,6 +49,7 @@ async def record(
         try:
             while not following.done() and unix_s() < deadline_at:
                 await asyncio.wait([following], timeout=_WRITE_EVERY_S)
+                deadline_at = max([deadline_at, *(at + CLOSING_S for _, at in received[-1:])])
                 # In a thread, so that neither the encoder nor a slow disk shows up in `received_at`.
                 await asyncio.to_thread(_write, writer, take())
             if following.done():

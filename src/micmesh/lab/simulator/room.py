@@ -36,6 +36,7 @@ class VirtualRoom:
         self._has_standby = room.standby_gateway
         self._name = room.name
         self._duration_s = scenario.duration_s
+        self._stops_at_s = scenario.duration_s + CLOSING_S
         self._make_node = make_node
         self._receive = receive
         self._client = VirtualClient(self._hear)
@@ -51,9 +52,9 @@ class VirtualRoom:
         return self._gateways.get(self.world.faults.observer.gateway)
 
     def run(self) -> None:
-        """To the end of the sound, and on until every stream has ended and is saved, or that has taken too long."""
+        """To the end of the sound, and on until every stream has ended and is saved, or nothing more comes."""
         self.world.run_until(self._duration_s)
-        while self.world.now_s < self._duration_s + CLOSING_S and not (self.gateway and self.gateway.core.finished):
+        while self.world.now_s < self._stops_at_s and not (self.gateway and self.gateway.core.finished):
             self.world.run_until(self.world.now_s + 0.1)
 
     def _make_station(self, boot: Boot) -> Station:
@@ -70,6 +71,7 @@ class VirtualRoom:
         return hosted
 
     def _hear(self, event: Event) -> None:
+        self._stops_at_s = max(self._stops_at_s, self.world.now_s + CLOSING_S)
         self.world.faults.observer.see_event(event)
         self._deliver(self._receive, event)
         if self._clear_client:
