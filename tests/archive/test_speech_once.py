@@ -70,7 +70,13 @@ def test_an_outage_in_a_talkers_own_turn_stays_in_their_file(tmp_path: Path) -> 
     assert share(exported(tmp_path, hers, bare("2", ADA + NOISE))["talker-Ada"], ADA) == 0.4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TK4: a nameless stream is a bare microphone")
 def test_a_nameless_interjection_lacks_the_talker_whom_it_interrupts(tmp_path: Path) -> None:
     files = exported(tmp_path, frames_of("1", ADA), bare(REMARK, BOB + 0.4 * ADA))
     assert share(files["talker-Someone"], ADA) < 0.1
+    assert share(files["talker-Someone"], BOB) >= 0.8 and share(files["mixdown"], BOB) == share(files[REMARK], BOB) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TK4: neither microphone is clearly the nearer")
+def test_speech_in_an_outage_is_in_one_file_though_two_microphones_are_about_as_near(tmp_path: Path) -> None:
+    files = exported(tmp_path, bare("1", 0.8 * BOB + NOISE), bare("2", BOB + NOISE))
+    assert share(files["talker-Ada"], BOB) == 0

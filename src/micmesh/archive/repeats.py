@@ -21,8 +21,8 @@ _FARTHER_DB = 3.0
 _FLOOR_SAMPLES = 30 * RATE_HZ
 
 
-def mark_repeats(tracks: Mapping[str, Track], people: Sequence[Sequence[str]]) -> None:
-    """`people` has each talker's streams."""
+def mark_repeats(tracks: Mapping[str, Track], people: Sequence[Sequence[str]], clear: Mapping[str, Track]) -> None:
+    """`people` has each talker's streams. `clear` has the same tracks in the clear signal, which share the marks."""
     remarks = Moments((it.first, it.stop) for stream, it in tracks.items() if is_nameless(stream))
     bare = {stream: _unjudged(it) for stream, it in tracks.items()}
     for stream, track in (it for it in tracks.items() if not is_nameless(it[0])):
@@ -35,6 +35,25 @@ def mark_repeats(tracks: Mapping[str, Track], people: Sequence[Sequence[str]]) -
         microphones = [_Microphone(it, tracks[it], person[it], runs) for it, runs in near * (len(near) > 1)]
         for start in range(int(outage[0]), int(outage[1]), _BLOCK):
             _keep_the_nearest(microphones, start)
+    named = [it for stream, it in tracks.items() if not is_nameless(stream)]
+    for stream, remark in (it for it in tracks.items() if is_nameless(it[0])):
+        _take_out_the_interrupted(remark, [it for it in named if it.first < remark.stop and remark.first < it.stop])
+        clear[stream].alone = remark.alone
+
+
+def _take_out_the_interrupted(remark: Track, talkers: Sequence[Track]) -> None:
+    """A nameless stream is a bare microphone, so it also has whoever was speaking by the word of their head."""
+    turns = {it: [run for run in it.spoken if run.start < remark.stop and remark.first < run.stop] for it in talkers}
+    if not (speaking := [it.without_others().only(runs) for it, runs in turns.items() if runs]):
+        return
+    from micmesh.archive.crosstalk import without_crosstalk  # its library takes a second to load
+
+    remark.alone = Track(remark.path.with_name(f"alone-{remark.path.name}"))
+    for start in range(remark.first, remark.stop, _FLOOR_SAMPLES):
+        sound = remark.read(start, stop := min(start + _FLOOR_SAMPLES, remark.stop), repeats=True).astype(float)
+        for talker in speaking:
+            sound = without_crosstalk(sound, talker.read(start, stop, repeats=False).astype(float))
+        remark.alone.put(sound.round().clip(-32768, 32767).astype("<i2").tobytes(), start, start, stop)
 
 
 class _Microphone:

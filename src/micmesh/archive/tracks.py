@@ -39,6 +39,7 @@ class Track:
         self.overheard: list[range] = []  # samples that are mostly another talker's, whose microphone is nearer
         self.unsure: list[range] = []  # samples that may be anybody's
         self.spoken: list[range] = []  # samples in which a head has heard its talker
+        self.alone: Track | None = None  # its sound with others' voices taken out, if it had any
         self._last_seq: int | None = None
         self._unwritten: list[tuple[int, bytes]] = []  # with the sample at which each starts
 
@@ -81,7 +82,9 @@ class Track:
 
     def without_others(self) -> "Track":
         """For its talker's file. A mix keeps what was `overheard`, since a fainter voice may be in nothing else."""
-        return self.without(self.overheard)
+        other = self.without(self.overheard)
+        other.path = self.alone.without(()).path if self.alone else self.path
+        return other
 
     def only(self, spans: Iterable[range]) -> "Track":
         """For the file of whoever is known to have spoken then."""
