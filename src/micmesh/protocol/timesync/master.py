@@ -6,6 +6,7 @@ from itertools import islice
 from random import Random
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.protocol.link import Link, Sealing
@@ -29,6 +30,7 @@ _EARLY_S = 3e-3  # by which an echo must come before it was sent, to show that a
 _FEWEST_EARLY, _EARLY_SHARE = 2, 1 / 3  # of the followers. One alone may lie, or have had its own clock set ahead
 _FEWEST_HELD = 2  # followers. One alone may have a driver that holds what it receives
 _HELD_DELAY_S = 0.5e-3  # of a hop over Wi-Fi, which no round trip can show while multicast is held
+_ALONE_S, _ALONE_PPB = 120.0, 200_000  # with no echo for so long, it claims a rate less sure than any stand-in's
 
 
 class Claim(Struct, frozen=True, order=True):
@@ -75,7 +77,7 @@ class TimeMaster:
         self._trips: deque[tuple[float, float]] = deque()  # when each ended, and how long it took
         self._echoed_at_s: dict[int, float] = {}  # by follower
         self._early_at_s: dict[int, float] = {}  # the same, for echoes that came before they were sent
-        self.began_s = self._due_s = now_s
+        self.began_s = self._due_s = self._followed_at_s = now_s
         self._topic = Topic.TIME  # of the next beacon
         self._counts = _DENSE, _SPARSE  # of beacons in a slot: all, and those on the sparse topic
         self._delay_due_s = self._delay_held_at_s = now_s
@@ -93,7 +95,7 @@ class TimeMaster:
         trip_s = clock.count_s(at_s) - echo.count_s
         if -_DELAY_SLACK_S < trip_s < 2:
             self._trips.append((at_s, max(trip_s, 0.0)))
-        self._echoed_at_s[sender] = at_s
+        self._echoed_at_s[sender] = self._followed_at_s = at_s
         ahead_s = echo.ahead_us * 1e-6 if isinstance(echo, CoastingEcho) else 0.0
         if trip_s - ahead_s < -_EARLY_S:
             self._early_at_s[sender] = at_s
@@ -118,6 +120,9 @@ class TimeMaster:
         return early >= max(_FEWEST_EARLY, _EARLY_SHARE * echoed)
 
     def step(self, now_s: float, clock: CountClock, is_starved: bool = False) -> float:
+        if self._echoed_at_s and now_s > self._followed_at_s + _ALONE_S:  # or its return would step the room's time
+            self.claim = replace(self.claim, rate_std_ppb=min(self.claim.rate_std_ppb + _ALONE_PPB, 10**9))
+            self._followed_at_s = math.inf
         if self.hold.at(now_s):
             self.delay_s, self._poll = min(self.delay_s or math.inf, _HELD_DELAY_S), DriftPoll()
             self._trips.clear()
