@@ -53,6 +53,10 @@ class Room:
         if (question := self.controller.time_a_round_trip(now_s)) and self._random.random() < (1 - self._loss) ** 2:
             at_s = now_s + 2 * (max(self._free_at_s - now_s, 0) + self.delay_s) + 400 * 8e-3 / kbps
             self.controller.note(Heard(question[0], Signal(question[1].slots[0], b"", repeated=True), at_s), at_s)
+            for slot in question[1].slots[1:]:
+                at_s += 270 * 8e-3 / kbps
+                if self._random.random() > self._loss:
+                    self.controller.note(Heard(question[0], Signal(slot, b"", repeated=True), at_s), at_s)
 
     def _queue(self, at_s: float, size: int, kbps: int) -> float:
         self._free_at_s = min(max(self._free_at_s, at_s) + size * 8e-3 / kbps, at_s + 0.1)
@@ -162,7 +166,6 @@ def test_senders_that_stay_late_on_a_clear_channel_do_not_keep_the_room_degraded
     assert all(level <= 1 for level, _ in room.play(60, 4000))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L2: a slow and lossy radio is taken for a jam")
 def test_a_radio_that_is_both_slow_and_lossy_does_not_keep_the_room_degraded() -> None:
     room = Room(delay_s=0.1, loss=0.08)
     room.play(30, 4000)
@@ -216,6 +219,23 @@ def test_a_whole_room_finds_by_round_trips_that_its_lossy_radio_has_no_queue(mon
     with StubbedRoom(loss=0.15) as room:
         room.run(25)
         assert room.node(0)._plans.congestion_level <= 1
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("radio", "level"), [({"delay_ms": 60, "loss": 0.15}, 0), ({"kbps": 250}, MAX_CONGESTION_LEVEL)]
+)
+def test_a_whole_room_tells_a_slow_radio_from_a_full_one(radio: dict[str, float], level: int) -> None:
+    with StubbedRoom(nodes=10, talkers=3) as room:
+        room.run(2)
+        room.strike(do="radio", for_s=60, **radio)
+        room.run(20)
+        levels = []
+        for _ in range(10):
+            room.run(1)
+            assert room.node(0)._plans.congestion_level in (level, max(level, 4))  # that one is for a catch-up
+            levels.append(room.node(0)._plans.congestion_level)
+        assert levels.count(level) > 5
 
 
 @pytest.mark.slow

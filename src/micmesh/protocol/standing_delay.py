@@ -34,6 +34,10 @@ class StandingDelay:
         """A round trip has taken less time than the signals seem to take one way."""
         self._clear_until_s = at_s + _CLEAR_FOR_S
 
+    @property
+    def drops_most(self) -> bool:
+        return self._dropped_share > 0.5
+
     def forget(self) -> None:
         self._allowance_s, self._stands_at_s = 0.0, math.inf
 
