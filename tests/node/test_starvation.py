@@ -140,7 +140,7 @@ def test_a_room_that_is_starved_again_whenever_it_stops_saving_work_tries_ever_l
 
 def test_a_room_filters_again_within_25_s_however_often_it_has_relapsed():
     pace, members, tries_s = Pace(Starvation(), 0), Membership(0), []
-    for now_s in np.arange(0, 200, 0.25):
+    for now_s in np.arange(0, 200, 0.25).tolist():
         late_ms = 5 if pace.shortage.name == "SEVERE" else 50
         members.note(Heard(1, Sketches(0, (b"",), 0, 0, 0, late_ms=late_ms), now_s))
         pace.review(members, now_s, senders=[1])
