@@ -21,15 +21,17 @@ class Doubts:
     def __init__(self, plans: PlanFollower, separator: Separator) -> None:
         self._plans = plans
         self._separator = separator
-        self._sounded_slots: dict[tuple[int, int], int] = {}  # by each doubt: for how long its place has, in all
+        self._spoken_slots: dict[tuple[int, int], int] = {}  # by each doubt: for how long its place has, in all
 
     def count_a_slot(self) -> None:
-        self._sounded_slots = {it: self._sounded_slots.get(it, 0) + self._sounds(it[1]) for it in self._plans.doubts}
+        """Only speech makes a voice known, so a place that may just be sounding does not use up its doubt."""
+        before, chance = self._spoken_slots, self._separator.speaking_chance
+        self._spoken_slots = {it: before.get(it, 0) + (chance(it[1]) > 0.5) for it in self._plans.doubts}
 
     def of(self, group: Group) -> Doubt:
         """Doubts go with the newest plan, which may already have sent the stream to another track."""
         coming = self._plans.newest.published if self._plans.newest else ()
-        slots = {track: slots for (stream, track), slots in self._sounded_slots.items() if stream == group.stream}
+        slots = {track: slots for (stream, track), slots in self._spoken_slots.items() if stream == group.stream}
         is_speaking = not group.is_waiting and self._separator.speaking_chance(group.track) > 0.5
         next_tracks = {it.track for it in coming if it.stream == group.stream and not it.is_waiting}
         slots |= dict.fromkeys(next_tracks, 0)
