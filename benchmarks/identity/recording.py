@@ -81,7 +81,7 @@ def record(seed: int, speech: Path | None, noises: Path | None) -> Recording:
                 frames[group.track][stages._slot - 2] = group.reference, option, estimate
 
     microphones = [scene.recorded(node, 0, scene.samples) for node in range(scene.room.nodes)]
-    with patch.multiple(talkers, follow=tap("follow"), hear=tap("hear")), patch.object(stages, "_frames", keep):
+    with patch.multiple(talkers, follow=tap("follow"), hear=tap("hear")), patch.object(stages.filter, "frames", keep):
         for start in range(0, scene.samples - BLOCK + 1, BLOCK):
             stages.push([sound[:, start : start + BLOCK] for sound in microphones])
     recording = _judged(scene, told, frames)
