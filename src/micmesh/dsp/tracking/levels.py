@@ -16,6 +16,7 @@ _FLOOR_RISE_DB_PER_S = 0.4
 _USUAL_SLOTS, _BUSY_SLOTS = 600, 120  # how many are remembered
 _AUDIBLE_DB = 6.0  # the floor is a minimum, so steady noise is about this far above it
 _DROPOUT_DB = 25.0  # a node's floor falls by more than this, beyond the room's fall, at a mute switch or a loose plug
+_LONE_DROPOUT_DB, _STILL_DB = 15.0, 3.0  # or by this, if the room's falls by under that: all hear a talker pause
 _RECENT_WINDOWS = 8  # a dropout's fall takes no longer, and a node is back once it has been as loud for so long
 _SETTLED_SLOTS = round(5 / SLOT_S)  # until then a floor may be a near talker's level, and fall at their first pause
 _AWAY_WINDOWS = 8  # a node that is unheard for longer is away: its floor stands still, and must settle again
@@ -79,7 +80,8 @@ class LevelHistory:
         surprises_db = levels_db - quantile(levels_db, 0.5, axis=1)[:, None] - self._usual_db
         self._usual_db += np.nansum(surprises_db, axis=0) / np.minimum(slots, _USUAL_SLOTS)[:, None]
         self._busy += np.nansum(10 ** (total_db(levels_db) / 10) - self._busy, axis=0) / np.minimum(slots, _BUSY_SLOTS)
-        is_held = (self._dropout_windows > 0) & (self._dropout_windows <= _HELD_WINDOWS)
+        is_as_loud = quantile(self._before_dropout_db - lows_db, 0.5, axis=1) < _AUDIBLE_DB
+        is_held = (self._dropout_windows > 0) & ((self._dropout_windows <= _HELD_WINDOWS) | is_as_loud)
         floors_db = np.where(is_held[:, None], self._before_dropout_db, self._floors_db)
         return Window(sketched, floors_db, self._usual_db, 10 * np.log10(np.where(self._busy > 0, self._busy, np.nan)))
 
@@ -97,7 +99,10 @@ class LevelHistory:
         earlier_db = self._recent_floors_db[0]
         falls_db = quantile(earlier_db - self._floors_db, 0.5, axis=1)
         may_drop = (self._slots_since_away > _SETTLED_SLOTS) & (self._dropout_windows == 0)
-        has_dropped = may_drop & (falls_db - quantile(falls_db, 0.5) > _DROPOUT_DB)
+        rooms_fall_db = quantile(falls_db, 0.5)
+        has_dropped = may_drop & (falls_db - rooms_fall_db > _DROPOUT_DB)
+        may_drop |= (self._slots_since_away == self._slots) & (self._dropout_windows == 0)  # it has never been away
+        has_dropped |= may_drop & (rooms_fall_db < _STILL_DB) & (falls_db > _LONE_DROPOUT_DB)
         self._before_dropout_db[has_dropped] = earlier_db[has_dropped]
         self._recent_lows_db = np.concatenate([self._recent_lows_db[1:], lows_db[None]])
         least_db = np.fmin.reduce(self._recent_lows_db)
