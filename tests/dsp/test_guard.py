@@ -377,6 +377,16 @@ def test_a_double_under_loudspeakers_carries_its_talker_who_speaks_through_the_o
     assert after_a_turn(others_are_amplified=True).decide(own_voice, elsewhere=True).samples is not None
 
 
+_P61 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="P61: a doubt is muted until its stream has ended")
+
+
+@pytest.mark.parametrize("others_speak", [False, pytest.param(True, marks=_P61)], ids=["at no track", "at another"])
+def test_an_own_voice_that_the_filter_misses_under_loudspeakers_is_still_heard(others_speak: bool) -> None:
+    guard, own_voice = after_a_turn(others_are_amplified=True), replace(another_voice(0.25, 0.03), active=0.01)
+    guard.note_rivals(others_speak)
+    assert all(guard.decide(own_voice, elsewhere=True).samples is not None for _ in range(40))
+
+
 @pytest.mark.parametrize(("spoken_frames", "is_muted"), [(40, True), (1000, False)])
 def test_only_a_stream_that_another_voice_could_outweigh_takes_that_risk(spoken_frames: int, is_muted: bool) -> None:
     guard = Guard(1)
@@ -405,10 +415,7 @@ def test_under_loudspeakers_a_deaf_head_keeps_its_rest_for_half_a_second_however
     assert [guard.decide(loud).samples is None for _ in range(12)] == [n < muted_frames for n in range(12)]
 
 
-_O240 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O240: an error that was not foretold rings too")
-
-
-@pytest.mark.parametrize("foretold_error", [0.02, pytest.param(0.001, marks=_O240)])
+@pytest.mark.parametrize("foretold_error", [0.02, 0.001])
 def test_a_very_clean_passthrough_keeps_its_1_db_after_a_filtered_frame(foretold_error: float) -> None:
     vowel = 0.1 * np.cos(2 * np.pi * 140 * np.arange(3 * BLOCK) / RATE_HZ, dtype=np.float32).reshape(3, BLOCK)
     noise = 2e-4 * np.random.default_rng(0).standard_normal((3, BLOCK), np.float32)

@@ -7,6 +7,8 @@ import numpy as np
 import pytest
 from scipy.signal import butter, sosfiltfilt
 
+from micmesh.dsp.guard import Guard
+from micmesh.dsp.guard.decision import is_faint
 from micmesh.dsp.mwf.estimate import Channel, Estimate
 from micmesh.dsp.mwf.grid import analyse, synthesise
 from micmesh.dsp.mwf.separator import Separator
@@ -75,6 +77,18 @@ def test_a_passthrough_of_a_deep_voice_has_no_click_between_its_frames() -> None
 def test_a_passthrough_of_a_deep_voice_is_exact_enough_for_any_microphone() -> None:
     """A datagram holds such a frame finely enough for a microphone with 65 dB of SNR."""
     assert passthrough_error_db(100) < -71
+
+
+@pytest.mark.parametrize(
+    ("thump", "floor_rms", "is_marked"), [(0.05, 2e-4, True), (0, 2e-4, False), (0.05, 3e-3, False)]
+)
+def test_a_very_clean_passthrough_is_marked_if_it_has_lost_a_plosives_thump(thump, floor_rms, is_marked) -> None:
+    seconds = np.arange(4 * BLOCK).reshape(-1, BLOCK) / RATE_HZ
+    blocks = 0.1 * np.sin(2 * np.pi * 140 * seconds) + thump * np.sin(2 * np.pi * 55 * seconds)
+    separator = Separator()
+    separator.arrange(channels(1), references(1), [100])
+    *_, estimate = (separator.push({(0, 0): block}, {})[100] for block in blocks.astype(np.float32))
+    assert is_faint(Guard(1).decide(estimate), floor_rms) == is_marked
 
 
 def test_the_transform_gives_back_a_tone_exactly() -> None:

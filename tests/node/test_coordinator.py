@@ -14,9 +14,11 @@ from msgspec.structs import replace
 from micmesh.commands.stations import log_note
 from micmesh.common import JsonLines
 from micmesh.dsp.identity.segments import Segment
+from micmesh.dsp.identity.snapshot import Snapshot
 from micmesh.dsp.identity.talkers import MOST_FILTERED, MOST_WAITING
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S
 from micmesh.dsp.speaker.embedding import DIMENSIONS
+from micmesh.dsp.speaker.scoring import Voiceprint
 from micmesh.dsp.tracking.sketch import SKETCH_BYTES, sketch
 from micmesh.node.coordinator.coordinator import Coordinator
 from micmesh.node.coordinator.membership import Membership
@@ -27,7 +29,9 @@ from micmesh.protocol.messages import (
     Outdated,
     Sketches,
     SnapshotRequest,
+    TalkerSnapshot,
     Topic,
+    TrackSnapshot,
     VoiceReport,
     inbox_topic,
 )
@@ -94,6 +98,23 @@ def test_if_nobody_has_the_snapshot_the_stream_is_ended_before_its_talker_gets_a
     plans = succeed(room, room.nearest(SEAT), lambda _: {})
     (new,) = set[int]().union(*plans) - {STREAM}
     assert plans == {frozenset({STREAM}), frozenset(), frozenset({new})}
+
+
+def test_a_successor_opens_no_stream_for_a_known_talker_who_is_silent(room: ToyRoom) -> None:
+    """Their stream had ended. A new one would have whoever was speaking, under their name."""
+    predecessor, link, later = new_tracker(TRACK), BareLink(ME), ToyRoom(9)
+    room.feed(predecessor, 0, 2)
+    later.talk(0.5, 9, (3, 2), voice=1)
+    plans, snapshots = PlanFollower(link), Snapshots(link)
+    talker = Snapshot(STREAM, STREAM, TRACK, Voiceprint.of(np.eye(DIMENSIONS)[0], 9))
+    for snapshot in TrackSnapshot(TRACK, predecessor.snapshot(TRACK)), TalkerSnapshot(STREAM, talker.encode()):
+        snapshots.receive(Heard(0, snapshot, 0))
+    plans.adopt(Plan(3, 0, 0, ()))
+    coordinator = Coordinator(link, plans, TrueTime(link), snapshots, 30 * SLOT_S)
+    for slot in range(30, 50):
+        hear(coordinator, later, slot)
+        assert TRACK not in {group.track for group in plans.newest.published} and not plans.newest.links
+    assert TRACK in coordinator._finder.places
 
 
 def test_when_two_sides_of_a_partition_meet_no_node_is_in_both_of_their_groups() -> None:

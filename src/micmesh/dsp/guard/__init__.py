@@ -24,6 +24,7 @@ _FLOOR_FOUND_BLOCKS = 100  # a stream is born in mid-sentence, and its quietest 
 _GATED_BLOCKS, _MOST_GATED_BLOCKS = 160, 960  # of sound, for which one closing of a gate counts, and many do
 _FADE = np.sin(np.pi / 2 * np.minimum(np.arange(BLOCK, dtype=np.float32) / 64, 1)) ** 2  # 4 ms
 _RINGING_PER_ERROR = 1e-3  # in power: what any filter that is run over the stream spreads into the next frame
+_AUDIBLE_RUMBLE = 10 ** (-45 / 10)  # in power. Rumble may be the talker's plosive, and so much of it is in band.
 _FADE_PER_ERROR = 0.25  # the most that fading from or to silence may add to a frame's error
 
 
@@ -47,6 +48,14 @@ class Guard:
     @property
     def knows_the_floor(self) -> bool:
         return self._blocks >= _FLOOR_FOUND_BLOCKS
+
+    @property
+    def is_unsure(self) -> bool:
+        return self._policy.is_unsure
+
+    @property
+    def is_mixed(self) -> bool:
+        return self._policy.impurity() > 1
 
     def begin_a_stream(self) -> None:
         """What has gone out so far is not in the stream that it guards from now on."""
@@ -113,8 +122,10 @@ class Guard:
         option = self._policy.choose(outlook, estimate.active, _energy(estimate), elsewhere)
         power = float(reference.dot(reference)) / BLOCK
         errors = np.full(PASSTHROUGH + 1, self._floor.rms**2) if outlook is None else np.exp(outlook.log_errors) * power
-        ringing_power = self._ringing_power
-        self._ringing_power = 0.0 if option == PASSTHROUGH else _RINGING_PER_ERROR * float(errors[option])
+        ringing_power = self._ringing_power + _AUDIBLE_RUMBLE * estimate.rumble_power
+        # All that the filter took away may have been the talker, whatever the network foretold.
+        removed_power = float(np.square(reference - estimate.voice).mean()) if option == FILTERED else 0.0
+        self._ringing_power = _RINGING_PER_ERROR * max(float(errors[option]), removed_power) * (option != PASSTHROUGH)
         if option == SILENCE or (estimate.is_anothers and not elsewhere):
             return GuardDecision(None)
         step, noise_power = _STEP_PER_ERROR * math.sqrt(errors[option]), float(errors[PASSTHROUGH])

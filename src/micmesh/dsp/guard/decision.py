@@ -21,7 +21,7 @@ class GuardDecision:
     filtered: bool = False  # if not, the block is the reference's own signal, or silence
     noise_power: float = math.inf  # of all at the reference but the talker; infinite if nothing is promised
     substitute: int | None = None  # a node whose own signal is to be sent in the block's place, degraded
-    ringing_power: float = 0.0  # that the error of the frame before spreads into this one
+    ringing_power: float = 0.0  # that the last frame's error, and the loss of its own rumble, spread into its band
 
     @property
     def is_silent(self) -> bool:

@@ -229,7 +229,8 @@ class Separator:
             samples[:OVERLAP] += tail
         is_tracked = output.tracked_slots > 0 and self.rivals_chance(stream) < 0.5
         judged = active, output.usual_energy, outlook, len(self._channels) - len(used), self._clearer(stream, noises)
-        return Estimate(samples[:BLOCK], plain, channels, *judged, is_tracked=is_tracked, is_dead=output.is_dead)
+        notes = False, is_tracked, output.is_dead, self._rumble_power(stream, plain)
+        return Estimate(samples[:BLOCK], plain, channels, *judged, *notes)
 
     def _clearer(self, stream: int, noises: list[float]) -> dict[Channel, float]:
         if not any(noises):
@@ -240,7 +241,15 @@ class Separator:
 
     def _unfiltered(self, stream: int, plain: Samples | None, active: float) -> Estimate:
         voice = np.zeros(BLOCK, np.float32) if plain is None else plain
-        return Estimate(voice, plain, (self._talkers[stream],), active, self._outputs[stream].usual_energy, None)
+        judged = active, self._outputs[stream].usual_energy, None
+        return Estimate(voice, plain, (self._talkers[stream],), *judged, rumble_power=self._rumble_power(stream, plain))
+
+    def _rumble_power(self, stream: int, plain: Samples | None) -> float:
+        if plain is None:
+            return 0.0
+        heard = self._windows.samples[self._references[self._sources[stream]], BLOCK // 2 : -BLOCK // 2]
+        with np.errstate(all="ignore"):
+            return float((heard - plain).var())
 
     def _plain(self, rows: list[int]) -> list[Samples | None]:
         with np.errstate(all="ignore"):

@@ -23,6 +23,7 @@ from micmesh.protocol.messages import (
     Ready,
     Signal,
     Topic,
+    Unsure,
     inbox_topic,
 )
 from micmesh.protocol.plan import Group, Plan
@@ -81,12 +82,16 @@ class Emitter:
 
     def arrange(self, plan: Plan, assignment: Assignment) -> None:
         """A guard lasts as long as its track is among the assignment, and stays put."""
+        streams = {group.track: group.stream for group in self._assignment.groups}
         self._assignment, self._wanted_slots = assignment, {}
         if assignment.groups:
             self._forget_the_moved(plan)
         tracks = [group.track for group in assignment.groups]
         caution, silent_rests = self._settings.caution, self._settings.silent_rests
         self._guards = {track: self._guards.get(track) or Guard(caution, silent_rests) for track in tracks}
+        for group in assignment.groups:
+            if streams.get(group.track, group.stream) != group.stream:
+                self._guards[group.track].begin_a_stream()
 
     def note_loudspeakers(self, holders: Set[int]) -> None:
         """`holders` are the tracks whose talkers speak through loudspeakers."""
@@ -108,12 +113,12 @@ class Emitter:
                 estimate = replace(estimate, outlook=None, active=active)
             guard, doubt = self._guards[group.track], self._doubts.of(group)
             guard.note_rivals(self._separator.rivals_chance(group.track) > 0.5)
-            if group.is_candidate:
-                guard.begin_a_stream()
             decision = self._decide(group, slot, estimate, doubt.may_be_elsewhere)
             if doubt.passes_the_gate and not (decision and decision.is_silent):
                 estimate = replace(estimate, active=max(estimate.active, UNJUDGED))
             is_published = not (on_probation or group.is_candidate)
+            if emits and is_published and guard.is_unsure:
+                self.reports.append(Unsure(group.track, group.stream, guard.is_mixed))
             if emits and is_published and self._has_heard_the_room(group, estimates[group.track]):
                 self.judged.append((group.stream, slot, round(100 * estimate.active)))
             if decision is None:  # the gateway will send a degraded frame

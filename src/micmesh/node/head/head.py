@@ -127,7 +127,7 @@ class Head:
         return now_s if self._voices.work() else math.inf
 
     def take_voice_reports(self) -> list[Message]:
-        """For the coordinator: how its talkers sound, and which references have died."""
+        """For the coordinator: how its talkers sound, which streams are to end, and which references have died."""
         others, self._emitter.reports = self._emitter.reports, []
         return [*self._voices.take(), *others]
 
