@@ -8,6 +8,7 @@ from scipy import signal
 from scipy.special import logit
 
 from micmesh.common import to_pcm16
+from micmesh.dsp import codec
 from micmesh.dsp.guard import Guard
 from micmesh.dsp.guard.decision import GuardDecision, fragile_ends, is_faint
 from micmesh.dsp.mwf.estimate import Estimate, Outlook
@@ -430,6 +431,20 @@ def test_a_very_clean_passthrough_keeps_its_1_db_after_a_filtered_frame(foretold
     errors = np.concatenate([it.samples for it in sent]) - vowel.ravel(), noise.ravel()
     ours, microphones = np.square(signal.sosfiltfilt(band, errors)[:, 2 * BLOCK :]).sum(1)
     assert is_faint(sent[-1], 2e-4) or ours < 1.26 * microphones
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O240: a coarse fallback rings into the frame before it")
+def test_a_very_clean_passthrough_keeps_its_1_db_before_a_fallback() -> None:
+    vowel = 0.1 * np.cos(2 * np.pi * 140 * np.arange(3 * BLOCK) / RATE_HZ, dtype=np.float32).reshape(3, BLOCK)
+    noise = 1e-4 * np.random.default_rng(0).standard_normal((3, BLOCK), np.float32)
+    sent = vowel + noise
+    decision = Guard(1).decide(Estimate(sent[1], sent[1], ((1, 0),), 1.0, float(vowel[1] @ vowel[1]), None))
+    sent[2] = codec.decode(codec.encode(sent[2], 0.03))
+    band = signal.butter(4, (100, 7000), "bandpass", fs=RATE_HZ, output="sos")
+    ours, microphones = np.square(
+        signal.sosfiltfilt(band, [(sent - vowel).ravel(), noise.ravel()])[:, BLOCK:-BLOCK]
+    ).sum(1)
+    assert is_faint(decision, 1e-4) or ours < 1.26 * microphones
 
 
 @pytest.mark.parametrize("others_are_amplified", [False, True])

@@ -52,7 +52,13 @@ def test_floors_stay_while_the_whole_room_is_loud_for_long() -> None:
     assert floors_db((6, USUAL), (10, [-30.0, -35.0, -35.0])) == pytest.approx([-56.0] * 3, abs=1)
 
 
-@pytest.mark.parametrize(("before_s", "away_s", "level_db"), [(6, 1, -80.0), (3, 1, -110.0), (6, 60, -110.0)])
+_N134 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="N134: a node that begins in one has no old floor")
+
+
+@pytest.mark.parametrize(
+    ("before_s", "away_s", "level_db"),
+    [(6, 1, -80.0), (3, 1, -110.0), (6, 60, -110.0), pytest.param(0, 1, -110.0, marks=_N134)],
+)
 def test_a_node_has_its_old_floor_at_once_after_any_dropout(before_s: float, away_s: float, level_db: float) -> None:
     dropped = [level_db, *USUAL[1:]]
     assert floors_db((before_s, USUAL), (away_s, dropped), (0.5, USUAL)) == pytest.approx(USUAL, abs=1)

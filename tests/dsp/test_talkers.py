@@ -375,11 +375,19 @@ def test_one_who_shares_a_place_is_doubted_there_between_turns_and_not_while_the
     assert room.talkers.doubts == ((FIRST, 1),)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L1: a segment of two voices passes for the louder one's")
 def test_one_who_shares_a_place_is_not_muted_while_both_speak(room: Room) -> None:
     for voice in CAT, ANN, CAT:
         room.talk({1: voice})
     room.like_ann = 0.4
+    room.talk({1: CAT}, 3, pauses=False)
+    assert room.talkers.doubts == ((FIRST, 1),)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L1: a much fainter voice hardly shows in a segment")
+def test_nor_is_one_who_speaks_much_more_softly_than_the_other(room: Room) -> None:
+    for voice in CAT, ANN, CAT:
+        room.talk({1: voice})
+    room.like_ann = 0.05
     room.talk({1: CAT}, 3, pauses=False)
     assert room.talkers.doubts == ((FIRST, 1),)
 

@@ -71,14 +71,14 @@ def _believed(
 def _at_shared_places(
     seats: Mapping[int, Seat], speakers: Mapping[int, Talker], beliefs: Beliefs, limits: Thresholds, slot: int
 ) -> Iterator[_Doubt]:
-    """The tracker hears two who stand together as one place. Only a fresh segment says which of them is speaking."""
+    """The tracker hears two who stand together as one place. Both may speak, so a segment must rule one out."""
     for track in (it for it in seats if it in beliefs.shares and it in speakers and seats[it].is_shared):
-        seat, holder = seats[track], beliefs.voiceprints.get(speakers[track], Voiceprint())
+        seat = seats[track]
         is_fresh = SLOT_S * (slot - seat.reported_slot) < limits.vouched_s
         for talker, chance in beliefs.shares[track].items():
             if chance > limits.sharing and SLOT_S * (slot - beliefs.spoke_slots[talker]) < limits.sharing_s:
-                ratios = [float(seat.latest.log_likelihood_ratio(it)) for it in (holder, beliefs.voiceprints[talker])]
-                if not (is_fresh and max(ratios[0], 0) - ratios[1] > limits.vouched):
+                ratio = float(seat.latest.log_likelihood_ratio(beliefs.voiceprints[talker]))
+                if not (is_fresh and -ratio > limits.vouched):
                     yield chance, talker, track
 
 

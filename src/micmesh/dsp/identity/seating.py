@@ -42,7 +42,7 @@ class Thresholds(NamedTuple):
     stray: float = 0.05  # that speech at a new place is a silent talker's, by the tracker alone
     sharing: float = 0.3  # that a talker last spoke at a shared place
     sharing_s: float = 120.0  # and no longer ago than this
-    vouched: float = 3.0  # the log-likelihood ratio by which the last segment there must be its holder's
+    vouched: float = 3.0  # the log-likelihood ratio by which the last segment there must be unlike them
     vouched_s: float = 1.0  # and the most that it may be old
 
 
