@@ -11,8 +11,9 @@ from msgspec.structs import replace
 from micmesh.common import RATE_HZ, Samples
 from micmesh.events import Frame, to_audio
 from micmesh.orders.facts import Link
-from micmesh.outputs.mixer import BLOCK, LATENCY_S, MOST_BEHIND_S, Mixer, soft_clip
+from micmesh.outputs.mixer import BLOCK, LATENCY_S, MOST_BEHIND_S, Leveller, Mixer, soft_clip
 from tests.proxy.earlier import Meeting, Talker, room_of
+from tests.speech import voice
 
 SLOT_S = 0.064
 
@@ -147,3 +148,11 @@ def test_an_output_has_a_new_talkers_first_words() -> None:
 def test_a_new_mixer_does_not_play_the_past_of_a_young_stream() -> None:
     frames = [frame("1", slot + 80, slot, 0.01 * (slot < -5)) for slot in range(-80, 20)]
     assert not play([(max(at_s, 0), replace(it, late=at_s < -0.2)) for at_s, it in on_time(frames)], 3)
+
+
+@pytest.mark.parametrize("hiss_db", [-38, -18])
+def test_steady_noise_that_a_head_takes_for_speech_does_not_make_the_next_turn_too_loud(hiss_db: float) -> None:
+    leveller, turn = Leveller(), voice(6.4, -30, 1).astype(np.float32).reshape(-1, 1024)
+    hiss = np.random.default_rng(0).normal(0, turn.std() * 10 ** (hiss_db / 20), (700, 1024)).astype(np.float32)
+    before, _, after = ([leveller.apply(it, 0.7) for it in sound] for sound in (turn, hiss, turn))
+    assert np.std(after[:32]) < 1.4 * np.std(before[:32])
