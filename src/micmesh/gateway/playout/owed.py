@@ -15,7 +15,7 @@ from micmesh.gateway.playout.playouts import Playouts
 from micmesh.gateway.playout.position import Position, rebased
 from micmesh.gateway.playout.remarks import Remarks
 from micmesh.gateway.playout.strangers import Speech, Strangers
-from micmesh.gateway.playout.stream import BREAK_S, MOST_DRIFT
+from micmesh.gateway.playout.stream import BREAK_S, MOST_DRIFT, StreamPlayout
 from micmesh.orders.spans import Moments
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Frontier, Hearings, Progress
@@ -237,7 +237,8 @@ class OwedSound:
         while self._nameless and self._free_places():
             plan_id = nameless_id((speech := self._nameless.pop(0)).first_slot, speech.node)
             if self._coverage().get(plan_id, -math.inf) < speech.first_slot:
-                self._playouts.begin(plan_id, speech.first_slot, speech.node, None, now_s).end_before(speech.stop_slot)
+                playout = self._playouts.begin(plan_id, speech.first_slot, speech.node, None, now_s)
+                self._date(playout, playout.end_before(speech.stop_slot))
 
     def _free_places(self) -> int:
         return max(_ENDED_AT_ONCE - sum(it.stop_slot is not None and not it.hole for it in self._playouts), 0)
@@ -283,7 +284,7 @@ class OwedSound:
         return dict(sorted(ends))
 
     def _fetch(self, plan_id: int, slots: range, nodes: tuple[int, ...], now_s: float) -> None:
-        time, self._claimed_until[plan_id] = self._context.time, slots.stop
+        self._claimed_until[plan_id] = slots.stop
         stop_slot = (
             self._context.listening.opened_slot
             if plan_id in self._talkers.of_the_last_meeting
@@ -294,7 +295,10 @@ class OwedSound:
             plan_id, slots.start, nodes[0], earlier or self._talkers.last.get(plan_id), now_s
         )
         playout.regroup(Group(plan_id, slots.start, nodes, None))
-        first_slot, stop_slot = playout.published.slot, playout.end_before(min(slots.stop, stop_slot))
+        self._date(playout, playout.end_before(min(slots.stop, stop_slot)))
+
+    def _date(self, playout: StreamPlayout, stop_slot: int) -> None:
+        time, first_slot = self._context.time, playout.published.slot
         if (first_slot + stop_slot) / 2 < time.first_slot:  # its middle, since its ends have margins
             playout.date(time.date_s + frame_start_s(first_slot - 1))
         else:
