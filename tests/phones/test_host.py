@@ -55,7 +55,7 @@ def send_sound(count):
 @asynchronous
 async def test_three_browsers_make_a_room_and_a_fourth_reads_its_captions(tmp_path):
     scene = Scene.load(render(parse({"duration_s": 20, "room": [ROOM]}))["aspen"])
-    async with host(tmp_path / "disk", "--microphone=none") as room, browsers(tmp_path) as start:
+    async with host(tmp_path / "disk", "--microphone=none", "--insecure-phones") as room, browsers(tmp_path) as start:
         phones = [await start(await room.link("join")) for _ in range(3)]
         assert "█▀" in room.said
         await phones[0].page.fill("input", NAME)

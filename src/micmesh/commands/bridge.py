@@ -18,6 +18,7 @@ from yarl import URL
 
 from micmesh.client import Client
 from micmesh.commands.connecting import add_tls_arguments
+from micmesh.commands.host_phones import add_insecure_phones
 from micmesh.commands.stations import add_heads_argument, add_trust_argument, room_name
 from micmesh.common import InputError, log_as_json
 from micmesh.devices.multicast import own_address
@@ -37,21 +38,25 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--name", help="by which phones reach this machine (default: its address)")
     add("--interface", metavar="NAME", help="of the room's network (default: the one with the default route)")
     add_tls_arguments(parser)
+    add_insecure_phones(parser)
     add_trust_argument(parser)
     add_heads_argument(parser)
 
 
 def run(arguments: argparse.Namespace) -> int:
+    is_public = arguments.tls_cert or arguments.insecure_phones
+
     def address() -> str:
         with suppress(InputError):  # the host has checked the name, so its adapter is only unplugged
             return own_address(arguments.interface) or "127.0.0.1"
         return "127.0.0.1"
 
     def site() -> URL:
-        return URL.build(scheme="https", host=arguments.name or address(), port=arguments.port, path="/")
+        host = (arguments.name or address()) if is_public else "127.0.0.1"
+        return URL.build(scheme="https", host=host, port=arguments.port, path="/")
 
     secret, certificate = os.environ.get("MICMESH_TOKEN"), arguments.tls_cert or arguments.disk / "devices.pem"
-    devices = Access("0.0.0.0", arguments.port, secret, certificate, arguments.tls_key)
+    devices = Access("0.0.0.0" if is_public else "127.0.0.1", arguments.port, secret, certificate, arguments.tls_key)
     if not arguments.tls_cert:
         keep_certificate(certificate, address())
     options = [f"--{name}={value}" for name in ("interface", "trust", "heads") if (value := getattr(arguments, name))]

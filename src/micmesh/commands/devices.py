@@ -35,10 +35,10 @@ async def _act(arguments: argparse.Namespace) -> str:
     if arguments.action == "add":
         return str((await client.request("POST", *path, body={"name": named}))["token"])
     if arguments.action == "new-link":
-        return invitation((await client.request("POST", *path, "link"))["link"]["url"])
+        return invitation((await client.request("POST", *path, "link"))["link"])
     before = await client.request("GET", *path)
     if arguments.action == "link":
-        return invitation(before["link"]["url"])
+        return invitation(before["link"])
     if arguments.action == "list":
         rows = (
             f"{it['id']}  {it['node'] or '-':10} {it['state']:9} {printable(it['name'])}  {printable(it['reason'])}"

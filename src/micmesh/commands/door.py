@@ -49,8 +49,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--bridge", action="append", metavar="ROOM=URL", help="its phones' bridge, as `host` runs it")
     add_recogniser(parser)
     add_server_arguments(parser)
-    # It spares attendees and this machine's programs a certificate that they cannot check. It is off since attendees'
-    # captions then have no TLS. `micmesh host` turns it on for its own. See journal/bugs/WK29-host-spoke-plain-http.md.
+    # It spares attendees and this machine's programs a certificate that they cannot check. It is off since attendees
+    # on other machines are then refused, or with --no-tls have no TLS. `micmesh host` turns it on for its own. See
+    # journal/bugs/WK29-host-spoke-plain-http.md.
     parser.add_argument("--self-signed", action="store_true", help="use --tls-cert only for staff on other machines")
     parser.add_argument("--attendee-port", type=int, metavar="N", help="for captions on phones (default: PORT + 10)")
     # With it, pages go on within 3 s if a proxy hangs. It is off since only the operator knows the addresses. Give it
@@ -73,6 +74,7 @@ def run(arguments: argparse.Namespace) -> int:
     port, origins = access.port + 10 if port is None else port, _origins(arguments)
     venue = Venue(gateways, arguments.state, archive, token, arguments.recogniser, port, origins=origins)
     venue = replace(venue, bridges=_gateways(arguments, arguments.bridge or ()), is_self_signed=arguments.self_signed)
+    venue = replace(venue, has_only_local_attendees=arguments.self_signed and not arguments.no_tls)
     if file:
         venue = replace(venue, next_gateways=partial(_next_gateways, arguments, file))
     log_as_json()

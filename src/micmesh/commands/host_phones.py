@@ -1,9 +1,10 @@
 """What `micmesh host` does for phones: it shows their link, and puts its own cards behind the bridge with them."""
 
+import argparse
 import asyncio
 import io
 import sys
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 
 import segno
@@ -19,6 +20,14 @@ _CARDS_APART_S = 5.0
 _WHITE_ON_BLACK, _PLAIN = "\x1b[97;40m", "\x1b[0m"
 
 
+def add_insecure_phones(parser: argparse.ArgumentParser) -> None:
+    # It lets phones in with no certificate, which is no gain that can be measured. It is off since whoever is on that
+    # network could then read captions, or pose as the host and hear the phones. Turn it on for a network that is all
+    # your own. See journal/bugs/WK39-phones-cannot-check-the-host.md.
+    meaning = "let phones in with no --tls-cert; anybody on the network could then read captions and hear the phones"
+    parser.add_argument("--insecure-phones", action="store_true", help=meaning)
+
+
 class Phones:
     def __init__(self, room: str, secret: str) -> None:
         self._room, self._bridge = room, Client(BRIDGE_URL, secret)
@@ -30,7 +39,8 @@ class Phones:
             with suppress(InputError):
                 answer = await self._bridge.request("GET", "rooms", self._room, "devices")
                 if shown != answer["link"]["url"]:
-                    say(invitation(shown := answer["link"]["url"]))
+                    say(invitation(answer["link"]))
+                    shown = answer["link"]["url"]
                 if any(it["node"] for it in answer["devices"]):
                     self._have_come.set()
             await asyncio.sleep(_LOOK_EVERY_S)
@@ -61,8 +71,11 @@ class Phones:
                         return
 
 
-def invitation(url: str) -> str:
+def invitation(link: Mapping[str, str]) -> str:
     """With a QR code, if standard output can show one."""
+    url = link["url"]
+    if "notice" in link:
+        return f"{link['notice']}\nA browser on the host itself can lend its microphone at {url}\n"
     segno.make_qr(url).terminal(drawn := io.StringIO(), compact=True, border=2)
     rows = drawn.getvalue().splitlines() if sys.stdout and (sys.stdout.encoding or "").lower() == "utf-8" else []
     code = [f"{_WHITE_ON_BLACK}{row}{_PLAIN}" for row in rows] if rows and sys.stdout.isatty() else rows

@@ -12,14 +12,14 @@ from yarl import URL
 
 from micmesh import vital
 from micmesh.bridge.bridge import MOST_DEVICES, Bridge
-from micmesh.common import InputError, printable
+from micmesh.common import InputError, is_loopback, printable
 from micmesh.devices.bridged_sound import host_s
 from micmesh.phones.datagrams import Port
 from micmesh.phones.device_api import MOST_POSTED_BYTES, DeviceApi, Newcomer
 from micmesh.phones.nodes import NodePool, Room
 from micmesh.phones.table import Table
 from micmesh.protocol.security.roster import NodeName
-from micmesh.proxy.pages import link_and_qr
+from micmesh.proxy.pages import NO_PHONES, link_and_qr
 from micmesh.web.access import Access, RefusalError
 from micmesh.web.chatter import Chatter
 from micmesh.web.connections import Acceptor, Connection, Head, Seats, guarded
@@ -72,10 +72,10 @@ async def serving(
         public = await enter(http_protocol(api.routes(), devices, admit=admit_all, most_body_bytes=MOST_POSTED_BYTES))
         listener = stack.enter_context(bind(devices))
         try:
-            stack.enter_context(closing(Port(table, (devices.host, devices.port))))
+            stack.enter_context(closing(Port(table, ("0.0.0.0", devices.port))))  # each device's key protects it
         except OSError as error:
             raise InputError(f"cannot listen on UDP port {devices.port}: {error.strerror}") from None
-        own = await enter(http_protocol(_OperatorApi(table, room, site).routes(), operator))
+        own = await enter(http_protocol(_OperatorApi(table, room, site, is_loopback(devices.host)).routes(), operator))
         await enter(guarded(own, operator, room))
 
         async def handle(connection: Connection, head: Head) -> None:
@@ -92,7 +92,8 @@ async def serving(
 
 
 class _OperatorApi:
-    def __init__(self, table: Table, room: str, site: Callable[[], URL]) -> None:
+    def __init__(self, table: Table, room: str, site: Callable[[], URL], is_local: bool) -> None:
+        self._notice = {"notice": NO_PHONES} if is_local else {}
         self._table, self._room, self._site = table, room, site
         self._link = lru_cache(1)(link_and_qr)  # a QR code takes as long as a packet lasts
 
@@ -110,7 +111,7 @@ class _OperatorApi:
 
     async def _list(self, _: web.Request) -> web.StreamResponse:
         devices = [it.describe(host_s()) for it in self._table.devices.values()]
-        link = self._link(self._site(), join=self._table.invitation)
+        link = self._link(self._site(), join=self._table.invitation) | self._notice
         return json_response({"link": link, "most": MOST_DEVICES, "devices": devices})
 
     async def _add(self, request: web.Request) -> web.StreamResponse:

@@ -47,6 +47,12 @@ def _read(file: Path) -> bytes:
     return (_FOLDER / "frame.html").read_bytes().replace(b"<!-- the page -->", body)
 
 
+NO_PHONES = (
+    "Other machines cannot read attendees' captions or lend a microphone, since no certificate protects them. Start "
+    "`micmesh host` with --tls-cert, or with --insecure-phones if you trust everybody on the network with what is said."
+)
+
+
 def origin_of(request: web.Request) -> URL:
     """The address by which this client knows the proxy."""
     with suppress(ValueError):

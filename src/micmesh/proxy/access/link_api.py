@@ -57,11 +57,20 @@ class LinkApi:
             web.delete(f"{guests}/{{guest}}", self._revoke_guest),
         ]
 
+    def _site_of_links(self, request: web.Request) -> URL:
+        try:
+            return self._attendee_site(origin_of(request))
+        except RefusalError:
+            if request.method == "PUT":
+                raise
+            return self._attendee_site(origin_of(request).with_host("127.0.0.1"))  # links can still be revoked
+
     async def _room_links(self, request: web.Request) -> web.StreamResponse:
         room = (parts := self._meetings.of(request.match_info["room"])).room
         kind, key = request.match_info.get("kind"), request_key(request, request.method)
         if kind and kind not in LINK_KINDS:
             raise RefusalError(404, f"a room's links are {', '.join(LINK_KINDS)}")
+        site = self._site_of_links(request)
         if request.method != "DELETE" and not room.has_done(key):
             await self._meeting_api.catch_up(request, Need.ARCHIVE if kind else Need.ANY)
         if kind:
@@ -74,7 +83,7 @@ class LinkApi:
                 elif kind not in room.links(self._book):
                     room.make_link(kind, request[ATTEMPT].grant)
             await pass_on(parts, ROOM, *(BOTH if request.method == "DELETE" else [Need.ARCHIVE]))
-        site, viewer = self._attendee_site(origin_of(request)), request[ATTEMPT].grant
+        viewer = request[ATTEMPT].grant
         links = dict[str, dict[str, object]]()
         for each, (code, maker) in room.links(self._book).items():
             links[each] = {"made_by": maker and maker.who, "expires_at": maker and maker.expires_at}

@@ -35,9 +35,12 @@ function showRow(row, device) {
   button.ariaLabel = `Remove ${titleOf(device)}`;
 }
 
-function show({ link: { url, qr }, most, devices }) {
+function show({ link: { url, qr, notice }, most, devices }) {
   const address = link.querySelector("input");
   if (address.value !== url) [address.value, link.querySelector("img").src] = [url, qr];
+  say(link.querySelector("h2"), notice ? "Phones cannot join" : "Scan this to lend your microphone");
+  say(link.querySelector("p"), notice ?? "Whoever has the link can add sound to the room, but can hear nothing.");
+  link.querySelector("img").hidden = Boolean(notice);
   link.hidden = list.hidden = false;
   say(list.querySelector("h2"), `${devices.filter((it) => it.node).length} of ${most} places are taken`);
   showList(list.querySelector("ul"), keyed(devices, (it) => it.id), makeRow, showRow);
