@@ -1,4 +1,4 @@
-"""The proxy confirms an unmute on the word of a standby and the archive, so the room must then be recorded."""
+"""The proxy takes an unmute on the word of a standby and the archive, so the room must then be recorded."""
 
 import pytest
 
@@ -6,11 +6,9 @@ from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from tests.gateway.staff import listening_from_boot
 from tests.gateway.test_split_rooms import with_a_proxy_on_each_side
 
-_STAYS_MUTED = pytest.mark.xfail(raises=AssertionError, reason="GS5: a standby passes on a mute, and no unmute")
-
 
 @pytest.mark.slow
-@pytest.mark.parametrize("was_muted", [False, pytest.param(True, marks=_STAYS_MUTED)])
+@pytest.mark.parametrize("was_muted", [False, True])
 def test_what_is_said_while_a_standby_waits_is_fetched_later(was_muted: bool) -> None:
     with StubbedRoom(nodes=7, talkers=1, standby_gateway=True) as room:
         staff = listening_from_boot(room)

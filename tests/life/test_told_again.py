@@ -159,3 +159,15 @@ async def test_a_deletion_counts_the_server_that_it_could_not_sweep(it):
     it.venue.servers[0].switch_on()
     await it.wait(30)
     assert it.is_gone(said)
+
+
+@pytest.mark.parametrize("is_named", [True, False])
+@scripted_with_two_proxies
+async def test_a_close_that_stands_closes_a_meeting_of_which_its_proxy_had_not_heard(it, is_named):
+    it.cut(GATEWAYS, ARCHIVE)
+    id, said = await (desk := Desk(it)).open(B), await it.say()
+    await stands(desk.ask(A, "POST", id if is_named else "current", "close"))
+    after = await it.say()
+    await desk.heal()
+    assert (await desk.ask(B, "GET", id))["state"] == "closed"
+    assert it.is_whole(said) and after.isdisjoint(await it.venue.read_archive())

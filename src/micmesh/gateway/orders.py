@@ -1,7 +1,7 @@
 """Joins a gateway's ledger to its radio and its frames. docs/internals/orders.md gives the rules."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from micmesh.events import Event, Frame, SameTalker
 from micmesh.gateway.listening import FRESH_S, ListeningAnnouncer
@@ -27,6 +27,7 @@ class Orders:
         self.term = 0  # until it leads
         self.true_from = math.inf  # see `Clock`
         self.proxy_ahead_s = -math.inf  # the date that a proxy last told, less this gateway's
+        self.nodes_in_reach: Callable[[float], int] = lambda _: len(self.announcer.members)
         self._time = time
         self._giver = Giver(ledger, f"g{link.boot:x}", lambda: self._now_s)
         self._recorder: Recorder | None = None

@@ -42,6 +42,7 @@ W = TypeVar("W", Listen, Stop)
 _WORTH_S = 0.02  # by which a floor must rise to be written again
 _IN_A_TURN = 32  # meetings
 _WISHES = 8  # the last, which are reviewed in every turn. Older ones are when something turns up that they missed.
+_ANY = "any-"  # begins the name of a document whose stop is for whichever meeting listens
 _CONTEST_S = 3.0
 _APART_S = 3600.0
 _REVIEWED = 4  # the last meetings, in which a person's order may have missed something
@@ -93,9 +94,12 @@ class Giver:
         """For a person."""
         return self._wish(self._give(Stop(*self._head(meeting.id, date), closes)))
 
-    def stop_whatever_listens(self) -> Stop:
-        """For a person, while no meeting is known to be open and no gateway can say that none is."""
-        return self.stop(self._ledger.meeting(secrets.token_hex(4)), closes=False)
+    def stop_whatever_listens(self, id: str = "", *, closes: bool = False, date: float | None = None) -> Stop:
+        """For a person, while no such meeting is known to be open and no gateway can say that none is.
+
+        With an `id`, it closes no other meeting.
+        """
+        return self.stop(self._ledger.meeting(id * closes or _ANY + secrets.token_hex(4)), closes=closes, date=date)
 
     def presume(self, meeting: Meeting, *, closes: bool, date: float | None = None) -> Stop:
         return self._give(Stop(*self._head(meeting.id, date), closes, is_presumed=True))
@@ -297,7 +301,8 @@ class Giver:
             return
         id, name, number, _, date = self._head(listen.meeting, wish.date)
         is_asked = any(it.meeting == id and it.has_seen(listen) for it in repeats)
-        stop = Stop(id, name, number, Meeting(id, [listen]).seen, date, closes=False, is_presumed=not is_asked)
+        closes = isinstance(wish, Stop) and wish.closes and wish.meeting.startswith(_ANY)
+        stop = Stop(id, name, number, Meeting(id, [listen]).seen, date, closes, is_presumed=not is_asked)
         if is_asked:
             self._note_request(id, key, stop)
         if self._knows_the_age(wish):

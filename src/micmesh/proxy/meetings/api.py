@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import re
 import textwrap
 import time
 from collections.abc import Callable
@@ -30,6 +31,7 @@ from micmesh.web.idempotency import key_of, scoped
 from micmesh.web.server import json_response, read_json
 
 _HOUR_S = 3600
+_MEETING_ID = "[0-9a-f]{8}"
 _LAST_ORDERS, _SAME_TIME_S = 32, 1e-5
 _ALIASES = "current", "latest"
 _GIVE_AN_ID = "; name the meeting by its id, which `micmesh meeting find` lists"
@@ -154,9 +156,11 @@ class MeetingApi:
         """A start has waited, and must not undo a stop that anybody has given meanwhile."""
         room, liaison, _ = self._meetings.of(request.match_info["room"])
         stops = (it for it in islice(reversed(room.ledger.learnt), _LAST_ORDERS) if isinstance(it, Stop))
-        ages_s = (room.ledger.age_s(it) for it in stops if not (it.is_presumed or it.by_hours))
-        if min(ages_s, default=math.inf) < time.monotonic() - request[ATTEMPT].arrived_s - _SAME_TIME_S:
-            raise RefusalError(409, "nothing was done: the room was told to stop while this waited")
+        for stop in (it for it in stops if not (it.is_presumed or it.by_hours)):
+            arrived_s, given_s = request[ATTEMPT].arrived_s, time.monotonic() - room.ledger.age_s(stop)
+            is_missed = not room.giver.has_given(stop) and liaison.stalls.may_have_waited(arrived_s, given_s)
+            if is_missed or given_s > arrived_s + _SAME_TIME_S:
+                raise RefusalError(409, "nothing was done: the room was told to stop while this waited")
         liaison.require_room_to_listen()
 
     async def _stop(self, request: web.Request, key: str, closes: bool) -> MeetingView:
@@ -177,11 +181,13 @@ class MeetingApi:
                 raise RefusalError(409, "that mute was carried out, but the room has been unmuted since, and listens")
             return await self._apply(_logged(request, done))
         is_unknown = room.current is None if is_any else room.view(_named(request)) is None
-        if is_unknown and (liaison.is_cut_off or (is_any and room.ledger.is_contested)):
-            room.stop(None, key, closes=closes)
+        if is_unknown and (liaison.may_be_behind or (is_any and room.ledger.is_contested)):
+            id = _named(request) if re.fullmatch(_MEETING_ID, _named(request)) else ""
+            room.stop(None, key, closes=closes and (is_any or bool(id)), id=id)
             await holders.save(self._meetings.of(room.name))
             problem = f"no such meeting is known to be open in room {room.name!r}, but its gateway does not answer"
-            raise UnfinishedError(f"{problem}; if the room listens, it will be muted as soon as that does")
+            then = "if there is one, it will be closed" if closes else "if the room listens, it will be muted"
+            raise UnfinishedError(f"{problem}; {then} as soon as that does")
         meeting = self.find(request)
         if meeting.state != "closed" or (current and current.id == meeting.id):  # another may just have displaced it
             room.stop(meeting, key, closes=closes)

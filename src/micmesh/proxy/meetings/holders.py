@@ -57,7 +57,7 @@ async def _ask_the_gateways(parts: Parts, *, insists: bool) -> bool:
             return False
         if liaison.report is None or time.monotonic() > give_up_at_s:
             raise RefusalError(503, f"nothing was done: the gateway of room {room.name!r} does not answer")
-        if not liaison.report.leads and await _problem_of(custodian.read()) is None:  # those two know as much
+        if not liaison.report.leads_alone and await _problem_of(custodian.read()) is None:  # those two know as much
             break
         await asyncio.sleep(_AGAIN_S)
     return True

@@ -18,6 +18,7 @@ from micmesh.orders.takes import term_of_take
 from micmesh.protocol.messages.listening import MOST_SPANS
 from micmesh.protocol.timing import SPOOL_S
 from micmesh.proxy.meetings.room import Room
+from micmesh.proxy.meetings.stalls import Stalls
 from micmesh.proxy.meetings.view import CONFIRMED, SAVED, MeetingView
 from micmesh.proxy.pacing import Pacer
 from micmesh.proxy.routing.gateways import Gateways
@@ -52,7 +53,7 @@ class _Gateway:
 
 class Liaison:
     def __init__(self, room: Room, gateways: Gateways) -> None:
-        self.room = room
+        self.room, self.stalls = room, Stalls()
         self.read_at_s = -math.inf  # this proxy has all that the archive had then, on the steady clock
         self.on_closed: Callable[[str], None] = lambda _: None  # takes a meeting whose hours have passed
         self._clock_ahead_s = math.inf  # of the steady one: the clock of the last gateway that answered
@@ -96,6 +97,12 @@ class Liaison:
     @property
     def is_cut_off(self) -> bool:
         return bool(self._each) and self.report is None
+
+    @property
+    def may_be_behind(self) -> bool:
+        """A gateway that does not answer may lead."""
+        answers = [it.report for it in self._each if it.is_in_touch and it.report]
+        return len(answers) < len(self._each) and not any(it.leads_alone for it in answers)
 
     @property
     def report(self) -> ListeningReport | None:
@@ -155,7 +162,9 @@ class Liaison:
         return max(ages_s, default=0) > CONFIRM_WITHIN_S and not self.is_in_effect(meeting)
 
     async def run(self, pacer: Pacer) -> None:
-        async with vital.alongside(*(self._keep_telling(at, pacer) for at in range(len(self._each)))):
+        async with vital.alongside(
+            self.stalls.run(), *(self._keep_telling(at, pacer) for at in range(len(self._each)))
+        ):
             await asyncio.Future()
 
     async def tell(self) -> bool:
@@ -179,7 +188,7 @@ class Liaison:
                 for it in self._each
                 if it.report and it.heard_at_s >= max(since_s, time.monotonic() - FRESH_S)
             ]
-            return any(it.leads for it in heard) or len(heard) == len(self._each) > 0
+            return any(it.leads_alone for it in heard) or len(heard) == len(self._each) > 0
 
         for at, gateway in sorted(enumerate(self._each), key=lambda it: it[1] is not self._leader):
             if (insists or gateway.is_in_touch or not gateway.is_tried) and not is_in_step():

@@ -153,12 +153,12 @@ class Room:
         if key or order:
             self.notes.keep(id, REQUEST + key + (f"/{order.id}" if order else ""), text)
 
-    def stop(self, meeting: MeetingView | None, key: str, *, closes: bool) -> None:
-        """With no meeting, it mutes whichever turns out to be open."""
+    def stop(self, meeting: MeetingView | None, key: str, *, closes: bool, id: str = "") -> None:
+        """With no meeting, see `Giver.stop_whatever_listens`."""
         if meeting:
             stop = self.giver.stop(meeting.facts, closes=closes, date=max(self.dates))
         else:
-            stop = self.giver.stop_whatever_listens()
+            stop = self.giver.stop_whatever_listens(id, closes=closes, date=max(self.dates))
         self.note_request(stop.meeting, key, stop, stamps.stamp(self.ledger.age_s(stop)))
 
     def _exact_age_s(self, stop: Stop) -> float | None:
