@@ -1,6 +1,6 @@
 # GS5: An unmute was confirmed while no gateway could start the nodes
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of the fixes of leading, with real processes.
 
@@ -8,11 +8,10 @@ Found by: a tester of the fixes of leading, with real processes.
 
 **Cause.** Only a leader orders a start. A standby's word confirmed one all the same, since it used to lead within seconds.
 
-**Fix.** If the other gateway is silent, and this one does not lead within 4 s, an opening or an unmute is answered 503: it stands, and the nodes do not know yet.
+**Fix.** A standby that has heard no leader for 3 s passes a proxy's fresh start on. The nodes keep the sound, and whoever leads next fetches it.
+A standby knows no place, so a node begins when it hears the order, and erases nothing for it.
 
-**Cost.** A muted room cannot begin to listen during that wait, unless its gateway is started without `--standby`.
+**Cost.** There is no live sound until a gateway leads. So if none does within 4 s, the order is answered 503 with `stands`, and the meeting is not `confirmed`.
 
-**Test.** `tests/proxy/test_missed_mutes.py::test_an_unmute_is_not_confirmed_while_only_a_standby_that_waits_has_it`.
-
-The meeting is not `confirmed` meanwhile. **Open:** what is said in that wait is still in no stream. Letting the standby order the start was not tried.
-`tests/gateway/test_unmuting_with_no_leader.py` is an expected failure.
+**Test.** `tests/gateway/test_unmuting_with_no_leader.py`, and `tests/proxy/test_missed_mutes.py::test_an_unmute_is_not_confirmed_while_only_a_standby_that_waits_has_it`.
+The standby's start was tested on virtual time only.

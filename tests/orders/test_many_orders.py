@@ -1,5 +1,6 @@
 """The short cuts for a meeting of many orders give what the plain rules give."""
 
+from cProfile import Profile
 from random import Random
 from unittest.mock import patch
 
@@ -51,3 +52,17 @@ def test_a_gateway_that_leaves_old_spans_alone_places_and_erases_the_same(seed):
     with patch("micmesh.orders.recorder._REVISED_EVERY_S", 0):
         plain = placed_and_erased(seed)
     assert all(plain) and placed_and_erased(seed) == plain
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN46: each order rebuilds its meeting's history")
+def test_a_mute_waits_for_no_work_that_grows_with_the_earlier_ones():
+    world, calls = World(), []
+    proxy, gateway = world.holder(), world.holder()
+    proxy.giver.open(None, None)
+    for _ in range(60):
+        with Profile() as profile:
+            stop = proxy.giver.stop(proxy.meeting, closes=False)
+            gateway.ledger.merge(proxy.ledger.export(stop.meeting))
+        calls.append(sum(it.callcount for it in profile.getstats()))
+        proxy.giver.unmute(proxy.meeting)
+    assert calls[-1] < 2 * calls[9]

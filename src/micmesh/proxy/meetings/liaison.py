@@ -203,7 +203,7 @@ class Liaison:
     async def tell_the_nodes(self) -> bool:
         """As `tell`, but a standby may stand in, and after a stop the nodes get a moment to confirm.
 
-        Only a leader starts the nodes, and a standby whose leader is silent may wait for minutes before it leads.
+        Only a leader publishes, and a standby whose leader is silent may wait for minutes before it leads.
         """
         give_up_at_s = time.monotonic() + CONFIRM_WITHIN_S
         while await self.tell() or await self._tell_a_standby():
