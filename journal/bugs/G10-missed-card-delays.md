@@ -29,3 +29,5 @@ An operator who knows the delays gives them as `--card-delay-ms`, and then nothi
 `tests/node/test_card_survey.py::test_late_cards_are_found_closely_enough_for_a_stream_to_change_its_reference`
 
 **Cost.** One option of `micmesh node`. It is the only remedy for a delay that all cards share.
+
+**Splicing only at a measured lag was built, and failed** ([the figures](../unsure-streams.md#splices-at-a-measured-lag)). In six rooms it took jumps from 19 to 5, but wrong links from 0 to 8, and misses of 1 dB from 2 to 95.

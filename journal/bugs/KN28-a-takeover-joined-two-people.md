@@ -26,3 +26,6 @@ A room of one microphone is excepted, since no head can judge it. A plain link i
 **Cost.** More degraded frames in a stream's first second, and in the rests after a takeover.
 
 **Later,** three fresh storms had 46 takeovers, none of which changed its talker by the checker, and no jump ([the figures](../paused-streams.md#under-faults)). A fourth, with a roving microphone, had one that did, as it had at 92963b18. The expected failure is `tests/gateway/test_resting_takeover.py`.
+
+**Since [unsure streams end](../unsure-streams.md#under-faults)** and [VN1](VN1-a-new-coordinator-heard-every-track.md) is fixed, that fourth storm has no such takeover, where a3792274 had three. Three fresh ones had none in 49, though one had a wrong link.
+The expected failure stands, and no change was tried for it. A successor may have no gap, and a late frame must be its microphone, so what it catches up on has whoever spoke.

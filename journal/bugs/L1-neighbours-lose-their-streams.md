@@ -24,6 +24,9 @@ A speaker net that was [trained on filtered and coded sound](../speaker-net.md) 
 
 **Test.** `tests/dsp/test_tracker.py::test_two_tracks_whose_voices_differ_are_not_joined_though_they_sound_as_one_place`.
 `tests/dsp/test_talkers.py::test_two_neighbours_whom_the_tracker_hears_as_one_place_each_keep_their_stream`, and `tests/node/test_waiting.py`.
-The expected failure is `tests/dsp/test_talkers.py::test_one_who_shares_a_place_is_not_muted_while_both_speak`.
+The expected failure is `tests/dsp/test_talkers.py::test_nor_is_one_who_speaks_much_more_softly_than_the_other`.
 
 **Cost.** The stream of somebody who has left stays open, and silent, if another walks to their very place, and for 5 minutes if a stranger takes their seat.
+
+**Later,** whoever shares a place was doubted until a segment is unlike *their* voice, and not merely more like the other's. `tests/dsp/test_talkers.py::test_one_who_shares_a_place_is_not_muted_while_both_speak` now passes.
+Six replayed rooms had 19 misses for 30, and 9% more intrusion ([the figures](../unsure-streams.md#identity)). A much softer voice is still muted. Doubting always would pass it, but lets in every turn of the other's, and saved no more misses.

@@ -52,8 +52,19 @@ Those three were not traced, and may be chance. Rooms with no dropout are the us
 What is left to try is the full training of both nets, compared over a real day.
 
 **Test.** `tests/offline/test_library.py::test_a_microphone_that_is_faint_for_a_second_takes_no_gain_from_the_talkers_afterwards`, and `tests/dsp/test_levels.py`.
-The expected failure is `tests/dsp/test_levels.py::test_a_node_has_its_old_floor_at_once_after_any_dropout`.
+The expected failure is the last case of `tests/dsp/test_levels.py::test_a_node_has_its_old_floor_at_once_after_any_dropout`.
 
 **Cost.** A microphone whose gain is turned down by over 25 dB counts for little in the tracker for 30 s.
 
 **A later attempt to ship e002823f's weights failed.** With them, the talker of `tests/node/test_places.py::test_a_talker_who_walks_keeps_the_stream_and_the_ranking_follows` gets a second stream. That is a wrong answer, where this bug costs only gain. It was not traced.
+
+**A rule on levels can act at once after all.** Every node hears a near talker pause, and only one has a dropout. So a fall of 15 dB now counts, even in a node's first 5 s, if the room's floor fell by under 3 dB.
+And a node that is as loud as before has its old floor, however long it was faint. The measure is as above, with the voices for development (seeds from 8900 and 138900).
+
+| Before, and after | No dropout | 50 dB down from 2 to 3 s | 20 dB down from 7 to 8 s |
+|---|--:|--:|--:|
+| 12 plain rooms (28 talkers) | 18.8, 18.8 | 10.6, 16.6 | 17.9, 18.7 |
+| 10 hard ones (23 talkers) | 15.7, 15.7 | 13.5, 16.2 | 16.3, 15.6 |
+
+With no dropout, no talker's figure changed at all. In the hard rooms one talker lost 10 dB after the early dropout, and one 19 dB after the shallow one. Neither was traced.
+Still open are a fall of under 15 dB, and a node that begins in a dropout, or has one as it returns.

@@ -31,3 +31,11 @@ The expected failure is `tests/dsp/test_guard.py::test_a_very_clean_passthrough_
 **Later,** a passthrough was marked as degraded if the frame before it, filtered or silent, has a foretold error of over 25 dB above its microphone's floor. That test now passes.
 Three rooms with `snr_db` of 46 and 52 had 12% of degraded frames, from 9%, at the same gain. They had one miss with that and without, so they show only its cost.
 An error that the net does not foretell still rings, which is that test's second case, an expected failure.
+
+**Later still, the misses among other passthroughs were traced, and the rumble was their cause after all.** They were 22 of 24 in six rooms (seeds 8701 to 8706, `snr_db` of 46 and 52). In the 20 that were examined, the excess lay mostly under 190 Hz.
+What a voice has at 50 to 70 Hz is taken out with the rumble, and the checker's band still counts that at -45 dB. A head now measures what it took out, and marks the frame if so much of that matters beside the microphone's noise.
+It also reckons ringing from all that the filter took out of the frame before, so that test's second case passes.
+
+Those rooms went from 24 misses in 1,834 frames to 3 in 1,664, and from 14% of degraded frames to 20%, with no loss of gain. They were the rooms that showed the cause.
+The test is `tests/dsp/test_separator.py::test_a_very_clean_passthrough_is_marked_if_it_has_lost_a_plosives_thump`. Two of the three lie beside a fallback, which no head knows of.
+That is the expected failure `tests/dsp/test_guard.py::test_a_very_clean_passthrough_keeps_its_1_db_before_a_fallback`, and nothing was tried for it.

@@ -34,3 +34,5 @@ The first is open, and so is a talker at a new track whom nothing doubts: `tests
 Under loudspeakers a stream now also [ends until its talker speaks](../paused-streams.md), so one that has gone to a neighbour is not silent through their later turns. The neighbours are still mixed up, and that now shows as a wrong link.
 
 **Since then,** streams [no longer pause](../paused-streams.md#taken-back), and the tests of pauses have gone with them.
+
+**Later,** [a stream that has to mute a doubt was made to end](../unsure-streams.md). Its last few frames are still muted, which is the expected failure of `tests/dsp/test_guard.py::test_an_own_voice_that_the_filter_misses_under_loudspeakers_is_still_heard`.

@@ -51,3 +51,5 @@ A coordinator that sends repeats a lost signal late while it tracks, which may c
 
 **A later attempt was not kept.** A frame with a fragile end was itself replaced by the far better microphone, so that nothing holds the next one. The expected failure then passes, so a fix is possible after all.
 But it showed no benefit in four real rooms. Two did not change at all, one of them with fallbacks 4.3 dB below the best. A third had 1.0% of degraded frames for 0.7%, and the fourth took another course. It was not tried under faults.
+
+**It was then tried under faults, and failed.** Ten rooms had 9 nodes and four talkers, a head killed every 9 s, and 6 s of 25% loss (seeds 8901 to 8906, and 8911 to 8914 with nodes at one end). In nine no figure changed, with fallbacks up to 2.2 dB below the best on average. The tenth took another course, and gained 2.0 dB for 7.2.

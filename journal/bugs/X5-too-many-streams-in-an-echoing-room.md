@@ -38,3 +38,5 @@ Protocol: a `TrackSnapshot` is one byte longer. Its effect on whole rooms under 
 The overload was not run again as real processes. Under faults, one room of swaying talkers still had doubles, from [another cause](A7-the-1-db-promise-is-missed.md).
 
 `tests/audit/test_echoing_room.py` demands of every run again that it has no spare stream, as an expected failure that no timeout can satisfy (KN50).
+
+**Making a new place beside a talker's wait 1.6 s for its stream was tried, and not kept** ([the figures](../unsure-streams.md#identity)). Of 7 ghosts in 15 replayed rooms it removed one, and a true neighbour's first words come later.

@@ -1,0 +1,72 @@
+*Current.* It follows [paused-streams.md](paused-streams.md).
+
+# A stream that has to mute a doubt ends
+
+**The rule removes the runs of hundreds of misses behind a roving microphone. Such rooms lose gain, and a talker has more streams that no link joins.**
+
+## The problem
+Thirteen rooms of a real day were played at a3792274 with the voices for development, and each frame was joined to what its head knew. They were chosen for their hazards, from seeds 8000 to 8056, and missed 494 times.
+
+| Rooms | Misses | Where |
+|---|--:|---|
+| 4 panels with a roving microphone | 401 | Silent frames, while the talker spoke through another track. Most followed a doubt that the head had muted, since the stream could bear no more of other voices. |
+| 2 boards with a swap of seats | 68 | 26 in the first 1.4 s from the new seat. 42 in a stream that had heard 0.4 s of its talker, and later carried whoever took the seat. |
+| 7 others | 25 | 11 as a presenter walked. The rest came one or two at a time. |
+
+## The rule
+- A head that mutes a doubt says `Unsure`, and the coordinator ends the stream. So does one that, under loudspeakers, mutes at a risk of over 1.2% in a stream with under 2 s of speech. That is a few ends in a hard room, where pauses made one a turn.
+- Under loudspeakers a new stream is a stranger's until its own voice links it. The first form linked by place, and made two wrong links in room 8041.
+- Nothing is linked to a stream that was mostly other sound. That was added for room 8056's wrong link, which was not played again.
+
+Each cell has a3792274, and then the first two parts. These rooms chose the rule.
+
+| Room | Misses | `snr_checked` | Gain, dB | Degraded, % | Wrong links | Unlinked changes | `der`, % |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Panel 8041, roving | 319, 32 | 2,192, 1,737 | 2.9, 0.7 | 2.2, 2.7 | 0, 0 | 4, 12 | 23, 24 |
+| Panel 8036, roving | 46, 14 | 1,386, 1,184 | 2.6, -1.2 | 9.4, 5.1 | 0, 0 | 8, 18 | 44, 47 |
+| Panel 8056, roving | 2, 2 | 1,555, 1,536 | 2.5, 5.3 | 1.9, 1.7 | 0, 1 | 2, 5 | 8, 10 |
+| Panel 8021, a presenter | 0, 2 | 1,669, 1,660 | 11.9, 10.6 | 1.5, 1.2 | 0, 0 | 2, 4 | 10, 13 |
+
+A room of 24 nodes and 30 s on virtual time took 31 to 38 s of processor time before this page's changes, and 29 to 40 s after, in four runs each.
+
+## What did not help
+- **Marking silence.** A degraded frame must be its microphone, so to mark a rest is to open it, which [makes the stream another's](paused-streams.md#what-did-not-help). So little of the allowance for degraded frames could be spent.
+- **Ending every stream that is mostly other sound.** Computed from the frames, with no loudspeakers it saves one miss, and ends 6 to 15 streams in each storm: a new head does not know its talker's level.
+- **Ending a stream with under 1 s of speech after 6 s of rest.** Computed, it saves those 42 misses, and ends up to four streams a room. Each would be a remark that escapes its talker's erasure, or a link that no voice has borne out. It was not built.
+- **Ending such a stream only when a newcomer appears beside it.** That was played, and did not end the stream in question.
+- **A cap on the risk of a filtered frame.** Computed, 2% saves 1 of 10 such misses for 0.6 dB in the median room, and 1% saves 4 for 1.8 dB.
+
+## Under faults
+The rule first made a storm with a roving microphone worse: 27 ghosts for 15, and 15 wrong links for 9. That showed [an older bug](bugs/VN1-a-new-coordinator-heard-every-track.md), which ended streams expose.
+`storm.toml` was played with 24 nodes and 6 talkers, for 90 s on virtual time. Each cell has a3792274, and then this page's changes. **No stream jumped in any run.**
+
+| Seed | Takeovers | `order_takeover` | Wrong links, by chain | Misses | Degraded, % | Gain, dB |
+|---|--:|--:|--:|--:|--:|--:|
+| 8501 | 16, 16 | 0, 0 | 0, 0 | 0, 0 | 36, 38 | -1.8, -4.4 |
+| 8502 | 16, 16 | 0, 0 | 0, 1 | 0, 17 | 28, 32 | -2.3, -1.7 |
+| 8503 | 17, 17 | 0, 0 | 0, 0 | 2, 2 | 32, 33 | -3.9, -4.1 |
+| 7404, roving, and not fresh | 14, 11 | 3, 0 | 11, 3 | 102, 91 | 39, 31 | -5.8, -2.8 |
+
+## Splices at a measured lag
+Two forms were built in the gateway. Each ends a stream where it would change microphones, and goes on in a linked one. Six rooms had 14 nodes with cards up to 80 ms late, three talkers, and a head killed every 10 s (seeds 8601 to 8606, 45 s).
+
+| A new stream begins | Jumps | Wrong links | Misses | Mean gain, dB |
+|---|--:|--:|--:|--:|
+| Never | 19 | 0 | 2 | 4.8 |
+| If the two cards allow for different delays | 15 | 6 | 3 | 3.7 |
+| Unless GCC-PHAT on both signals finds a lag within 2 ms | 5 | 8 | 95 | 3.5 |
+
+Neither ends the jumps, and both join two people, probably since a short piece of a resting stream has only a neighbour in it. Neither was kept. Three rooms of the first row were played at a3792274, and all others with the rule above.
+
+## Identity
+`benchmarks.identity` replayed nine of its rooms (seeds 8800 to 8808), and six boards of eight talkers whose 14 nodes stand at one end (8850 to 8855). Cells are totals for those two sets, but intrusion is a mean.
+
+| | Misses | Ghosts | Wrong links | Intrusion, s | Scripted tests |
+|---|--:|--:|--:|--:|---|
+| As it was | 77, 30 | 3, 4 | 2, 3 | 5.7, 16.3 | |
+| **L1: doubt a sharer until a segment rules them out.** Kept. | 77, 19 | 3, 4 | 2, 3 | 5.7, 17.8 | L1's passes. |
+| L1: doubt a sharer always | 77, 19 | 3, 4 | 2, 3 | 5.7, 18.5 | Every turn leaks. |
+| H103: a new stream once the holder has under 30% | 77, 30 | 3, 11 | 1, 3 | 5.8, 14.3 | H103's passes, but a leak takes a talker's seat. |
+| X5: a place beside a talker's waits 1.6 s for its stream | 74, 30 | 2, 4 | 2, 3 | 5.7, 16.1 | No change |
+| W70: always ask e^8 to join two persons | 77, 30 | 3, 4 | 2, 3 | 5.7, 16.3 | W70's still fails. |
+| F4: ask only e^5 at a far seat, once both have said 10 s | 77, 30 | 3, 4 | 2, 3 | 5.7, 16.3 | F4's still fails, and two alike voices no longer keep their streams. |
