@@ -175,4 +175,5 @@ These designs are gone. Their pages still say what was tried, and why.
 | [second-copy.md](second-copy.md) | urrent.*. |
 | [slow-servers.md](slow-servers.md) | urrent.*. |
 | [sure-streams.md](sure-streams.md) | urrent.* It follows [purity.md](purity.md).. |
+| [unsure-streams.md](unsure-streams.md) | A stream that has to mute a doubt ends. |
 | [who-may-take-an-order.md](who-may-take-an-order.md) | Who may take an order. |
