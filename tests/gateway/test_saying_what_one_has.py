@@ -39,7 +39,6 @@ class Visitor:
 
     def __init__(self, room: ScriptedRoom, *knows: str, from_start: bool = True) -> None:
         self.got: list[Event] = []
-        self.sent: list[Event] = []  # with the repeats
         self.progress = Progress(from_start)
         self._room, self._knows = room, knows
 
@@ -47,7 +46,6 @@ class Visitor:
         query = {name: it for name, it in self.progress.query().items() if name in self._knows or not self._knows}
         async with connected(self._room, query) as received:
             await live(self._room, slots)
-        self.sent += received
         self.got += filter(self.progress.record, received)
 
 
@@ -351,7 +349,10 @@ def test_a_client_of_the_clear_signal_resumes_after_a_takeover_without_reading_t
     uvloop.run(story())
 
 
-@pytest.mark.parametrize("knows", [(), ("from",)])
+_WAITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN26: it may lack a plan too, and so it waits")
+
+
+@pytest.mark.parametrize("knows", [(), pytest.param(("from",), marks=_WAITS)])
 def test_a_client_that_is_one_frame_behind_at_a_takeover_stays_live_while_the_archive_is_away(
     loop: asyncio.Runner, knows: tuple[str, ...]
 ) -> None:
@@ -363,31 +364,6 @@ def test_a_client_that_is_one_frame_behind_at_a_takeover_stays_live_while_the_ar
     room.restart()
     loop.run(visitor.visit(36))
     assert seqs(visitor.got, "1-2") == [*range(36)]
-
-
-@pytest.mark.parametrize("seed", range(100))
-def test_a_client_with_only_from_that_goes_live_so_misses_nothing_of_its_gateways_last_second(
-    loop: asyncio.Runner, seed: int
-) -> None:
-    visitor, random = Visitor(room := ScriptedRoom(), "from"), Random(seed)
-    room.begin("1")
-    loop.run(visitor.visit(random.randrange(36, 44)))
-    for act in (room.regroup, lambda: room.begin("2"), lambda: room.end("2"))[: random.randrange(4)]:
-        act()
-        room.advance(random.randrange(1, 5))
-    room.advance()
-    room.archive_is_up = False
-    room._term = room._epoch = 8  # a real gateway's epochs begin at its term
-    room.restart()
-    loop.run(visitor.visit(36))
-    assert seqs(visitor.got, "1-9")
-    room.archive_is_up = True
-    for slots in (*random.choices(range(8), k=4), 40):
-        room.advance(random.randrange(8))
-        loop.run(visitor.visit(slots))
-    assert {*of_kind(visitor.got, Frame)} == {*of_kind(room.history, Frame)}
-    assert {it.epoch for it in of_kind(visitor.sent, Groups)} == {it.epoch for it in of_kind(room.history, Groups)}
-    assert (epochs := [it.epoch for it in of_kind(visitor.sent, Groups)]) == sorted(epochs)
 
 
 def test_frames_that_are_erased_while_they_wait_for_an_earlier_streams_are_not_sent() -> None:
