@@ -6,7 +6,7 @@ import pytest
 
 from micmesh.terms import term_of
 from tests.life.disks import Key
-from tests.life.machines import DAY_S, EVERY, HOUR_S, YEAR_S
+from tests.life.machines import DAY_S, EVERY, HOUR_S, ROOM, YEAR_S
 from tests.life.proxy import LOST
 from tests.life.script import ARCHIVE, GATEWAYS, Script, scripted
 from tests.life.staff import IN_DOUBT
@@ -62,6 +62,22 @@ async def test_an_erasures_margin_takes_nothing_from_after_a_power_cut_that_a_wr
     await it.operator.erase(listed, "1")
     await it.wait(5)
     assert it.is_gone(adas) and it.is_whole(bens)
+
+
+@pytest.mark.parametrize("after_s", [0, 4, 8, 12])
+@scripted
+async def test_no_moment_is_listed_as_erased_that_a_take_of_another_clock_has_kept(it: Script, after_s: int) -> None:
+    """A take is searched from the start of its first page, which may have the last one's sound."""
+    await it.wait(after_s)
+    meeting, adas = await it.open(), await it.say("Ada", seconds=6)
+    await it.cut_the_power(2)
+    bens = await it.say("Ben")
+    await it.operator.erase(it.operator.listed[meeting], "2")
+    await it.wait(10)
+    assert it.is_gone(bens) and it.is_whole(adas)
+    _, shown = await it.venue.proxy.ask("GET", f"/v1/rooms/{ROOM}/meetings/{meeting}")
+    dates = [it.venue.ledger.sounds[key].frame.captured_at for key in adas]
+    assert not [at for at in dates for start, stop in shown["erased"] if start < at < stop - 0.1]
 
 
 @pytest.mark.parametrize("who", ["gateway", EVERY])

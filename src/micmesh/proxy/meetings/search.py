@@ -65,10 +65,17 @@ async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveRe
     lacking = max((it.lacking for it in speeches.values()), default="")
     for family, speech in speeches.items():
         spoken[family] |= speech.spoken
+    spared = {
+        family: Moments(span for it in parts for span in it.places) - speeches[family].moments
+        for family, parts in families.items()
+    }
     for family, parts in families.items():
         elsewhere = _on_this_clock(room, meeting, forget, family, spoken)
         elsewhere |= [*deleted, *speeches[family].guessed]
         moments = Moments(speeches[family].moments) - speeches[family].guessed
+        # This family has no sound of these dates, and another keeps its own. So they must not be called erased.
+        kept = (moments - spoken[family]) & (span for it, its in spared.items() if it != family for span in its)
+        moments, elsewhere = moments - kept, elsewhere | kept
         for part in parts:
             facts = _facts(room, forget, part, spoken[family], moments, elsewhere, speeches[family].disowned)
             room.ledger.add(*(it for it in facts if not lacking or (isinstance(it, Erase) and it.speech_of)))
