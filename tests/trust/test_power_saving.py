@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from micmesh.lab.scenario import Radio, Wifi
+from micmesh.protocol.timesync.hold import Clumps, Reading
 from tests.protocol.clock_room import ClockRoom
 from tests.trust.watched_room import WatchedRoom
 
@@ -48,6 +49,15 @@ def test_clocks_are_close_enough_for_a_stream_to_change_microphones_while_multic
     assert np.ptp(room.errors_s(2, 20, list(room.lives)), axis=0).max() < 2e-3
     assert [life.keeper.generation for life in room.lives.values()] == [0] * 7
     assert all(life.keeper.hold_s == pytest.approx(DTIM_MS / 1000, abs=0.005) for life in room.lives.values())
+
+
+def test_two_clumps_that_losses_have_joined_do_not_put_a_clock_ahead():
+    clumps, hold_s = Clumps(Reading(0, 0)), 0.3072
+    for clump in range(12):
+        for sent_s in np.arange(0, 0.01 if clump == 8 else hold_s, 0.005):
+            beacon = Reading((clump + 1) * hold_s + sent_s / 10, clump * hold_s + sent_s)
+            assert (reading := clumps.take(beacon)) is None or reading.count_s <= reading.at_s
+    assert clumps.hold.at(beacon.at_s)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN35: beacons that are held so long leave clocks apart")

@@ -51,6 +51,7 @@ class Clumps:
     def __init__(self, first: Reading) -> None:
         self.hold = Hold()
         self._first = self.last = first
+        self._burst_at_s = first.at_s  # since then, beacons have come with no pause
         self._runs = deque[tuple[float, float]](maxlen=_JUDGED_RUNS)  # when each began, and its hold if it was a clump
 
     @property
@@ -60,11 +61,13 @@ class Clumps:
     def take(self, beacon: Reading) -> Reading | None:
         """Returns what the beacon tells of the time: itself, unless it came in a clump."""
         first, last, self.last = self._first, self.last, beacon
-        is_held = self.hold.at(beacon.at_s) > 0
+        is_held, burst_at_s = self.hold.at(beacon.at_s) > 0, self._burst_at_s
+        if beacon.at_s - last.at_s > SLOT_S:  # lost beacons can hide the leap between two clumps
+            self._burst_at_s = beacon.at_s
         if (beacon.at_s - last.at_s) - (beacon.count_s - last.count_s) > RISE_S:
             self._first = beacon
             if self._judge(first, last, beacon.at_s) and is_held:
-                return Reading(first.at_s, last.count_s)
+                return Reading(max(first.at_s, burst_at_s), last.count_s)
         is_in_a_clump = is_held and beacon.count_s - self._first.count_s < self.hold.at(beacon.at_s) + SLOT_S
         return None if is_in_a_clump else beacon
 
