@@ -6,13 +6,20 @@ Also: WK12, WK17, WK18, WK38, WK42
 
 Found by: a reader of the journal and the documents
 
-Each is true, and none was run. None was changed, for the reason given.
+None is fixed. Where the last column gives no proof, a fix may exist, and none was written.
 
-| Id | The limit | Why it stays |
-|---|---|---|
-| KN14 | Erasing a talker takes others' speech of those moments, and misses speech that no stream of theirs has. | Every microphone has every voice, so no exact erasure exists. The preview says what would go, a stream that may be theirs is put in doubt, and `delete` takes everything. |
-| WK12 | While the store is away, an erasure only withholds. Part of an object that is damaged everywhere waits for a person. A deleted meeting leaves its streams' ids and ends. | The first costs only time. The second could be erased only with sound that no order covers. The ids have no sound and no text. |
-| WK17 | Up to two frames between a stop's floor and its ceiling are withheld, with no doubt. | No clock can tell whether they began before the mute, and nor could a person. Serving them might break the mute. |
-| WK18 | A node erases its own sound only where the leader can place the moments. | Elsewhere it might erase unsaved sound of another time. The node drops all of it anyway, 10 s after a leader has caught up. |
-| WK38 | A stream that every server has lost can pass for erased (X83). An outage's speech can be filed under an earlier meeting (O351). | The first needs all copies and summaries gone, so nothing is left to tell by. The second is withheld and in doubt, so nothing is lost or shown. Its third part was [KN15](KN15-a-close-as-the-clocks-go-back.md). |
-| WK42 | An erased talker's voiceprint stays in the room until the close. | An erasure reaches only to its own moment, and they may speak on. It is by that voiceprint that an earlier stream of theirs, which is recognised only later, is put in doubt. |
+| Id | The limit | Test | Why it stays |
+|---|---|---|---|
+| KN14 | Erasing a talker takes others' speech of those moments, and misses speech that no stream of theirs has. | Not run | Every microphone has every voice, so no exact erasure exists. The preview says what would go, and `delete` takes everything. |
+| KN14 | An erasure waits for a dead server, if another has restarted. [The promise checks](../promise-checks.md) met this in seeds 910002, 930001 and 950001, whose server stayed dead. | `tests/life/test_told_again.py`: it ends within 20 s once that server, or an empty one, is up. | No fix is possible. The restarted server may have an old disk, so the dead one may alone have frames that show more of the talker's speech. The two that answer look the same either way. To end would serve that speech in other streams, or destroy sound that no order covers. |
+| WK12 | While the store is away, an erasure only withholds. | `tests/archive/test_store_mishaps.py` | No fix is possible: nothing reaches those bytes. |
+| WK12 | Part of an object that is damaged everywhere waits for a person. | The same file; expected failure | What cannot be decrypted can go only whole, with sound that no order covers and that a person may yet repair. |
+| WK12 | A deleted meeting leaves its streams' ids and ends. | Not run | They have no sound and no text. |
+| WK17 | Up to two frames between a stop's floor and its ceiling are withheld, with no doubt. | `tests/orders/test_limits.py`; expected failure with a delay of 0.11 s, and none without | They cannot be served: a mute at the floor with a slow request, and one at the ceiling with a slow reply, give the same messages. A doubt at every such mute would ask a person what nobody can know. |
+| WK18 | A node erases its own sound only where the leader can place the moments. | The same file; expected failure | Elsewhere it might erase unsaved sound of another time. The node drops all of it 10 s after a leader has caught up. |
+| WK38 | A stream that every server has lost can pass for erased (X83). | The same file; expected failure | It needs all copies and summaries gone. The ledger's `Voice` has the stream's start, and could tell; that was not tried. |
+| WK38 | An outage's speech can be filed under an earlier meeting (O351). | Not run | It is withheld and in doubt, so nothing is lost or shown. The third part was [KN15](KN15-a-close-as-the-clocks-go-back.md). |
+| WK42 | An erased talker's voiceprint stays in the room until the close. | `tests/node/test_muting.py`; expected failure | By that voiceprint an earlier stream of theirs, which is recognised only later, is put in doubt. Forgetting it would serve that stream. |
+
+An erasure also waits until saving has caught up. In another run of the promise check, seed 581003, that was why two did not end: 111 of 144 logged waits, and none for a silent server.
+In a replay on virtual time, each new gateway searched an outage again from its start, at about 0.8 s a second, and was replaced before it had finished. That is not fixed either.

@@ -181,6 +181,16 @@ def test_an_object_that_no_server_can_replace_is_kept():
         assert paths == [venue.path(it) for it in range(3)]
 
 
+@pytest.mark.xfail(strict=True, raises=ArchiveUnreachableError, reason="KN14: WK12, it waits for a person")
+def test_part_of_an_object_that_is_damaged_everywhere_is_erased():
+    @play
+    async def _(venue):
+        await venue.record()
+        for store, path in zip(venue.stores, [venue.path(it) for it in range(3)], strict=True):
+            store.objects[path] = bytes(8) + store.objects[path][8:]
+        await venue.erase(10, 15)
+
+
 def test_a_backups_object_is_read_as_soon_as_it_is_put_back():
     @play
     async def _(venue):

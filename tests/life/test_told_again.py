@@ -171,3 +171,24 @@ async def test_a_close_that_stands_closes_a_meeting_of_which_its_proxy_had_not_h
     await desk.heal()
     assert (await desk.ask(B, "GET", id))["state"] == "closed"
     assert it.is_whole(said) and after.isdisjoint(await it.venue.read_archive())
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+@scripted_with_two_proxies
+async def test_an_erasure_that_waits_for_a_silent_server_ends_when_any_is_at_its_address(it, is_replaced):
+    await it.open()
+    erased = await it.say()
+    await it.wait(3)
+    kept = await it.say("Bo")
+    await it.order("close")
+    silent, restarted, _ = it.venue.servers
+    silent.switch_off(wipes=is_replaced)
+    restarted.switch_off()
+    restarted.switch_on()
+    await it.wait(20)
+    await it.operator.erase(it.operator.listed[it.meeting], "1")
+    await asyncio.sleep(30)
+    assert await it.is_withheld(kept)
+    silent.switch_on()
+    await it.wait(20)
+    assert it.is_gone(erased) and kept <= await it.venue.read_archive()

@@ -411,9 +411,10 @@ class MeetingApi:
         is_told = not is_latest or await liaison.tell_the_nodes()
         await self._save(meeting := room.fresh(meeting))
         if not is_told:
+            but = ", unless they hear its standby" * (liaison.report is not None)
             raise UnfinishedError(
                 f"the meeting is now {meeting.state}, but the gateway of room {meeting.room!r} does not answer, so its "
-                "nodes do not know yet; they will be told as soon as it does",
+                f"nodes do not know yet{but}; they will be told as soon as it does",
             )
         return meeting
 
