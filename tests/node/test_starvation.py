@@ -128,6 +128,12 @@ def test_a_stall_costs_gain_and_nothing_else(seed):
     assert "severe" in shortages and shortages[-1] == "none"
 
 
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O303: a node with no processor cannot send in time")
+def test_a_stall_makes_no_frame_late():
+    assert max(delay_s for at_s, delay_s, _ in stalled_room(1).frames if at_s > STALL_S[0]) <= 0.25
+
+
 def test_a_room_that_is_starved_again_whenever_it_stops_saving_work_tries_ever_less_often():
     pace, members, tries_s = Pace(Starvation(), 0), Membership(0), []
     for now_s in np.arange(0, 200, 0.25):

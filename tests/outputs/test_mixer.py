@@ -150,9 +150,10 @@ def test_a_new_mixer_does_not_play_the_past_of_a_young_stream() -> None:
     assert not play([(max(at_s, 0), replace(it, late=at_s < -0.2)) for at_s, it in on_time(frames)], 3)
 
 
-@pytest.mark.parametrize("hiss_db", [-38, -18])
-def test_steady_noise_that_a_head_takes_for_speech_does_not_make_the_next_turn_too_loud(hiss_db: float) -> None:
+@pytest.mark.parametrize(("hiss_db", "swing_db"), [(-38, 0), (-18, 0), (-50, 12)])
+def test_noise_that_a_head_takes_for_speech_does_not_make_the_next_turn_too_loud(hiss_db: int, swing_db: int) -> None:
     leveller, turn = Leveller(), voice(6.4, -30, 1).astype(np.float32).reshape(-1, 1024)
     hiss = np.random.default_rng(0).normal(0, turn.std() * 10 ** (hiss_db / 20), (700, 1024)).astype(np.float32)
+    hiss[::2] *= 10 ** (swing_db / 20)
     before, _, after = ([leveller.apply(it, 0.7) for it in sound] for sound in (turn, hiss, turn))
     assert np.std(after[:32]) < 1.4 * np.std(before[:32])
