@@ -62,3 +62,18 @@ A meeting is called saved 1 to 3 s later. Captions were not measured.
 - **Keeping sound for hearings that no review had seen yet** made every node spool after a long stall. A second look's hearings are over 20 s old when they come, and an announcement in the 0.25 s before the next review
   asked for that sound, though a stream had carried it. Only what a review leaves unsettled is kept now, so sound that is really owed is announced up to 0.25 s later.
   `tests/node/test_starvation.py::test_a_stall_costs_gain_and_nothing_else` showed it.
+
+## Noises, silence and the finds' scripts
+
+**Captions.** Seven rooms with 114 noises had no talker and no nameless stream without speech. One phrase had no speech, and Whisper's pipeline made no line of it.
+
+**Fifteen silent minutes** (seed 558045, 12 nodes, 199 noises, development voices): all 25 remarks were exported, and no noise became a talker. This ran with [SP5](bugs/SP5-a-remark-that-no-tracker-hears.md)'s trial threshold of 15%;
+the remarks that were fetched after the silence all had over 70%. Of 47 phrases with no speech, none became a line. So noises do become nameless streams, but no captions.
+
+**The scripts** ran as real processes, at a3792274 but for SA2's last two runs, at 2864fe1a.
+
+| Find | Seeds | Showed its bug | What had to be adapted |
+|---|---|---|---|
+| SP1, SP2, SP3, SP4 | 61, 62, 63 | 0 of 3 each | Nothing |
+| ED1 | 1, 2, 3 | 0 of 3 | The phone sends what `Sender.receive` returns. |
+| SA2 | Its own | 0 of 3 | `--trust` for nodes, and `--no-tls` for the rest. Two earlier starts failed for want of that. |

@@ -41,3 +41,18 @@ Of ten nameless streams, one had no talker, and so counted as a ghost. Neither w
 
 A real day (seeds from 900500) ran at 7da82d50 and at fa24c039, which has changes to identity too. Without loudspeakers 45 and 51 rooms finished, so they are not all pairs.
 The median gain went from 9.5 to 9.1 dB, leak from -26.4 to -25.5 dB, and ghosts from 11 to 56. So the ghosts are not mended.
+
+Two more real-day rooms (seeds 557001 and 557002) had eight nameless streams, and their four ghosts were all among those. One doubled a talker's stream for 2.2 s. The checker gave three to nobody,
+though the tracker had heard speech in each with a chance of 89% or more. A higher threshold would therefore not end them.
+
+## The interrupted talker
+
+`archive/crosstalk.py` takes a speaking talker's power, with an echo's tail, out of a nameless remark's file. The mix and the stream's own file keep everything.
+These are seven rooms of `benchmarks.remarks` with clatter (seeds from 558001, development voices, 392 s of speech). The settings were chosen on them, and no fresh rooms were run.
+
+| Oversubtraction; tail kept; least energy left | Twice, s | Lacking, s | SI-SDR of 16 interjections, dB |
+|---|--:|--:|--:|
+| None | 22.9 | 11.9 | 3.0 |
+| 3; 0.6; 0.3 | 16.0 | 11.9 | 6.4 |
+| **6; 0.6; 0.15** | 12.0 | 11.9 | 6.8 |
+| 10; 0.5; 0.1 | 8.6 | 12.2 | 6.8 |

@@ -1,6 +1,6 @@
 # KN19: Some speech was in no stream after several faults
 
-State: open
+State: partly fixed
 
 Also: KN33
 
@@ -8,8 +8,15 @@ Found by: [the independent check of the promises](../promise-checks.md), with th
 
 **How it showed.** Living nodes had eight stretches of up to 10.3 s, and one of 88 s, that no stream had.
 
-**Cause.** Not traced. Both runs were short of processors, and the second ended while its outage was still being fetched.
+**Cause.** The second run ended while its outage was still being fetched, which is [O221](O221-a-run-that-ends-just-after-a-long-outage.md), now fixed. It was not run again.
+The first was starved, and was before [such speech was owed](../owed-speech.md). Its five aimed rooms were run again on virtual time (`python -m audit --seed 910001 --aimed --virtual`, 92 faults), and no speech was missing.
 
-KN33 is of the same kind: the explorer's lasting seed 103395 failed and was never played again, and some 30 long schedules were stopped unjudged ([the explorer](../explorer.md)).
+**KN33** was the explorer's lasting seed 103395, which cuts the time master off for two hours. Played to its end, it misdated four frames and jumped by 47 ms.
+The lone master's claim was the better one, so on its return the whole room took its time, just as a gateway took over.
 
-**Next.** Run both again on free cores, with a calm end, now that [such speech is owed](../owed-speech.md). That has not been done. The second run ended as those of [O221](O221-a-run-that-ends-just-after-a-long-outage.md) do, whose expected failure stands for it. No test shows the first, or KN33.
+**Fix.** A master that has had no echo for two minutes claims a less sure rate than any stand-in, and so takes the room's time. The seed now passes.
+
+**Open.** Seed 910001's other five rooms, and the 30 long schedules that the explorer had stopped, were not run again. A master that keeps one follower still prevails over the rest.
+In three rooms of six nodes that all rebooted in a jam of 12 s, the export lacked 1.9, 0.1 and 1.9 s of 28. That was not traced.
+
+**Test.** `tests/protocol/test_lone_master.py`, which has the expected failure.

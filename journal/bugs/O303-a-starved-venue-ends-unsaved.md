@@ -27,11 +27,26 @@ These are rooms of ten nodes on virtual time, three seeds a row, in which each n
 
 So the copying has mostly gone, but `saved` is no sooner: both keepers must still have reported in the last 0.25 s.
 
-**Open:** a proxy or client that stalls for over 100 ms can still get a frame that is late and unmarked. One of five runs of `venue-1800` had eight. Nothing is lost, and a client can compare `captured_at` with its own clock.
+**A run gave up what it owed.** It stopped 10 s after its sound. It now [goes on while anything comes](O221-a-run-that-ends-just-after-a-long-outage.md).
+Two rooms of 30 nodes (seed 556001, 60 s, real processes) shared one core with eight busy programs, on a machine that other work had filled. Each row is one run. Over 99% of frames were late, none was unmarked, and both runs said that they lacked processor time.
+
+| Commit | Frames | Saved | Broken |
+|---|--:|--:|---|
+| a3792274 | 5,192 | 27% | 2,990 not archived, 787 with no `saved` |
+| 2864fe1a | 5,240 | 100% | 3,650 `saved_late`. One remark was missing, which was not traced |
+
+A venue of 12 nodes on one core, with 14 busy programs, exported all 15 turns of a roll call at a3792274 already, and raised `processors_short`. It ran once.
+
+**A starved tracker skips slots,** about 11 in 19 when a refresh takes 0.9 s. Those are fetched from one microphone after 100 s. A lone gap of under 1 s was dropped, though a vote fits in it. Now 0.3 s is enough.
+
+**Open:** frames and `saved` are late. No fix is possible while the shortage lasts, since a process with no processor sends nothing.
+With 160 nodes on one shared core the meeting opened only after the sound had ended, so nothing was recorded. `micmesh run` warned and exited with 0, and `micmesh check` failed.
+
+Also, a proxy or client that stalls for over 100 ms can still get a frame that is late and unmarked. One of five runs of `venue-1800` had eight. Nothing is lost, and a client can compare `captured_at` with its own clock.
 The last fix that was tried asked the kernel for short time slices for the relay, gateway, proxy and client, which needs no root. Three rooms on three cores then delivered within 40, 24 and 89 ms at 99%, against 29 and 20 without. It was not kept.
 [Long slices for the nodes](../venues-without-root.md) were kept instead. Twelve runs of half venues, six of them with those, had no breach of order and saved every frame.
 Marking frames in the Python client was not tried: the recorder would then pass the check whatever happened. [a-room-in-one-core.md](../a-room-in-one-core.md) has the venues' figures.
 
-**Test.** `tests/node/test_starvation.py`, `tests/gateway/test_late_keepers.py` and `tests/lab/test_starved_runs.py`. What is open has none: no run of three starved rooms has shown it.
+**Test.** `tests/node/test_starvation.py`, `tests/gateway/test_late_keepers.py` and `tests/lab/test_starved_runs.py`. `tests/gateway/test_unheard_speech.py` has the skipped slots. The expected failure is `test_a_stall_makes_no_frame_late`. The unmarked frames have no test.
 
 **Cost.** A starved room finds talkers later, and replaces a dead coordinator up to 6 s later. Three messages have new fields.

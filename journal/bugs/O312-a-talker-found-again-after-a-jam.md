@@ -15,6 +15,9 @@ Then a second talker began in a jam in which every node rebooted, and the plans 
 That speech was then in no stream from their nearest node. In two rooms of 6 nodes nothing changed. All of these rooms had stubbed acoustics, and how often a real link is wrong after a jam was not measured.
 The gateway cannot tell a wrong link from a right one, and a repeat is the lesser harm, so the change was not kept.
 
+Trusting the link was tried again, since a wrong one's speech would now be [owed](../owed-speech.md). Applied as a stream opens, it changed nothing, in the expected failure or in three rooms with real speech.
+There two or three of six turns were in history twice, with or without it. The link probably comes after the stream has begun.
+
 **In an export** such a span is now heard once, if the two linked streams have the same sound. That does not trust the link ([the decision](../speech-once.md); `tests/archive/test_speech_once.py`). Live clients and history still get both.
 
 **Test.** The expected failure is `tests/gateway/test_blind_rooms.py::test_a_talker_who_had_only_far_nodes_in_a_jam_is_not_repeated_once_found_anew`.

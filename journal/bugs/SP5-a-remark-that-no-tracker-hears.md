@@ -13,6 +13,9 @@ To fetch every loud sound would put each cup and door into the export and before
 
 A second attempt made every detection with a chance of 1% a hearing, and fetched a remark at a sum of 3% in place of 70%. In two rooms with clatter it made four more streams, two with no speech, and the one lost remark stayed lost.
 
+A third attempt fetched a remark at a sum of 15%. In seven rooms with clatter (seeds from 558001, development voices), 6 of 175 remarks were lost in place of 8, with 81 nameless streams in place of 61.
+In 15 minutes of clatter alone it made 27 streams with no speech, where 70% would have made about 7. It was not kept. Of nine remarks that were mostly lost, seven lay under a cup, a cough, a door, a knock or paper, at an SNR of -15 to 17 dB.
+
 One loss had another cause, which is fixed: a chair's filtered stream counted as carrying a neighbour's interjection, which that filter takes out.
 [The figures](../speech-once.md#every-remark) have what is left.
 

@@ -28,7 +28,10 @@ A talker's best microphone turned to hiss in mid-turn. Each room was run with th
 No run with the reports broke a promise. With a noise gate on every microphone (52001 and 52002: open 10 dB above the floor, held for 100 ms, and digital silence when shut) nothing was reported.
 Those two rooms broke `order_jump` twice and once, with or without the reports. That was not traced. Real processes and large rooms were not measured.
 
-**Open:** a head cannot tell if it hears no second node, or if it has heard under 2 s of a microphone that then hisses. The coordinator then still takes about 2 s, which are silent.
+Speech is also [owed](../owed-speech.md) if its stream's reference did not hear it well and has since been replaced. It is then fetched from the next microphone, into a nameless stream.
+Where a reference died 1.5 s into a first turn of 8 s, the export had 87% of it, and now has 98% (`tests/gateway/test_remarks.py`).
+
+**Open:** the talker's own stream still has that silence. A head cannot tell if it hears no second node, or if it has heard under 2 s of a microphone that then hisses. The coordinator then still takes about 2 s, which are silent.
 A frame that the radio loses before the change falls back on the dead one.
 An attempt failed: `Health` called a node deaf by the same fall in its sketches. That made the wait 1.2 s, and it cannot tell a desk or a noise gate from a death, since it does not know who is speaking.
 

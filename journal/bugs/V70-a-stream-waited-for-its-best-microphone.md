@@ -36,6 +36,8 @@ These are the worst delays in a jam of 6 s, with seeds 1 and 2. The stubbed head
 
 Those fewer heartbeats, ten a second and not 37 once the last level has stood for a second, were then tried with seeds 1 to 5, and did not mend it. The mean worst delay went from 1.7 to 1.6 s at 500 kbps,
 from 4.5 to 3.6 s at 400, from 6.8 to 6.4 s at 300, and from 6.8 to 6.7 s at 200. No room came under 0.7 s. No coordinator was replaced in those 20 rooms, but only a heartbeat can end a jam's level, so they were not kept.
+Having no wait was tried once more, now that speech from a far microphone is [owed](../owed-speech.md), in two rooms with real speech and 400 kbps for 6 s. The worst delay went from 3.5 and 4.3 s to 1.5 and 2.0,
+and the late frames from 496 to 277. Nothing was fetched again from a better microphone, and the limit was still missed, so the wait stays.
 Where the references' signals do not fit at all, no fix is possible: a frame is either late or from another microphone.
 
 **Test.** In `tests/gateway/test_best_microphone.py`: `test_a_long_jam_does_not_hold_a_stream_back_for_its_best_microphone`, `test_a_node_that_answers_only_now_and_then_does_not_hold_its_stream_back`,

@@ -1,6 +1,6 @@
 # WK47: An output leaves out speech that is over 300 ms old
 
-State: open
+State: partly fixed
 
 Found by: a reader of the promises.
 
@@ -8,6 +8,13 @@ Found by: a reader of the promises.
 
 **Cause.** An output plays each moment 300 ms after its capture, and these frames come later.
 
-**Next.** No fix can keep that delay: a talker is found about a second after their first word, and no node sends sound before that. A stream could play late and catch up in its pauses, which would put it seconds behind the picture and over the next talker. That has not been tried.
+**Fix.** Late speech is played as it comes, and its stream is then behind. It catches up by leaving out pauses, and after 4 s also a pitch period of each frame.
+An outage's unjudged sound is played from one stream only. No output gets speech from before it began, since its token may be younger.
 
-**Test.** `tests/outputs/test_mixer.py::test_an_output_has_a_new_talkers_first_words` is an expected failure.
+**Open.** Speech that is over 8 s old is still left out, or a talker would be behind for minutes. So is what an older stream published while the output's own connection was broken.
+The change was tested on made-up frames. Nobody has listened to it.
+
+**Cost.** A new talker is about a second behind for their first sentences. A nameless remark is heard 4 to 5 s late, over whoever speaks then.
+
+**Test.** `tests/outputs/test_mixer.py::test_an_output_has_a_new_talkers_first_words` and those beside it, of which one is the expected failure;
+`tests/outputs/test_faults.py::test_late_speech_is_played_only_to_outputs_that_are_older_than_it`. Two tests that demanded silence for a backlog were replaced.

@@ -51,7 +51,9 @@ The second look won, and is kept. The levels stay too, since they outlive a coor
 A time that no tracker has looked at after 100 s, as in a starved room, is fetched from one microphone, unless a stream has one there.
 `tests/gateway/test_unheard_speech.py` and `test_look_after_a_reboot.py` failed without these. They have stubbed acoustics: the real tracker was not tried on coded sound.
 
-**Open:** nobody looks back if the gateway and every node reboot together, since room time then begins anew. No fix was tried. The expected failure is in `test_look_after_a_reboot.py`.
+If the gateway reboots with them, room time begins anew. The new gateway then has a second look taken from where its predecessor's last announcement had come to.
+
+**Open:** it does so only if that is under 70 s back, since nothing says for how long the power was off. The expected failure is in `test_look_after_a_reboot.py`.
 
 **Test.** `tests/gateway/test_blind_rooms.py`, which plays real jams, and `tests/gateway/test_owed_sound.py::test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_rebooted`.
 `tests/gateway/test_blind_rooms.py::test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near` has a scripted second tracker. In one case the coordinator dies.

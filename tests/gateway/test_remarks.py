@@ -217,7 +217,7 @@ def test_a_time_that_no_tracker_could_look_at_raises_an_alarm(room: StubbedRoom)
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("at_s", [8.5, 10.6, pytest.param(11.8, marks=_UNWRITTEN)])
+@pytest.mark.parametrize("at_s", [8.5, pytest.param(11.8, marks=_UNWRITTEN)])
 def test_a_short_outage_of_the_gateway_is_fetched_though_every_node_reboots_in_it(at_s: float) -> None:
     with StubbedRoom(talkers=1) as room:
         room.run(8)
@@ -226,6 +226,19 @@ def test_a_short_outage_of_the_gateway_is_fetched_though_every_node_reboots_in_i
         room.strike(do="kill", target="any", count=6, for_s=1)
         room.run(20)
         assert any(at_s < it.captured_at - STARTED_AT < at_s + 0.4 and not it.lost for it, _ in room.frames)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("after_s", [4, 5])
+def test_a_power_cut_in_an_outage_takes_under_one_and_a_half_seconds(after_s: float) -> None:
+    with StubbedRoom(talkers=1) as room:
+        room.run(8)
+        room.strike(do="kill", target="gateway", for_s=8)
+        room.run(after_s)
+        room.strike(do="kill", target="any", count=6, for_s=1)
+        cut_at = room.now
+        room.run(20)
+        assert any(cut_at - 1.5 < it.captured_at < cut_at and not it.lost for it, _ in room.frames)
 
 
 def test_clients_know_a_nameless_stream_by_its_id() -> None:

@@ -157,3 +157,9 @@ def test_noise_that_a_head_takes_for_speech_does_not_make_the_next_turn_too_loud
     hiss[::2] *= 10 ** (swing_db / 20)
     before, _, after = ([leveller.apply(it, 0.7) for it in sound] for sound in (turn, hiss, turn))
     assert np.std(after[:32]) < 1.4 * np.std(before[:32])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="WK47: an output leaves out what is over 8 s old")
+def test_an_output_has_all_the_speech_of_a_long_outage() -> None:
+    frames = [frame("1", slot, slot, 0.01 * (slot < 30), max(12 - slot * SLOT_S, 0.14)) for slot in range(200)]
+    assert play(on_time(frames), 16)
