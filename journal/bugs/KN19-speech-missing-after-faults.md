@@ -17,6 +17,6 @@ The lone master's claim was the better one, so on its return the whole room took
 **Fix.** A master that has had no echo for two minutes claims a less sure rate than any stand-in, and so takes the room's time. The seed now passes.
 
 **Open.** Seed 910001's other five rooms, and the 30 long schedules that the explorer had stopped, were not run again. A master that keeps one follower still prevails over the rest.
-In three rooms of six nodes that all rebooted in a jam of 12 s, the export lacked 1.9, 0.1 and 1.9 s of 28. That was not traced.
+In three rooms of six nodes that all rebooted in a jam of 12 s, the export lacked 1.9, 0.1 and 1.9 s of 28. In the one that was traced, no node had recorded it: the order to listen took 4 s to get through the jam.
 
 **Test.** `tests/protocol/test_lone_master.py`, which has the expected failure.

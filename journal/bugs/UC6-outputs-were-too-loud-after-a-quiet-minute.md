@@ -14,3 +14,4 @@ So it also remembers a level that it has given up, and goes back to it as soon a
 **Cost.** A second howl can turn a talker down as far as the first did, at once.
 
 **Test.** `tests/outputs/test_mixer.py::test_noise_that_a_head_takes_for_speech_does_not_make_the_next_turn_too_loud`.
+The find's script passed, once on the final code. The two turns' first seconds had -23 and -16 dBFS, and a new talker's have -17.
