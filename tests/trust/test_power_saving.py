@@ -60,6 +60,12 @@ def test_two_clumps_that_losses_have_joined_do_not_put_a_clock_ahead():
     assert clumps.hold.at(beacon.at_s)
 
 
+def test_two_time_bases_that_begin_during_a_hold_become_one():
+    room = ClockRoom(seed=7, nodes=12, radio=Radio(loss=0.02, wifi=Wifi(driver_us=300, dtim_ms=307.2)))
+    room.run_to(5)
+    assert len({life.keeper.time_base for life in room.lives.values()}) == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN35: beacons that are held so long leave clocks apart")
 def test_they_are_also_if_it_is_held_for_three_beacons():
     for seed in range(1, 41):  # only some rooms show it
