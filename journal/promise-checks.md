@@ -799,3 +799,32 @@ These three ran side by side on the same 8 cores, once each. **No saved frame wa
 | 960104 | The venue, with phones | 32 | 7,068 | Nothing |
 
 **Not covered:** a bucket as the store, splits of the venue's network, a real recogniser's words, the phones' page and C client, and phones whose clocks drift. One change to the source came after these runs: 69df1f46, which opens a phone's silent microphone again.
+
+## Seeds 581003 to 581005
+
+Each was played once, on six cores, from a frozen copy of the code. Rooms, faults, clients and judges were the check's own, but one to three rooms played at a time, and each batch had all the archive's faults.
+Tests and scripts shared those cores at times. **None was clean. No process crashed, and no saved frame was lost or changed outside an erasure.**
+
+| Seed | Commit | Heads, priorities | Large room | Saved frames | Rooms short of processor time | Broken |
+|---|---|---|---|--:|--:|---|
+| 581003 | a3792274 | Usual | Storm | 98,961 | 2 | 15: P7, P10, P12, P13, P15, P20, P24, P27, P28, P39, P40, P45, P48, P50, P62. The visitor did not finish, so P69 and P70 were not covered. |
+| 581004 | f0fd1512 | A head for each group | Crashes | 105,190 | 0 | 17: P4, P7, P10, P12, P13, P15, P20, P24, P28, P29, P38, P39, P44, P48, P50, P62, P63 |
+
+| Promises | Where | Cause, as read from the records |
+|---|---|---|
+| P7, P20, P27, P29, P45, P50, P62 | 4 of the 6 rooms with an erasure | Its search waited for 40 to 100 s, and the run ended before the chair could settle its doubts ([ST6](bugs/ST6-an-erasure-waits-for-the-second-look.md)). The judge is right: sound was withheld, and the chair does settle what it is shown. |
+| P62, P63 | 581004, 247 frames | The meeting listed kept sound as erased ([ST5](bugs/ST5-kept-sound-was-listed-as-erased.md)). Fixed after these runs. |
+| P5, P7, P25 | 581005, 10 frames | An erasure took 1.4 s to be answered, and took the talker's speech until 0.8 s into that time, with its margin. The judge allows only what was said before the request. The order took effect within its request, so we hold the judge too strict. It was not changed. |
+| P24, P28 | 581003, 4 frames | Three keepers had synced them. The gateway died for good, and half the nodes were wiped before another led ([X57](bugs/X57-live-frames-with-no-copy.md)). |
+| P4, P7, P24, P28, P29, P44 | 581004, 117 frames | Two servers were away, one gateway was wiped and the other died for good, and 16 nodes were wiped 2 s after the next takeover. Five `saved` behind the hole came at the close, and named keepers that were gone by then. |
+| P24, P42, P50 | 581005, 1,817 frames | The archive was away for 29 s, and the gateway and every node were then wiped. The room also never closed, and four of those streams got no `end`: probably since two servers had restarted and the third died, so that history waited. |
+| P40 | 581003, 2 frames at 363 ms | That client had the frame before them in 13 ms, and another client had them in 4 ms. It probably stalled itself. |
+| P38, P39 | 581004, 1 frame | It was placed 11.8 ms off, and neither neighbour was. Not traced. |
+| P12, P13, P15, P39, P43, P48 | | Not traced here. P39 and P48 broke twice in the room whose nodes reboot into jams. |
+
+**Why a storm's frames are late.** In 581003, by the frames that the recorder got, 10% were captured while the gateway was killed or paused, and 10% in the 2.5 s after, while it took over and caught up.
+9% came over 4.5 s late, of which about half were blind time that was fetched into nameless streams 100 s later. 7% had other causes. That room was not short of processor time.
+
+An earlier run's client that lacked 8.8 s at a takeover could not be traced, since its record is gone. In 581003 one lacked 10 s there, and ST6 was the cause.
+
+**The scripts of SA3, SA4, SA5 and CO1** each ran three times at f83683ec, and none showed its bug. Their rig needed `--trust` for the nodes and `--no-tls` for the servers, and nothing else.

@@ -36,3 +36,6 @@ that they saw. Captions and outputs do not wait.
 
 Waiting without limit was built, and taken out again. A tester let the leader lose its cable 0.7 s before it died, with the archive away. `Client.events` was live at once, and `Client.frames` gave nothing for the whole outage, and held it all in memory (GS4).
 That breaks P48, and is worse than a new id.
+
+No reader can close this. Let the earlier frames be on machines that are cut off for any length of time. Under one id it must then withhold the successor (P48), or give it first and the earlier frames out of order, or drop those (both P54).
+A new id is the only answer that loses nothing. A gateway could make it rarer, by serving rescued frames before the archive has them. That was not tried.

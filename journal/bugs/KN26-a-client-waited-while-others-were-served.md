@@ -12,3 +12,6 @@ Of 19 such waits of over 2.5 s in twelve rooms, nine were outages of the whole a
 **Why it stays.** It costs time, and nothing is missed. A limit of 2 s would trade that for plans that never come as `groups`, since epochs must not fall.
 
 **Test.** `tests/gateway/test_saying_what_one_has.py::test_a_client_that_is_one_frame_behind_at_a_takeover_stays_live_while_the_archive_is_away` is an expected failure with only `from=`.
+
+**An attempt failed.** Such a client was let go live, as one with `epoch=` is (the commit "Try letting a client with only from= go live while it is behind", which has the test).
+In 100 drawn stories with up to three plans in the dead gateway's last second, it was live in all, where it had been in none, and missed no frame and no plan. But in one its plans went 1, 2, 3, 2, 3. That breaks P2, so the next commit takes it back.

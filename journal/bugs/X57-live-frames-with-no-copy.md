@@ -56,3 +56,8 @@ In a jam with no archive a due frame still leaves with no copy. Waiting would ke
 The test of a whole room's power cut was lucky in the same way, and turned when a sync of 9.9 ms met its cut. It is now aimed at both sides of the sync's end, and the cut within the sync is an expected failure.
 
 **Test.** `tests/gateway/test_second_copy.py`, and `tests/gateway/test_failover.py::test_a_power_cut_of_the_gateway_and_every_node_loses_no_frame_that_was_heard`.
+
+## Three more checks
+
+[Seeds 581003 to 581005](../promise-checks.md#seeds-581003-to-581005) lost live frames in 3 of 30 rooms. In each, the gateway's disk was gone and at least half the nodes were wiped before the archive could take them. No wait for keepers would have kept those.
+Only a wait for the archive would, which ends live sound whenever that is away (P10, P48).

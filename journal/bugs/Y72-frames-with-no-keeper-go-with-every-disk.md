@@ -21,3 +21,8 @@ If they are, P25 wants the frame withheld. If they are not, P10 wants it sent. C
 
 Waiting does close this, and only waiting: a gateway that no node hears would publish nothing. That was the rule before C7, and it was not put back.
 These frames were on four disks when they left, which is more than a saved frame needs three minutes later. No wait makes a frame outlive the loss of all its disks.
+
+## Waiting was tried
+
+The archive was made to renew no lease, so that an unheard gateway waits. The test's faults were played with three seeds. Without the change 61, 62 and 61 frames left after the cut, and all were lost.
+With it 10, 12 and 9 left, and all were lost too: they are [Q600](Q600-published-frames-never-get-their-saved.md)'s. So the section above was wrong that this closes it. It silenced the room for the rest of the fault, and was not kept.
