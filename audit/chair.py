@@ -22,10 +22,11 @@ _FIRST_NAMELESS = 10_001  # of the talkers' numbers
 class Order:
     at_s: float
     do: str  # mute, unmute or erase
+    is_of_a_remark: bool = False  # it erases a nameless one, if there is any
 
 
 def draw_orders(index: int, duration_s: float, seed: int) -> list[Order]:
-    """Every other room is muted three times, and has one talker erased. The rest are left alone."""
+    """Every other room is muted three times, and has one talker erased, and every fourth a nameless remark too."""
     if index % 2 == 0:
         return []
     draw = random.Random(f"{seed} {index}")
@@ -34,6 +35,7 @@ def draw_orders(index: int, duration_s: float, seed: int) -> list[Order]:
     for third in range(3):
         at_s = 15 + (third + draw.uniform(0, 0.7)) * third_s
         orders += [Order(at_s, "mute"), Order(at_s + draw.choice([0.02, 0.1, 0.2]) * third_s, "unmute")]
+    orders += [Order(15 + draw.uniform(1, 3) * third_s, "erase", is_of_a_remark=True)] * (index % 4 == 3)
     return sorted(orders, key=lambda order: order.at_s)
 
 
@@ -53,7 +55,9 @@ class Chair:
 
     async def _try(self, order: Order, refused: list[float]) -> bool:
         talkers = self._meeting["talkers"]
-        known = (it for it in talkers if int(it) < _FIRST_NAMELESS)
+        known = [it for it in talkers if (int(it) >= _FIRST_NAMELESS) == order.is_of_a_remark]
+        if order.is_of_a_remark and not known:
+            return True
         talker = max(known, key=int, default="1")  # the newest: an older talker may have no stream left
         method, path, body = {
             "mute": ("POST", "/mute", None),

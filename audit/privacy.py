@@ -140,9 +140,9 @@ def check_privacy(record: Record, orders: Orders) -> Iterator[Breach]:
 
 def _spoken_at(frames: list[Frame]) -> list[float]:
     """A frame that no head has judged says 0.5. It counts, unless it repeats a silent one of its own track, or is of a
-    run that is shorter than a word and follows a judged frame, as when the radio drops one."""
+    run that is shorter than a word and follows a silent frame, as when the radio drops one."""
     silent = _joined((it.captured_at, it.ends_at) for it in frames if it.active < _MAY_SPEAK)
-    ends = [it.ends_at for it in frames if it.active != _SPEAKS]
+    ends = [it.ends_at for it in frames if it.active < _SPEAKS]
     runs = _joined((it.captured_at, it.ends_at) for it in frames if it.active == _SPEAKS)
     drops = [(a, b) for a, b in runs if b - a < _WORD_S and any(abs(a - it) < _STAMP_S for it in ends)]
     unjudged = (it for it in frames if it.active == _SPEAKS and not any(a <= it.captured_at < b for a, b in drops))

@@ -634,3 +634,20 @@ All other changes were found as strict or stricter, but for these:
 | `phones/test_outage.py` | The outages of 0.3 s and 6 s are checked up to blocks 445 and 1,300, not 1,400. | No. The outages themselves are still covered. |
 | The script that reran TR5 | Any refusal counts as the right one. | No |
 | The script that soaked corrections | Of two lines of one moment in a reading, only the last is judged. | No |
+
+## Those that were eased without need, put back
+
+| Check | Now |
+|---|---|
+| `audit/privacy.py` | A short unjudged run is excused only after a silent frame. |
+| `audit/chair.py` | Every fourth room also has a nameless remark erased. |
+| `gateway/test_failover.py` | The cut at 1 s is a third case. |
+| `gateway/test_door.py` | A fresh client of a young stream must get the present, in a stream that the gateway begins for it. |
+| `archive/test_store_settings.py` | `stored/test_unread_stores.py` demands that `verify` fail under another token, and say what to do. **It failed:** `verify` said that the archive held no audio. That is mended. |
+| `archive/test_others_lost_corrections.py` | It also reads to the end of the hour. |
+| `lab/simulator/hosting.py` | Unchanged. The explorer plays each schedule with a standby a second time with no word from a proxy, and there a kill does start the wait. |
+| The script that reruns TR5 | The refusal must name the silent server, and end when that is back, with the correction in force. |
+| The script that soaks corrections | Every line of a reading is judged, and two lines of one moment are a breach. |
+
+Two tests changed with their fixes. In `proxy/test_crossing_transcripts.py`, a line that is given up stays as a provisional one until it is read again (GA5).
+`proxy/test_connections_out.py` counts readings of the authorities by another call (UO1).

@@ -22,5 +22,7 @@ def test_another_meeting_of_the_same_hour_can_be_read(seq):
         harm(venue.stores[0], "is lost")
         await texts.add(venue._union(), [other])
         assert await texts.read(venue._union(), other.hour, frame.captured_at, frame.captured_at + 1) == [other]
+        if frame.captured_at > LINE.sources[0].last:
+            assert await texts.read(venue._union(), other.hour, frame.captured_at) == [other]
         with pytest.raises(ArchiveUnreachableError):
             await texts.read(venue._union(), LINE.hour, LINE.sources[0].first, LINE.sources[0].first + 1)

@@ -131,6 +131,22 @@ def test_a_fresh_client_gets_an_old_streams_present_while_an_erasure_waits() -> 
     asyncio.run(story())
 
 
+def test_a_fresh_client_gets_a_young_streams_present_while_an_erasure_waits_for_the_archive() -> None:
+    async def story() -> None:
+        room, staff, stream = in_a_meeting(30)
+        room.recent.saving = saving = Mock(term=1, all_offered_since=0, **{"keepers_of.return_value": None})
+        staff.forget(9)
+        room.archive_is_up, room.now = False, room.now + 0.6
+        async with connected(room, None) as got:
+            await live(room, 2)
+            assert {it.args[0] for it in saving.go_on_anew.call_args_list} == {stream}
+            room.begin(anew := room.id_for(703))
+            await live(room, 2)
+        assert not seqs(got, stream) and seqs(got, anew) == [0, 1]
+
+    asyncio.run(story())
+
+
 @pytest.mark.parametrize("for_s", [1, 100])
 @pytest.mark.parametrize(("behind_slots", "restarts"), [(9, False), (250, False), (300, False), (250, True)])
 def test_a_client_that_resumes_while_an_erasure_waits_gets_no_gap_and_later_all_that_is_spared(

@@ -43,4 +43,5 @@ def test_a_backup_under_another_archive_token_brings_back_no_revoked_token(tmp_p
         restore(venue, "backup")
         scrubbed = status_of(venue, "scrub")
         assert venue.call("GET", "meetings", token=MANIFEST["tokens"]["revoked"]["token"])[0] in (401, 503)
-        assert scrubbed
+        verified = venue.command("archive", "verify", venue.archive, ASPEN)
+        assert scrubbed and verified.returncode == 2 and "start this server once with" in verified.stderr
