@@ -12,6 +12,8 @@ import ssl
 from functools import lru_cache
 from typing import Any, TypeVar
 
+from micmesh.names import Authorities
+
 T = TypeVar("T")
 
 _PASS = re.compile(rb"micmesh-([0-9a-f]{16})-([0-9a-f]{16})-([0-9a-f]{16})")  # its holder, a nonce and a proof
@@ -43,7 +45,7 @@ def showing_passes(token: str) -> ssl.SSLContext:
     return _context(token, os.environ.get("SSL_CERT_FILE"))
 
 
-class _Context(ssl.SSLContext):
+class _Context(Authorities):
     token: str
 
     def wrap_bio(self, *arguments: Any, **named: Any) -> ssl.SSLObject:
@@ -56,8 +58,7 @@ class _Context(ssl.SSLContext):
 def _context(token: str, _: str | None) -> ssl.SSLContext:
     context = _Context(ssl.PROTOCOL_TLS_CLIENT)
     context.token = token
-    context.load_default_certs()
-    return context
+    return context.refresh()
 
 
 def _mac(token: str, text: str) -> str:

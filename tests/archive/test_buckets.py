@@ -36,6 +36,8 @@ class Service(BaseHTTPRequestHandler):
             ]
             more = f"<NextContinuationToken>{first}</NextContinuationToken>" * bool(rest)
             self._answer(200, f"<ListBucketResult>{_OBJECT.format(first) * bool(first)}{more}</ListBucketResult>")
+        elif "versionId" in query and self.server.fault == "versioning, and no right to read versions":
+            self._answer(403)
         else:
             self._answer(200 if "versionId" in query and self.server.fault == "versioning" else 404)
 
@@ -76,8 +78,9 @@ def test_a_404_is_a_deletion_only_if_the_object_is_gone(service):
         asyncio.run(service.bucket.delete("fir/1/a"))
 
 
-def test_a_bucket_that_keeps_what_is_deleted_is_given_no_sound(service):
-    service.fault = "versioning"
+@pytest.mark.parametrize("fault", ["versioning", "versioning, and no right to read versions"])
+def test_a_bucket_that_keeps_what_is_deleted_is_given_no_sound(service, fault):
+    service.fault = fault
     with pytest.raises(StoreError, match="versioning"):
         asyncio.run(service.bucket.put("fir/1/a", b"sound"))
     assert not service.objects
@@ -86,6 +89,7 @@ def test_a_bucket_that_keeps_what_is_deleted_is_given_no_sound(service):
 @pytest.mark.parametrize("fault", ["", "versioning"])
 def test_no_sweep_of_such_a_bucket_is_called_done(service, fault, tmp_path):
     room = _Room(Mock(settings=Mock(token=None, folder=tmp_path, store=Mock(unchecked=service.bucket))), "fir")
+    asyncio.run(service.bucket.put("fir/1/a", b"sound"))  # so it has just passed a trial
     service.fault, room._mover.answer = fault, AsyncMock(return_value=Reply())
     problem = asyncio.run(room._work("1", Sweep([], []))).problem
     assert fault in problem and bool(problem) == bool(fault)

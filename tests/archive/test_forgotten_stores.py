@@ -74,3 +74,20 @@ def test_no_deletion_ends_while_a_wiped_server_has_forgotten_its_store(tmp_path,
             shutil.rmtree(big)
             run("scrub", "--give-up-stores")
         assert eventually(lambda: run("scrub") == 0) and stored_bytes() < 1e6
+
+
+@pytest.mark.slow
+def test_a_store_is_missed_though_the_others_were_restored_from_the_same_backup(tmp_path, capsys):
+    servers = TieredServers(tmp_path, *AT_ONCE)
+    for index in range(3):
+        (store := tmp_path / f"big{index}").mkdir()
+        (store / f"id_{0:016}").write_text("?")
+        servers.disk(index).mkdir(parents=True)
+        (servers.disk(index) / "store.place").write_text(str(store))
+    with servers:
+        record(servers.urls, seconds=660)
+        assert eventually(lambda: all(any(tmp_path.glob(f"big{it}/fir/*/[0-9]*")) for it in range(3)))
+        assert eventually(lambda: archive_command("scrub", servers) == 0)
+        servers.kill(0, wipe=True)
+        asyncio.run(servers.restart(0))
+        assert eventually(lambda: archive_command("scrub", servers) and "FORGOTTEN" in capsys.readouterr().out, 30)

@@ -187,3 +187,12 @@ def test_a_room_is_added_and_removed_while_the_servers_run(tmp_path):
         assert eventually(lambda: takes("fir")) and seqs_read(servers) == [*segments]
         assert asyncio.run(Archivist(servers.urls, TOKEN).rooms()) == ["café", "fir"]
         assert all(map(psutil.pid_exists, pids))
+
+
+@pytest.mark.slow
+def test_a_second_deletion_leaves_no_byte_in_a_file_that_has_the_tombstones_of_the_first(tmp_path):
+    with TieredServers(tmp_path) as servers:
+        segments = record(servers.urls, seconds=400)
+        for first in 380, 360, 340:
+            assert archive_command("delete", servers, *span(first, first + 20), "--yes") == 0
+            assert not any(servers.files_with(segments[seq].body[-1000:]) for seq in range(first + 1, first + 19))

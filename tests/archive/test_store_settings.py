@@ -4,11 +4,13 @@ import asyncio
 import math
 import shutil
 import time
+from contextlib import aclosing
 from unittest.mock import Mock, patch
 
 import pytest
 
 from micmesh.archive.certificate import write_certificate
+from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.tiers.mover import Mover
 from micmesh.archive.tiers.nats_files import NatsFiles
 from micmesh.archive.tiers.opening import open_store
@@ -108,3 +110,24 @@ def test_a_file_that_keeps_growing_is_copied_all_the_same(tmp_path):
     with TieredServers(tmp_path) as servers:
         record(servers.urls, seconds=3)
         asyncio.run(copy_when_due())
+
+
+@pytest.mark.slow
+def test_a_reload_that_nats_refuses_is_tried_again(tmp_path, monkeypatch):
+    async def has_the_room():
+        async with aclosing(RoomArchive(servers.urls, "oak", TOKEN)) as archive:
+            return (await archive.gather({0: archive.replicas[0].look()}, math.inf))[0]
+
+    write_certificate(trusted := tmp_path / "trusted.pem", TOKEN, ["127.0.0.1"])
+    monkeypatch.setenv("SSL_CERT_FILE", str(trusted))
+    (rooms := tmp_path / "rooms").write_text("fir\n")
+    key = shutil.copy(trusted, tmp_path / "key.pem")
+    servers = TieredServers(tmp_path)
+    servers.options[:] = "--rooms-file", rooms, "--tls-cert", trusted, "--tls-key", key
+    servers.urls = [it.replace("nats:", "tls:") for it in servers.urls]
+    with servers:
+        key.write_text("")
+        rooms.write_text("fir\noak\n")
+        assert eventually(lambda: "Failed to reload" in (tmp_path / "0.log").read_text())
+        shutil.copy(trusted, key)
+        assert eventually(lambda: asyncio.run(has_the_room()), 30)

@@ -20,6 +20,8 @@ from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.nats_replica import NatsReplica
 from micmesh.client import Client
 from micmesh.common import InputError
+from micmesh.passes import showing_passes
+from micmesh.web.certificate import server_context
 from tests.archive.servers import TOKEN, Servers
 from tests.cable import cable
 from tests.gateway.certificate import self_signed
@@ -143,9 +145,35 @@ def test_the_authorities_are_not_read_again_for_each_connection(
 
     hellos = asyncio.Queue[bytes]()
     monkeypatch.setenv("SSL_CERT_FILE", str(self_signed(tmp_path / "authority.pem")))
-    with patch.object(ssl, "create_default_context", wraps=ssl.create_default_context) as reading:
+    with patch.object(ssl.SSLContext, "load_default_certs") as reading:
         asyncio.run(story())
     assert reading.call_count == 1
+
+
+@pytest.mark.parametrize("client", [names.authorities, lambda: showing_passes("token")])
+def test_a_certificate_that_is_added_to_the_trusted_file_needs_no_restart(client, tmp_path, monkeypatch):
+    async def connect():
+        async with await asyncio.start_server(lambda _, it: it.close(), "127.0.0.1", port, ssl=renewed):
+            (await asyncio.open_connection("127.0.0.1", port, ssl=context))[1].close()
+
+    monkeypatch.setenv("SSL_CERT_FILE", str(trusted := self_signed(tmp_path / "trusted.pem")))
+    context, port, renewed = client(), reserved_port(), server_context(new := self_signed(tmp_path / "new.pem"), None)
+    with pytest.raises(ssl.SSLCertVerificationError):
+        asyncio.run(connect())
+    trusted.write_bytes(trusted.read_bytes() + new.read_bytes())
+    asyncio.run(connect())
+
+
+@pytest.mark.parametrize("in_days", [-2, 2])
+def test_a_server_keeps_its_certificate_while_the_new_one_is_not_valid(in_days, tmp_path):
+    async def connect():
+        async with await asyncio.start_server(lambda _, it: it.close(), "127.0.0.1", port, ssl=served):
+            (await asyncio.open_connection("127.0.0.1", port, ssl=trusting))[1].close()
+
+    served, port = server_context(path := self_signed(tmp_path / "own.pem"), None), reserved_port()
+    trusting = ssl.create_default_context(cafile=path)
+    self_signed(path, in_days=in_days)
+    asyncio.run(connect())
 
 
 @pytest.mark.slow

@@ -47,6 +47,7 @@ class Supervisor:
     ) -> None:
         """`command` writes the server's settings, and gives its command line. `has_changed` asks for them anew."""
         self._has_changed, self._is_outdated = has_changed, False
+        self._replaces = ""  # when the server had loaded the settings that it was last told to replace
         self._command = command
         self._folder = folder
         self._reserve = folder / "reserve"
@@ -114,12 +115,14 @@ class Supervisor:
     def _allow_more(self, server: subprocess.Popen[bytes]) -> None:
         """A running server's limit can only be raised."""
         share_bytes, left_bytes = self._share_bytes, self._allowed_bytes - self._stored_bytes
-        self._is_outdated |= self._has_changed()
+        # It refuses a whole reload for one bad file, such as a certificate whose key has yet to be renewed.
+        loaded_at = self._ask("/varz").get("config_load_time", self._replaces)
+        self._is_outdated |= self._has_changed() or loaded_at == self._replaces
         if self._is_outdated or share_bytes > max(2 * left_bytes, _LEAST_RAISE_BYTES):
             allowed_bytes = self._stored_bytes + max(share_bytes, left_bytes)
             with suppress(OSError):
                 self._command(Supervision(self._port, allowed_bytes))
-                self._allowed_bytes, self._is_outdated = allowed_bytes, False
+                self._allowed_bytes, self._is_outdated, self._replaces = allowed_bytes, False, loaded_at
                 server.send_signal(signal.SIGHUP)
 
     def _tend_the_reserve(self) -> None:

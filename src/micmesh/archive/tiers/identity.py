@@ -7,14 +7,17 @@ an object. A server takes it, or draws it, when it first finds or puts anything 
 import asyncio
 import os
 import re
+import time
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, nullcontext, suppress
 from pathlib import Path
 
 from micmesh import durable
 from micmesh.archive.tiers.store import Store, StoreError
 
 _ID = re.compile(r"id_[a-f0-9]{16}")
+_LIST_EVERY_S = 10.0
+_NOTICE = b"micmesh knows its store by this file's name.\n"
 
 
 class KnownStore:
@@ -22,14 +25,30 @@ class KnownStore:
         """The file `memory` has the id. The store has a `place` if it is outside its server's folder."""
         self.unchecked, self._memory, self._complaint, self._place = store, memory, complaint, place
         self._id = memory.read_text(errors="replace") if memory.exists() else ""
-        self._ids: list[str] = []  # with those of the stores that were moved into it
+        self._own = memory.with_suffix(".own")
+        self._ids: list[str] = []  # with those of its other servers, and of the stores that were moved into it
+        self._listed_at_s = 0.0
         self._adopting = asyncio.Lock()
 
     async def outer(self) -> tuple[list[str], str]:
         """All its ids, and its place, if it has both. Raises StoreError."""
-        if self._id and self._place and not self._ids:
-            self._ids = sorted(filter(_ID.fullmatch, await self.names("")))
+        if self._id and self._place and not (self._ids and time.monotonic() < self._listed_at_s + _LIST_EVERY_S):
+            self._listed_at_s = time.monotonic()
+            with suppress(StoreError) if self._ids else nullcontext():
+                ids = {*filter(_ID.fullmatch, await self.names(""))}
+                with suppress(StoreError):  # it may be full
+                    ids.add(await self._sign(ids))
+                self._ids = sorted(ids)
         return self._ids, self._place
+
+    async def _sign(self, ids: set[str]) -> str:
+        """Adds an id of this server's. That tells its store from others that were restored from the same backup."""
+        async with self._adopting:
+            if not (id := self._own.read_text() if self._own.exists() else ""):
+                await _remember(self._own, id := _draw())
+            if id not in ids:
+                await self.unchecked.put(id, _NOTICE, erases=True)
+            return id
 
     async def is_here(self) -> bool:
         """Any place will do until the store has been used. Raises StoreError."""
@@ -72,10 +91,18 @@ class KnownStore:
         async with self._adopting:
             if not self._id:
                 if not (id := min(filter(_ID.fullmatch, await self.unchecked.names("")), default="")):
-                    id = f"id_{os.urandom(8).hex()}"
-                    await self.unchecked.put(id, b"micmesh knows its store by this file's name.\n", erases=True)
-                try:
-                    await asyncio.to_thread(durable.replace_file, self._memory, id.encode())
-                except OSError as error:
-                    raise StoreError(f"cannot write {self._memory}: {error.strerror}") from None
+                    await self.unchecked.put(id := _draw(), _NOTICE, erases=True)
+                await _remember(self._own, "")
+                await _remember(self._memory, id)
                 self._id = id
+
+
+def _draw() -> str:
+    return f"id_{os.urandom(8).hex()}"
+
+
+async def _remember(memory: Path, id: str) -> None:
+    try:
+        await asyncio.to_thread(durable.replace_file, memory, id.encode())
+    except OSError as error:
+        raise StoreError(f"cannot write {memory}: {error.strerror}") from None

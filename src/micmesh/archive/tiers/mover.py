@@ -383,6 +383,8 @@ class Mover:
             path = self._store.path(unswept[0])
             raise StoreError(f"the store's {path} is damaged, so it cannot be erased in part; scrub it, or remove it")
         await self._rewrite([it for it in await self._files.files() if it.is_begun], erasures)
+        if any(it.is_begun for it in await self._files.files()):
+            raise StoreError("NATS still has an emptied file, which it compacts within two minutes")
 
     async def _sweep_day(self, number: int, erasures: Erasures) -> Day:
         """NATS has a note of the day's erasures too, so either tier may be rolled back."""

@@ -8,6 +8,7 @@ import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -27,6 +28,7 @@ from micmesh.orders.facts import is_text
 from micmesh.orders.ledger import Document
 
 _FILE_BYTES = 8 << 20  # NATS begins a new file for a message that would take the last one beyond this
+_COMPACTED_FROM_BYTES = (2 << 20) + 1  # a smaller file is compacted only every two minutes
 _RECORD = struct.Struct("<IQ")  # each begins with its length and its sequence
 _HAS_HEADERS, _OVERWRITTEN, _TOMBSTONE = 1 << 31, 1 << 63, 1 << 62
 
@@ -59,12 +61,15 @@ class NatsFiles(NatsReplica):
         return await asyncio.to_thread(self._read_files)
 
     async def close_file(self) -> bool | None:
-        """With a message that does not fit into it, and is removed at once."""
-        filler = bytes(max(_FILE_BYTES - sum(it.size_bytes for it in (await self.files())[-1:]), 1))
-        boot = self.boot
-        if not (sequence := await self._publish(f"{self._room}.segments.filler", filler, None, boot)):
-            return False
-        return await self._call(lambda _: self._drop(sequence), boot)
+        """With a message that does not fit into it, and is removed at once. A small one is first padded likewise."""
+        size_bytes, boot = sum(it.size_bytes for it in (await self.files())[-1:]), self.boot
+        padding = max(_COMPACTED_FROM_BYTES - size_bytes, 0)
+        for filler in filter(None, (padding, max(_FILE_BYTES - size_bytes - padding, 1))):
+            if not (sequence := await self._publish(f"{self._room}.segments.filler", bytes(filler), None, boot)):
+                return False
+            if not (is_dropped := await self._call(partial(self._drop, sequence), boot)):
+                return is_dropped
+        return True
 
     async def labels_in(self, file: File) -> dict[Handle, Label | None] | None:
         async def labels_in(jetstream: JetStreamContext) -> dict[Handle, Label | None]:
@@ -73,9 +78,14 @@ class NatsFiles(NatsReplica):
         return await self._call(labels_in)
 
     async def empty(self, file: File, last: Handle) -> bool | None:
+        """NATS keeps an emptied file for minutes if that has other files' tombstones. So the last two messages are
+        overwritten, the later first, since a removal out of order has it compact the file.
+        """
+
         async def empty(jetstream: JetStreamContext) -> bool:
             stream, pages = self._stream("segments"), defaultdict[str, list[int]](list)
-            for at, message in (await self._messages_in(jetstream, file.first, last.sequence + 1)).items():
+            held = sorted((await self._messages_in(jetstream, file.first, last.sequence + 1)).items())
+            for at, message in held[:-2]:
                 pages[message.subject].append(at)
             for subject, sequences in pages.items():
                 with suppress(NotFoundError):
@@ -84,7 +94,9 @@ class NatsFiles(NatsReplica):
                         await jetstream.purge_stream(stream, sequences[-1] + 1, subject)
                     else:  # a purge would reach into another file
                         for sequence in sequences:
-                            await self._drop(sequence)
+                            await self._drop(sequence, jetstream)
+            for at, _ in reversed(held[-2:]):
+                await jetstream.delete_msg(stream, at)
             return True
 
         begun = [file.number, *(it.number for it in await self.files() if it.is_begun)]
@@ -121,7 +133,7 @@ class NatsFiles(NatsReplica):
         listed = await self._list(jetstream, "segments", f"{self._room}.segments.>", first - 1, most)
         return {at: it for at, it in listed.items() if stop is None or at < stop}
 
-    async def _drop(self, sequence: int) -> bool:
+    async def _drop(self, sequence: int, _: JetStreamContext) -> bool:
         """nats-py can only overwrite."""
         if client := self._client:
             request = msgspec.json.encode({"seq": sequence, "no_erase": True})

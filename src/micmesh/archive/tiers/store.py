@@ -201,17 +201,27 @@ class Bucket:
                     raise
 
     async def require_deletion(self) -> None:
+        """It tries afresh, since versioning may have been turned on just before a deletion."""
+        self._tried_at_s = -math.inf
         async with _failing(self._url, _TIMEOUT_S, self._error):
             await self._refuse_versioning()
 
     async def _refuse_versioning(self) -> None:
         """Such a bucket only hides what is deleted. A version's id does not prove that it is kept, so this tries."""
         if time.monotonic() > self._tried_at_s + _TRY_AGAIN_AFTER_S:
-            path, is_kept = f"trial_{os.urandom(8).hex()}", False
+            path = f"trial_{os.urandom(8).hex()}"
             version = (await self._bucket.put_async(path, b"?"))["version"]
             await self._bucket.delete_async(path)
-            with suppress(FileNotFoundError, self._error):
-                is_kept = bool(version and await self._bucket.get_async(path, options={"version": version}))
+            is_kept = version is not None and version != "null" and await self._may_have(path, version)
             self._keeps_versions, self._tried_at_s = is_kept, time.monotonic()
         if self._keeps_versions:
             raise OSError("it keeps what is deleted; turn off its versioning, and remove its old versions")
+
+    async def _may_have(self, path: str, version: str) -> bool:
+        """Only a 404 shows that it is gone. These credentials may not be allowed to read versions."""
+        try:
+            with suppress(self._error):
+                await self._bucket.get_async(path, options={"version": version})
+        except FileNotFoundError:
+            return False
+        return True
