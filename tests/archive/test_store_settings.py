@@ -2,14 +2,16 @@
 
 import asyncio
 import math
+import os
 import shutil
+import ssl
 import time
 from contextlib import aclosing
 from unittest.mock import Mock, patch
 
 import pytest
 
-from micmesh.archive.certificate import write_certificate
+from micmesh.archive.certificate import trust_too, write_certificate
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.tiers.mover import Mover
 from micmesh.archive.tiers.nats_files import NatsFiles
@@ -23,6 +25,7 @@ from tests.archive.memory_store import KEYS, MemoryStore, at_hand, segments_in
 from tests.archive.servers import TOKEN
 from tests.archive.test_real_stores import await_the_move, seqs_read, span
 from tests.archive.tiered import AT_ONCE, S3_SECRETS, TieredServers, eventually, record
+from tests.gateway.certificate import self_signed
 from tests.ports import reserved_port
 
 
@@ -131,3 +134,10 @@ def test_a_reload_that_nats_refuses_is_tried_again(tmp_path, monkeypatch):
         assert eventually(lambda: "Failed to reload" in (tmp_path / "0.log").read_text())
         shutil.copy(trusted, key)
         assert eventually(lambda: asyncio.run(has_the_room()), 30)
+
+
+def test_a_host_that_trusts_its_archive_still_trusts_what_it_did(tmp_path, monkeypatch):
+    monkeypatch.setenv("SSL_CERT_FILE", str(self_signed(tmp_path / "hub.pem")))
+    write_certificate(archive := tmp_path / "archive.pem", TOKEN, ["127.0.0.1"])
+    trust_too(archive, tmp_path / "authorities.pem")
+    assert ssl.create_default_context(cafile=os.environ["SSL_CERT_FILE"]).cert_store_stats()["x509"] == 2

@@ -4,6 +4,8 @@ A client that trusts it sends its password, and the room's sound, only to a serv
 """
 
 import hashlib
+import os
+import ssl
 from collections.abc import Sequence
 from datetime import UTC, datetime
 from ipaddress import ip_address
@@ -12,6 +14,8 @@ from pathlib import Path
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+
+from micmesh import durable
 
 _ALWAYS = datetime(1970, 1, 1, tzinfo=UTC), datetime(9999, 12, 31, tzinfo=UTC)  # a machine may boot with any date
 
@@ -35,3 +39,12 @@ def _general_name(host: str) -> x509.GeneralName:
         return x509.IPAddress(ip_address(host))
     except ValueError:
         return x509.DNSName(host.encode("idna").decode())
+
+
+def trust_too(certificate: Path, bundle: Path) -> None:
+    """For this process and its children. Some libraries trust only SSL_CERT_FILE, so the `bundle` has the usual too."""
+    usual = ssl.get_default_verify_paths().cafile
+    trusted = Path(usual).read_bytes() if usual and Path(usual) != bundle.resolve() else b""
+    own = x509.load_pem_x509_certificate(certificate.read_bytes()).public_bytes(Encoding.PEM)
+    durable.replace_file(bundle, own + trusted)
+    os.environ["SSL_CERT_FILE"] = str(bundle.resolve())
