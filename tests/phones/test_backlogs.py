@@ -160,12 +160,17 @@ async def test_a_slow_or_lossy_network_loses_nothing(room, loss, delay_s):
     assert_whole_and_in_time(room.phones, 2, 14)
 
 
-ONCE = pytest.mark.xfail(raises=AssertionError, reason="PH3: a new talker can be taken for a slip")
-
-
-@pytest.mark.parametrize("most", [1, pytest.param(0, marks=ONCE)])
+@pytest.mark.xfail(raises=AssertionError, reason="PH4: sound waits for a round trip")
 @asynchronous
-async def test_talkers_who_take_turns_are_no_slips(room, most, monkeypatch):
+async def test_phones_whose_packets_take_40_ms_are_used(room):
+    for it in room.phones[2:]:
+        it.delay_s = 0.04
+    await room.run_until(10)
+    assert_whole_and_in_time(room.phones, 6, 9)
+
+
+@asynchronous
+async def test_talkers_who_take_turns_are_no_slips(room, monkeypatch):
     keys = {"nodes": 4, "talkers": 2, "size_m": [7, 5, 3], "rt60_s": 0.3, "at_once": 1.0}
     scene = Scene.load(render(parse({"seed": 3, "duration_s": 60, "room": [keys]}))["aspen"])
     sounds, upsets = np.array([scene.mic(it, 0, 20 * RATE_HZ) for it in range(4)]), []
@@ -173,7 +178,7 @@ async def test_talkers_who_take_turns_are_no_slips(room, most, monkeypatch):
     for it in room.phones:
         it.sound = 0.3 * sounds[it.seat] / np.abs(sounds).max()
     await room.run_until(20)
-    assert len(upsets) <= most
+    assert not upsets
 
 
 @pytest.mark.parametrize(("sooner_s", "restarts"), [(0, False), (3, False), (0, True), (3, True)])

@@ -61,7 +61,7 @@ def clarities_of(sounds: Mapping[int, Samples]) -> dict[Pair, float]:
 class Analyst:
     def __init__(self) -> None:
         self._offsets, self._rates = OffsetFinder(), RateFollower()
-        self._slips, self._levels = SlipFinder(), LevelFollower()
+        self._slips, self._levels = SlipFinder(by_echoes=True), LevelFollower()
         self._whereabouts = Whereabouts()
         self._breaks: dict[int, int] = {}
         self._waited = Counter[int]()  # segments that each device has been heard for since it broke

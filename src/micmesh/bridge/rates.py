@@ -12,7 +12,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from scipy import fft
 
 from micmesh.dsp.primitives.units import Floats, Samples, Spectra
-from micmesh.dsp.sync.pairs import Difference, Pair, peak_of, phases, reconcile
+from micmesh.dsp.sync.pairs import Difference, Pair, peak_of, phases, reconcile, without_strong_paths
 
 SEGMENT = 16384  # samples that are analysed at a time, and called a second
 _WINDOW = 4096
@@ -22,7 +22,6 @@ _AGES = (1, 2, 3, 5, 8, 11, 14, 17, 21, 25, 29, 33)  # in segments
 _LAGS = np.arange(-8, 8.1, 0.25)
 _TO_LAGS = np.exp(-2j * np.pi * np.outer(_LAGS, _BINS) / _WINDOW).astype(np.complex64).view(np.float32).T
 _PPMS = np.arange(-400, 400.1, 0.25)
-_STRONG_PATH = 12  # times the mean power
 _KEPT_SHARE = 0.94  # of the votes, from one segment to the next
 _LEAST_SCORE = 25
 _OUTLIER_PPM = 3.0
@@ -32,10 +31,8 @@ def echoes_of(sounds: Mapping[int, Samples], pairs: Sequence[Pair]) -> dict[Pair
     """Each pair's whitened cross-spectrum in one segment, without its strong paths."""
     frames = {it: sliding_window_view(sound, _WINDOW)[:: _WINDOW // 2] for it, sound in sounds.items()}
     spectra = {it: phases(fft.rfft(its * _HANN)[:, _BINS]) for it, its in frames.items()}
-    paths = fft.ifft([(spectra[b] * spectra[a].conj()).sum(axis=0) for a, b in pairs], _WINDOW // 2)
-    power = np.abs(paths) ** 2
-    weak = fft.fft(paths * (power < _STRONG_PATH * power.mean(axis=1, keepdims=True)))[:, : len(_BINS)]
-    return dict(zip(pairs, weak, strict=True))
+    crosses = np.array([(spectra[b] * spectra[a].conj()).sum(axis=0) for a, b in pairs])
+    return dict(zip(pairs, without_strong_paths(crosses, _WINDOW // 2), strict=True))
 
 
 def likeness(products: Sequence[Spectra], reach: int) -> float:

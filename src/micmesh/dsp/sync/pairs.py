@@ -5,6 +5,7 @@ from typing import NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike
+from scipy import fft
 from scipy.sparse.csgraph import minimum_spanning_tree
 
 from micmesh.dsp.primitives.units import Floats, Spectra
@@ -17,6 +18,14 @@ _REWEIGHTINGS = 6
 class Difference(NamedTuple):
     value: float  # the second's, less the first's
     weight: float
+
+
+def without_strong_paths(crosses: Spectra, size: int, strong: float = 12) -> Spectra:
+    """The echoes in whitened cross-spectra: of `size` delays, those with under `strong` times the mean power."""
+    paths = fft.ifft(crosses, size)
+    power = np.abs(paths) ** 2
+    weak = fft.fft(paths * (power < strong * power.mean(axis=-1, keepdims=True)))
+    return np.asarray(weak[..., : crosses.shape[-1]])
 
 
 def phases(spectrum: Spectra) -> Spectra:

@@ -15,7 +15,7 @@ import numpy as np
 from scipy import fft
 
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples, Spectra
-from micmesh.dsp.sync.pairs import Pair, phases
+from micmesh.dsp.sync.pairs import Pair, phases, without_strong_paths
 
 Mapper: TypeAlias = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]  # `map`, or an executor's
 _Item = TypeVar("_Item")
@@ -44,13 +44,17 @@ def whitened(seconds: Samples) -> Spectra:
 
 
 class SlipFinder:
-    def __init__(self, mapper: Mapper = map) -> None:
+    def __init__(self, mapper: Mapper = map, by_echoes: bool = False) -> None:
+        """`by_echoes` leaves out the strong paths, since a new talker's direct sound is like the last one's, moved."""
+        self._by_echoes = by_echoes
         self._templates, self._cusums, self._mapper = _Templates(), dict[int, _Cusum](), mapper
 
     def push(self, spectra: Mapping[int, Spectra], pairs: Iterable[Pair], start: int) -> dict[int, Lag]:
         """Takes a second of each device that is there. Those that it returns must be moved before the next."""
         cusums = self._cusums = {it: self._cusums.get(it) or _Cusum(it) for it in spectra}
         crosses = {(a, b): spectra[b] * spectra[a].conj() for a, b in pairs if a in cusums and b in cusums}
+        if self._by_echoes:
+            crosses = {pair: without_strong_paths(cross, _SIZE // 4) for pair, cross in crosses.items()}
         matches = self._templates.matches(crosses, self._mapper)
         in_step = {pair: float(match[_IN_STEP].max()) for pair, match in matches.items()}
         for cusum in cusums.values():
