@@ -224,3 +224,23 @@ async def test_a_phone_that_never_comes_back_costs_the_others_nothing_but_time(r
     await room.run_until(12, away=room.phones)
     await room.run_until(30, away=room.phones[:1])
     assert_whole_and_in_time(room.phones[1:], 2, 29)
+
+
+@asynchronous
+async def test_the_only_phone_to_come_back_is_heard_from_then_on(room, monkeypatch):
+    monkeypatch.setattr("micmesh.bridge.vetting._OLDEST_S", 10)  # the table has only half a minute of sound
+    await room.run_until(5)
+    await room.run_until(9, away=room.phones)
+    await room.run_until(30, away=room.phones[1:])
+    assert_whole_and_in_time(room.phones[:1], 10, 29)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="HS2: sound that waits to be vetted is only in the bridge's memory")
+@asynchronous
+async def test_a_bridge_that_dies_while_a_backlog_waits_loses_nothing(room):
+    await room.run_until(5)
+    await room.run_until(9, away=room.phones)
+    await room.run_until(17, away=room.phones[:1])
+    room.start_a_bridge()
+    await room.run_until(31)
+    assert_whole_and_in_time(room.phones[1:], 2, 29)

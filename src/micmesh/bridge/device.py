@@ -55,7 +55,7 @@ class Device:
         self.gains_db: Floats = np.zeros(BANDS)
         self.taps = taps_for(self.gains_db)
         self.given_until = 0  # the date up to which its node has its sound
-        self.vetted_until = self.backlog_until = 0  # dates
+        self.vetted_until = self.came_back_at = 0  # dates; the second is when its last backlog began to come
         self.start(rate_hz)
 
     def start(self, rate_hz: int) -> None:
@@ -95,6 +95,8 @@ class Device:
 
     def hear(self, first: int, samples: Samples, now_s: float, held_s: float = 0, awaited_from: int = 0) -> None:
         if held_s > _BACKLOG_S:
+            if now_s >= self._caught_up_s:
+                self.came_back_at = math.floor(now_s * RATE_HZ)
             self._caught_up_s = now_s + _BACKLOG_S
         start, self.is_catching_up = self.tape.end, now_s < self._caught_up_s
         if self.is_catching_up and not self.is_placed:  # it can be placed only once it has caught up
@@ -102,7 +104,6 @@ class Device:
         self._intake.take(first, samples, now_s, held_s, awaited_from)
         if self.tape.end > start:
             self._note_arrival(start, len(samples) / self._intake.rate_hz, now_s)
-            self.backlog_until = self.heard_until if held_s > _BACKLOG_S else self.backlog_until
         self.upsets *= math.exp(min(self.heard_s - now_s, 0) / _UPSETS_FADE_S)
         self.heard_s = now_s
         if self._intake.is_astray:

@@ -42,13 +42,15 @@ class Vetting:
             if not due:
                 continue
             company = [it for it in devices if it.heard_until > min(h.given_until for h in due.values()) - _TOGETHER]
-            is_backlog = any(it.backlog_until > start for it in due)
+            is_backlog = any(it.came_back_at > start for it in due)
             if now_s < start / RATE_HZ + _OLDEST_S and _awaits(
                 due, company if is_backlog else (), sounding, stop, now_s
             ):
                 continue
             found = self._judge([*{*company, *due}], start, is_backlog)
             for it, hold in due.items():
+                if not is_backlog and sum(each.heard_until > start for each in company) < 3:
+                    _end_the_doubt(it, hold)
                 is_last = number == newest or it.heard_until <= stop
                 _note(it, hold, (found or {}).get(it.number, hold.was_elsewhere[1]), is_last)
                 if number == newest and not hold.was_elsewhere[1]:
@@ -63,6 +65,8 @@ class Vetting:
         lacks = {it: np.isnan(sound).mean() for it, sound in sounds.items()}
         if not (sounds := {it: sound for it, sound in sounds.items() if lacks[it] < 1}):
             return None
+        if len(sounds) < 3 and not is_backlog:
+            return {it: it in self._past.left for it in sounds}
         found = self._past.judge(sounds, clarities_of(sounds))
         alone = {it for it in found if found[it]} - self._past.left
         is_strict = is_backlog and len(sounds) < len(company)
@@ -80,6 +84,13 @@ def _awaits(
     missed = sum(it.heard_until < wanted_until for it in company)
     has_waited = now_s > min(hold.since_s for hold in due.values()) + _FOR_A_FEW_S
     return missed > 0 and not (has_waited and missed < len(company) / 2)
+
+
+def _end_the_doubt(device: Device, hold: Hold) -> None:
+    """What it has heard since it came back needs no witness, as it would not have live."""
+    if any(hold.was_elsewhere):
+        device.blank(hold.segment - 1)
+    hold.was_elsewhere = False, False
 
 
 def _note(device: Device, hold: Hold, is_elsewhere: bool, is_last: bool) -> None:
