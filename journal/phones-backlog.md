@@ -33,7 +33,7 @@ A property test also caught a leak: a device that had stalled went on reporting 
 - If all phones vanish, frames wait for two minutes before they are called lost.
 - A page holds 12 MB of sound, mutes included, in its memory. No erasure reaches that.
 
-`benchmarks/browsers.py` with seed 4805, once each, on four cores that a test suite shared. A quiet machine has yet to confirm this.
+`benchmarks/browsers.py` with seed 4805, once each, on four cores that a test suite shared. [PH4](bugs/PH4-a-round-trip-gets-phones-left-out.md) confirms it for uneven Wi-Fi.
 
 | | Gain | Median delay | Degraded | Breaches | Bridge's cores |
 |---|--:|--:|--:|---|--:|

@@ -26,3 +26,5 @@ No bridge can mend those. A phone that alone hears speech gives the same samples
 
 **Rerun.** No second had the voice from outside, and the phone was out within 2 s. One second of 45 was missing, when another phone was too late on the busy machine.
 With three of five carried out together, those three were out in 2 s, two seconds had their voice, and none of the meeting's later speech was missing.
+
+At 172e52c4 the tester's script, made to send a sender's answers, still showed the other room's voice in two seconds.

@@ -19,3 +19,5 @@ A phone that drops samples can spoil a frame, and mild noise suppression is not 
 **Cost.** Such a room now has all its phones, late, where it had one, on time.
 
 **Test.** `tests/bridge/test_bridge.py::test_one_device_whose_sound_comes_far_sooner_gets_no_other_left_out`. The expected failure is `tests/bridge/test_shared_delay.py`.
+
+**Later.** Samples that are dropped in an outage misdate its backlog. With 2 s dropped by every phone, one second was dated 0.6 s late, and six were not found within a second of their time. Nothing was tried.

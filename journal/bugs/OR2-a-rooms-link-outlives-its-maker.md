@@ -16,3 +16,5 @@ Listings gave out everybody's links, which a colleague could use after their own
 **Cost.** A poster must be made with a token that lasts as long as the print should.
 
 **Test.** `tests/proxy/test_lasting_links.py::test_a_rooms_link_ends_with_the_token_that_made_it`.
+
+**Rerun at 172e52c4.** With the tester's script unchanged, the link got 401.

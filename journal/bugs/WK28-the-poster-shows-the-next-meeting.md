@@ -13,3 +13,5 @@ Found by: a reader of the journal and the documents, and then shown on real proc
 **Cost.** Staff must tick a box, or give `--poster`.
 
 **Test.** `tests/proxy/test_lasting_links.py::test_a_rooms_link_outlasts_meetings_and_proxies_shows_no_private_one_and_is_revoked_alone`.
+
+**Rerun at 172e52c4.** With the tester's script unchanged, the poster got 409.

@@ -20,3 +20,5 @@ A venue that had none needs them, or that option. `tests/test_no_plain_text.py` 
 **Test.** `tests/field/test_guide.py::test_with_no_option_another_machine_gets_in_only_under_tls`
 
 **Rerun.** The tester's script no longer showed it, on real processes.
+
+**Rerun at 172e52c4.** With the tester's script unchanged, plain HTTP from another machine got no answer.

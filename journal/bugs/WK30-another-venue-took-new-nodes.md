@@ -15,3 +15,5 @@ Found by: a reading of the documents, and then a tester of access, at 7da82d50
 **Test.** `tests/trust/test_enrolment.py::test_a_new_node_joins_only_the_room_that_its_owner_has_named`, and `tests/test_commands.py`
 
 **Rerun.** The tester's script no longer shows it: its nodes refuse to start.
+
+**Rerun at 172e52c4.** The nodes refused to start, and the other venue was offered none. The script's own gateway needed `--no-tls`, and the `--trust` that the rig now gives was taken out.
