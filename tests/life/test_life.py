@@ -33,7 +33,7 @@ def test_more_stories_keep_every_promise(first: int, is_redundant: bool) -> None
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", range(24))
+@pytest.mark.parametrize("seed", [*range(24), 940034])
 def test_nothing_happens_against_what_a_client_was_told(seed: int) -> None:
     _require_no_breach(seed, is_redundant=True, story=Answers)
 

@@ -299,6 +299,9 @@ class Giver:
         repeats = [it for id in ledger.changed if key for it in ledger.meeting(id).stops_for(key)]
         if any(ledger.age_s(it) > ledger.age_s(listen) for it in repeats if it != wish):
             return
+        carried = (it for it in repeats if it.meeting == listen.meeting and it.has_seen(listen))
+        if not self._knows_the_age(wish) and any(it.giver == wish.giver for it in carried):
+            return  # its giver has done that, and knows the moment better
         id, name, number, _, date = self._head(listen.meeting, wish.date)
         is_asked = any(it.meeting == id and it.has_seen(listen) for it in repeats)
         closes = isinstance(wish, Stop) and wish.closes and wish.meeting.startswith(_ANY)
