@@ -80,6 +80,8 @@ def test_a_line_that_staff_gave_to_another_outlasts_the_erasure_of_its_streams_t
             await hall.close(client)
             line = (await hall.transcript(client))[1]
             line = await client.request("PATCH", *hall.meeting, "transcript", line["id"], body={"talker": 1})
+            preview = await client.request("GET", *hall.meeting, "talkers", "2", "erasure")
+            assert preview["own_s"] < 0.3 and 2.7 < preview["withheld_s"] < 3.5
             with pytest.raises(UnconfirmedError, match="only withheld"):
                 await client.request("DELETE", *hall.meeting, "talkers", "2")
             await client.request("POST", *hall.meeting, "settle", body={"erase": False})

@@ -62,7 +62,13 @@ def test_what_was_said_in_private_stays_off_the_rooms_links_once_the_meeting_is_
                 assert (await eventually(lambda: first_message(feed)))["lines"] == []
                 await hall.wait(16)
                 await hall.say("702")
-                await eventually(lambda: [it[0][:3] for it in staff.lines] == ["702"])
+                await eventually(lambda: any(it[0][:3] == "702" for it in staff.lines))
+                assert [it[0][:3] for it in staff.lines] == ["701"] * ("poster" in hidden) + ["702"]
+
+                async def posters_lines():
+                    return (await first_message(feed))["lines"]
+
+                assert [it[0][:3] for it in await eventually(posters_lines)] == ["702"]
 
     asyncio.run(story())
 

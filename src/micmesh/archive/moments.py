@@ -76,7 +76,13 @@ class SpeechFinder:
         self._last_seqs[end.stream] = end.seq
 
     def speech_of_talker(
-        self, streams: Collection[str], start: float, stop: float, talkers: Talkers, erased: Iterable[Moment]
+        self,
+        streams: Collection[str],
+        start: float,
+        stop: float,
+        talkers: Talkers,
+        erased: Iterable[Moment],
+        disowned: Iterable[Moment] = (),
     ) -> Speech:
         """The archive may have more streams of theirs than these, as from a gateway that was cut off.
 
@@ -91,7 +97,7 @@ class SpeechFinder:
         linked = [it for it in others if talkers.of(it) in voices or it in alike]
         cleared = [it for it in others if is_nameless(it) and it not in linked]
         remarks = {it: (spans[0][0], spans[-1][1]) for it in alike if (spans := self._speaking([it]).spans)}
-        found = self.speech_of(theirs, start, stop, talkers.takeovers, erased)
+        found = self.speech_of(theirs, start, stop, talkers.takeovers, erased, disowned)
         return replace(found, linked=linked, remarks=remarks, cleared=cleared)
 
     def speech_of(
@@ -101,6 +107,7 @@ class SpeechFinder:
         stop: float,
         takeovers: Iterable[SameTalker] = (),
         erased: Iterable[Moment] = (),
+        disowned: Iterable[Moment] = (),
     ) -> Speech:
         """The moments in which these streams' talker may have spoken.
 
@@ -108,6 +115,7 @@ class SpeechFinder:
         yet, or if it is missing from among the talker's own frames. A takeover shows how long a stream was,
         even if none of it was saved. But where their frames have been `erased` before, or after their stream's end,
         their absence shows nothing. What nobody has judged is only guessed, so that a person decides.
+        A person also decides on what staff have `disowned`, so the seconds leave that out.
         """
         links = {link.stream: link for link in takeovers}
         saved = _times(it for frames in self._frames.values() for it in frames).spans
@@ -136,6 +144,7 @@ class SpeechFinder:
         doubted = _with_margins(it for it in unjudged if (destroyed & [it]).spans != [it])
         guessed = ((((Moments(tails + self._lost) - gone) | doubted) - found) & [(start, stop)]).spans
         moments = Moments(((max(first, start), min(last, stop)) for first, last in found + guessed), _SAME_TIME_S)
+        destroyed -= disowned
         speech_s = {
             stream: sum(it.stop - it.start for it in frames if it.active > _UNJUDGED and destroyed.overlap(*it[1:3]))
             for stream, frames in self._frames.items()

@@ -75,6 +75,7 @@ def utterances_of(lines: Iterable[Line], origin_at: float, name_of: Callable[[st
             [(word.start - origin_at, word.text) for word in it.words],
         )
         for it in lines
+        if it.text
     ]
 
 

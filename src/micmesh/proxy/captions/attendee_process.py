@@ -33,7 +33,7 @@ class AttendeeProcess:
         self._listener = listener
         self._options = [str(listener.fileno()), str(access.tls_cert or ""), str(access.tls_key or ""), *origins]
         self._process: Process | None = None
-        self._snapshots: dict[str, str | None] = {}  # that the process has
+        self._snapshots: dict[str, tuple[str | None, str | None]] = {}  # that the process has
 
     def publish(self, rooms: Mapping[str, Bulletin], *, are_all: bool) -> None:
         """The process serves once it has its first line, so that must have every room."""
@@ -45,8 +45,9 @@ class AttendeeProcess:
             return
         bulletins = {}
         for room, it in rooms.items():
-            is_known, self._snapshots[room] = self._snapshots.get(room) == it.snapshot, it.snapshot
-            bulletins[room] = replace(it, snapshot=None) if is_known else it
+            both = it.snapshot, it.posters_snapshot
+            is_known, self._snapshots[room] = self._snapshots.get(room) == both, both
+            bulletins[room] = replace(it, snapshot=None, posters_snapshot=None) if is_known else it
         pipe.write(msgspec.json.encode(bulletins) + b"\n")
 
     async def run(self) -> None:

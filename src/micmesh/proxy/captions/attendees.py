@@ -41,15 +41,26 @@ class Bulletin(Struct, array_like=True):
     must_wait: bool = False  # the code may have been replaced in a time that a restored folder does not know of
     links: dict[str, bool] = {}  # the codes that follow the room's meetings, and whether each shows the open one
     knows_the_links: bool = True
+    posters_code: str | None = None  # one of the links, whose readers have a feed of their own
+    posters_change: str | None = None
+    posters_snapshot: str | None = None
     made_at_s: float = field(default_factory=time.monotonic)
+
+
+class _Feed:
+    def __init__(self) -> None:
+        self.readers, self._snapshot = Readers(), b""
+
+    async def send(self, change: str | None, snapshot: str | None) -> None:
+        self._snapshot = snapshot.encode() if snapshot else self._snapshot
+        await self.readers.send(change.encode() if change else None, self._snapshot)
 
 
 class _Hall:
     def __init__(self, seats: Seats) -> None:
         self._seats = seats
         self._rooms: dict[str, Bulletin] = {}  # these three are by room
-        self._snapshots: dict[str, bytes] = {}
-        self._readers = defaultdict[str, Readers](Readers)
+        self._feeds, self._posters = defaultdict[str, _Feed](_Feed), defaultdict[str, _Feed](_Feed)
         self._news = asyncio.Condition()
 
     def routes(self, origins: Sequence[str]) -> list[web.RouteDef]:
@@ -63,12 +74,13 @@ class _Hall:
     async def publish(self, line: bytes) -> None:
         bulletins = msgspec.json.decode(line, type=dict[str, Bulletin])
         self._rooms |= bulletins
-        self._snapshots |= {room: it.snapshot.encode() for room, it in bulletins.items() if it.snapshot}
         for room, it in bulletins.items():
-            await self._readers[room].send(it.change.encode() if it.change else None, self._snapshots[room])
+            await self._feeds[room].send(it.change, it.snapshot)
+            await self._posters[room].send(it.posters_change, it.posters_snapshot)
         async with self._news:
             self._news.notify_all()
-        print(msgspec.json.encode({room: len(it) for room, it in self._readers.items()}).decode(), flush=True)
+        counts = {room: len(it.readers) + len(self._posters[room].readers) for room, it in self._feeds.items()}
+        print(msgspec.json.encode(counts).decode(), flush=True)
 
     async def _room(self, request: web.Request) -> web.StreamResponse:
         code = _code_in(request)
@@ -78,7 +90,8 @@ class _Hall:
         code, connection = _code_in(request), connection_of(request)
         room = await self._admit(code, request.match_info["room"])
         connection.take_seat(self._seats, connection.address)
-        return await self._readers[room].serve(request, lambda: self._require(code, room, is_new=False))
+        feeds = self._posters if code.decode() == self._rooms[room].posters_code else self._feeds
+        return await feeds[room].readers.serve(request, lambda: self._require(code, room, is_new=False))
 
     async def _admit(self, code: bytes, *rooms: str) -> str:
         """A code may have been made since the last bulletin, so only a later one can refuse it."""

@@ -67,6 +67,8 @@ class CaptionBoard:
         self._recalled: list[Line] = []
         self._corrected: dict[str, Line] = {}  # by id
         self._changes: list[str] = []  # the meeting's notes of corrections, which may be of older lines than it has
+        self._applied: list[str] | None = None  # those notes, as they were when its lines last followed the store
+        self._told_edition = ""  # that connected readers have
         self._has_withdrawn = False  # a line that readers have, for a correction of another reading
         self._meeting_id: str | None = None
         self._redaction = Redaction(())
@@ -118,6 +120,12 @@ class CaptionBoard:
         """Takes stored lines. If it lacked any, readers get a snapshot."""
         self._recalled = [replace(it, words=()) for it in lines]
 
+    def follow(self, edited: Sequence[Line], meeting: MeetingView) -> None:
+        """Takes all the corrected lines that the store had when the meeting was so."""
+        for line in edited:
+            self.revise(line, is_correction=True)
+        self._applied = _changes_of(meeting)
+
     def snapshot(self) -> bytes:
         lines = [_on_the_wire(it) for it in islice(reversed(self._lines), _HISTORY_LINES) if it.text][::-1]
         drafts = {stream: (0, draft.text) for stream, draft in self._drafts.items()}
@@ -147,7 +155,7 @@ class CaptionBoard:
         """
         if not is_early:
             self._count_a_tick()
-        self._changes = sorted(text for key, text in meeting.notes.items() if key.startswith(TEXT)) if meeting else []
+        self._changes = _changes_of(meeting) if meeting else []
         has_learnt, self._was_unsure = self._was_unsure and not self.is_unsure, self.is_unsure
         if is_reset := self._must_withdraw(meeting) or (has_learnt and len(self._lines) <= _HISTORY_LINES):
             erased = self._meeting_id, self._redaction.spans_before(math.inf)  # so that a restart leaves it the same
@@ -177,12 +185,15 @@ class CaptionBoard:
             self._lines.extend(caption for caption in finished if caption.text)
             for caption in finished:
                 self._drafts.pop(caption.stream, None)
+        edition = self._readers_edition()
+        if is_reset or (meeting and edition != self._told_edition and self._changes == self._applied):
+            message["edition_now"] = self._told_edition = edition
         self._credit_bytes -= len(msgspec.json.encode(message))
         if edits := self._edits():
             message["drafts"] = edits
         self._credit_bytes -= _OVERHEAD_BYTES * bool(message)
         if meeting:
-            self._last_shown = self.withdrawals, self._readers_edition()
+            self._last_shown = self.withdrawals, edition
         elif self._last_shown and self._last_shown[0] != self.withdrawals:
             self._last_shown, is_reset = None, True
         return self.snapshot() if is_reset else msgspec.json.encode(message) if message else None
@@ -255,6 +266,34 @@ class CaptionBoard:
                 edits[draft.stream], self._drafts[draft.stream] = (kept, draft.text[kept:]), draft
                 self._credit_bytes -= len(msgspec.json.encode({draft.stream: edits[draft.stream]}))
         return edits
+
+
+class BoardWithPoster(CaptionBoard):
+    """It gives all its lines to a second board too, since the poster's readers may see less than the others."""
+
+    def __init__(self, on_news: Callable[[], None] = lambda: None) -> None:
+        super().__init__(on_news)
+        self.poster = CaptionBoard()
+
+    def add(self, caption: Line) -> None:
+        super().add(caption)
+        self.poster.add(caption)
+
+    def revise(self, line: Line, *, is_correction: bool = False) -> None:
+        super().revise(line, is_correction=is_correction)
+        self.poster.revise(line, is_correction=is_correction)
+
+    def recall(self, lines: Sequence[Line]) -> None:
+        super().recall(lines)
+        self.poster.recall(lines)
+
+    def follow(self, edited: Sequence[Line], meeting: MeetingView) -> None:
+        super().follow(edited, meeting)
+        self.poster.follow((), meeting)  # `revise` has given it the lines
+
+
+def _changes_of(meeting: MeetingView) -> list[str]:
+    return sorted(text for key, text in meeting.notes.items() if key.startswith(TEXT))
 
 
 def _has_a_reading(lines: Iterable[Line], line: Line) -> bool:

@@ -12,12 +12,12 @@ from micmesh.client.lines import ENGLISH_ONLY
 from micmesh.proxy.access.log import AccessLog
 from micmesh.proxy.captions.attendee_process import AttendeeProcess
 from micmesh.proxy.captions.attendees import Bulletin
-from micmesh.proxy.captions.board import TICK_S, CaptionBoard
+from micmesh.proxy.captions.board import TICK_S, BoardWithPoster, CaptionBoard
 from micmesh.proxy.captions.live import LiveCaptions, Means
 from micmesh.proxy.captions.readers import Readers
-from micmesh.proxy.meetings.hidden import hidden_in
+from micmesh.proxy.meetings.hidden import hidden_in, hidden_on_the_poster
 from micmesh.proxy.meetings.venue import Meetings
-from micmesh.proxy.meetings.view import MeetingView
+from micmesh.proxy.meetings.view import POSTER, MeetingView
 from micmesh.proxy.transcripts.library import Library, withdrawals_of
 from micmesh.proxy.transcripts.lines import Line
 
@@ -28,16 +28,21 @@ _BETWEEN_S = 0.05  # two rounds of sending
 
 @dataclass
 class RoomCaptions:
-    board: CaptionBoard = field(default_factory=CaptionBoard)
+    board: BoardWithPoster = field(default_factory=BoardWithPoster)
     staff: Readers = field(default_factory=Readers)
     live: LiveCaptions | None = None
     read_at_s: float = -math.inf
-    sent_at_s: float = field(default_factory=time.monotonic)
+    sent_at_s: dict[CaptionBoard, float] = field(default_factory=dict)
     logged_attendees: tuple[str, int] = ("", 0)  # of which meeting, and how many
 
     @property
     def has_failed(self) -> bool:
         return self.live is not None and self.live.has_failed
+
+    def or_a_heartbeat(self, board: CaptionBoard, change: bytes | None) -> bytes | None:
+        if change or time.monotonic() - self.sent_at_s.setdefault(board, time.monotonic()) >= _HEARTBEAT_S:
+            change, self.sent_at_s[board] = change or b"{}", time.monotonic()
+        return change
 
     def is_read(self) -> bool:
         return time.monotonic() - self.read_at_s < _LINGER_S
@@ -65,7 +70,7 @@ class Captioning:
 
     def add(self, room: str) -> None:
         if room not in self.rooms:
-            self.rooms[room] = RoomCaptions(CaptionBoard(self._has_news.set))
+            self.rooms[room] = RoomCaptions(BoardWithPoster(self._has_news.set))
             self.rooms[room].board.is_unsure = True
 
     async def run(self) -> None:
@@ -125,23 +130,33 @@ class Captioning:
             self._log_attendees(room, meeting, attendees)
         orders, liaison, _ = parts = self._meetings.of(name)
         room.board.hidden = hidden_in(orders, meeting) if meeting else ()
-        room.board.withdrawals = orders.latest and withdrawals_of(orders, orders.latest)
-        room.board.is_unsure = not liaison.has_read_the_archive
+        poster = room.board.poster
+        poster.hidden = [*room.board.hidden, *hidden_on_the_poster(meeting)] if meeting else ()
+        poster.goes_on = room.board.goes_on
+        poster.withdrawals = room.board.withdrawals = orders.latest and withdrawals_of(orders, orders.latest)
+        poster.is_unsure = room.board.is_unsure = not liaison.has_read_the_archive
         is_confirmed = meeting is None or liaison.is_in_effect(meeting)
         is_english_only = room.live and ENGLISH_ONLY in room.live.trouble
         languages = meeting.vocabulary.languages if meeting and not is_english_only else ("en",)
-        change = room.board.tick(meeting, room.has_failed, is_confirmed, is_early=not is_due, languages=languages)
-        if change or time.monotonic() - room.sent_at_s >= _HEARTBEAT_S:
-            change, room.sent_at_s = change or b"{}", time.monotonic()
+        change, posters_change = (
+            room.or_a_heartbeat(
+                it, it.tick(meeting, room.has_failed, is_confirmed, is_early=not is_due, languages=languages)
+            )
+            for it in (room.board, poster)
+        )
         snapshot = room.board.snapshot()
         await room.staff.send(change, snapshot)
+        links = orders.links(self._revoked)
         return Bulletin(
             meeting.code if meeting else None,
             change.decode() if change else None,
             snapshot.decode(),
             bool(meeting and not (liaison.knows_the_code(meeting) and parts.is_in_touch)),
-            {it.code: not meeting or meeting.is_shown_on(kind) for kind, it in orders.links(self._revoked).items()},
+            {it.code: not meeting or meeting.is_shown_on(kind) for kind, it in links.items()},
             liaison.knows_the_past and parts.is_in_touch,
+            links[POSTER].code if POSTER in links else None,
+            posters_change.decode() if posters_change else None,
+            poster.snapshot().decode() if POSTER in links else None,
         )
 
     def _log_attendees(self, room: RoomCaptions, meeting: MeetingView, count: int) -> None:

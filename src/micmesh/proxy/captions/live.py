@@ -30,7 +30,7 @@ from micmesh.proxy.captions.marks import CaptionMarks
 from micmesh.proxy.captions.peers import Notice, Peers, Rank
 from micmesh.proxy.meetings.venue import Parts
 from micmesh.proxy.meetings.view import MeetingView
-from micmesh.proxy.transcripts.library import note_whole_at, stamp_of
+from micmesh.proxy.transcripts.library import has_unconfirmed_corrections, note_whole_at, stamp_of
 from micmesh.proxy.transcripts.lines import Line, read_by
 from micmesh.proxy.transcripts.script import Script
 from micmesh.proxy.transcripts.whole import stored_script
@@ -44,6 +44,7 @@ _FORGIVEN_AFTER_S = 30.0  # a failure, at a proxy that another has relieved
 _CUT_OFF_AFTER_S = 10.0  # a busy gateway misses requests, and each change of leader loads a model anew
 _STORE_EVERY_S = 1.0
 _FOLLOWER_STORES_EVERY_S = 30.0  # in case the leader cannot
+_UNCONFIRMED_EVERY_S = 5.0  # it looks for a correction that may be stored with no note, as when its proxy died
 _MOST_UNSTORED = 10_000  # any more are made again from the archive
 _LINES_FOR_A_NEWCOMER = 100
 
@@ -226,9 +227,11 @@ class LiveCaptions:
             self._board.recall(script.lines)
             self._revisions = {id: it.revision for id, it in script.heard.items()} | self._revisions
         while True:
-            for line in script.edited:
-                self._board.revise(line, is_correction=True)
+            self._board.follow(script.edited, self._room.fresh(self.meeting))
+            again_at_s = time.monotonic() + _UNCONFIRMED_EVERY_S
             while stamp == self._stamp:
+                if time.monotonic() > again_at_s and has_unconfirmed_corrections(self._room.fresh(self.meeting)):
+                    break
                 await asyncio.sleep(_BEAT_S)
             stamp, script = await self._stored()
 

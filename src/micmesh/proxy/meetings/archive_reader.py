@@ -127,7 +127,13 @@ class ArchiveReader:
 
 
 async def find_speech(
-    servers: Servers, room: str, meeting: str, span: spans.Span, streams: Sequence[str], family: int | None = None
+    servers: Servers,
+    room: str,
+    meeting: str,
+    span: spans.Span,
+    streams: Sequence[str],
+    family: int | None = None,
+    reassigned: Callable[[], Awaitable[tuple[list[Moment], list[Moment]]]] | None = None,
 ) -> Found:
     """It reads all that is not gone, since it takes whatever it is not given for the talker's speech."""
     servers.sight, servers.meeting = "all", meeting
@@ -149,10 +155,10 @@ async def find_speech(
         lacking = str(error)
     erased = [touched_by(it[:2]) for stream in filter(is_wanted, streams) for it in verdicts.gone(stream)]
     talkers = await spans.talkers_of(servers, room, span)
-    return Found(
-        **msgspec.structs.asdict(finder.speech_of_talker(streams, span.start, span.stop, talkers, erased)),
-        lacking=lacking,
-    )
+    given, disowned = await reassigned() if reassigned else ([], [])
+    speech = finder.speech_of_talker(streams, span.start, span.stop, talkers, erased, disowned)
+    speech.guessed = (Moments(speech.guessed) | given).spans
+    return Found(**msgspec.structs.asdict(speech), disowned=disowned, lacking=lacking)
 
 
 def _servers(job: _Job) -> Servers:
@@ -163,9 +169,9 @@ def _servers(job: _Job) -> Servers:
 
 async def _work(job: _Job, missing: spans.Missing | None) -> None:
     if job.kind == "speech":
-        speech = await find_speech(_servers(job), job.room, job.meeting, job.span, job.streams, job.family)
-        given, speech.disowned = await _reassigned(job)
-        speech.guessed = (Moments(speech.guessed) | given).spans
+        speech = await find_speech(
+            _servers(job), job.room, job.meeting, job.span, job.streams, job.family, lambda: _reassigned(job)
+        )
         sys.stdout.buffer.write(msgspec.json.encode(speech))
     elif missing:
         await _transcribe(job, msgspec.msgpack.decode(sys.stdin.buffer.read(), type=_Owed), missing)

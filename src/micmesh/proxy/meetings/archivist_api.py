@@ -11,6 +11,7 @@ from aiohttp import web
 from micmesh.archive.spans import Span
 from micmesh.common import InputError
 from micmesh.orders.doubts import is_unsearched
+from micmesh.orders.spans import Moments
 from micmesh.proxy.access.admission import ATTEMPT, Admission
 from micmesh.proxy.meetings.api import MeetingApi, talker_in
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
@@ -130,7 +131,7 @@ class ArchivistApi:
         doubted = [
             number for number, it in meeting.talkers.items() if not it.name and {*it.streams} <= {*speech.linked}
         ]
-        withheld_s = round(sum(stop - start for start, stop in speech.guessed), 1)
+        withheld_s = round(sum(stop - start for start, stop in Moments(speech.guessed) | speech.disowned), 1)
         return json_response(cost | {"withheld_s": withheld_s, "withheld_talkers": doubted})
 
     def _span_so_far(self, meeting: MeetingView) -> Span:

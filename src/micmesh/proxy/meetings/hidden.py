@@ -9,7 +9,7 @@ from micmesh.orders.takes import take_of
 from micmesh.orders.verdict import SLIVER_S, Cover, Piece, Take, touched_by
 from micmesh.proxy.meetings.liaison import CUT_AFTER_S
 from micmesh.proxy.meetings.room import Room
-from micmesh.proxy.meetings.view import PUBLIC_FROM, MeetingView
+from micmesh.proxy.meetings.view import POSTER_FROM, PUBLIC_FROM, MeetingView
 
 _STEPS_A_RETENTION = 20
 
@@ -34,11 +34,16 @@ def hidden_in(room: Room, meeting: MeetingView) -> list[Hidden]:
                 found.update(Hidden(plan_id_of(cover.only), *it) for it in spans)
     for forget in meeting.facts.all(Forget):
         found.update(Hidden(plan, 0.0, meeting.erased_until(forget)) for plan in forget.plans)
-    if public_from := meeting.notes.get(PUBLIC_FROM):  # the room's links share one feed with all other readers
+    if public_from := meeting.notes.get(PUBLIC_FROM):  # the room's screens share one feed with all other readers
         found.add(Hidden(-1, 0.0, float(public_from)))
     if (until := _outdated_until(room, meeting)) > meeting.opened_at:
         found.add(Hidden(-1, 0.0, until))
     return sorted(found)
+
+
+def hidden_on_the_poster(meeting: MeetingView) -> list[Hidden]:
+    """Besides what is hidden from everybody."""
+    return [Hidden(-1, 0.0, float(meeting.notes[POSTER_FROM]))] if meeting.notes.get(POSTER_FROM) else []
 
 
 def _outdated_until(room: Room, meeting: MeetingView) -> float:

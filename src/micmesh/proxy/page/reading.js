@@ -12,6 +12,7 @@ const TYPING_MS = 200; // a search waits for a pause, since a day's lines take l
 const MARGIN_S = 0.2; // around a line that is played
 
 const find = (selector) => document.querySelector(selector);
+const talkerIn = (meeting, stream) => Object.entries(meeting.talkers).find(([, { streams }]) => streams.includes(stream));
 
 function loudnessChoice(button) {
   const choice = Object.assign(document.createElement("select"), { name: "loudness", ariaLabel: "Loudness of the exported mix" });
@@ -25,7 +26,7 @@ function loudnessChoice(button) {
 export class Reading {
   lines = [];
   #audio = new Audio();
-  #token; #prepare; #meeting; #playing; #isGrowing; #searching;
+  #token; #prepare; #meeting; #meetingAsRead; #playing; #isGrowing; #searching;
 
   // `prepare` gets each new row. Without a token, it uses the one that is signed in.
   constructor(prepare, token) {
@@ -45,21 +46,28 @@ export class Reading {
   }
 
   restMs = () => (this.#isGrowing ? POLL_MS : WATCH_MS);
-  talkerOf = (stream) => Object.entries(this.#meeting.talkers).find(([, { streams }]) => streams.includes(stream));
+  talkerOf = (stream) => talkerIn(this.#meeting, stream);
   clock = (at) => new Date(1000 * Math.max(0, at - this.#meeting.opened_at)).toISOString().slice(11, 19);
 
   // With no meeting, it is cleared. The transcript may take a while to follow an erasure.
+  // One that was asked for after the erasure has only lines that are kept.
   showMeeting(meeting) {
     [this.#meeting, this.#isGrowing] = [meeting, meeting && this.#isGrowing];
-    this.lines = this.lines.filter(({ stream, start }) => meeting?.title && !(start < this.talkerOf(stream)?.[1].erased_at));
+    const isNewlyErased = ({ stream, start }) => {
+      const [now, before] = [meeting, this.#meetingAsRead].map((it) => talkerIn(it, stream)?.[1].erased_at);
+      return start < now && now !== before;
+    };
+    this.lines = this.lines.filter((line) => meeting?.title && !isNewlyErased(line));
     this.#showLines();
   }
 
   async refresh(isLatest) {
+    const meeting = this.#meeting;
     const asking = ask(`${this.#path}/transcript?details`, { withinMs: TRANSCRIPT_WITHIN_MS, token: this.#token });
     const { details = [], whole, saving, lacking, refusal } = await asking.catch((error) => (error.status ? { refusal: error.message } : Promise.reject(error)));
     if (!isLatest()) return;
     const [progress, isOpen] = [find("#progress"), this.#meeting.state !== "closed"];
+    this.#meetingAsRead = meeting;
     this.lines = details; // those that the server does not give now may have been erased, so they go
     this.#isGrowing = !refusal && !whole && !isOpen && (saving || !lacking);
     const doing = saving ? "The room’s gateway is away or behind, and more may be saved…" : "Transcribing…";

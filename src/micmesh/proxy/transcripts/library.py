@@ -31,6 +31,7 @@ from micmesh.web.access import RefusalError, UnansweredError
 _COMPLETED = "transcribed/"  # and a label, as a note: every saved segment has once been held against the lines
 _WHOLE_AT = "whole at"  # a note: the edition for which the stored lines lack nothing, or empty while sound is owed
 _CORRECTED = "corrected/"  # and more, as a note: the version of the last correction that a proxy set out to store
+_STORED = "stored/"  # and the same: that version, once it and all that proxy's earlier ones are confirmed
 _KEPT_S = 900.0  # a transcript stays in memory for so long after it was last asked for
 _MOST_KEPT = 32
 _CLOCK_MS = 2**42
@@ -71,6 +72,12 @@ def withdrawals_of(room: Room, meeting: MeetingView) -> object:
 
 def _announced(meeting: MeetingView) -> int:
     return max((int(text) for key, text in meeting.notes.items() if key.startswith(_CORRECTED) and text), default=0)
+
+
+def has_unconfirmed_corrections(meeting: MeetingView, proxy: str = "") -> bool:
+    """Whether that proxy, or any, has announced one that may yet appear in the store without changing the stamp."""
+    announced = ((key, text) for key, text in meeting.notes.items() if key.startswith(_CORRECTED + proxy))
+    return any(meeting.notes.get(_STORED + key.removeprefix(_CORRECTED)) != text for key, text in announced)
 
 
 def is_owed(room: Room, meeting: MeetingView) -> bool:
@@ -181,18 +188,7 @@ class Library:
             texts += correction.packed(version, line.sources), correction.marker(version, line.sources)
         if not may_be_stored(texts[0], room.verdicts):
             raise InputError("that line's sound is not in the archive")
-        room.notes.write(meeting.id, _CORRECTED + self._key, str(version))
-        try:
-            await holders.pass_on(self._meetings.of(meeting.room), meeting.id)
-        except RefusalError:
-            raise InputError("neither the room's gateway nor the archive answers") from None
-        try:
-            has_stores = await self._archive.add_texts(meeting.room, texts)
-        except InputError as error:  # one server may have it, and any reading then gives it to the others
-            self.note_a_change(meeting)
-            raise UnansweredError(f"the correction may or may not be saved; look, or give it again: {error}") from None
-        if not has_stores:
-            raise InputError("the archive's servers have no store; start them with `micmesh archive-server`")
+        await self._store(meeting, version, texts)
         given_up = script.given_up
         for each in (script, kept.script):  # it may have been read again meanwhile
             each.add(texts)
@@ -203,6 +199,28 @@ class Library:
         kept.stamp = stamp_of(room, room.fresh(meeting)) if was_current else kept.stamp
         self.on_correction(meeting, script.corrected(id))
         return script
+
+    async def _store(self, meeting: MeetingView, version: int, texts: list[Text]) -> None:
+        """Announces a correction, stores it and confirms it, so that other proxies know when to look for it."""
+        room = self._room(meeting)
+        are_confirmed = not has_unconfirmed_corrections(room.fresh(meeting), self._key)
+        room.notes.write(meeting.id, _CORRECTED + self._key, str(version))
+        try:
+            await holders.pass_on(self._meetings.of(meeting.room), meeting.id)
+        except RefusalError:
+            raise InputError("neither the room's gateway nor the archive answers") from None
+        try:
+            has_stores = await self._archive.add_texts(meeting.room, texts)
+        except InputError as error:  # one server may have it, and any reading then gives it to the others
+            self.note_a_change(meeting)
+            raise UnansweredError(f"the correction may or may not be saved; look, or give it again: {error}") from None
+        except asyncio.CancelledError:  # its maker has hung up, and the servers may have it all the same
+            self.note_a_change(meeting)
+            raise
+        if not has_stores:
+            raise InputError("the archive's servers have no store; start them with `micmesh archive-server`")
+        if are_confirmed and not room.fresh(meeting).facts.is_deleted:
+            room.notes.write(meeting.id, _STORED + self._key, str(version))
 
     async def give_up(self, meeting: MeetingView) -> None:
         """Makes all the sound owed again, but for that of corrected lines. Raises InputError, and RefusalError."""

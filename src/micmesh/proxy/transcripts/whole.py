@@ -62,7 +62,8 @@ async def whole_transcript(
             with suppress(InputError):  # they are made again when they are next needed
                 keeps = await store.add_texts(room, [it.packed() for it in lines if not it.provisional])
     missing.unread = own.unread or missing.unread  # the caller counts the gaps as it reads the sound
-    return [cut for it in script.lines if (cut := it.within(span.start, span.stop)).text]
+    cut = (it.within(span.start, span.stop) for it in script.lines)
+    return [it for it in cut if it.text or (it.voice and it.start < it.end)]  # with no words, it still moves its sound
 
 
 def _has_own_languages(line: Line, verdicts: Verdicts) -> bool:
