@@ -24,7 +24,7 @@ from micmesh.proxy.meetings.custodian import describe
 from micmesh.proxy.meetings.holders import BOTH, Need
 from micmesh.proxy.meetings.settings import Opening, Settings
 from micmesh.proxy.meetings.venue import Meetings
-from micmesh.proxy.meetings.view import EXPIRING, POSTER, PRIVATE, PUBLIC_FROM, TITLE, MeetingView
+from micmesh.proxy.meetings.view import EXPIRING, POSTER, POSTER_FROM, PRIVATE, PUBLIC_FROM, TITLE, MeetingView
 from micmesh.proxy.pages import link_and_qr, origin_of
 from micmesh.web.access import RefusalError, UnfinishedError
 from micmesh.web.idempotency import key_of, scoped
@@ -285,13 +285,12 @@ class MeetingApi:
                 raise RefusalError(403, "once a meeting has ended, its retention needs a token for archive")
             if change.retention_days < (meeting.retention_days or math.inf):
                 raise RefusalError(403, "a shorter retention needs a token for archive")
-        shows_more = (meeting.is_private and change.private is False) or (
-            change.poster and not meeting.is_for_the_poster
-        )
+        shows_more = [PUBLIC_FROM] * (meeting.is_private and change.private is False)
+        shows_more += [POSTER_FROM] * bool(change.poster and not meeting.is_for_the_poster)
         if shows_more and meeting.state != "closed":
             if liaison.ahead_s is None:
                 raise RefusalError(503, f"nothing was done: the gateway of room {room.name!r} has yet to tell its time")
-            notes[PUBLIC_FROM] = str(time.time() + liaison.ahead_s)
+            notes |= dict.fromkeys(shows_more, str(time.time() + liaison.ahead_s))
         if change.retention_days:
             room.retain(meeting, change.retention_days)
         for name, text in notes.items():

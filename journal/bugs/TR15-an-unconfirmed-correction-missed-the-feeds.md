@@ -1,0 +1,15 @@
+# TR15: A correction that was stored, and not confirmed, reached no feed
+
+State: fixed
+
+Found by: a tester's soak of two proxies under faults, with seed 31001
+
+**How it showed.** Both proxies' feeds had an earlier correction, 20 s after the transcript had a later one. The editors' last requests had been cancelled in flight.
+
+**Cause.** Feeds read the store again only for the note that follows a correction. A request that ended between the two left none. The soak's log does not trace this, but its lost correction was among the last, and stopping a request there shows the same.
+
+**Fix.** A cancelled request writes that note too. Since a proxy may also die there, it now notes which of its announced versions is stored. While one is not, feeds read the store every 5 s.
+
+**Cost.** One more note for each proxy. After a correction that failed, that reading goes on until the meeting closes.
+
+**Test.** `tests/proxy/test_after_a_correction.py::test_a_feed_gets_a_correction_whose_proxy_stopped_just_after_storing_it`
