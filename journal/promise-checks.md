@@ -809,6 +809,7 @@ Tests and scripts shared those cores at times. **None was clean. No process cras
 |---|---|---|---|--:|--:|---|
 | 581003 | a3792274 | Usual | Storm | 98,961 | 2 | 15: P7, P10, P12, P13, P15, P20, P24, P27, P28, P39, P40, P45, P48, P50, P62. The visitor did not finish, so P69 and P70 were not covered. |
 | 581004 | f0fd1512 | A head for each group | Crashes | 105,190 | 0 | 17: P4, P7, P10, P12, P13, P15, P20, P24, P28, P29, P38, P39, P44, P48, P50, P62, P63 |
+| 581005 | f83683ec | Nodes at the gateway's priority | Partitions | 98,217 | 5 | 14: P5, P7, P10, P12, P13, P15, P20, P24, P25, P29, P42, P43, P50, P62 |
 
 | Promises | Where | Cause, as read from the records |
 |---|---|---|
@@ -818,6 +819,8 @@ Tests and scripts shared those cores at times. **None was clean. No process cras
 | P24, P28 | 581003, 4 frames | Three keepers had synced them. The gateway died for good, and half the nodes were wiped before another led ([X57](bugs/X57-live-frames-with-no-copy.md)). |
 | P4, P7, P24, P28, P29, P44 | 581004, 117 frames | Two servers were away, one gateway was wiped and the other died for good, and 16 nodes were wiped 2 s after the next takeover. Five `saved` behind the hole came at the close, and named keepers that were gone by then. |
 | P24, P42, P50 | 581005, 1,817 frames | The archive was away for 29 s, and the gateway and every node were then wiped. The room also never closed, and four of those streams got no `end`: probably since two servers had restarted and the third died, so that history waited. |
+| P24 | 581005, 1 frame | Its gateway was wiped during a fault of the radio. |
+| P20, P50 | 581005, one aimed room | Clients were not told that the room had closed. Its batch lacked processor time, as in [Q605](bugs/Q605-no-close-after-a-long-run-of-faults.md). Not traced. |
 | P40 | 581003, 2 frames at 363 ms | That client had the frame before them in 13 ms, and another client had them in 4 ms. It probably stalled itself. |
 | P38, P39 | 581004, 1 frame | It was placed 11.8 ms off, and neither neighbour was. Not traced. |
 | P12, P13, P15, P39, P43, P48 | | Not traced here. P39 and P48 broke twice in the room whose nodes reboot into jams. |

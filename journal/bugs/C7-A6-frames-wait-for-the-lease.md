@@ -58,3 +58,5 @@ Its heads were overloaded and rested 17 times. It broke the 1 dB promise, two st
 
 Nothing was changed here. Each row costs only time, and a right answer now comes before a prompt one: [the smaller side of a split](../one-leader.md) waits too.
 Keeping the owed slots in the journal and the archive, in place of the announcement, would lift the bound of 64. It was not built, since a successor with neither would then lose those slots.
+
+There has been no time for another attempt at that bound.

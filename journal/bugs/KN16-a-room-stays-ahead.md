@@ -12,3 +12,5 @@ Found by: a tester of the operator's tools, with real processes, as [N449](N449-
 A calendar that runs slow between meetings would mend small errors by itself. A new calendar needs a number in every page and id, and so a new stored format. Neither was tried.
 
 **Test.** `tests/gateway/test_calendar.py::test_a_room_whose_clock_was_ahead_dates_sound_truly_once_that_is_mended` is an expected failure.
+
+There has been no time for an attempt.

@@ -25,3 +25,5 @@ The survey reads the newest page first, but kept the unsaved frames that it foun
 A lab's room still closes only after the survey, as it must. Seed 460001 was not played again.
 
 Starved rooms of seed 583001 did not close within the lab's 15 s either. The test after that one shows it, as an expected failure.
+
+There has been no time for another attempt.

@@ -59,5 +59,5 @@ The test of a whole room's power cut was lucky in the same way, and turned when 
 
 ## Three more checks
 
-[Seeds 581003 to 581005](../promise-checks.md#seeds-581003-to-581005) lost live frames in 3 of 30 rooms. In each, the gateway's disk was gone and at least half the nodes were wiped before the archive could take them. No wait for keepers would have kept those.
+[Seeds 581003 to 581005](../promise-checks.md#seeds-581003-to-581005) lost live frames in 4 of 30 rooms. One lost a single frame, to a wipe during a fault of the radio. In the other three, the gateway's disk was gone and at least half the nodes were wiped before the archive could take them. No wait for keepers would have kept those.
 Only a wait for the archive would, which ends live sound whenever that is away (P10, P48).
