@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -36,6 +37,8 @@ from micmesh.lab.scenario import Fault
 from micmesh.lab.simulator.client import VirtualClient
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.coordinator import coordinator
+from micmesh.protocol import messages
+from micmesh.protocol.link import Link
 from micmesh.protocol.messages import Frontier
 from micmesh.protocol.offers import Offers
 from tests.gateway.stories import fault_at, trial
@@ -196,11 +199,24 @@ def test_the_explorer_catches_the_lack_of_epochs_from_the_term() -> None:
 @pytest.mark.slow
 def test_the_explorer_catches_the_lack_of_the_epoch_rule() -> None:
     """Playout refuses a frame of an earlier plan, and the publisher never lowers a stream's epoch."""
+
+    def send_some_stale(link, topic, message, *more, **options):
+        """As a head does that has missed a plan. Random faults bring that about too seldom."""
+        if isinstance(message, messages.Frame):
+            first = first_epochs.setdefault(message.stream, message.epoch)
+            message = msgspec.structs.replace(message, epoch=first) if message.slot % 8 == 0 else message
+        return send(link, topic, message, *more, **options)
+
+    send, first_epochs = Link.send, {}
+    schedule = Schedule(1, (fault_at(1, "kill", "coordinator", 4),))
+    with patch.object(Link, "send", send_some_stale):
+        assert not any("goes back in epoch" in line for line in play(schedule).broken)
     with (
+        patch.object(Link, "send", send_some_stale),
         patch.object(StreamPlayout, "_takes_it_back", lambda *_: False),
         patch.object(FrameEpochs, "of", lambda it, _, version, __: it._names.epoch(version.epoch)),
     ):
-        assert any("goes back in epoch" in line for seed in range(100) for line in play(draw(seed)).broken)
+        assert any("goes back in epoch" in line for line in play(schedule).broken)
 
 
 @pytest.mark.slow
