@@ -12,6 +12,7 @@ Found by: a reader of the promises.
 An outage's unjudged sound is played from one stream only. No output gets speech from before it began, since its token may be younger.
 
 **Open.** Speech that is over 8 s old is still left out, or a talker would be behind for minutes. So is what an older stream published while the output's own connection was broken.
+So is a nameless remark over another talker ([HS3](HS3-the-mix-repeated-words.md)).
 The change was tested on made-up frames. Nobody has listened to it.
 
 **Cost.** A new talker is about a second behind for their first sentences. A nameless remark is heard 4 to 5 s late, over whoever speaks then.

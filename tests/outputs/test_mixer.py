@@ -12,6 +12,7 @@ from micmesh.common import RATE_HZ, Samples
 from micmesh.events import Frame, to_audio
 from micmesh.orders.facts import Link
 from micmesh.outputs.mixer import BLOCK, LATENCY_S, MOST_BEHIND_S, Leveller, Mixer, soft_clip
+from micmesh.protocol.plan import nameless_id
 from tests.proxy.earlier import Meeting, Talker, room_of
 from tests.speech import voice
 
@@ -76,12 +77,17 @@ def test_a_stream_that_is_behind_is_on_time_again_after_a_pause(gated: bool) -> 
     assert np.flatnonzero(out)[-1] / RATE_HZ == pytest.approx(80 * SLOT_S + LATENCY_S, abs=0.002)
 
 
-def test_a_nameless_remark_is_played_whole_and_delays_nobody() -> None:
-    chair = on_time(replace(frame("1", slot, slot), active=1) for slot in range(120))
-    remark = [replace(frame("2", seq, 10 + seq, age_s=5 - seq * SLOT_S), active=0.5, late=True) for seq in range(16)]
-    out = play(chair + on_time(remark), 9)
-    assert np.count_nonzero(out["2"]) > 0.99 * 16 * 1024
-    assert np.array_equal(out["1"], play(chair, 9)["1"])
+@pytest.mark.parametrize(("first_slot", "played_frames"), [(10, 0), (40, 16)])
+def test_a_nameless_remark_is_played_unless_it_would_repeat_a_talker(first_slot: int, played_frames: int) -> None:
+    chair = on_time(replace(frame("1", slot, slot), active=float(not 30 < slot < 65)) for slot in range(160))
+    name = str(nameless_id(1, 1))
+    remark = (frame(name, seq, first_slot + seq, 0.1 if seq > 11 else 0.01, 5 - seq * SLOT_S) for seq in range(16))
+    out = play(chair + on_time(replace(it, active=0.5, late=True) for it in remark), 11)
+    played = out.get(name, np.zeros(BLOCK))
+    assert (
+        round(np.count_nonzero(played) / 1024) == played_frames and played.reshape(-1, BLOCK).std(axis=1).max() < 0.25
+    )
+    assert np.array_equal(out["1"], play(chair, 11)["1"])
 
 
 def test_an_outage_that_every_stream_has_from_a_bare_microphone_is_played_once() -> None:
