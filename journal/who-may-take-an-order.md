@@ -56,3 +56,23 @@ The 3 s for which a word lasts are a lease, so a revocation's answer waits them 
 | A mute until six nodes have confirmed it; medians of 20, alternately, on a busy machine | 129, 128 and 127 ms at 7da82d50, and 134, 142 and 143 ms at d34d0ecd. The worst were 481 and 308 ms. |
 
 The tie was a mute at a cut-off proxy, and an unmute at the other a few milliseconds later. No clock can order those, so the stop wins. The oracle now allows that within 0.1 s.
+
+## The finds' own scripts, again
+
+The 26 scripts of AC1 to AC16, OR1 to OR5, WK1, WK2 and WK28 to WK30 ran on real processes, three venues at a time on three cores. The code changed meanwhile, from the first fix of UK1 to 360a893b.
+Three runs of each were planned, and there was time for fewer. **No run showed its bug.** Each control held once. No variant, such as AC13's `--kill`, was run.
+
+| Runs that held | Scripts |
+|--:|---|
+| 3 | AC14 |
+| 2 | AC1 to AC4, AC10 to AC13, AC16, OR5 |
+| 1 | AC5 to AC9, AC15, OR1 to OR4, WK1, WK2, WK28 to WK30 |
+
+- AC8 and AC16 now open their meeting with `poster`.
+- WK30 gives its own gateway `--no-tls`, and takes out the `--trust` that the rig now adds. OR1 takes a 503 with `stands` for an erasure, since a nameless remark is in doubt. Each failed in its set-up once before that.
+- AC15 waits until the erasure has ended. Its first two runs and first control are not counted: they were answered "saving has yet to catch up", and looked before anything was erased. Then the named stream went from 153 frames to 0, and the other kept its 160.
+- AC2's first control failed in its set-up: the meeting had expired before the command arrived. It was run again unchanged.
+- The scripts of UK1, UK2, UK3 and UK5 each ran once after their fix, without controls, and held.
+
+Of the stories with `--answers --redundant`, a run of 100 from 940000 at 5c8a8a66 ran out of time. It had found [OR14](bugs/OR14-a-carried-stop-had-an-old-floor.md).
+At 360a893b, none of 80 from 941000 fails. They saved 15,848 frames, and destroyed 6,904 by order. The run of 2,000 was not repeated.
