@@ -149,6 +149,20 @@ def test_a_gateway_closes_a_meeting_whose_hours_have_passed_though_no_proxy_is_l
         assert room.gateway.listening.state.stop
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("outages", [1, 2])
+def test_hours_count_a_gateways_outage_though_no_proxy_is_left(outages: int) -> None:
+    with StubbedRoom(talkers=1) as room:
+        (staff := SimulatedStaff(room.world)).open("x", for_s=24)
+        staff.is_connected = False
+        room.run(3)
+        for _ in range(outages):
+            room.strike(do="kill", target="gateway", for_s=4, disk="empty")
+            room.run(9)
+        room.run(26 - 9 * outages)
+        assert 23.5 < max(archived_s(room)) < 24.5 and room.gateway.listening.state.stop
+
+
 def test_a_damaged_ledger_is_set_aside(tmp_path: Path) -> None:
     (path := tmp_path / "ledger.sqlite").write_bytes(b"not a database" * 100)
     process._open_ledger(path, Ledger(time.monotonic)).save_now()

@@ -48,6 +48,7 @@ class Orders:
         """See `Clock` for `in_step_with`."""
         self.term, self._recorder, self._version = term, Recorder(self.ledger, term, in_step_with, SPOOL_S), -1
         self._recorder.brief(self._briefed_at_s)
+        self._giver.term = term
         self.follow(now_s)
 
     def follow(self, now_s: float) -> None:

@@ -20,6 +20,7 @@ from micmesh.orders.doubts import kept_sound
 from micmesh.orders.facts import (
     LAST,
     ROOM,
+    Ceiling,
     Clock,
     Delete,
     Floor,
@@ -34,7 +35,7 @@ from micmesh.orders.facts import (
 from micmesh.orders.ledger import DRIFT, Ledger
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.takes import term_of_take
-from micmesh.orders.verdict import FRAME_S, Verdicts
+from micmesh.orders.verdict import FRAME_S, SLIVER_S, Verdicts
 
 T = TypeVar("T", bound=Order)
 W = TypeVar("W", Listen, Stop)
@@ -76,6 +77,7 @@ class Giver:
         self._contest = "", 0.0  # the id of the last order that was contested, and since when
         self.in_effect = ROOM  # the latest meeting, when it was last in step with a gateway
         self._ageing: dict[str, None] = {}  # in turn: the meetings that time alone can change
+        self.term = 0  # while it is a leading gateway's. Then `date` is that term's clock.
         self.servers_ahead_s: float | None = None  # the archive's date, of the steady clock
 
     def open(
@@ -196,9 +198,19 @@ class Giver:
             if meeting.state == "closed":
                 self._unreconciled.discard(meeting.id)
 
+    def _passed_s(self, listen: Listen) -> float:
+        """Surely, since that order. Its age loses a gateway's outage, so a leader writes a ceiling for the next one."""
+        ledger, now = self._ledger, self._date()
+        ceiling = min(now - ledger.age_s(listen) * (1 - DRIFT), ledger.ceiling(listen, self.term))
+        if ceiling < ledger.meeting(listen.meeting).ceilings(listen).get(self.term, math.inf) - SLIVER_S:
+            ledger.add(Ceiling(listen.meeting, listen.id, self.term, bounded(ceiling)))
+        return (now - ceiling) * (1 - DRIFT)
+
     def _close_if_due(self, meeting: Meeting) -> list[Stop]:
         lengths = [(it, it.for_s) for it in meeting.listens if it.for_s is not None]
         over_s = max((self._ledger.age_s(it) * (1 - DRIFT) - for_s for it, for_s in lengths), default=-math.inf)
+        for last, for_s in lengths[-1:] if self.term else ():
+            over_s = max(over_s, self._passed_s(last) - for_s)
         if over_s < 0:
             return []
         date = max(it.date + for_s for it, for_s in lengths)
