@@ -268,7 +268,7 @@ def test_a_slow_reader_is_sent_no_more_of_a_page_that_is_erased_while_it_is_bein
                 if isinstance(event, Gap) or (isinstance(event, Frame) and event.seq == 19):
                     return
 
-    with pytest.raises(DropError) if meanwhile == "searched for" else nullcontext():
+    with pytest.raises(DropError) if meanwhile in ("searched for", "muted") else nullcontext():
         asyncio.run(story())
     assert [it.seq for it in of_kind(got, Frame)] == [*range(20 if "another" in meanwhile else 11)]
 

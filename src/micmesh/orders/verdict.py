@@ -9,7 +9,7 @@ import math
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property, partial
 from typing import Literal, NamedTuple, TypeAlias
 
@@ -64,8 +64,21 @@ class Verdict(NamedTuple):
     why: Why = "deleted"
 
     @property
+    def is_pending(self) -> bool:
+        """A proxy may yet spare the frame, with no person's decision."""
+        return self.kind == "searched"
+
+    @property
     def is_gone(self) -> bool:
         return self.kind == "gone"
+
+
+class _Unplaced(Verdict):
+    """Of a stop that has no floor on the frame's clock. Its giver writes one as soon as it has seen that clock."""
+
+    @property
+    def is_pending(self) -> bool:
+        return True
 
 
 @dataclass(frozen=True, slots=True)
@@ -138,7 +151,7 @@ class Piece:
         ends: list[tuple[Order, float]] = [(it, self._ledger.floor(it, self.term)) for it in stops]
         if self.successor and self.successor_from > -math.inf:
             ends.append((self.successor, self.successor_from))
-        stopped = [self._withheld("stopped", (floor, self._lifted_at(order)), order.id) for order, floor in ends]
+        stopped = [self._stopped(order, floor) for order, floor in ends]
         for delete in self._ledger.meeting(self.successor.meeting).all(Delete) if self.successor else ():
             start = max(self.successor_from, min((floor for _, floor in ends), default=math.inf))
             stopped.append(self._withheld("unseen", (start, math.inf), delete.id, why=delete.why))
@@ -154,6 +167,11 @@ class Piece:
         if not forget.is_a_verdict:
             return ALWAYS if label_of(take) == label_of(self.take) else (0.0, 0.0)
         return (start, stop) if self._ledger.family(term_of_take(take)) == self._ledger.family(self.term) else None
+
+    def _stopped(self, order: Order, floor: float) -> Cover:
+        cover = self._withheld("stopped", (floor, self._lifted_at(order)), order.id)
+        is_unplaced = floor == -math.inf and isinstance(order, Stop) and not (order.is_presumed or order.by_hours)
+        return replace(cover, verdict=_Unplaced("stopped")) if is_unplaced else cover
 
     def _lifted_at(self, order: Order) -> float:
         renewals = self.meeting.renewals_after(order, self.listen) if self.listen and isinstance(order, Stop) else []
@@ -295,7 +313,7 @@ class Verdicts:
         piece = take.piece_at(captured_at)
         covers = (*take.erased, *piece.covers, *(it for _, it in take.held))
         if verdicts := [it.verdict for it in covers if captured_at in it.places and it.is_for(stream)]:
-            return min(verdicts, key=lambda it: (not it.is_gone, it.kind == "searched"))
+            return min(verdicts, key=lambda it: (not it.is_gone, it.is_pending))
         if date > self.dated_at(stream, captured_at, stored_at) + self.retention_s:
             return Verdict("outdated", "expired")
         return Verdict("overdue", "expired") if date > piece.overdue_after else None

@@ -1,6 +1,7 @@
 """Judges each frame as it leaves for one client. A gap stands for whatever is not served, and for its `saved`.
 
-A frame that waits for an erasure's search may yet be spared, so no gap stands for it. Its stream waits, and stays owed.
+A frame may yet be spared while a proxy searches for an erased voice, or for a stop's place on a new clock. So no gap
+stands for it. Its stream waits, and stays owed.
 """
 
 import math
@@ -40,7 +41,7 @@ class Door:
 
     def awaits_a_search(self, frame: Frame) -> bool:
         verdict = self._verdict(frame.stream, frame.captured_at)
-        return bool(verdict and verdict.kind == "searched" and (gap := self._gap_for(frame)) and not gap.withheld)
+        return bool(verdict and verdict.is_pending and (gap := self._gap_for(frame)) and not gap.withheld)
 
     def screened(self, entries: Iterable[Record], hold: Callable[[Frame], None] = lambda _: None) -> Iterator[Record]:
         """Entries of memory, as the client's cursor is to see them. `hold` gets the frames that await a search."""
@@ -51,7 +52,7 @@ class Door:
                 yield entry
                 continue
             verdict = self._verdicts.of(event.stream, captured_at, date, at)
-            if verdict and verdict.kind != "searched":
+            if verdict and not verdict.is_pending:
                 yield at, gap_for(event, verdict)
             elif verdict and type(event) is Frame and self.awaits_a_search(event):
                 hold(event)
