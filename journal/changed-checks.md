@@ -629,7 +629,7 @@ All other changes were found as strict or stricter, but for these:
 | `proxy/test_destroying.py`, with the proxy off | The case moved to `gateway/test_unvouched_history.py`, and no longer goes through a proxy. | Yes: N62 is mended in the gateway. |
 | `archive/test_store_settings.py` | It no longer checks that `verify` fails on a store under another token, and says what to do. GA4's test checks only `scrub`'s status. | WK13 ended that case. The check could have moved to GA4's. |
 | `archive/test_others_lost_corrections.py` | FA3's expected failure read to the end of the hour. The test that passes reads one second, at three places. | No. It could do both. |
-| `dsp/test_guard.py`, `dsp/test_talkers.py`, `node/test_head.py` | The tests of a stream that doubts its own track are gone. Nothing checks that an own voice which the filter misses under loudspeakers is still heard. | The mechanism is gone, and `node/test_pauses.py` has its successor. That case should have stayed. |
+| `dsp/test_guard.py`, `dsp/test_talkers.py`, `node/test_head.py` | The tests of a stream that doubts its own track are gone. Nothing checks that an own voice which the filter misses under loudspeakers is still heard. | No. That case is back. It passes if no other track has the voice, and is an expected failure of P61 if one has, as in the old test. The stream then ends (`node/test_unsure_streams.py`). |
 | `field/test_guide.py` | It also waits until the meeting is no longer `saving`. | Not known. Two exports differed once, and that was not traced. |
 | `phones/test_outage.py` | The outages of 0.3 s and 6 s are checked up to blocks 445 and 1,300, not 1,400. | No. The outages themselves are still covered. |
 | The script that reran TR5 | Any refusal counts as the right one. | No |

@@ -2,7 +2,7 @@
 
 # A stream that has to mute a doubt ends
 
-**The rule removes the runs of hundreds of misses behind a roving microphone. Such rooms lose gain, and a talker has more streams that no link joins.**
+**The rule removes the runs of hundreds of misses behind a roving microphone. Such rooms lose gain, and a talker has more streams that no link joins.** It does not reach 1 miss in 1,000: one of 18 fresh rooms missed 1,019 times.
 
 ## The problem
 Thirteen rooms of a real day were played at a3792274 with the voices for development, and each frame was joined to what its head knew. They were chosen for their hazards, from seeds 8000 to 8056, and missed 494 times.
@@ -28,6 +28,25 @@ Each cell has a3792274, and then the first two parts. These rooms chose the rule
 | Panel 8021, a presenter | 0, 2 | 1,669, 1,660 | 11.9, 10.6 | 1.5, 1.2 | 0, 0 | 2, 4 | 10, 13 |
 
 A room of 24 nodes and 30 s on virtual time took 31 to 38 s of processor time before this page's changes, and 29 to 40 s after, in four runs each.
+
+## Fresh rooms
+`python -m benchmarks.paired_day` made this table, of 7da82d50 and fff0ef87, from seed 900700, with the readers that nothing is trained on. Time ran out after 18 rooms. Each commit used its own checker, whose rule for a miss is the same.
+
+| Old, new | Rooms | Misses | Worst room | Rooms over 50 | `snr_checked` | Gain, dB | Degraded | Leak, dB | Ghosts | Wrong links | `der` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| keynote | 2 | 2, 0 | 1, 0 | 0, 0 | 3,214, 3,136 | 8.3, 7.2 | 2.7%, 2.8% | -38, -33 | 1, 4 | 0, 0 | 6.3%, 7.9% |
+| panel | 4 | 19, 2 | 15, 1 | 0, 0 | 6,317, 6,174 | 9.6, 9.4 | 1.0%, 2.0% | -32, -29 | 1, 6 | 0, 0 | 9.5%, 15.2% |
+| board | 4 | 31, 26 | 14, 10 | 0, 0 | 7,882, 7,882 | 10.1, 10.3 | 0.8%, 1.3% | -25, -23 | 0, 3 | 0, 0 | 8.0%, 9.8% |
+| workshop | 4 | 23, 1,042 | 14, 1019 | 0, 1 | 14,919, 17,228 | 5.4, 7.1 | 1.5%, 1.8% | -21, -21 | 4, 9 | 0, 0 | 6.6%, 10.2% |
+| reception | 4 | 6, 9 | 3, 4 | 0, 0 | 30,632, 30,385 | 10.5, 10.4 | 0.7%, 1.4% | -27, -22 | 0, 12 | 0, 0 | 5.1%, 5.9% |
+| with loudspeakers | 3 | 19, 1 | 15, 1 | 0, 0 | 4,626, 4,474 | 8.0, 7.4 | 2.4%, 2.4% | -44, -39 | 1, 6 | 0, 0 | 8.5%, 14.5% |
+| all | 18 | 81, 1,079 | 15, 1019 | 0, 1 | 62,964, 64,805 | 9.5, 9.4 | 1.2%, 1.7% | -27, -23 | 6, 34 | 0, 0 | 7.2%, 10.0% |
+
+No other promise was broken, but for one jump at 7da82d50. The newer ghosts include nameless streams.
+
+**Workshop 900713 has 1,019 of the misses,** against 7 at 7da82d50 and 618 at a3792274. So the fault is older than this page, and may be a regression since 0.4, which was not bisected. The other 17 rooms missed 60 times in 60,481 frames, against 74.
+It has no loudspeakers. A stream that had heard under 1 s of its talker let in the main talker through its rests, and was then silent in that person's turns for the whole run. Its head reckoned other sound at 1.3 times its own by then.
+Ending a resting stream above 1, if its head has seen it from its birth, was played in that room alone. It gave 276 misses, the same gain, and 8 ghosts for 3. It is not in the code, and should be tried next, on many rooms.
 
 ## What did not help
 - **Marking silence.** A degraded frame must be its microphone, so to mark a rest is to open it, which [makes the stream another's](paused-streams.md#what-did-not-help). So little of the allowance for degraded frames could be spent.
