@@ -185,8 +185,9 @@ def test_music_is_no_talker(tmp_path, monkeypatch):
 
 
 @pytest.mark.slow
-def test_memory_does_not_grow_with_the_sound(tmp_path):
+def test_memory_does_not_grow_with_the_sound(tmp_path, monkeypatch):
     """Up to the stages, whose memory is fixed. A tape that was held or mapped would add 100 MB."""
+    monkeypatch.setenv("MALLOC_MMAP_THRESHOLD_", "131072")  # or glibc keeps up to 55 MB of freed arrays, by chance
     peaks_mb, random = [], np.random.default_rng(0)
     for minutes in 2, 12:
         loudness = np.repeat(random.exponential(0.02, minutes * 480), 2000)

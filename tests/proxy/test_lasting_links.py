@@ -287,10 +287,13 @@ def test_staff_correct_retitle_find_and_share_a_meeting_and_the_guest_reads_it(h
             await answer(page, "Save")
             await expect(page.locator("#name")).to_have_text(TITLE)
             assert (await owner.request("GET", *hall.meeting))["languages"] == ["en", "de"]
+            before = await hall.transcript(owner)
             await page.click("[data-do=again]")
             async with page.expect_response(lambda it: it.request.method == "POST") as again:
                 await answer(page, "Transcribe")
-            assert len((await (await again.value).json())["lines"]) == 1
+            assert not (await (await again.value).json())["whole"]
+            after = await hall.transcript(owner)
+            assert [old["id"] == new["id"] for old, new in zip(before, after, strict=True)] == [True, False, True]
             await page.click("[data-do=share]")
             await enter(page, ".question [name=who]", NAME)
             link = await page.input_value("#guests input")
