@@ -16,7 +16,7 @@ from micmesh.client import Client, UnconfirmedError
 from micmesh.proxy.captions.board import CaptionBoard
 from tests.proxy.chromium import browser, needs_chromium
 from tests.proxy.talking_venue import SECRET, Screen, eventually, hall, servers
-from tests.proxy.test_readings import MEETING, line
+from tests.proxy.test_readings import MEETING, line, shown
 
 __all__ = ["hall", "servers"]
 
@@ -120,3 +120,12 @@ def test_a_feed_gets_a_correction_whose_proxy_stopped_just_after_storing_it(hall
                     await eventually(lambda: [it[2] for it in screen.lines] == ["right"])
 
     asyncio.run(story())
+
+
+@pytest.mark.parametrize("text", ["right", ""])
+def test_a_line_that_a_peer_sends_after_its_correction_is_not_shown_again(text):
+    heard, board = line("a", "wrong", 0, 50), CaptionBoard()
+    board.follow([replace(heard, text=text)], MEETING)
+    board.tick(MEETING)
+    board.add(heard)
+    assert shown(board) == [text] * bool(text)

@@ -95,6 +95,7 @@ class CaptionBoard:
             self._unsent.pop(caption.stream, None)
             recent = (*islice(reversed(self._lines), _HISTORY_LINES), *self._finished) if caption.sources else ()
             is_shown = _has_a_reading([*(it for it in recent if it.text), *self._corrected.values()], caption)
+            is_shown |= caption.id in self._corrected  # the store gave it before a peer did
             self._finished.append(replace(caption, text="" if is_shown else caption.text, words=()))
         else:
             self._unsent[caption.stream] = caption if caption.sure else replace(caption, text="")
