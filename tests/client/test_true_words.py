@@ -14,6 +14,7 @@ from micmesh.client.asr.whisper import Whisper
 from micmesh.lab.rooms import espeak
 
 LISTED = "Karen", "Hasan", "Andi", "ISA", "Horizon 2020", "Mr Miller", "Austria", "hypertension", "Geoffrey"
+LISTED += "Oliver", "Julia"
 
 
 @pytest.fixture(scope="module")
@@ -38,6 +39,8 @@ def text_of(reading):
         ("This is a good plan, and I agree with it.", "is a"),
         ("The money comes from Horizon 2027, and Mrs. Miller will sign for it.", "2027"),
         ("She flew to Australia to study hypotension.", "Australia"),
+        ("The doctor looked at his liver, and his heart.", "liver"),
+        ("We thank Julie for it.", "Julie"),
     ],
 )
 def test_a_listed_word_replaces_none_that_sounds_otherwise(passes, said, kept):

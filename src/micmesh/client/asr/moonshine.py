@@ -4,8 +4,8 @@ The weights come with the `moonshine-voice` package. Its own API starts dozens o
 """
 
 import math
-from collections.abc import Iterator
 from importlib.metadata import distribution
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple, Self
 
@@ -20,10 +20,10 @@ _START, _END = 1, 2
 _HEADS, _HEAD_WIDTH = 8, 36
 _MOST_TOKENS_A_SECOND = 6.5  # the authors' limit, which ends a decoder that has fallen into a loop
 _SHORTEST = RATE_HZ // 2
-_LONGEST_PIECE = 24  # bytes
 _SHORTEST_LOOP = 12  # triples of tokens
 _LEAST_SCORE_OF_REPEATS = -0.35  # spoken ones score above -0.25, and those of babble below -0.5
 _BEAM_DEPTH = 4.0  # a reading whose score is this far behind the best is dropped
+_JUDGES_WEIGHT = 2.7  # it tells like words apart less sharply than Whisper, for which `spelling` has its limits
 
 
 class _Reading(NamedTuple):
@@ -76,24 +76,26 @@ class Recogniser:
         return f"\u2581{word}".encode() in self._ids
 
     def judge(self, request: Request, language: str) -> Judge:
-        """It knows nothing of other languages, so it finds all their texts impossible."""
+        """On Whisper's scale. It knows nothing of other languages, so it finds all their texts impossible."""
         state = self._first_state(request.samples) | {"use_cache_branch": np.array([False])}
 
         def log_chance(text: str) -> float:
-            tokens = [_START, *self._longest_pieces(text), _END]
+            tokens = [_START, *self._tokens_of(text), _END]
             logits = self._decoder.run(None, state | {"input_ids": np.array([tokens[:-1]])})[0][0]
-            return float(log_softmax(logits, axis=1)[np.arange(len(logits)), tokens[1:]].sum())
+            return _JUDGES_WEIGHT * float(log_softmax(logits, axis=1)[np.arange(len(logits)), tokens[1:]].sum())
 
         return log_chance if language == "en" else lambda _: -math.inf
 
-    def _longest_pieces(self, text: str) -> Iterator[int]:
-        """Its tokens, with no letter that the model lacks."""
-        rest = text.replace(" ", "\u2581").encode()
-        while rest:
-            length = next((it for it in range(_LONGEST_PIECE, 0, -1) if rest[:it] in self._ids), 0)
-            if length:
-                yield self._ids[rest[:length]]
-            rest = rest[max(length, 1) :]
+    def _tokens_of(self, text: str) -> list[int]:
+        """By byte-pair merges, the lowest token first, and with no letter that the model lacks.
+
+        The model has only ever seen a word split this way, and finds any other split most unlikely.
+        """
+        pieces = [it.encode() for it in text.replace(" ", "\u2581")]
+        while merges := [(self._ids[a + b], at) for at, (a, b) in enumerate(pairwise(pieces)) if a + b in self._ids]:
+            token, at = min(merges)
+            pieces[at : at + 2] = [self._pieces[token]]
+        return [self._ids[it] for it in pieces if it in self._ids]
 
     def _first_state(self, samples: Samples) -> dict[str, np.ndarray]:
         """The encoded sound, and the decoder's empty caches."""
