@@ -227,12 +227,61 @@ async def test_a_phone_that_never_comes_back_costs_the_others_nothing_but_time(r
 
 
 @asynchronous
-async def test_the_only_phone_to_come_back_is_heard_from_then_on(room, monkeypatch):
-    monkeypatch.setattr("micmesh.bridge.vetting._OLDEST_S", 10)  # the table has only half a minute of sound
+async def test_the_only_phone_to_come_back_is_heard_from_then_on(room):
     await room.run_until(5)
     await room.run_until(9, away=room.phones)
     await room.run_until(30, away=room.phones[1:])
     assert_whole_and_in_time(room.phones[:1], 10, 29)
+
+
+@asynchronous
+async def test_half_of_the_phones_are_not_awaited_for_long(room):
+    await room.run_until(5)
+    await room.run_until(9, away=room.phones)
+    await room.run_until(23, away=room.phones[:2])
+    assert_whole_and_in_time(room.phones[2:], 2, 22)
+
+
+@asynchronous
+async def test_a_new_bridge_does_not_wait_long_for_phones_that_had_left(room):
+    await room.run_until(5)
+    await room.run_until(8, away=room.phones[:2])
+    await room.run_until(12, away=room.phones)
+    room.start_a_bridge()
+    await room.run_until(30, away=room.phones[:2])
+    assert_whole_and_in_time(room.phones[2:], 2, 29)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="GP1: two phones bear each other out once the wait has ended")
+@asynchronous
+async def test_two_that_left_together_and_come_back_long_before_the_rest_give_nothing_of_that(room):
+    for it in room.phones[:2]:
+        it.sound = Phone(it.seat, shape=carried).sound
+    await room.run_until(5.5)
+    await room.run_until(12, away=room.phones)
+    await room.run_until(26, away=room.phones[2:])
+    await room.run_until(31)
+    assert all(np.isnan(it.between(6, 12)).all() for it in room.phones[:2])
+
+
+@asynchronous
+async def test_a_room_of_two_phones_that_come_back_far_apart_loses_nothing(room):
+    for it in room.phones[2:]:
+        it.device.unseat()
+    await room.run_until(5, away=room.phones[2:])
+    await room.run_until(10, away=room.phones)
+    await room.run_until(24, away=room.phones[1:])
+    await room.run_until(31, away=room.phones[2:])
+    assert_whole_and_in_time(room.phones[:1], 2, 29)
+
+
+@asynchronous
+async def test_a_phone_that_comes_back_long_before_the_rest_costs_the_room_no_speech(room):
+    await room.run_until(5)
+    await room.run_until(10, away=room.phones)
+    await room.run_until(22, away=room.phones[1:])
+    await room.run_until(31.9)
+    assert not np.isnan([it.between(2, 29) for it in room.phones]).all(axis=0).any()
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="HS2: sound that waits to be vetted is only in the bridge's memory")

@@ -15,8 +15,8 @@ from micmesh.bridge.rates import SEGMENT
 from micmesh.bridge.whereabouts import Whereabouts
 from micmesh.dsp.primitives.units import RATE_HZ
 
-_FOR_A_FEW_S = 10.0  # it waits for devices that have not come back, if most have
-_OLDEST_S = KEPT_S - 15  # otherwise, until the sound is that old
+_FOR_THE_ABSENT_S = 10.0  # however many they are, since live sound queues behind a backlog that waits
+_OLDEST_S = KEPT_S - 15  # sound that is so old does not even wait for a backlog that is on its way
 _TOGETHER = 2 * RATE_HZ  # a device that fell silent earlier than that was not lost in the same outage
 
 
@@ -69,7 +69,7 @@ class Vetting:
             return {it: it in self._past.left for it in sounds}
         found = self._past.judge(sounds, clarities_of(sounds))
         alone = {it for it in found if found[it]} - self._past.left
-        is_strict = is_backlog and len(sounds) < len(company)
+        is_strict = is_backlog and len(company) > max(len(sounds), 2)  # of two, neither could outvote the other
         may_go = is_strict or len(sounds) - len(alone) >= max(len(sounds) / 2, 2)
         return {it: is_out for it, is_out in found.items() if it not in alone or (may_go and lacks[it] < 0.5)}
 
@@ -81,9 +81,8 @@ def _awaits(
     if any(it.heard_until <= stop and (it.is_used or it.is_catching_up) for it in sounding):
         return True
     wanted_until = min(stop, *(it.heard_until for it in due)) - SEGMENT // 2
-    missed = sum(it.heard_until < wanted_until for it in company)
-    has_waited = now_s > min(hold.since_s for hold in due.values()) + _FOR_A_FEW_S
-    return missed > 0 and not (has_waited and missed < len(company) / 2)
+    has_waited = now_s > min(hold.since_s for hold in due.values()) + _FOR_THE_ABSENT_S
+    return not has_waited and any(it.heard_until < wanted_until for it in company)
 
 
 def _end_the_doubt(device: Device, hold: Hold) -> None:
