@@ -1,6 +1,6 @@
 # GP1: A phone that is carried out during an outage brings the other room's sound
 
-State: fixed
+State: open for phones that come back over 10 s apart, and otherwise fixed
 
 Found by: a tester of the fixes to phones. The fix of [ED3](ED3-phones-lose-an-outage.md) caused it.
 
@@ -11,11 +11,16 @@ Found by: a tester of the fixes to phones. The fix of [ED3](ED3-phones-lose-an-o
 **A fix that fell short.** It looked at a backlog while giving it. That left the first 2 s, and all that a phone sent before two others had come back.
 
 **Fix.** Sound that is over 2.5 s old reaches a node only once it has been compared with the other devices' sound of that time (`bridge/vetting.py`). A second from elsewhere is dropped, with the one on each side.
-A backlog waits for devices that were lost in the same outage. If they do not come, lively sound that no other device bears out is dropped.
+A backlog waits up to 10 s for devices that were lost in the same outage, which to a new bridge are all that have a seat. If they do not come, lively sound that no other device bears out is dropped, unless the room has only two.
 
-**Cost.** If a few phones never come back, the room is 10 s later. If half or more do not, it is up to 105 s late. If only one of several phones has a backlog, its speech is lost, as all of it was before ED3's fix.
+**Cost.** If some phones never come back, the room is 10 s later. If only one of several phones has a backlog, its speech is lost, as all of it was before ED3's fix.
 The comparison runs on the bridge's main thread. A room of one or two phones cannot tell which has left, live or late ([ED2](ED2-a-phone-was-carried-out.md)).
 In twelve simulated rooms with no fault, nodes got no less sound than before.
+
+**What stays open.** The wait was at first 105 s if half of the phones were away. That caused [HS2](HS2-held-sound-dies-with-the-bridge.md) and [HS4](HS4-a-new-bridge-waited-for-phones-that-had-left.md), which take only ordinary faults, so it was cut. Two cases remain, each a strict expected failure. There was no time to try a fix.
+
+- Two phones that left together, and come back over 10 s before the rest, bear each other out: `test_two_that_left_together_and_come_back_long_before_the_rest_give_nothing_of_that`. The longer wait passed this test.
+- A backlog with no witness is erased, so it cannot bear out the next: `test_phones_that_come_back_singly_and_far_apart_lose_no_speech`.
 
 **Test.** `test_a_phone_that_was_carried_out_in_an_outage_gives_nothing_of_that`, and the three after it.
 

@@ -293,3 +293,13 @@ async def test_a_bridge_that_dies_while_a_backlog_waits_loses_nothing(room):
     room.start_a_bridge()
     await room.run_until(31)
     assert_whole_and_in_time(room.phones[1:], 2, 29)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="GP1: a backlog that had no witness cannot bear out a later one")
+@asynchronous
+async def test_phones_that_come_back_singly_and_far_apart_lose_no_speech(room):
+    await room.run_until(4)
+    await room.run_until(8, away=room.phones)
+    await room.run_until(19.5, away=room.phones[1:])
+    await room.run_until(31.9, away=room.phones[2:])
+    assert not np.isnan([it.between(2, 8) for it in room.phones]).all(axis=0).any()
