@@ -1,6 +1,6 @@
 # GP1: A phone that is carried out during an outage brings the other room's sound
 
-State: open for phones that come back over 10 s apart, and otherwise fixed
+State: partly fixed
 
 Found by: a tester of the fixes to phones. The fix of [ED3](ED3-phones-lose-an-outage.md) caused it.
 

@@ -1,6 +1,6 @@
 # HS2: Sound that waits for another phone is lost if the bridge dies
 
-State: open
+State: partly fixed
 
 Found by: a tester of the fix of [GP1](GP1-a-backlog-from-another-room.md), which caused it
 
