@@ -651,3 +651,5 @@ All other changes were found as strict or stricter, but for these:
 
 Two tests changed with their fixes. In `proxy/test_crossing_transcripts.py`, a line that is given up stays as a provisional one until it is read again (GA5).
 `proxy/test_connections_out.py` counts readings of the authorities by another call (UO1).
+
+One change has had no second reader. `proxy/test_named_streams.py` failed once on a busy machine, when a doubt's clip was answered "ask again". It now does so, once. What had changed the meeting just then was not traced.

@@ -24,3 +24,8 @@ Only the last was built.
 The first other correction that still has a moment of the line is in force. Its words fit only its own line, so it empties any other. A line whose own words are in force is chosen first, so that matters only where readings were cut differently.
 
 Nothing new is stored but whether a correction's line was nameless. The markers that outlast an erasure are no longer a case of their own.
+
+## Reruns at f0fd1512
+
+The scripts of TR1 to TR12, WO1, UP1, UP5, UP6, UP7, UP9 and OP1 to OP3 each held in one more run on real processes. TR11's names its meeting, since `latest` needs the gateway.
+UP3's saw its first damage found and mended, and then stopped at a file that the mending had replaced. The soak's seed 31001 showed TR15.

@@ -5,37 +5,35 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 25
+## Open: 23
 
 | Id | What happened |
 |---|---|
 | [G10](G10-missed-card-delays.md) | The survey misses some late cards, and fits the rest only roughly |
-| [GA2](GA2-a-half-refilled-room-passes-verify.md) | A dropped room that is only partly refilled passes another room's `verify` |
-| [GA3](GA3-an-unread-store-passes-for-empty.md) | A restored venue whose store is away says that it has no meetings |
-| [GA6](GA6-a-backup-across-a-close-is-called-whole.md) | A backup that runs across a close restores the meeting without its sound, and nothing says so |
-| [GP3](GP3-drops-in-an-outage-leak-a-mute.md) | A phone that drops samples in an outage sends the start of a mute |
+| [HO1](HO1-a-standing-close-of-a-muted-meeting.md) | A close that stands does not close a muted meeting |
+| [HO3](HO3-a-store-copied-from-a-living-one.md) | A store that is copied from a living server's hides that one's loss |
+| [HO4](HO4-a-standby-starts-nodes-beyond-a-split.md) | A standby starts nodes beyond a split, and the leader's side refuses a mute |
+| [HO5](HO5-an-older-unmute-after-a-confirmed-stop.md) | An older unmute switches nodes on after a confirmed stop |
+| [HS5](HS5-a-meeting-opened-in-an-outage.md) | A meeting that follows a close within one outage of the phones can lack its first 13 s |
 | [KN7, WK21](KN7-a-gateways-secrets-destroy-its-room.md) | A gateway's secrets can destroy its room's saved sound |
 | [KN14](KN14-what-an-erasure-cannot-do.md) | Limits of erasing and muting that were listed as faults |
 | [KN16](KN16-a-room-stays-ahead.md) | A room whose clock got ahead stays ahead |
-| [KN19](KN19-speech-missing-after-faults.md) | Some speech was in no stream after several faults |
 | [KN21](KN21-a-saved-came-two-minutes-late.md) | A few `saved` came over two minutes late |
 | [KN26](KN26-a-client-waited-while-others-were-served.md) | A client got nothing for 17 to 29 s while others were served |
 | [KN31](KN31-frames-wait-with-no-fault.md) | Frames come up to 9 s late with no fault |
-| [KN35](KN35-a-dozing-client-parts-the-clocks.md) | A dozing Wi-Fi client stops all filtering, and can part the clocks |
 | [KN42](KN42-separate-finds-a-talker-too-many.md) | `separate` can find one talker too many |
 | [KN46](KN46-a-mute-after-hundreds.md) | A mute costs more with each earlier one of its meeting |
 | [KN48](KN48-other-voices-and-wrong-words.md) | Other voices leak in, and one word in seven is wrong |
 | [O311](O311-more-talkers-than-nodes.md) | A talker for whom no node is left has no stream |
 | [O350](O350-withheld-early-by-every-clock.md) | Sound that every clock dated too early is withheld before the room's retention is over |
+| [PH4](PH4-a-round-trip-gets-phones-left-out.md) | On uneven Wi-Fi, the wait for an answer costs phones half their gain |
 | [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
 | [SP5](SP5-a-remark-that-no-tracker-hears.md) | A remark that no tracker hears is still in no stream |
-| [WK39](WK39-phones-cannot-check-the-host.md) | With no certificate, phones cannot check the host |
+| [ST6](ST6-an-erasure-waits-for-the-second-look.md) | After an outage, an erasure withholds everybody's speech for a minute or more |
 | [WK40](WK40-phones-beside-other-nodes.md) | Phones are not kept in step with other machines' nodes |
-| [WK47](WK47-outputs-leave-out-late-speech.md) | An output leaves out speech that is over 300 ms old |
-| [WO2](WO2-a-rare-word-becomes-a-name.md) | A rare word can still become a listed name |
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 
-## Partly fixed: 54
+## Partly fixed: 55
 
 | Id | What happened |
 |---|---|
@@ -52,30 +50,28 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [G2](G2-dropped-samples.md) | After a card dropped samples, 1.6 s of sound were given as another moment's |
 | [G3, A13](G3-A13-clocks-kept-their-errors.md) | A clock kept its error for ever |
 | [G8](G8-the-survey-misfires.md) | The survey took prompt cards for late ones |
-| [GA5](GA5-lost-sound-is-served-as-silence.md) | A clip of lost sound is silence, and transcribing it again gives up its lines |
 | [GP1](GP1-a-backlog-from-another-room.md) | A phone that is carried out during an outage brings the other room's sound |
-| [GS5](GS5-an-unmute-that-started-nothing.md) | An unmute was confirmed while no gateway could start the nodes |
 | [H2, A12](H2-A12-a-link-was-never-told.md) | A talker was recognised, and nobody was told |
 | [H103](H103-a-leavers-stream-waited-as-their-successors.md) | A leaver's stream took their successor's first turn, and then waited in silence |
 | [H106](H106-a-remark-under-the-loudspeakers.md) | The presenter outweighed a short remark, whose stream then stayed silent |
 | [H107](H107-a-presenter-had-two-streams.md) | A presenter had two streams, each silent at times |
+| [HS2](HS2-held-sound-dies-with-the-bridge.md) | Sound that waits for another phone is lost if the bridge dies |
 | [KN18](KN18-sound-that-no-node-had-written.md) | Sound that no node had written goes when they all reboot |
+| [KN19](KN19-speech-missing-after-faults.md) | Some speech was in no stream after several faults |
 | [KN28](KN28-a-takeover-joined-two-people.md) | A takeover joined two people |
+| [KN35](KN35-a-dozing-client-parts-the-clocks.md) | A dozing Wi-Fi client stops all filtering, and can part the clocks |
 | [KN37](KN37-phones-out-of-step.md) | Phones can be out of step, and one early phone got all the others left out |
 | [L1](L1-neighbours-lose-their-streams.md) | In an echoing hall, people who sit still lose their streams |
-| [L2](L2-late-senders-taken-for-a-queue.md) | A room stayed at congestion level 5 after an overload |
 | [L6](L6-strangers-at-enrolment-and-ports.md) | A stranger could be approved, take new nodes, or race for a port |
 | [L12](L12-over-4-mbps-for-a-second.md) | A room can offer over 4,000 kbps in its worst second |
 | [N134](N134-a-dropout-lowers-the-floor.md) | One microphone that was faint for a second took away the gain of all talkers |
 | [N161](N161-withdrawn-in-an-outage-and-restored.md) | A code that was replaced while the archive was away came back with a restore |
 | [O142](O142-a-noise-gate-degraded-most-frames.md) | Behind noise gates most frames were degraded |
 | [O143](O143-one-of-two-talkers-lost-in-an-outage.md) | Of two people who spoke at once in an outage, one was often not captioned |
-| [O221](O221-a-run-that-ends-just-after-a-long-outage.md) | A run of the lab that ends just after a long outage lacks that outage's sound |
 | [O240](O240-a-click-between-plain-frames.md) | A faint click between two plain frames cost a very clean microphone its 1 dB |
 | [O303](O303-a-starved-venue-ends-unsaved.md) | A starved venue of 1,020 nodes ended with frames unsaved |
 | [O312](O312-a-talker-found-again-after-a-jam.md) | A talker who is found anew after a jam may have the jam's speech twice |
 | [P61](P61-neighbours-behind-a-roving-microphone.md) | Neighbours who pass a roving microphone get each other's streams |
-| [PH3](PH3-a-new-talker-is-taken-for-a-slip.md) | A new talker is taken for a phone's slip |
 | [Q31](Q31-late-sound-outlives-the-rooms-retention.md) | Sound that keepers hand over late outlives the room's retention |
 | [Q604](Q604-islands-found-the-same-talkers.md) | After every node reboots in a jam, some speech comes more than once |
 | [Q605](Q605-no-close-after-a-long-run-of-faults.md) | After a long run of faults, no client was told that the lab's room had closed |
@@ -86,8 +82,11 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [TK4](TK4-one-talkers-file-had-anothers-turn.md) | One talker's file had another's turn |
 | [U50](U50-a-suspended-machine.md) | A machine that was suspended took the room's time back |
 | [U52](U52-a-microphone-that-dies.md) | A microphone that dies in mid-speech takes two seconds of its talker with it |
+| [UC7](UC7-a-hosts-restart-lost-its-devices-speech.md) | A restart of `micmesh host` lost speech that its devices had |
 | [V70](V70-a-stream-waited-for-its-best-microphone.md) | A stream waited for its best microphone without end |
 | [W70](W70-alike-voices-became-one-person.md) | Two people whose voices are alike were taken for one |
+| [WK47](WK47-outputs-leave-out-late-speech.md) | An output leaves out speech that is over 300 ms old |
+| [WO2](WO2-a-rare-word-becomes-a-name.md) | A rare word can still become a listed name |
 | [X4](X4-the-best-microphone-coordinates.md) | A fallback is far below the best microphone |
 | [X5](X5-too-many-streams-in-an-echoing-room.md) | Three talkers got up to eight streams, and their heads were overloaded |
 | [X21](X21-nobody-is-found-in-a-jam.md) | Speech is lost if every node reboots in a jam |
@@ -109,7 +108,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 706
+## Fixed: 745
 
 | Id | What happened |
 |---|---|
@@ -235,15 +234,21 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [G9](G9-false-alarms-of-the-checker.md) | The checker failed frames that were right |
 | [G11](G11-the-rate-of-room-time.md) | Room time's rate ran away while masters kept dying |
 | [GA1](GA1-an-erasure-takes-a-missing-objects-bystanders.md) | Erasing a talker destroys everybody's speech in an object that could be restored |
+| [GA2](GA2-a-half-refilled-room-passes-verify.md) | A dropped room that is only partly refilled passes another room's `verify` |
+| [GA3](GA3-an-unread-store-passes-for-empty.md) | A restored venue whose store is away says that it has no meetings |
 | [GA4](GA4-a-store-under-another-token-passes-for-read.md) | A backup that is restored under another archive token brings revoked tokens back |
+| [GA5](GA5-lost-sound-is-served-as-silence.md) | A clip of lost sound is silence, and transcribing it again gives up its lines |
+| [GA6](GA6-a-backup-across-a-close-is-called-whole.md) | A backup that runs across a close restores the meeting without its sound, and nothing says so |
 | [GO1](GO1-a-doubt-plays-an-erased-talker.md) | A doubt's clip played an erased talker |
 | [GO2](GO2-a-paused-proxy-serves-a-revoked-token.md) | A paused proxy went on giving a revoked token live sound |
 | [GO3](GO3-another-room-vouches-for-a-code.md) | Another room's gateway vouched for an old code |
 | [GO4](GO4-no-such-meeting-by-the-archive.md) | A proxy that reached only the archive said that an open meeting did not exist |
 | [GO5](GO5-a-room-that-was-not-given.md) | A proxy confirmed `--private` in a room whose gateway it had not been given |
 | [GP2](GP2-most-phones-leave-and-the-meeting-is-lost.md) | When most phones are carried out, the rest of the meeting is lost |
+| [GP3](GP3-drops-in-an-outage-leak-a-mute.md) | A phone that drops samples in an outage sends the start of a mute |
 | [GS1, GS2](GS1-GS2-two-needless-waits.md) | With most nodes off, a room waited ten minutes for nothing |
 | [GS3](GS3-a-restart-forgot-the-split.md) | A gateway that started again during a split forgot that it was on the smaller side |
+| [GS5](GS5-an-unmute-that-started-nothing.md) | An unmute was confirmed while no gateway could start the nodes |
 | [GV1](GV1-an-export-moved-words-to-the-neighbour.md) | An export cut a talker's words out of her file |
 | [GV2](GV2-a-second-search-doubted-the-meeting.md) | A second proxy's search withheld the rest of the meeting |
 | [GV3](GV3-a-guessed-talkers-remarks-survived.md) | A guessed talker's nameless remarks outlived her erasure |
@@ -269,6 +274,9 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [H102](H102-a-stand-in-head-made-a-stranger.md) | A head that stood in made a stranger of its talker |
 | [H104](H104-a-talker-recalled-twice-crashed-the-coordinator.md) | A talker who was recalled twice crashed the coordinator |
 | [H105](H105-a-moments-stranger-waited-for-good.md) | A presenter sounded like a stranger for 3 s, and that stream then waited in silence |
+| [HS1](HS1-the-last-phone-is-blanked-for-good.md) | If only one phone came back from an outage, the room stayed deaf |
+| [HS3](HS3-the-mix-repeated-words.md) | The mix repeated scraps of a talker's words, 5 s later and 10 dB too loud |
+| [HS4](HS4-a-new-bridge-waited-for-phones-that-had-left.md) | After a restart of the bridge, the room was 105 s late if half of its phones had left |
 | [I1](I1-silence-after-a-split.md) | After a split, clients fell silent and history hid saved frames |
 | [I2](I2-a-stale-standby-switched-microphones-on.md) | A stale standby switched the microphones on after a confirmed close |
 | [I3](I3-a-slow-name-stops-everything.md) | One slow host name shut out all clients, and stopped saving |
@@ -317,6 +325,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [KN51](KN51-an-old-journal-was-taken-over-again.md) | A gateway with an old journal took a closed meeting's streams over again |
 | [KN54](KN54-fresh-stories-failed.md) | One fresh story in 200 to 700 failed, so any change could turn a pinned one |
 | [KN55](KN55-tests-skipped-in-silence.md) | CI skipped tests in silence |
+| [L2](L2-late-senders-taken-for-a-queue.md) | A room stayed at congestion level 5 after an overload |
 | [L3](L3-a-server-takes-all-memory.md) | One flipped bit made an archive server take all memory |
 | [L4](L4-decoded-again.md) | A rescued frame that was decoded again could fail a whole export |
 | [L5](L5-an-idle-rooms-time-went-back.md) | An idle room's time could go back after a blackout |
@@ -515,6 +524,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [O207](O207-nodes-erase-a-blind-span.md) | Nodes erased another meeting's unfetched speech for a tombstone that named a stream |
 | [O208](O208-a-backup-with-two-blind-spans.md) | A backup switched the microphones on after a confirmed close |
 | [O220](O220-a-talker-in-another-time-base.md) | A talker was lost while the gateway followed a lone node's time base |
+| [O221](O221-a-run-that-ends-just-after-a-long-outage.md) | A run of the lab that ends just after a long outage lacks that outage's sound |
 | [O222](O222-a-talker-who-left-after-a-blind-spell.md) | A talker who was found as a blind spell ended, and left at once, was in no stream |
 | [O223](O223-frames-waited-for-the-lease-in-a-jam.md) | In a jam, frames waited up to 0.4 s for the lease though the archive answered |
 | [O224](O224-a-birth-dated-to-before-an-outage.md) | A talker who came and went in an outage was in no stream if their birth was dated to before it |
@@ -567,6 +577,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [OR11](OR11-a-cleared-name-joins-two-talkers.md) | Clearing a name joined two talkers for good |
 | [OR12](OR12-erased-lists-other-meetings.md) | A meeting's `erased` had other meetings' times |
 | [OR13](OR13-a-late-approval.md) | A repeated change of nodes was made again after the gateway had restarted |
+| [OR14](OR14-a-carried-stop-had-an-old-floor.md) | A stop that a second proxy carried over withheld 21 s from before it |
 | [P60](P60-a-talker-who-broke-in-was-muted.md) | A talker who broke in on the loudspeakers was muted |
 | [PG1](PG1-a-line-that-was-given-away.md) | Erasing a talker destroyed a line that staff had given to another |
 | [PG3](PG3-the-poster-stuck-on-private.md) | A poster's page stuck on a private meeting |
@@ -580,6 +591,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [PG13](PG13-an-open-form-undid-a-correction.md) | A form that was left open undid a colleague's correction |
 | [PH1](PH1-a-phone-takes-only-its-first-channel.md) | A phone's page took only the first channel |
 | [PH2](PH2-a-device-gets-anothers-node.md) | After a restart a device could get another's node |
+| [PH3](PH3-a-new-talker-is-taken-for-a-slip.md) | A new talker is taken for a phone's slip |
 | [Q1](Q1-a-deletion-took-the-next-meeting.md) | `archive delete --all` destroyed what the room said next |
 | [Q2](Q2-a-restored-meeting-ended-too-early.md) | A restored meeting was deleted with 200, and its sound stayed |
 | [Q3](Q3-a-backup-switched-the-microphones-on.md) | A backup switched the microphones on after a confirmed close |
@@ -678,6 +690,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [ST2](ST2-a-dead-head-was-asked-first.md) | A dead head was asked for a frame that its partner had |
 | [ST3](ST3-a-plan-with-two-dates.md) | A plan that had two dates came again after the next one |
 | [ST4](ST4-a-remark-fell-between-two-connections.md) | A resumed client never got a nameless stream |
+| [ST5](ST5-kept-sound-was-listed-as-erased.md) | A meeting listed moments as erased whose sound was kept and served |
 | [T1](T1-an-older-plan-after-the-greeting.md) | A fresh client that resumed at once was taken back to an older plan |
 | [T2](T2-owed-sound-from-before-a-client-joined.md) | A resumed client missed owed sound from before it had joined |
 | [T3](T3-saves-of-owed-sound.md) | A client that named only frames missed the `saved` events of owed sound |
@@ -730,6 +743,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [TR12](TR12-a-correction-missed-a-screen.md) | A correction missed the readers of a proxy that had captioned for itself |
 | [TR13](TR13-a-draft-became-a-second-line.md) | A leftover draft became a second line |
 | [TR14](TR14-an-undone-correction-stayed-on-screens.md) | A correction that was undone stayed on the screens |
+| [TR15](TR15-an-unconfirmed-correction-missed-the-feeds.md) | A correction that was stored, and not confirmed, reached no feed |
 | [U1](U1-a-private-stretch-on-the-poster.md) | What was said in private appeared on the room's links |
 | [U2](U2-a-correction-missed-its-readers.md) | A correction did not reach an open meeting's readers |
 | [U3](U3-a-phone-kept-a-corrected-line.md) | A phone that came back kept a line that had been corrected |
@@ -749,6 +763,27 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [U60](U60-an-upgrade-asked-a-mover-too-soon.md) | An upgrade asked a mover too soon |
 | [U70](U70-a-phone-sent-the-room-onto-the-network.md) | A phone sent the whole room onto the network |
 | [U71](U71-a-slip-with-no-witness.md) | A suspected slip with no witness raised an error |
+| [UC1](UC1-an-emptied-line-moved-back.md) | Taking a moved line's words out put its sound back in the wrong talker's files |
+| [UC2](UC2-a-preview-missed-a-line-given-away.md) | An erasure's preview said that nothing would be withheld |
+| [UC3](UC3-a-kept-line-blinked.md) | A kept line of an erased talker's stream blinked, and its sound stopped |
+| [UC4](UC4-a-correction-wiped-the-poster.md) | After any correction, a poster's readers lost their lines at the close |
+| [UC5](UC5-the-poster-wiped-other-readers.md) | Putting a public meeting on the poster wiped every screen and phone |
+| [UC6](UC6-outputs-were-too-loud-after-a-quiet-minute.md) | After a quiet minute, outputs were 11 to 15 dB too loud |
+| [UK1](UK1-a-cut-off-gateway-confirmed-a-mute.md) | A gateway that was cut off confirmed a mute while every node listened |
+| [UK2](UK2-a-mute-was-refused-in-a-split.md) | A mute was refused with 404 while the room listened |
+| [UK3](UK3-a-held-unmute-undid-a-mute.md) | An unmute that waited at a paused proxy undid a later mute |
+| [UK4](UK4-speech-before-a-mute-was-called-deleted.md) | Speech from before a mute was called `deleted` to live clients |
+| [UK5](UK5-a-close-that-stood-only-muted.md) | A close that was said to stand only muted |
+| [UK6](UK6-hours-lost-a-gateways-outage.md) | With no proxy, a meeting outlasted its hours after a gateway's outage |
+| [UO1](UO1-a-renewal-stops-saving.md) | Renewing self-signed certificates stopped saving, or mutes |
+| [UO2](UO2-host-trusts-only-its-archive.md) | Under `micmesh host`, captions could not fetch their model |
+| [UO3](UO3-versioning-just-turned-on.md) | A deletion ended in a bucket that had just become versioned |
+| [UO4](UO4-versioning-with-least-rights.md) | A versioned bucket passed its trial if its versions could not be read |
+| [UO5](UO5-an-emptied-file-stays.md) | A second deletion left its sound in NATS's files for two minutes |
+| [UO6](UO6-copied-stores-share-an-id.md) | Stores that were restored from one backup passed for one store |
+| [UO7](UO7-a-refused-reload-is-believed.md) | One refused reload left an archive server full with its disk free |
+| [UO8](UO8-a-closed-meeting-got-speech-twice.md) | A closed meeting got 11 s twice, and was then withheld |
+| [UO9](UO9-an-invalid-certificate-is-served.md) | A good certificate was given up for one that was not valid |
 | [UP1](UP1-a-refilled-server-lacked-transcripts.md) | A refilled server got no transcripts |
 | [UP2, UP4](UP2-a-change-of-the-secret-undoes-orders.md) | A change of the venue's secret brought old titles, codes and links back |
 | [UP3, TR3](UP3-damage-passed-for-no-text.md) | A damaged or lost transcript passed for none |
@@ -766,6 +801,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [V51](V51-limits-with-no-alarm.md) | A room could pass its limits with no alarm |
 | [VC1](VC1-a-wrong-stored-rate-was-kept-too-long.md) | A stored rate of another crystal was kept too long |
 | [VC2](VC2-a-paused-talker-got-a-blind-spell.md) | A paused talker's next stream had another person's speech from a blind spell |
+| [VN1](VN1-a-new-coordinator-heard-every-track.md) | A new coordinator opened streams for talkers who were silent |
+| [VN2](VN2-a-faint-chance-used-up-a-doubt.md) | A faint chance of speech used up the time in which a doubt passes the gate |
 | [W50](W50-first-words-matched-anybody.md) | A stream born of one word was given to the next stranger |
 | [W51](W51-a-head-muted-a-place-that-the-tracker-heard.md) | A head muted a place that the tracker heard |
 | [W52](W52-a-stream-was-muted-as-it-moved.md) | A stream was muted as it moved |
@@ -781,6 +818,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [WK33](WK33-a-doubted-voice-is-overheard.md) | A talker whose stream was in doubt could be heard in the others |
 | [WK35](WK35-old-names-stayed-on-the-servers.md) | Names that format 3 had erased stayed on the servers' disks |
 | [WK37](WK37-a-reading-ends-early.md) | A gateway's reading could end early with no gap |
+| [WK39](WK39-phones-cannot-check-the-host.md) | With no certificate, phones cannot check the host |
 | [WK46](WK46-a-span-had-outside-words.md) | A span's transcript had corrected words from outside it |
 | [WK55](WK55-a-host-could-not-give-its-cards-delay.md) | `micmesh host` could not give its cards' delay |
 | [WK58](WK58-the-figures-left-out-the-ghosts.md) | The figures said that a real day broke no other promise |

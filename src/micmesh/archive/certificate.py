@@ -45,6 +45,8 @@ def trust_too(certificate: Path, bundle: Path) -> None:
     """For this process and its children. Some libraries trust only SSL_CERT_FILE, so the `bundle` has the usual too."""
     usual = ssl.get_default_verify_paths().cafile
     trusted = Path(usual).read_bytes() if usual and Path(usual) != bundle.resolve() else b""
+    for folder in filter(None, os.environ.get("SSL_CERT_DIR", "").split(os.pathsep)):
+        trusted += b"".join(b"\n" + it.read_bytes() for it in Path(folder).glob("*.[0-9]") if it.is_file())
     own = x509.load_pem_x509_certificate(certificate.read_bytes()).public_bytes(Encoding.PEM)
     durable.replace_file(bundle, own + trusted)
     os.environ["SSL_CERT_FILE"] = str(bundle.resolve())
