@@ -138,6 +138,7 @@ def test_a_reload_that_nats_refuses_is_tried_again(tmp_path, monkeypatch):
 
 def test_a_host_that_trusts_its_archive_still_trusts_what_it_did(tmp_path, monkeypatch):
     monkeypatch.setenv("SSL_CERT_FILE", str(self_signed(tmp_path / "hub.pem")))
+    monkeypatch.setenv("SSL_CERT_DIR", str(self_signed(tmp_path / "0a1b2c3d.0").parent))
     write_certificate(archive := tmp_path / "archive.pem", TOKEN, ["127.0.0.1"])
     trust_too(archive, tmp_path / "authorities.pem")
-    assert ssl.create_default_context(cafile=os.environ["SSL_CERT_FILE"]).cert_store_stats()["x509"] == 2
+    assert ssl.create_default_context(cafile=os.environ["SSL_CERT_FILE"]).cert_store_stats()["x509"] == 3
