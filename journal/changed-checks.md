@@ -653,3 +653,18 @@ Two tests changed with their fixes. In `proxy/test_crossing_transcripts.py`, a l
 `proxy/test_connections_out.py` counts readings of the authorities by another call (UO1).
 
 One change has had no second reader. `proxy/test_named_streams.py` failed once on a busy machine, when a doubt's clip was answered "ask again". It now does so, once. What had changed the meeting just then was not traced.
+
+## A second reading of a3792274 to aa9e937b
+
+| Check | What is easier | Needed? |
+|---|---|---|
+| `test_remarks.py`, KN18 | Its expected failure moved from 11.5 s to 11.8 s, though 11.5 s still fails. | No |
+| `audit/` | Runs no longer stop 10 s after the sound. The checker has `saved_late` for that limit, and the audit has nothing. | No |
+| The explorer, and `test_owed_sound.py` | Closing may take longer. | Yes, by O221 |
+| `test_mixer.py`, `test_unheard_speech.py` | They expect late sound, and sound from just before an outage. | Yes, by their fixes |
+| `test_door.py`, a slow reader in a mute | It is dropped, and gets no gap. | Yes, by UK4 |
+| `test_crossing_transcripts.py` | A line that is given up stays. | Yes, by GA5 |
+| Two walk-throughs with phones | They use `--insecure-phones`. | Yes, by WK39 |
+| `test_fuzz.py`, the epoch rule | Stale frames are injected, so it no longer shows that drawn schedules find that bug. | Its 100 seeds no longer did. |
+
+The rest were found as strict or stricter. Later changes to `phones/test_backlogs.py` and `proxy/test_after_a_correction.py` have not been read.

@@ -89,3 +89,8 @@ Neither ends the jumps, and both join two people, probably since a short piece o
 | X5: a place beside a talker's waits 1.6 s for its stream | 74, 30 | 2, 4 | 2, 3 | 5.7, 16.1 | No change |
 | W70: always ask e^8 to join two persons | 77, 30 | 3, 4 | 2, 3 | 5.7, 16.3 | W70's still fails. |
 | F4: ask only e^5 at a far seat, once both have said 10 s | 77, 30 | 3, 4 | 2, 3 | 5.7, 16.3 | F4's still fails, and two alike voices no longer keep their streams. |
+
+## Where workshop 900713 went wrong
+
+It misses 7 times at b06a094d, and 244 at the next commit, 9b8003e3, which lets a frame that is sent in doubt pass the gate.
+It then misses 110 times at d97d9038, 357 at 8517ef85, 802 at 25764a52 and 1,019 at f83683ec. Each run used its own commit's checker. It is one room, so the later rises are tied to no single commit.
