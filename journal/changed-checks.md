@@ -652,13 +652,13 @@ All other changes were found as strict or stricter, but for these:
 Two tests changed with their fixes. In `proxy/test_crossing_transcripts.py`, a line that is given up stays as a provisional one until it is read again (GA5).
 `proxy/test_connections_out.py` counts readings of the authorities by another call (UO1).
 
-One change has had no second reader. `proxy/test_named_streams.py` failed once on a busy machine, when a doubt's clip was answered "ask again". It now does so, once. What had changed the meeting just then was not traced.
+`proxy/test_named_streams.py` failed once on a busy machine, when a doubt's clip was answered "ask again". Letting the test ask again was easier, and is undone. What had changed the meeting just then was not traced.
 
 ## A second reading of a3792274 to aa9e937b
 
 | Check | What is easier | Needed? |
 |---|---|---|
-| `test_remarks.py`, KN18 | Its expected failure moved from 11.5 s to 11.8 s, though 11.5 s still fails. | No |
+| `test_remarks.py`, KN18 | Its expected failure moved from 11.5 s to 11.8 s, though 11.5 s still fails. | No. Both are now played. |
 | `audit/` | Runs no longer stop 10 s after the sound. The checker has `saved_late` for that limit, and the audit has nothing. | No |
 | The explorer, and `test_owed_sound.py` | Closing may take longer. | Yes, by O221 |
 | `test_mixer.py`, `test_unheard_speech.py` | They expect late sound, and sound from just before an outage. | Yes, by their fixes |

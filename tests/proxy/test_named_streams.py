@@ -144,11 +144,7 @@ def test_an_archivist_hears_what_is_in_doubt_and_a_guest_is_not_told_of_it(hall)
             with pytest.raises(UnconfirmedError, match="only withheld"):
                 await client.request("DELETE", *hall.meeting, "talkers", "1")
             path = *hall.meeting, "doubts", next(iter((await client.request("GET", *hall.meeting))["doubts"])), "audio"
-            try:
-                await client.download(clip := BytesIO(), *path)
-            except InputError as error:  # the erasure may still be under way
-                assert "ask again" in str(error)
-                await client.download(clip := BytesIO(), *path)
+            await client.download(clip := BytesIO(), *path)
             sound, rate_hz = soundfile.read(BytesIO(clip.getvalue()))
             assert 2.5 < len(sound) / rate_hz < 4 and sound.any()
             for asking, why in (
