@@ -1,6 +1,6 @@
 # HO3: A store that is copied from a living server's hides that one's loss
 
-State: open
+State: fixed
 
 Found by: a tester of the fixes of orders and stores, on real processes
 
@@ -8,8 +8,12 @@ Found by: a tester of the fixes of orders and stores, on real processes
 
 **Cause.** A copy has the ids that UO6's fix added, and an older backup lacks them.
 
-**Fix.** None has been tried. A server could replace its own id from time to time, so that only a shared store has the newest.
+**Fix.** A server that learns of an id which its own store lacks registers its store as "the one with my id and without that one". A copy gets its new server's id, and so never answers to that.
+Replacing each server's id from time to time was not built, since every backup would then lack the newest.
 
-**Cost.** Not known.
+**What it cannot see.** If the original's server never runs again after the copy is first used, the copy is that store restored, and the original is one more backup. For the same reason HO2 stays:
+a store that is restored from a backup with fewer ids cannot be told from a copy whose original still exists, so a person is asked. The message and the manual now name that case.
 
-**Test.** None yet.
+**Cost.** A room's rules have one more entry for each id of each other store.
+
+**Test.** `tests/archive/test_forgotten_stores.py::test_a_store_is_missed_though_another_server_was_given_a_copy_of_it`

@@ -2,9 +2,11 @@
 
 import asyncio
 import shutil
+from contextlib import aclosing
 
 import pytest
 
+from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.tiers.keyring import share_keys
 from micmesh.archive.tiers.objects import Keys
 from tests.archive.fir import archive_command
@@ -91,3 +93,32 @@ def test_a_store_is_missed_though_the_others_were_restored_from_the_same_backup(
         servers.kill(0, wipe=True)
         asyncio.run(servers.restart(0))
         assert eventually(lambda: archive_command("scrub", servers) and "FORGOTTEN" in capsys.readouterr().out, 30)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("keeps_its_store", [False, True])
+def test_a_store_is_missed_though_another_server_was_given_a_copy_of_it(tmp_path, keeps_its_store, capsys):
+    def start_anew(index, store=None):
+        servers.kill(index, wipe=True)
+        servers.options = ["--rooms", "fir", *AT_ONCE, *(["--store", store] if store else [])]
+        asyncio.run(servers.restart(index))
+
+    async def is_told_from_the_copy():
+        async with aclosing(RoomArchive(servers.urls, "fir", servers.token)) as archive:
+            await archive.union.look()
+            return any(" " in it.id and it.place == str(big) for it in archive.union.rules.stores)
+
+    (big := tmp_path / "big").mkdir()
+    with TieredServers(tmp_path, *AT_ONCE) as servers:
+        start_anew(0, big)
+        record(servers.urls, seconds=660)
+        assert eventually(lambda: any(big.glob("fir/*/[0-9]*")) and archive_command("scrub", servers) == 0)
+        assert eventually(lambda: len([*big.glob("id_*")]) == 2)
+        start_anew(1, shutil.copytree(big, tmp_path / "copy"))
+        assert eventually(lambda: archive_command("scrub", servers) == 0)
+        eventually(lambda: asyncio.run(is_told_from_the_copy()), 30)
+        start_anew(0, big if keeps_its_store else None)
+        if keeps_its_store:
+            assert eventually(lambda: archive_command("scrub", servers) == 0, 30)
+        else:
+            assert eventually(lambda: archive_command("scrub", servers) and "FORGOTTEN" in capsys.readouterr().out, 30)

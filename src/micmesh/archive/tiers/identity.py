@@ -5,6 +5,7 @@ an object. A server takes it, or draws it, when it first finds or puts anything 
 """
 
 import asyncio
+import math
 import os
 import re
 import time
@@ -13,6 +14,7 @@ from contextlib import asynccontextmanager, nullcontext, suppress
 from pathlib import Path
 
 from micmesh import durable
+from micmesh.archive.replica import WITHOUT, is_id_of
 from micmesh.archive.tiers.store import Store, StoreError
 
 _ID = re.compile(r"id_[a-f0-9]{16}")
@@ -27,18 +29,23 @@ class KnownStore:
         self._id = memory.read_text(errors="replace") if memory.exists() else ""
         self._own = memory.with_suffix(".own")
         self._ids: list[str] = []  # with those of its other servers, and of the stores that were moved into it
+        self._heard_of: set[str] = set()
         self._listed_at_s = 0.0
         self._adopting = asyncio.Lock()
 
-    async def outer(self) -> tuple[list[str], str]:
-        """All its ids, and its place, if it has both. Raises StoreError."""
+    async def outer(self, in_use: list[str]) -> tuple[list[str], str]:
+        """All its ids, and its place, if it has both. `in_use` are those of every server's store. Raises StoreError."""
+        if not self._heard_of.issuperset(in_use):
+            self._heard_of, self._listed_at_s = self._heard_of.union(in_use), -math.inf
         if self._id and self._place and not (self._ids and time.monotonic() < self._listed_at_s + _LIST_EVERY_S):
             self._listed_at_s = time.monotonic()
             with suppress(StoreError) if self._ids else nullcontext():
+                others = {*self._heard_of}  # from before the listing, so that a shared store has them by then
                 ids = {*filter(_ID.fullmatch, await self.names(""))}
                 with suppress(StoreError):  # it may be full
-                    ids.add(await self._sign(ids))
-                self._ids = sorted(ids)
+                    ids.add(own := await self._sign(ids))
+                    others |= {own + WITHOUT + it for it in filter(_ID.fullmatch, others)}
+                self._ids = sorted(ids | {it for it in others if is_id_of(it, ids)})
         return self._ids, self._place
 
     async def _sign(self, ids: set[str]) -> str:

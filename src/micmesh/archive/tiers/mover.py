@@ -84,7 +84,7 @@ class Mover:
         files: Files,
         store: RoomStore,
         kept_pages: int = RECENT_PAGES,
-        outer: Callable[[], Awaitable[tuple[list[str], str]]] | None = None,
+        outer: Callable[[list[str]], Awaitable[tuple[list[str], str]]] | None = None,
     ) -> None:
         """The newest `kept_pages` stay in NATS, so that a gateway starts and saves without the store.
 
@@ -268,8 +268,8 @@ class Mover:
 
     async def _with_its_store(self, state: State) -> State:
         """A server that has its disk leaves a store only if that is empty, or a person has given it up."""
-        ids, place = await self._outer() if self._outer else ([], "")
         rules = state.rules
+        ids, place = await self._outer([it.id for it in rules.stores if it.place]) if self._outer else ([], "")
         for id in *state.outer_ids, *ids:
             rules = rules.with_store(id, place if id in ids else "")
         return msgspec.structs.replace(state, rules=rules, outer_ids=tuple(ids))
