@@ -15,8 +15,8 @@
 #include <string.h>
 
 enum { ID_BYTES = 8, KEY_BYTES = 32, NONCE_BYTES = 12, HEAD_BYTES = ID_BYTES + NONCE_BYTES, MOST_BYTES = 1400 };
-enum { MOST_SAMPLES = 640, REPORT_EVERY_MS = 200, PROMPTLY_EVERY_MS = 15, STALL_MS = 300 };
-enum { SPEED = 4, MOST_SAMPLES_A_SECOND = 128000, BURST_S = 2, AN_ORDER_MS = 250, AGAIN_S = 2 }; /* for a backlog */
+enum { MOST_SAMPLES = 640, REPORT_EVERY_MS = 200, PROMPTLY_EVERY_MS = 15, STALL_MS = 300, CAUGHT_UP_MS = 200 };
+enum { SPEED = 4, MOST_SAMPLES_A_SECOND = 128000, BURST_S = 2, AN_ORDER_MS = 250 }; /* for a backlog */
 enum { LISTENING, STOPPED, STARTING, REFUSED, DISMISSED };
 
 typedef struct {
@@ -37,6 +37,8 @@ typedef struct {
     bool is_adrift;          /* it has not been answered since it began or stalled */
     bool is_open;            /* its window may grow */
     uint64_t floor;          /* while it is shut, the least start of the next */
+    bool has_stalled;        /* since its last report */
+    uint64_t stalled_at, stalled_at_ms;
     uint64_t allowance, reported, busy_until;
     uint64_t captured_at_ms, report_at_ms;
 } Device;
@@ -89,10 +91,10 @@ static void send_report(const Device *device) {
     seal_and_send(device, datagram, put(put(end, device->position, 8), device->challenge, 8));
 }
 
-/* Nothing that has been captured so far will ever be sent. */
-static void stop_sending(Device *device) {
+/* Nothing that was captured before that position will ever be sent. */
+static void stop_sending(Device *device, uint64_t position) {
     device->is_open = false;
-    device->floor = device->position;
+    device->floor = most(device->floor, position);
     device->is_adrift = true;
     device->stop = device->reported = device->busy_until = 0;
 }
@@ -101,7 +103,7 @@ static void stop_sending(Device *device) {
 bool device_begin(Device *device) {
     if (sodium_init() < 0) return false;
     randombytes_buf(&device->run, sizeof device->run);
-    stop_sending(device);
+    stop_sending(device, device->position);
     device->state = STARTING;
     return true;
 }
@@ -109,13 +111,21 @@ bool device_begin(Device *device) {
 /* Give it every sample, also while the room is not listening, some 10 ms at a time. */
 void device_capture(Device *device, const int16_t *samples, size_t count, uint64_t now_ms) {
     if (now_ms > device->captured_at_ms + STALL_MS) { /* the count is behind the present, until the backlog has passed */
-        stop_sending(device);
+        if (!device->has_stalled) device->stalled_at = device->position, device->stalled_at_ms = device->captured_at_ms;
+        device->has_stalled = true;
         device->report_at_ms = now_ms + STALL_MS;
     }
     device->captured_at_ms = now_ms;
     for (size_t i = 0; i < count; i++) device->ring[device->position++ % device->ring_samples] = samples[i];
     const uint64_t rate_hz = device->rate_hz, earned = count * least(SPEED * rate_hz, MOST_SAMPLES_A_SECOND) / rate_hz;
     device->allowance = least(device->allowance + earned, BURST_S * rate_hz);
+    if (device->has_stalled) {
+        if (now_ms < device->report_at_ms) return;
+        const uint64_t counted_ms = (device->position - device->stalled_at) * 1000 / rate_hz;
+        if (now_ms > device->stalled_at_ms + counted_ms + CAUGHT_UP_MS)
+            stop_sending(device, device->stalled_at); /* samples are lost, so nobody could date those that are kept */
+        device->has_stalled = false;
+    }
     const bool is_answered = device->position < device->busy_until;
     const bool is_due = is_answered && device->position >= device->reported + rate_hz * PROMPTLY_EVERY_MS / 1000;
     if (is_due || now_ms >= device->report_at_ms) {
@@ -157,8 +167,8 @@ static void obey(Device *device, const uint8_t *order, size_t text_bytes) {
     if (device->reported) device->is_adrift = false;
     if (answers)
         send_next_sound(device);
-    else if (device->is_open) /* a bridge that has died may have lost the last sound */
-        device->sent = least(device->sent, device->stop - least(device->stop, AGAIN_S * device->rate_hz));
+    else /* the bridge is new, and the last one had not released what is in the window */
+        device->sent = 0;
 }
 
 /* Give it every datagram that comes. It ignores any that the bridge has not sealed for this run. */

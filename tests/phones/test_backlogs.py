@@ -44,9 +44,9 @@ class Room:
         self._table = Table(self._file, None, self.bridge)
         for it in self.phones:
             it.device = self._table.add(it.name)
-            it.device.seat(
-                SimpleNamespace(name=it.name, is_revoked=False, pipe=it.ends[1], listening=lambda _: self.span)
-            )
+            node = SimpleNamespace(name=it.name, is_revoked=False, pipe=it.ends[1], needed_from_s=math.inf)
+            node.listening = lambda _: self.span
+            it.device.seat(node)
 
     def close(self):
         for end in (end for it in self.phones for end in it.ends):
@@ -158,6 +158,15 @@ async def test_a_slow_or_lossy_network_loses_nothing(room, loss, delay_s):
         it.delay_s, room.loss = delay_s, loss
     await room.run_until(16)
     assert_whole_and_in_time(room.phones, 2, 14)
+
+
+@asynchronous
+async def test_a_phone_that_comes_back_to_a_slow_network_still_gives_its_backlog(room):
+    await room.run_until(5)
+    await room.run_until(19, away=room.phones)
+    room.phones[0].delay_s = 0.15
+    await room.run_until(30)
+    assert_whole_and_in_time(room.phones, 2, 19)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="PH4: sound waits for a round trip")
@@ -284,7 +293,6 @@ async def test_a_phone_that_comes_back_long_before_the_rest_costs_the_room_no_sp
     assert not np.isnan([it.between(2, 29) for it in room.phones]).all(axis=0).any()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="HS2: sound that waits to be vetted is only in the bridge's memory")
 @asynchronous
 async def test_a_bridge_that_dies_while_a_backlog_waits_loses_nothing(room):
     await room.run_until(5)
@@ -295,7 +303,19 @@ async def test_a_bridge_that_dies_while_a_backlog_waits_loses_nothing(room):
     assert_whole_and_in_time(room.phones[1:], 2, 29)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="GP1: a backlog that had no witness cannot bear out a later one")
+@asynchronous
+async def test_a_bridge_that_dies_with_its_nodes_gives_again_what_the_gateway_still_needs(room):
+    for it in room.phones:
+        it.device.node.needed_from_s = BEGINS_S + 6
+    await room.run_until(14)
+    room.start_a_bridge()
+    for it in room.phones:
+        it.got[:], it.playout = np.nan, BridgedSound(it.ends[0])
+    await room.run_until(22)
+    assert_whole_and_in_time(room.phones, 6, 21)
+    assert all(np.isnan(it.between(0, 5)).all() for it in room.phones)
+
+
 @asynchronous
 async def test_phones_that_come_back_singly_and_far_apart_lose_no_speech(room):
     await room.run_until(4)

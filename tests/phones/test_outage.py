@@ -57,7 +57,6 @@ def test_what_lies_between_two_mutes_in_one_outage_is_kept(knew_of_the_first, li
     assert played((300, True, True), *away, (800, listens_again, True)) >= {*range(660, 1060)}
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="ED3: a device that stalls gives up its backlog")
 def test_a_freeze_in_an_outage_loses_nothing():
     (pair := Pair()).play(300, True)
     pair.loss = 1
@@ -66,6 +65,41 @@ def test_a_freeze_in_an_outage_loses_nothing():
     pair.loss = 0
     pair.play(600, True)
     assert {*pair.taken} >= {*range(100, 1400)}
+
+
+def taken_around_a_freeze_that_drops_samples():
+    (pair := Pair()).play(300, True)
+    pair.loss = 1
+    pair.play(200, True)
+    pair.play(200, True, is_frozen=True)
+    pair.captured = pair.tick
+    pair.play(200, True)
+    pair.loss = 0
+    pair.play(600, True)
+    return {*pair.taken}
+
+
+def test_one_that_drops_samples_sends_none_that_its_count_would_misdate():
+    taken = taken_around_a_freeze_that_drops_samples()
+    assert taken >= {*range(705, 1400)} and taken.isdisjoint(range(305, 500))
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="ED3: a device that drops samples in a stall gives up its backlog")
+def test_nor_does_that_lose_what_came_before_it():
+    assert taken_around_a_freeze_that_drops_samples() >= {*range(100, 500)}
+
+
+@pytest.mark.parametrize("has_closed", [False, True])
+def test_a_new_bridge_gets_all_that_the_last_had_not_released_and_little_else(has_closed):
+    (pair := Pair()).play(1500, True)
+    pair.receiver.release(6.0)
+    pair.play(20, True)
+    pair.play(50 * has_closed, False)
+    pair.receiver, pair.taken = Receiver(Random(1)), []
+    if has_closed:
+        pair.receiver.stop_listening(15.21, 15.7, 0.01)
+    pair.play(600, not has_closed)
+    assert {*pair.taken} >= {*range(600, 1480)} and min(pair.taken) > 550 and pair.muted.isdisjoint(pair.sent)
 
 
 def test_a_new_bridge_gets_the_end_of_a_meeting_that_has_closed():

@@ -1,6 +1,7 @@
 """A device and the bridge, with a network that loses, delays and replays, in a room that is often muted."""
 
 import heapq
+from itertools import pairwise
 from random import Random
 
 import numpy as np
@@ -22,6 +23,7 @@ class Pair:
         self.tick, self.captured, self.muted = 0, 0, set()
         self.since_s = None
         self.up, self.down, self.sent, self.taken = [], [], [], []
+        self.pieces = []  # that were taken: the first sample's number, and the stop
 
     def play(self, ticks, is_listening, is_frozen=False):
         for self.tick in range(self.tick + 1, self.tick + 1 + ticks):  # noqa: B020
@@ -43,6 +45,7 @@ class Pair:
                 continue
             new, resend = self.receiver.take_sound(message, self.tick * TICK_S)
             self.taken += ticks_in(new) if new else []
+            self.pieces += [(new.first, new.stop)] if new else []
             if resend:
                 self._post(self.down, resend)
 
@@ -75,7 +78,7 @@ def test_the_bridge_takes_nothing_from_a_mute_and_nothing_twice_whatever_the_net
     pair, random = Pair(seed, loss=0.1, delays=(1, 1, 1, 2, 5, 90), replays=0.2), Random(seed)
     for _ in range(100):
         pair.play(random.choice([3, 40, 150]), random.random() < 0.6, random.random() < 0.15)
-    assert len(pair.taken) > 300 and len(set(pair.taken)) == len(pair.taken)
+    assert len(pair.taken) > 300 and all(one[1] <= later[0] for one, later in pairwise(sorted(pair.pieces)))
     assert pair.muted.isdisjoint(pair.taken) and pair.muted.isdisjoint(pair.sent)
 
 

@@ -243,7 +243,8 @@ def _leave_out(placed: list[Device], suppressions_db: Mapping[int, float]) -> No
     needed_s = steady_s[: 2 if len(steady_s) > 2 else 1]  # one device alone separates nobody
     excused_s = max(max(needed_s, default=0.0) - _PROMPT_S, 0)
     for it in placed:
-        it.is_too_late = it.delays.usual.most_s - excused_s > (_IN_TIME_S if it.is_too_late else _TOO_LATE_S)
+        if not it.hold:  # a backlog is late anyway, and would be dropped
+            it.is_too_late = it.delays.usual.most_s - excused_s > (_IN_TIME_S if it.is_too_late else _TOO_LATE_S)
         if it.number in suppressions_db:
             it.suppresses_noise = suppressions_db[it.number] > (_PLAIN_DB if it.suppresses_noise else _SUPPRESSED_DB)
     if sum(it.is_used for it in placed) < max(sum(it.suppresses_noise for it in placed), 2):

@@ -13,7 +13,7 @@ from micmesh.bridge.device import Device, Hold
 from micmesh.bridge.outages import KEPT_S
 from micmesh.bridge.rates import SEGMENT
 from micmesh.bridge.whereabouts import Whereabouts
-from micmesh.dsp.primitives.units import RATE_HZ
+from micmesh.dsp.primitives.units import RATE_HZ, Samples
 
 _FOR_THE_ABSENT_S = 10.0  # however many they are, since live sound queues behind a backlog that waits
 _OLDEST_S = KEPT_S - 15  # sound that is so old does not even wait for a backlog that is on its way
@@ -24,10 +24,12 @@ class Vetting:
     def __init__(self) -> None:
         self.present = Whereabouts()  # as the last job left it
         self._past = Whereabouts()
+        self._witnesses: dict[int, dict[int, Samples]] = {}  # by date and device, for backlogs that are yet to come
 
     def step(self, devices: Collection[Device], sounding: Collection[Device], newest: int, now_s: float) -> None:
         """Vets the oldest segment that is ready, and any empty ones before it. None after `newest` is whole yet."""
         holds = {it: it.hold for it in devices if it.hold and it.is_used and not it.doubted}
+        self._witnesses = {at: it for at, it in self._witnesses.items() if at > (now_s - KEPT_S) * RATE_HZ}
         if not holds:
             self._past = copy(self.present)
         numbers = {hold.segment for hold in holds.values()}
@@ -65,9 +67,15 @@ class Vetting:
         lacks = {it: np.isnan(sound).mean() for it, sound in sounds.items()}
         if not (sounds := {it: sound for it, sound in sounds.items() if lacks[it] < 1}):
             return None
+        kept = self._witnesses.get(start, {})
+        witnesses = sounds | {it: kept[it] for it in kept if np.isnan(kept[it]).mean() < lacks.get(it, 1)}
+        if len(sounds) < min(len(company), 3):
+            self._witnesses[start] = witnesses
         if len(sounds) < 3 and not is_backlog:
             return {it: it in self._past.left for it in sounds}
-        found = self._past.judge(sounds, clarities_of(sounds))
+        found = {
+            it: is_out for it, is_out in self._past.judge(witnesses, clarities_of(witnesses)).items() if it in sounds
+        }
         alone = {it for it in found if found[it]} - self._past.left
         is_strict = is_backlog and len(company) > max(len(sounds), 2)  # of two, neither could outvote the other
         may_go = is_strict or len(sounds) - len(alone) >= max(len(sounds) / 2, 2)

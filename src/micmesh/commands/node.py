@@ -151,7 +151,7 @@ def _serve(
 
     def goes_on() -> bool:
         if bridge and isinstance(sound, BridgedSound):
-            bridge.tell(node.follow_the_bridge(sound.awaited_from_s, sound.now_s()))
+            bridge.tell(node.follow_the_bridge(sound.awaited_from_s, sound.now_s()), node.needed_from_s)
         return enrolment.seat is seat and not watch.has_slept()
 
     gc.freeze()  # or a full collection walks every imported module, which takes longer than a frame can wait

@@ -8,7 +8,7 @@ from contextlib import suppress
 from micmesh.devices.bridged_sound import host_s
 from micmesh.orders.spans import Moment
 
-_NEWS = struct.Struct("<3d")  # when it was told, and the node's last span of listening. All are by `host_s`.
+_NEWS = struct.Struct("<4d")  # by `host_s`: when it was told, the last span of listening, and from when sound is needed
 _NEWS_LASTS_S = 3.0
 _REPEAT_EVERY_S = 0.5
 _ORDERED_WITHIN_S = 5.0  # of its start, if the room is listening
@@ -21,10 +21,10 @@ class GateNews:
         self._fileno = fileno
         self._span, self._due_s = _NEVER, host_s() + _ORDERED_WITHIN_S  # a stop makes the device give up its backlog
 
-    def tell(self, span: Moment) -> None:
+    def tell(self, span: Moment, needed_from_s: float) -> None:
         if (now_s := host_s()) > self._due_s or span != self._span:
             with suppress(BlockingIOError, BrokenPipeError):
-                os.write(self._fileno, _NEWS.pack(now_s, *span))
+                os.write(self._fileno, _NEWS.pack(now_s, *span, needed_from_s))
                 self._span, self._due_s = span, now_s + _REPEAT_EVERY_S
 
 
@@ -34,11 +34,12 @@ class GateWatch:
     def __init__(self, fileno: int) -> None:
         os.set_blocking(fileno, False)
         self._fileno = fileno
-        self._news = -math.inf, *_NEVER
+        self._told_at_s, self._span, self.needed_from_s = -math.inf, _NEVER, -math.inf
 
     def span(self, now_s: float) -> Moment | None:
         """None unless the node has told it lately."""
         with suppress(BlockingIOError):
             while len(data := os.read(self._fileno, 100 * _NEWS.size)) >= _NEWS.size:
-                self._news = _NEWS.unpack(data[-_NEWS.size :])
-        return self._news[1:] if now_s < self._news[0] + _NEWS_LASTS_S else None
+                self._told_at_s, start_s, stop_s, self.needed_from_s = _NEWS.unpack(data[-_NEWS.size :])
+                self._span = start_s, stop_s
+        return self._span if now_s < self._told_at_s + _NEWS_LASTS_S else None

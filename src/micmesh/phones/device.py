@@ -112,6 +112,11 @@ class Device:
             for dated in self._bridge.take_vetted(self._id, now_s):
                 write_dated(pipe, dated)
 
+    def release_what_is_safe(self, now_s: float) -> None:
+        """The bridge's memory and its nodes' die together, so sound is safe only once the gateway has no use for it."""
+        if self.node:
+            self.receiver.release(min(self.node.needed_from_s, self._bridge.given_until_s(self._id, now_s)))
+
     def forgo_what_others_have_heard(self, now_s: float) -> None:
         if (backlog_s := self.receiver.backlog_s) > PROMPT_S:
             unwanted_s = self._bridge.outages.first_wanted_s(now_s, now_s - backlog_s) - (now_s - backlog_s)

@@ -73,6 +73,11 @@ class DeviceNode:
         """Its last span of that, if it has told it lately, as a member of the room."""
         return self._gate.span(now_s) if self._gate else None
 
+    @property
+    def needed_from_s(self) -> float:
+        """The gateway will ask for no earlier sound."""
+        return self._gate.needed_from_s if self._gate else -math.inf
+
     async def run(self) -> None:
         async with vital.alongside(self._enrol(await self._public_key())):
             while True:

@@ -71,6 +71,7 @@ class Receiver:
 
     def _begin_a_run(self) -> None:
         self._start = self._stop = 0  # of the window
+        self._released = 0  # no bridge will need an earlier sample again
         self._may_have_shut = False  # the device, its own window
         self._reopens = False  # the window is of a span that the device has wholly missed
         for span in self._spans:
@@ -147,7 +148,7 @@ class Receiver:
         if self._is_open or (self._reopens and not self._follows_on):
             state = State.LISTENING
         self._may_have_shut |= state == State.STOPPED
-        return Order(run, state, self._start, self._stop, self._challenge, text.encode())
+        return Order(run, state, max(self._start, self._released), self._stop, self._challenge, text.encode())
 
     def take_sound(self, sound: Sound, now_s: float) -> tuple[Sound | None, Resend | None]:
         """What of it was ordered and is new, and what to ask for again."""
@@ -189,6 +190,11 @@ class Receiver:
     def forgo(self, oldest_s: float) -> None:
         """So much of the backlog."""
         self._begin_at(self._expected + round(oldest_s * self.rate_hz))
+
+    def release(self, before_s: float) -> None:
+        """The device may drop what it captured before then. It sends all the rest to any later bridge."""
+        if self.count and self.count.run == self.run and before_s > self.count.zero_s:
+            self._released = max(self._released, min(self._around(before_s, self.count).start, self.awaited_from))
 
     @property
     def _is_open(self) -> bool:

@@ -5,11 +5,10 @@ import math
 from micmesh.bridge.outages import KEPT_S
 from micmesh.phones.wire import MOST_SAMPLES, Message, Order, Report, Resend, Sound, State
 
-_STALL_S = 0.3
+_STALL_S, _CAUGHT_UP_S = 0.3, 0.2
 _REPORT_EVERY_S, _PROMPTLY_EVERY_S = 0.2, 0.015  # the second while orders come that let it send
 _SPEED, _MOST_SAMPLES_A_SECOND = 4, 128_000  # at which a backlog is sent
 _BURST_S, _AN_ORDER_S = 2, 0.25  # of sound
-_AGAIN_S = 2  # that a bridge may have lost as it died
 
 
 class Sender:
@@ -20,21 +19,30 @@ class Sender:
         self._start = self._stop = 0  # its window: the samples that it may send
         self._floor: int | None = 0  # while the window is shut, the least start of the next
         self._is_adrift = True  # it has not been answered since it began or stalled
+        self._stall: tuple[int, float] | None = None  # the position and the time, until its next report
         self._allowance = 0.0  # of samples
         self._reported = self._busy_until = 0  # positions
         self._captured_at_s = self._report_at_s = -math.inf
 
     def capture(self, pcm: bytes, now_s: float) -> list[Message]:
-        """After a stall the count is behind the present, so it neither sends nor reports until that has caught up."""
+        """After a stall the count is behind the present, so it makes no report until that has caught up.
+
+        If it does not, samples have been lost. Nobody could then date those that are kept, so they are given up.
+        """
         if now_s > self._captured_at_s + _STALL_S:
-            self._floor, self._stop, self._report_at_s = self._position, 0, now_s + _STALL_S
-            self._is_adrift, self._reported, self._busy_until = True, 0, 0
+            self._stall, self._report_at_s = self._stall or (self._position, self._captured_at_s), now_s + _STALL_S
         self._captured_at_s, count, rate_hz = now_s, len(pcm) // 2, self._rate_hz
         self._position += count
         self._kept += pcm
         del self._kept[: -2 * KEPT_S * rate_hz]
         earned = count * min(_SPEED, _MOST_SAMPLES_A_SECOND / rate_hz)
         self._allowance = min(self._allowance + earned, _BURST_S * rate_hz)
+        if self._stall:
+            if now_s < self._report_at_s:
+                return []
+            (position, at_s), self._stall = self._stall, None
+            if now_s - at_s > (self._position - position) / rate_hz + _CAUGHT_UP_S:
+                self._floor, self._stop, self._busy_until, self._is_adrift = max(self._floor or 0, position), 0, 0, True
         is_answered = self._position < self._busy_until
         is_due = is_answered and self._position >= self._reported + _PROMPTLY_EVERY_S * rate_hz
         if not is_due and now_s < self._report_at_s:
@@ -50,8 +58,7 @@ class Sender:
                 self._obey(message)
                 if message.answers:
                     return self._next_sound()
-                if self._floor is None:
-                    self._sent = min(self._sent, self._stop - _AGAIN_S * self._rate_hz)
+                self._sent = 0  # the bridge is new, and the last one had not released what is in the window
         return []
 
     def _obey(self, order: Order) -> None:

@@ -126,6 +126,7 @@ class Table:
         for device in [it for it in self.devices.values() if it.node]:
             device.follow_its_node(now_s)
             device.give_what_has_waited(now_s)
+            device.release_what_is_safe(now_s)
             if device.record.kind == "card":
                 continue
             if device.node and device.node.is_revoked:

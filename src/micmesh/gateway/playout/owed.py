@@ -20,7 +20,7 @@ from micmesh.orders.spans import Moments
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Frontier, Hearings, Progress
 from micmesh.protocol.plan import EARLIEST_SLOT, Group, Plan, nameless_id
-from micmesh.protocol.timing import LEASE_FRAMES, SPOOL_S
+from micmesh.protocol.timing import JUDGED_AGAIN_S, LEASE_FRAMES, SPOOL_S
 
 STUCK_S = 3.0  # for which a stream may get nowhere
 _LEAST_OWED_SLOTS = round(1.5 / SLOT_S)  # a shorter stream is a duplicate that the merging of plans has ended
@@ -28,7 +28,7 @@ _AWAY_SLOTS = round(2 / SLOT_S)
 _BACK_SLOTS = round(1 / SLOT_S)  # by then it has heard of every node that is in reach
 _LONG_BLIND_SLOTS = round(20 / SLOT_S)  # until then the nodes' memory is sure to have the sound
 _FIRST_WORDS_SLOTS = round(2.5 / SLOT_S)  # a talker who is yet to get a stream may have spoken for so long
-_JUDGED_SLOTS = round(8 / SLOT_S)  # a successor judges so many again, so an announcement need not name them
+_JUDGED_SLOTS = round(JUDGED_AGAIN_S / SLOT_S)
 _ENDED_AT_ONCE = 40  # streams that are fetched behind; those that came and went in an outage wait for a place
 
 

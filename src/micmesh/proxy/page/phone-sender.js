@@ -1,8 +1,8 @@
 // A device's side of the bridge's protocol, as in micmesh/phones/sender.py.
 
 export const STATES = ["listening", "stopped", "starting", "refused", "dismissed"];
-const KEPT_S = 120, REPORT_EVERY_S = 0.2, PROMPTLY_EVERY_S = 0.015, STALL_S = 0.3, MOST_SAMPLES = 640;
-const SPEED = 4, MOST_SAMPLES_A_SECOND = 128000, BURST_S = 2, AN_ORDER_S = 0.25, AGAIN_S = 2;
+const KEPT_S = 120, REPORT_EVERY_S = 0.2, PROMPTLY_EVERY_S = 0.015, STALL_S = 0.3, CAUGHT_UP_S = 0.2, MOST_SAMPLES = 640;
+const SPEED = 4, MOST_SAMPLES_A_SECOND = 128000, BURST_S = 2, AN_ORDER_S = 0.25;
 
 function encode(kind, numbers, samples = []) {
   const head = 1 + 8 * numbers.length, view = new DataView(new ArrayBuffer(head + 2 * samples.length));
@@ -21,6 +21,7 @@ export class Sender {
   #stop = 0;
   #floor = 0; // while that window is shut, the least start of the next; otherwise null
   #isAdrift = true; // it has not been answered since it began or stalled
+  #stall = null; // the position and the time, until its next report
   #allowance = 0; // of samples
   #reported = 0;
   #busyUntil = 0;
@@ -34,16 +35,25 @@ export class Sender {
     [this.#rate, this.#send, this.#ring] = [rate, send, new Int16Array(KEPT_S * rate)];
   }
 
-  // After a stall the count is behind the present, so it neither sends nor reports until that has caught up.
+  // After a stall the count is behind the present, so it makes no report until that has caught up.
+  // If it does not, samples have been lost. Nobody could then date those that are kept, so they are given up.
   capture(samples, lost, nowS) {
     this.#position += lost;
     if (lost || Math.abs(nowS - this.#capturedAtS) > STALL_S) {
-      [this.#floor, this.#stop, this.#reportAtS] = [this.#position, 0, nowS + STALL_S];
-      [this.#isAdrift, this.#reported, this.#busyUntil] = [true, 0, 0];
+      [this.#stall, this.#reportAtS] = [this.#stall ?? [this.#position, this.#capturedAtS], nowS + STALL_S];
+      if (lost || nowS < this.#capturedAtS) [this.#stall, this.#floor, this.#stop] = [[this.#position, -Infinity], this.#position, 0];
     }
     this.#capturedAtS = nowS;
     for (const it of samples) this.#ring[this.#position++ % this.#ring.length] = Math.max(-32768, Math.min(32767, Math.round(32768 * it)));
     this.#allowance = Math.min(this.#allowance + samples.length * Math.min(SPEED, MOST_SAMPLES_A_SECOND / this.#rate), BURST_S * this.#rate);
+    if (this.#stall) {
+      if (nowS < this.#reportAtS) return;
+      const [position, atS] = this.#stall;
+      this.#stall = null;
+      if (nowS - atS > (this.#position - position) / this.#rate + CAUGHT_UP_S) {
+        [this.#floor, this.#stop, this.#busyUntil, this.#isAdrift] = [Math.max(this.#floor ?? 0, position), 0, 0, true];
+      }
+    }
     const isAnswered = this.#position < this.#busyUntil;
     const isDue = isAnswered && this.#position >= this.#reported + PROMPTLY_EVERY_S * this.#rate;
     if (!isDue && nowS < this.#reportAtS) return;
@@ -63,7 +73,7 @@ export class Sender {
     if (state !== "listening" && (state !== "starting" || this.#isAdrift)) this.#floor = this.#position;
     this.#isAdrift &&= !this.#reported;
     if (answers) this.#sendNextSound();
-    else if (this.#floor === null) this.#sent = Math.min(this.#sent, this.#stop - AGAIN_S * this.#rate);
+    else this.#sent = 0; // the bridge is new, and the last one had not released what is in the window
     return { state, text: new TextDecoder().decode(message.slice(41)) };
   }
 
