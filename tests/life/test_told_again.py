@@ -173,6 +173,21 @@ async def test_a_close_that_stands_closes_a_meeting_of_which_its_proxy_had_not_h
     assert it.is_whole(said) and after.isdisjoint(await it.venue.read_archive())
 
 
+@scripted_with_two_proxies
+async def test_a_close_that_stands_closes_a_muted_meeting_and_spares_a_later_one(it):
+    it.cut(GATEWAYS, ARCHIVE)
+    id, said = await (desk := Desk(it)).open(B), await it.say()
+    await desk.ask(B, "POST", id, "mute")
+    await it.wait(2)
+    await stands(desk.ask(A, "POST", "current", "close"))
+    await desk.heal()
+    assert (await desk.ask(B, "GET", id))["state"] == "closed" and await it.is_served(said)
+    later = await desk.open(B)
+    await desk.ask(B, "POST", later, "mute")
+    await it.wait(10)
+    assert (await desk.ask(A, "GET", later))["state"] == "muted"
+
+
 @pytest.mark.parametrize("is_replaced", [False, True])
 @scripted_with_two_proxies
 async def test_an_erasure_that_waits_for_a_silent_server_ends_when_any_is_at_its_address(it, is_replaced):

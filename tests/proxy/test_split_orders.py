@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import asynccontextmanager, nullcontext
 
 import pytest
 
@@ -26,15 +27,55 @@ def test_a_second_mute_is_not_confirmed_on_the_nodes_word_for_the_first(archive)
     asyncio.run(story())
 
 
+@asynccontextmanager
+async def leader_and_standby(room, *, is_split):
+    """A client of a proxy that does not reach the standby, if the room `is_split`."""
+    standby, inner, spare, outer = live_room(), free_access(), free_access(), free_access()
+    standby.orders.term = 0
+    async with (
+        room.serving(inner),
+        nullcontext() if is_split else standby.serving(spare),
+        proxy({"aspen": f"{inner.url},{spare.url}"}, outer, lab_opens_at=None),
+    ):
+        yield Client(outer.url)
+
+
 @pytest.mark.parametrize("hears_the_nodes", [True, False])
-def test_only_a_leader_that_hears_most_nodes_can_say_alone_that_no_meeting_is_open(archive, hears_the_nodes):
+@pytest.mark.parametrize("is_split", [True, False])
+def test_only_both_gateways_can_say_that_no_meeting_is_open(archive, hears_the_nodes, is_split):
     async def story():
-        room, inner, silent, outer = live_room(), free_access(), free_access(), free_access()
-        room.orders.nodes_in_reach = lambda _: len(room.listening.members) * hears_the_nodes
-        async with room.serving(inner), proxy({"aspen": f"{inner.url},{silent.url}"}, outer, lab_opens_at=None):
+        (room := live_room()).orders.reaches = lambda *_: hears_the_nodes
+        async with leader_and_standby(room, is_split=is_split) as client:
             with pytest.raises(InputError) as raised:
-                await Client(outer.url).request("POST", *CURRENT, "mute")
+                await client.request("POST", *CURRENT, "mute")
+            assert isinstance(raised.value, UnconfirmedError) == is_split
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("hears_the_nodes", [True, False])
+def test_a_leader_that_hears_most_nodes_lets_no_wrong_id_mute_its_meeting(archive, hears_the_nodes):
+    async def story():
+        async with leader_and_standby(room := live_room(), is_split=True) as client:
+            await opening(client)
+            room.orders.reaches = lambda *_: hears_the_nodes
+            with pytest.raises(InputError) as raised:
+                await client.request("POST", *CURRENT[:-1], "0badc0de", "mute")
             assert isinstance(raised.value, UnconfirmedError) != hears_the_nodes
+            assert (await client.request("GET", *CURRENT))["state"] == ("open" if hears_the_nodes else "muted")
+
+    asyncio.run(story())
+
+
+@pytest.mark.parametrize("is_split", [True, False])
+def test_a_node_that_the_silent_gateway_may_have_started_counts_as_unmuted(archive, is_split):
+    async def story():
+        async with leader_and_standby(room := live_room(), is_split=is_split) as client:
+            await opening(client)
+            assert (await client.request("POST", *CURRENT, "mute"))["confirmed"]
+            room.orders.reaches = lambda node, *_: node != 2
+            meeting = await client.request("GET", *CURRENT)
+            assert (meeting["confirmed"], [*meeting["unmuted_nodes"]]) == (not is_split, ["2"] * is_split)
 
     asyncio.run(story())
 

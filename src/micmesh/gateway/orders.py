@@ -27,7 +27,7 @@ class Orders:
         self.term = 0  # until it leads
         self.true_from = math.inf  # see `Clock`
         self.proxy_ahead_s = -math.inf  # the date that a proxy last told, less this gateway's
-        self.nodes_in_reach: Callable[[float], int] = lambda _: len(self.announcer.members)
+        self.reaches: Callable[[int, float, float | None], bool] = lambda *_: True  # see `ReceiveBuffer.reaches`
         self._time = time
         self._giver = Giver(ledger, f"g{link.boot:x}", lambda: self._now_s)
         self._recorder: Recorder | None = None
@@ -73,6 +73,7 @@ class Orders:
         self.proxy_ahead_s = telling.date - now_s
         if abs(now_s - telling.sent_at) < FRESH_S:
             is_vouch = self.ledger.live is not None and self.ledger.live.label == telling.live
+            is_vouch &= telling.offer.since >= self.announcer.overheard_at_version
             self.announcer.hear_the_proxy(telling.live * is_vouch, now_s)
             if is_vouch and self._recorder:
                 self._recorder.vouch(telling.live, min(telling.sent_at, now_s))

@@ -316,8 +316,7 @@ class Giver:
             return  # its giver has done that, and knows the moment better
         id, name, number, _, date = self._head(listen.meeting, wish.date)
         is_asked = any(it.meeting == id and it.has_seen(listen) for it in repeats)
-        closes = isinstance(wish, Stop) and wish.closes and wish.meeting.startswith(_ANY)
-        stop = Stop(id, name, number, Meeting(id, [listen]).seen, date, closes, is_presumed=not is_asked)
+        stop = Stop(id, name, number, Meeting(id, [listen]).seen, date, _closes_any(wish), is_presumed=not is_asked)
         if is_asked:
             self._note_request(id, key, stop)
         if self._knows_the_age(wish):
@@ -329,7 +328,8 @@ class Giver:
     def _had_ended(self, listen: Listen, wish: Listen | Stop) -> bool:
         """Ages lose the time for which everybody was off. So dates may speak for a span that was duly ended."""
         meeting = self._ledger.meeting(listen.meeting)
-        if any(it.has_seen(listen) and self._overrules(wish, it) for it in reversed(meeting.all(Stop))):
+        stops = meeting.closes if _closes_any(wish) else meeting.all(Stop)  # a muted meeting is still to be closed
+        if any(it.has_seen(listen) and self._overrules(wish, it) for it in reversed(stops)):
             return True
         ended_at = min((it.date for it in meeting.enders(listen) if not it.is_presumed), default=math.inf)
         is_apart = ended_at < math.inf and not listen.date - _APART_S < wish.date < ended_at + _APART_S
@@ -430,6 +430,10 @@ class Giver:
                 at = min(at, max((it for term, it in floors.items() if term < clock.term), default=at))
             if at > floors.get(clock.term, -math.inf) + _WORTH_S:
                 ledger.add(Floor(order.meeting, order.id, clock.term, bounded(at)))
+
+
+def _closes_any(wish: Listen | Stop) -> bool:
+    return isinstance(wish, Stop) and wish.closes and wish.meeting.startswith(_ANY)
 
 
 def _is_against(meeting: Meeting, order: Listen | Stop) -> bool:

@@ -176,16 +176,19 @@ class MeetingApi:
         is_surely_new = not key or (request.headers.get(TRY_NUMBER) == "1" and liaison.is_fresh)
         if not (current and current.state == "open" and is_surely_new):
             await liaison.catch_up()
+        if room.current is None and not liaison.lacks_a_gateway:  # it is refused only on the fresh word of each
+            await liaison.tell_all()
         if done := room.done_for(key):
             if done.state == "open":
                 raise RefusalError(409, "that mute was carried out, but the room has been unmuted since, and listens")
             return await self._apply(_logged(request, done))
         is_unknown = room.current is None if is_any else room.view(_named(request)) is None
-        if is_unknown and (liaison.may_be_behind or (is_any and room.ledger.is_contested)):
+        may_have_missed_it = liaison.may_be_behind if room.current else liaison.lacks_a_gateway
+        if is_unknown and (may_have_missed_it or (is_any and room.ledger.is_contested)):
             id = _named(request) if re.fullmatch(_MEETING_ID, _named(request)) else ""
             room.stop(None, key, closes=closes and (is_any or bool(id)), id=id)
             await holders.save(self._meetings.of(room.name))
-            problem = f"no such meeting is known to be open in room {room.name!r}, but its gateway does not answer"
+            problem = f"no such meeting is known to be open in room {room.name!r}, but a gateway does not answer"
             then = "if there is one, it will be closed" if closes else "if the room listens, it will be muted"
             raise UnfinishedError(f"{problem}; {then} as soon as that does")
         meeting = self.find(request)

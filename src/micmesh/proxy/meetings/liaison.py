@@ -99,10 +99,16 @@ class Liaison:
         return bool(self._each) and self.report is None
 
     @property
+    def lacks_a_gateway(self) -> bool:
+        """One does not answer. It may have taken a start with the archive, and passed it on to the nodes near it."""
+        return not all(it.is_in_touch for it in self._each)
+
+    @property
     def may_be_behind(self) -> bool:
         """A gateway that does not answer may lead."""
-        answers = [it.report for it in self._each if it.is_in_touch and it.report]
-        return len(answers) < len(self._each) and not any(it.leads_alone for it in answers)
+        return self.lacks_a_gateway and not any(
+            it.report.leads_alone for it in self._each if it.is_in_touch and it.report
+        )
 
     @property
     def report(self) -> ListeningReport | None:
@@ -277,7 +283,9 @@ class Liaison:
         if report is None or report.orders is None:
             return False
         is_same = gateway.report is not None and gateway.report.boot == report.boot
-        gateway.report, gateway.ahead_s = replace(report, orders=None), report.now - time.monotonic()
+        unmuted = report.unmuted_nodes | (report.unheard_nodes if self.lacks_a_gateway else {})
+        gateway.report = replace(report, orders=None, unmuted_nodes=unmuted)
+        gateway.ahead_s = report.now - time.monotonic()
         gateway.told_at = gateway.told_at if is_same else -1
         self._take(gateway, report.orders, receipt)
         if gateway.peer.is_in_step:
