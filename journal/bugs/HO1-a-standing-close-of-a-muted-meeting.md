@@ -1,15 +1,15 @@
-# HO1: A close that stands does not close a muted meeting
+# HO1: A close that stood did not close a muted meeting
 
-State: open
+State: fixed
 
 Found by: a tester of the fixes of orders and stores, on real processes
 
 **How it showed.** A cut-off proxy had missed an opening and a mute. Its close of `current` got 503 with `stands`. After the cut the meeting was only muted, and could be unmuted.
 
-**Cause.** By reading, `_stop_the_others` carries no stop to an order that has ended, not even a close.
+**Cause.** A stop was carried to no order that had ended, and a mute ends one.
 
-**Fix.** None has been tried. Carry a close all the same.
+**Fix.** For a close of `current`, only an earlier close counts as an end.
 
-**Cost.** Not known.
+**Cost.** None.
 
-**Test.** None yet.
+**Test.** `tests/life/test_told_again.py::test_a_close_that_stands_closes_a_muted_meeting_and_spares_a_later_one`

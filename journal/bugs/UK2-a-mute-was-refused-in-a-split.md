@@ -12,4 +12,4 @@ Found by: a tester of the core, with real processes.
 
 **Cost.** If the standby, half the nodes and the archive are all away, nothing can be opened or unmuted. A meeting that has reached neither this side nor the archive is still unknown here.
 
-**Test.** `tests/proxy/test_split_orders.py::test_only_a_leader_that_hears_most_nodes_can_say_alone_that_no_meeting_is_open`
+**Test.** `tests/proxy/test_split_orders.py::test_only_both_gateways_can_say_that_no_meeting_is_open`, since [HO4](HO4-a-standby-starts-nodes-beyond-a-split.md) made the rule for stops stricter.

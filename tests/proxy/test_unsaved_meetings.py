@@ -203,3 +203,24 @@ def test_a_talker_of_a_meeting_that_was_saved_is_erased_though_the_nodes_are_off
         assert await venue.erase(meeting, "701") == 200 and not venue.on_disk
 
     venue.play(story)
+
+
+def test_an_erasure_that_waits_outlasts_a_change_of_the_proxys_rooms(tmp_path: Path) -> None:
+    venue = VirtualVenue(tmp_path)
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        venue.room.recent.saving = Mock(owed_from=venue.clock("gateway"))
+        await venue.speak("701")
+        await venue.speak("702")
+        await venue.switch("close")
+        assert await venue.erase(meeting, "701") == 503
+        await asyncio.sleep(5)
+        await venue.change_the_rooms()
+        venue.room.recent.saving = None
+        venue.liaison._follow_saving = Mock()  # whose note would have the meeting looked at again
+        await asyncio.sleep(15)
+        assert venue.on_disk == venue.served == {"702"}
+
+    venue.play(story)

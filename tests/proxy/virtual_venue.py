@@ -153,6 +153,11 @@ class VirtualVenue:
         self._running = asyncio.create_task(self.meetings.run())
         await asyncio.sleep(4)
 
+    async def change_the_rooms(self) -> None:
+        """The proxy then begins all its loops anew."""
+        await self.stop_the_proxy()
+        self._running = asyncio.create_task(self.meetings.run())
+
     async def stop_the_proxy(self) -> None:
         if running := self._running:
             self._running = None

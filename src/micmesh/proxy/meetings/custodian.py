@@ -52,6 +52,8 @@ class Custodian:
         liaison.awaits_a_store = lambda: room.name in archive.awaiting_stores
         self._shared_at = self._swept_at = self._noticed_at = -1  # versions of the ledger
         self._expiring: set[str] = set()  # meetings whose retention has passed, for all that this proxy knows
+        self._due: dict[str, None] = {}  # in turn: meetings that are yet to be searched, or looked at for doubts
+        self._sweep_again_at_s = math.inf  # for a server that the last sweep did not reach
         self._watched: dict[str, None] = {}  # in turn: meetings in which sound may be withheld
         self._overdue: set[str] = set()
         self._turns: list[str] = []
@@ -102,6 +104,7 @@ class Custodian:
                 yield f"an erasure of meeting {meeting.id} is held up: {why}"
 
     async def run(self, pacer: Pacer) -> None:
+        """It is cancelled and begun anew when the proxy's rooms change. So no loop may keep what it owes in a local."""
         async with vital.alongside(
             self._keep_sharing(pacer),
             self._keep_sweeping(),
@@ -307,10 +310,10 @@ class Custodian:
         room.follow()
 
     async def _keep_sweeping(self) -> None:
-        room, again_at_s, refusals = self.room, math.inf, 0
+        room, refusals = self.room, 0
         while True:
             due = [id for id, version in room.erasing_at.items() if version > self._swept_at]
-            if due or time.monotonic() > again_at_s:
+            if due or time.monotonic() > self._sweep_again_at_s:
                 version, tried_at_s = room.ledger.version, time.monotonic()
                 try:
                     await self.share()
@@ -320,17 +323,14 @@ class Custodian:
                     refusals = await self._back_off(refusals, tried_at_s)
                     await asyncio.sleep(_STEP_S)
                 else:
-                    refusals = 0
-                    self._swept_at, again_at_s = (
-                        version,
-                        time.monotonic() + _AGAIN_S if self.unswept_servers else math.inf,
-                    )
+                    refusals, self._swept_at = 0, version
+                    self._sweep_again_at_s = time.monotonic() + _AGAIN_S if self.unswept_servers else math.inf
                     self._waiting = {id: it for id, it in self._waiting.items() if any(self._unsearched(id))}
             await asyncio.sleep(_STEP_S / 4)
 
     async def _keep_watching(self) -> None:
         """A meeting is looked at when its facts change, and again while a keeper may yet hand over withheld sound."""
-        ledger, again_at_s, due = self.room.ledger, -math.inf, dict[str, None]()
+        ledger, again_at_s, due = self.room.ledger, -math.inf, self._due
         while True:
             changed = map(ledger.meeting, ledger.changed_since(self._noticed_at))
             for meeting in (it for it in changed if it.listens):
@@ -338,7 +338,8 @@ class Custodian:
                 due |= dict.fromkeys([meeting.id, *(it for it in sharing if it != ROOM)])
             self._noticed_at = ledger.version
             if time.monotonic() > again_at_s:
-                again_at_s, due = time.monotonic() + _AGAIN_S, due | dict.fromkeys([*self._watched][:_IN_A_TURN])
+                again_at_s = time.monotonic() + _AGAIN_S
+                due |= dict.fromkeys([*self._watched][:_IN_A_TURN])
             for id in [*due][: 8 * _IN_A_TURN] if self.is_tried else ():
                 try:
                     if any(self._unsearched(id)):
