@@ -19,3 +19,28 @@ def test_a_stop_of_an_earlier_meeting_is_placed_again_when_the_clocks_true_age_c
     proxy.ledger.merge(gateway.ledger.export(id, with_facts=False))
     proxy.react()
     assert proxy.kinds(said) == {"served"}
+
+
+def test_a_stop_that_another_proxy_has_carried_over_follows_its_givers_later_floor():
+    world = World()
+    gateway, restored, other = world.gateway(1), world.holder(), world.holder()
+    id = other.giver.open(None, None).meeting
+    other.meet(gateway)
+    backup = other.ledger.export(id)
+    gateway.record(1)
+    other.giver.stop(other.meeting, closes=True)
+    other.giver.open(None, None)
+    other.meet(gateway)
+    gateway.record(2)
+    restored.ledger.merge(backup)  # so it counts 3 s too few
+    gateway.record(3)
+    before = gateway.record(2)
+    gateway.record(0.5)
+    restored.giver.stop(restored.meeting, closes=False)
+    after = gateway.record(2)
+    other.ledger.merge(restored.ledger.export(id))
+    other.giver.reconcile()
+    assert other.kinds(before) == {"stopped"}
+    for proxy in (restored, other):
+        proxy.meet(gateway)
+    assert (other.kinds(before), other.kinds(after)) == ({"served"}, {"stopped"})

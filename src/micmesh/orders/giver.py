@@ -65,6 +65,7 @@ class Giver:
         self._started_at_version = ledger.version
         self._unreconciled: set[str] = set()  # meetings
         self._given: dict[str, list[Order]] = {}  # by each document whose clocks may need their floors
+        self._copies: dict[str, list[tuple[Listen | Stop, Stop]]] = {}  # by a wish's document: it, and a stop for it
         self._waited_s: dict[int, float] = {}  # by an order's number: the person asked so much earlier
         self._clocks: dict[str, Sequence[Clock]] = {}  # likewise: those on which it last placed them all
         self._wishes = list[Listen | Stop]()  # all of a person's orders, oldest first
@@ -156,6 +157,8 @@ class Giver:
             earlier, self._clocks[id] = self._clocks.get(id), self._ledger.meeting(id).all(Clock)
             for order in self._given[id][-_WISHES if earlier == self._clocks[id] else 0 :]:
                 self._place(order, self._clocks[id])
+        for wish, stop in [it for id in changed for it in self._copies.get(id, ())]:
+            self._ledger.add(*self._floors_of(wish, stop))
         self._placed_at_version = self._ledger.version
 
     def follow_the_ages(self) -> tuple[list[Stop], list[str]]:
@@ -322,8 +325,12 @@ class Giver:
         if self._knows_the_age(wish):
             self._give(stop, ledger.age_s(wish))
         else:  # its age has lost the time of a reboot, so no floor can be worked out any more
-            floors = ledger.meeting(wish.meeting).floors(wish).items()
-            ledger.add(stop, *(Floor(id, stop.id, *it) for it in floors), age_s=ledger.age_s(wish))
+            self._copies.setdefault(wish.meeting, []).append((wish, stop))  # the wish's own giver may yet raise those
+            ledger.add(stop, *self._floors_of(wish, stop), age_s=ledger.age_s(wish))
+
+    def _floors_of(self, wish: Listen | Stop, stop: Stop) -> list[Floor]:
+        """As those of the stop that stands for it."""
+        return [Floor(stop.meeting, stop.id, *it) for it in self._ledger.meeting(wish.meeting).floors(wish).items()]
 
     def _had_ended(self, listen: Listen, wish: Listen | Stop) -> bool:
         """Ages lose the time for which everybody was off. So dates may speak for a span that was duly ended."""
