@@ -251,11 +251,8 @@ def test_a_room_that_has_just_split_has_no_more_senders_than_fit_the_channel() -
         assert max(senders) <= SENDERS
 
 
-_LATER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="L12: after 30 s, each side fills its seats")
-
-
 @pytest.mark.slow
-@pytest.mark.parametrize("has_lasted", [False, pytest.param(True, marks=_LATER)])
+@pytest.mark.parametrize("has_lasted", [False, True])
 def test_a_room_that_is_split_with_a_gateway_on_each_side_has_no_more_senders_than_fit_the_channel(
     has_lasted: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
