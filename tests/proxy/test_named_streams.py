@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from contextlib import nullcontext
 from io import BytesIO
 from unittest.mock import AsyncMock, Mock, patch
 
@@ -11,6 +12,7 @@ import soundfile
 from micmesh.client import Client, UnconfirmedError
 from micmesh.common import InputError
 from micmesh.events import Frame
+from micmesh.orders.facts import Placement
 from micmesh.proxy.meetings.archivist_api import ArchivistApi
 from micmesh.web.access import RefusalError
 from tests.proxy.talking_venue import SECRET, hall, servers
@@ -202,5 +204,39 @@ def test_a_doubt_that_has_not_been_searched_for_an_erased_talker_is_not_played(t
         assert venue.left_a_doubt(await venue.erase(meeting, "1"))
         with pytest.raises(RefusalError, match="erased talker"):
             await hear()
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "erase", "keep"])
+def test_a_clip_is_refused_for_a_verdict_but_not_for_a_closer_reading_of_when_the_meeting_closed(tmp_path, meanwhile):
+    venue = VirtualVenue(tmp_path)
+
+    async def story():
+        await venue.start_the_proxy()
+        meeting = await venue.open()
+        await venue.speak("701")
+        for action in ("mute", "unmute"):
+            await venue.switch(action)
+        await venue.speak("701-again")
+        venue.request_s = 0.2  # so the gateway takes the close for that much younger than it is
+        await venue.switch("close")
+        await asyncio.sleep(3)
+        assert venue.left_a_doubt(await venue.erase(meeting, "1"))
+        doubt, other = venue.doubts(meeting)
+
+        async def clip(*_):
+            placed, venue.request_s = {*venue.view(meeting).facts.all(Placement)}, 0.002
+            if meanwhile != "nothing":
+                await venue.settle(meeting, erase=meanwhile == "erase", doubts=[other])
+            await asyncio.sleep(5)
+            assert placed != {*venue.view(meeting).facts.all(Placement)}
+            return b"WAV"
+
+        archivist = ArchivistApi(venue.meetings, venue.api, Mock(), Mock(clip=clip), 0, 0)
+        with nullcontext() if meanwhile == "nothing" else pytest.raises(RefusalError, match="ask again"):
+            assert (
+                await _call(archivist.routes(), "GET", "/{doubt}/audio", None, meeting=meeting, doubt=doubt) == b"WAV"
+            )
 
     venue.play(story)

@@ -382,16 +382,19 @@ class Verdicts:
     def pieces_of(self, meeting: Meeting) -> list[tuple[Take, Piece]]:
         return [(take, it) for take in self.takes_of(meeting) for it in take.by_meeting.get(meeting.id, ())]
 
-    def edition(self, meeting: Meeting) -> str:
-        """It changes when any of that meeting's stored sound is withheld, released or destroyed, but by a stop."""
-        hidden = [
+    def hidden(self, meeting: Meeting) -> list[tuple[str, str, Kind, list[Moment]]]:
+        """Where that meeting's stored sound is withheld or gone, but by a stop: the take, its streams, why, places."""
+        return sorted(
             (take.id, it.only, it.verdict.kind, places.spans)
             for take, piece in self.pieces_of(meeting)
             for it in (*take.erased, *piece.covers, *(cover for _, cover in take.held))
             if (places := it.places & [piece.span]) & take.extent
             if it.verdict.kind != "stopped"
-        ]
-        return hashlib.blake2b(repr((meeting.is_deleted, sorted(hidden))).encode(), digest_size=8).hexdigest()
+        )
+
+    def edition(self, meeting: Meeting) -> str:
+        """It changes when any of that meeting's stored sound is withheld, released or destroyed, but by a stop."""
+        return hashlib.blake2b(repr((meeting.is_deleted, self.hidden(meeting))).encode(), digest_size=8).hexdigest()
 
     def _forget_what_has_changed(self) -> None:
         ledger, changed = self.ledger, set(self.ledger.changed_since(self._version))
