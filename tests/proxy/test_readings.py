@@ -47,7 +47,7 @@ def again(*lines):
 
 def read_into(script, frames, passes, languages=("en",)):
     run = Run(script.read)
-    captioner = Captioner(run.is_read, lambda: Vocabulary(languages))
+    captioner = Captioner(run.is_read, lambda: Vocabulary(languages), run.is_worded)
     for frame in frames:
         run.note(frame)
         captioner.receive(frame)
@@ -109,6 +109,20 @@ def test_an_outages_words_that_were_taken_out_are_not_read_from_another_stream()
         assert len(read_into(script, frames, passes)) == len(before) - 1 > 0
         assert all(it.start > secret.end - 0.3 for it in script.lines if it.text)
         assert all(it.captured_at in read_of(it.stream, script.read) for it in frames)
+
+
+@pytest.mark.parametrize("is_interleaved", [False, True])
+@pytest.mark.parametrize("case", ["the same words", "the first gave none", "another person's"])
+def test_a_second_run_gives_unjudged_words_of_another_stream_only_if_the_first_has_not(case, is_interleaved):
+    """A captioner has died between a talker's stream and a nameless one, which is nearer and has the first words."""
+    other = voice(3, from_s=21 * (case == "another person's"))
+    frames, script = fetched_in_turn(0.6 * voice(6), other), script_of()
+    first = Passes.of(lambda _: "first" * (case != "the first gave none"))
+    before = read_into(script, [it for it in frames if it.stream == "1"], first)
+    frames.sort(key=lambda it: it.captured_at * is_interleaved)
+    after = read_into(script, frames, Passes.of(lambda it: "second" * (len(it) > 0)))
+    assert sorted(after) == before + ["second"] * (case != "the same words")
+    assert all(it.captured_at in read_of(it.stream, script.read) for it in frames)
 
 
 def away(_):

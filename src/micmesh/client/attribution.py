@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Iterator, Sequence
 from difflib import SequenceMatcher
 from itertools import pairwise
+from typing import TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,6 +30,8 @@ _SAME_LEAD = 0.7  # the correlation of only their first windows. At 0.6 a second
 _SHORTEST_LEAD = 8  # windows
 _LIKENESS_A_WINDOW = 0.001  # prefers the longer of two leads that are about as alike
 _ACTIVE_PER_DB = 0.02  # when the heads are equally sure, the nearer microphone wins
+
+_Claim: TypeAlias = tuple[Floats, NDArray[np.float16]]  # its windows' starts and magnitudes
 
 
 class Spectrograms:
@@ -78,12 +81,22 @@ class Claims:
     """The spectrograms of phrases that were shown under no name."""
 
     def __init__(self) -> None:
-        self._claims = deque[tuple[Floats, NDArray[np.float16]]](maxlen=_KEPT_CLAIMS)  # windows' starts, magnitudes
+        self._claims = deque[_Claim](maxlen=_KEPT_CLAIMS)
+        self._growing: dict[str, _Claim] = {}  # by stream
 
     def add(self, start: float, samples: Samples) -> None:
-        windows = samples[: len(samples) // WINDOW * WINDOW].reshape(-1, WINDOW)
-        if len(rows := np.flatnonzero(windows.any(axis=1))):
-            self._claims.append((start + rows * WINDOW / RATE_HZ, magnitudes_of(windows[rows]).astype(np.float16)))
+        if claim := _claim_of(start, samples):
+            self._claims.append(claim)
+
+    def extend(self, frame: Frame) -> None:
+        """For a phrase that is not cut here, since an earlier captioner has shown it. Give its frames in order."""
+        if claim := _claim_of(frame.captured_at, frame.waveform):
+            last = self._growing.get(frame.stream)
+            if last and len(last[0]) < _KEPT_FRAMES and 0 < frame.captured_at - last[0][-1] < _LEAST_LEFT_S:
+                claim = np.concatenate([last[0], claim[0]]), np.concatenate([last[1], claim[1]])
+            elif last:
+                self._claims.append(last)
+            self._growing[frame.stream] = claim
 
     def unclaimed(self, start: float, samples: Samples) -> tuple[float, Samples]:
         """Mutes what is claimed of a phrase, and the scraps that this leaves. Gives the rest, with its start."""
@@ -97,7 +110,7 @@ class Claims:
 
     def _claimed(self, start: float, samples: Samples) -> Iterator[int]:
         """The first sample of each window in which the phrase is the same sound as a claim."""
-        for starts, magnitudes in self._claims:
+        for starts, magnitudes in (*self._claims, *self._growing.values()):
             if starts[-1] >= start and starts[0] <= start + len(samples) / RATE_HZ:
                 firsts = np.round((starts - start) * RATE_HZ).astype(int)
                 if (is_shared := (firsts >= 0) & (firsts <= len(samples) - WINDOW)).sum() > 1:
@@ -127,6 +140,12 @@ class ShownWords:
                     if abs(at - its_at) < _SAME_MOMENT_S and start < its_at < end and its_start < at < its_end:
                         repeated.update(range(first, first + count))
         return [word for index, word in enumerate(heard) if index not in repeated]
+
+
+def _claim_of(start: float, samples: Samples) -> _Claim | None:
+    windows = samples[: len(samples) // WINDOW * WINDOW].reshape(-1, WINDOW)
+    rows = np.flatnonzero(windows.any(axis=1))
+    return (start + rows * WINDOW / RATE_HZ, magnitudes_of(windows[rows]).astype(np.float16)) if len(rows) else None
 
 
 def _alike_windows(one: Floats, other: Floats) -> int:

@@ -54,14 +54,17 @@ class Task(NamedTuple):
 
 class Captioner:
     def __init__(
-        self, is_read: Callable[[Frame], bool] | None = None, vocabulary: Callable[[], Vocabulary] = Vocabulary
+        self,
+        is_read: Callable[[Frame], bool] | None = None,
+        vocabulary: Callable[[], Vocabulary] = Vocabulary,
+        is_worded: Callable[[Frame], bool] | None = None,
     ) -> None:
-        """`is_read` says of a stitched frame that an earlier captioner has given its words."""
+        """`is_read` says that an earlier captioner is done with a stitched frame, `is_worded` that it gave a line."""
         self.talkers = Talkers()
         self._vocabulary = vocabulary
         self._stitcher = Stitcher()
         self._phraser = Phraser(is_read or (lambda _: False))
-        self._claims = Claims()
+        self._claims, self._is_worded = Claims(), is_worded or (lambda _: False)
         self._shown = ShownWords()
         self._voices = Voices(self.talkers)
         self._open: dict[str, _Line] = {}  # by stitched stream
@@ -76,6 +79,8 @@ class Captioner:
     def receive_stitched(self, event: Event) -> None:
         if isinstance(event, Frame):
             self._newest_at = max(self._newest_at, event.captured_at)
+            if event.is_anybodys and self._is_worded(event):
+                self._claims.extend(event)
             self._finish(event.stream, self._phraser.push(event))
         elif isinstance(event, End):
             self._finish(event.stream, self._phraser.end(event.stream))

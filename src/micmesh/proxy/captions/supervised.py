@@ -77,7 +77,7 @@ async def caption_the_present(
 ) -> None:
     """Follows the room afresh after each long break. There is no `beat` while a recognition hangs."""
     began_s: list[float] = []  # of the recognitions that are under way
-    run, told_at_s = Run(sequel.skipped if sequel else {}), time.monotonic()
+    run, told_at_s = Run(sequel.read, skipped=sequel.skipped) if sequel else Run({}), time.monotonic()
 
     @contextmanager
     def timed() -> Iterator[None]:
@@ -115,6 +115,7 @@ async def caption_the_present(
                     vocabulary=vocabulary,
                     rename=lambda it: show_all(run.renamed(it)),
                     is_read=run.is_read,
+                    is_worded=run.is_worded,
                     settled=settle,
                     watch=timed,
                 )

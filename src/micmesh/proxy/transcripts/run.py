@@ -12,19 +12,20 @@ from micmesh.archive.tiers.texts import LONGEST_S, Source
 from micmesh.client.lines import Caption, Renaming
 from micmesh.events import Frame, plan_id_of
 from micmesh.orders.spans import Moments
-from micmesh.orders.verdict import FRAME_S
+from micmesh.orders.verdict import FRAME_S, every_stream_of
 from micmesh.proxy.transcripts.lines import ANYBODYS, Line, Read, read_of
 
 _RENAMED_AMONG = 5000  # of the last lines
 
 
 class Run:
-    def __init__(self, read: Read, generation: int = 0) -> None:
-        """It leaves out what earlier runs have `read`."""
+    def __init__(self, read: Read, generation: int = 0, skipped: Read | None = None) -> None:
+        """It leaves out what earlier runs have `read`, or all that is to be `skipped`, if that is more."""
         run = f"{int(1000 * time.time()):011x}{secrets.token_hex(2)}"
         self._ids = (f"{run}-{number}" for number in count(1))
-        self.read, self._generation = read, generation
+        self.read, self._generation = skipped or read, generation
         self._read_of: dict[str, Moments] = {}  # by stream
+        self._worded_before = {key: Moments(its) for key, its in read.items()}
         self._anybodys = Moments(read.get(ANYBODYS, ()))
         self._skipped: set[tuple[int, float]] = set()  # frames by plan id and place, which stitching does not change
         self._unsettled = defaultdict[str, list[float]](list)  # by stream, in order: the other frames' places
@@ -43,6 +44,10 @@ class Run:
 
     def is_read(self, frame: Frame) -> bool:
         return (plan_id_of(frame.stream), frame.captured_at) in self._skipped
+
+    def is_worded(self, frame: Frame) -> bool:
+        """By an earlier run. A silence does not count, since another microphone may have heard more."""
+        return frame.captured_at in self._worded_before.get(every_stream_of(plan_id_of(frame.stream)), ())
 
     def line_of(self, caption: Caption) -> Line:
         if not (caption.final and (caption.text or caption.provisional)):

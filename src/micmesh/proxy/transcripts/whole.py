@@ -129,7 +129,9 @@ async def recognised(
 
     lines, given_at_s = list[Line](), time.monotonic()
     try:
-        transcript = Transcript(recogniser, lambda it: lines.append(run.line_of(it)), vocabulary, run.is_read)
+        transcript = Transcript(
+            recogniser, lambda it: lines.append(run.line_of(it)), vocabulary, run.is_read, run.is_worded
+        )
     except NoModelError as error:
         missing.unread = str(error)
         return
