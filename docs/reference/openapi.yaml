@@ -15,8 +15,11 @@ paths:
     get:
       summary: Whether this proxy is alive. A client moves on from one that does not answer it.
       security: []
+      parameters:
+        - { name: gateway, in: query, allowEmptyValue: true, description: It must also reach a gateway., schema: { type: string } }
       responses:
         "204": { description: It is. }
+        "503": { description: "Only with `gateway`: it reaches none." }
   /health:
     get:
       summary: Whether the venue is well. The status is 503, with the same body, only if no gateway answers.

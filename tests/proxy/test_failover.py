@@ -15,6 +15,7 @@ from micmesh import vital
 from micmesh.client import Client
 from micmesh.client.failover import parse_urls
 from micmesh.common import InputError
+from micmesh.proxy.captions.attendee_process import AttendeeProcess
 from micmesh.proxy.server import Venue
 from micmesh.web.server import http_protocol
 from tests.cable import cable
@@ -24,7 +25,7 @@ from tests.proxy.chromium import browser, needs_chromium, until
 from tests.proxy.knowledge import with_an_archive
 from tests.proxy.losing_a_proxy import lose_a_proxy
 from tests.proxy.recognisers import script_captions
-from tests.proxy.test_pages_under_faults import LINES, STATE, talk
+from tests.proxy.test_pages_under_faults import LINES, SHOWN, STATE, talk
 from tests.proxy.two_proxies import SecondProxy
 from tests.proxy.virtual_venue import VirtualVenue
 from tests.trust.test_fleet_page import Site
@@ -32,6 +33,7 @@ from tests.trust.test_fleet_page import Site
 SECRET = "the secret of a venue with two proxies"
 ROOM = "rooms", "aspen"
 LATEST = *ROOM, "meetings", "latest"
+AT = "import('/page/failover.js').then((it) => it.currentProxy().origin)"
 
 
 @asynccontextmanager
@@ -54,7 +56,9 @@ async def two_proxies():
             await stack.enter_async_context(proxy({"aspen": line.url}, door, **settings))
         while not (await Client(urls[1], SECRET).request("GET", "rooms"))["meetings"].get("aspen", {}).get("talkers"):
             await asyncio.sleep(0.05)
-        yield SimpleNamespace(room=room, front=front, wifi=wifi, behind=behind, urls=urls, owner=Client(urls, SECRET))
+        yield SimpleNamespace(
+            room=room, front=front, wifi=wifi, behind=behind, urls=urls, owner=Client(urls, SECRET), halls=halls
+        )
 
 
 async def send(url, key, method, *path, body=None, try_number=2):
@@ -269,6 +273,38 @@ def test_open_pages_move_on_to_the_other_proxy(fault, monkeypatch):
             await page.get_by_role("button", name="Mute", exact=True).click()
             await until(page, f"{STATE} === 'Muted'")
             print(f"muted after {time.monotonic() - lost_at_s:.1f} s")
+
+    script_captions(monkeypatch, [("1", "from the first", True)])
+    asyncio.run(story())
+
+
+@pytest.mark.slow
+@needs_chromium
+@pytest.mark.parametrize("fault", ["is cut off", "hangs"])
+@with_an_archive
+def test_open_pages_leave_a_proxy_that_answers_and_has_nothing_to_give(fault, monkeypatch):
+    async def story():
+        async with two_proxies() as site, browser() as page:
+            code = (await site.owner.request("GET", *LATEST, "invitation"))["code"]
+            readers = [await page.context.new_page() for _ in range(2)]
+            for reader, path in zip(readers, ("captions", "screen"), strict=True):
+                await reader.goto(f"{site.wifi[0].url}/{path}#room=aspen&token={code}")
+                await until(reader, f"{SHOWN}.includes('from the first')")
+            await page.goto(f"{site.urls[0]}/#token={SECRET}")
+            await until(page, f"{STATE} === 'Listening'")
+
+            def publish(it, *rooms, honest=AttendeeProcess.publish, **options):
+                if it._listener.getsockname()[1] != site.halls[0]:
+                    honest(it, *rooms, **options)
+
+            site.behind[0].cut() if fault == "is cut off" else monkeypatch.setattr(AttendeeProcess, "publish", publish)
+            script_captions(monkeypatch, [("1", "from the second", True)])
+            for reader in readers:
+                await until(reader, f"{AT}.then((it) => it === {site.wifi[1].url!r})")
+                await until(reader, f"{SHOWN}.includes('from the second')")
+            if fault == "is cut off":
+                await until(page, f"{AT}.then((it) => it === {site.urls[1]!r})")
+                await until(page, f"{STATE} === 'Listening'")
 
     script_captions(monkeypatch, [("1", "from the first", True)])
     asyncio.run(story())

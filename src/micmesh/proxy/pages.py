@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -19,7 +19,10 @@ _HEADERS = {"Referrer-Policy": "same-origin", "X-Content-Type-Options": "nosniff
 
 
 def page_routes(
-    pages: Mapping[str, str], origins: Sequence[str], parts: Iterable[str] = ("*.css", "*.js")
+    pages: Mapping[str, str],
+    origins: Sequence[str],
+    parts: Iterable[str] = ("*.css", "*.js"),
+    reaches_a_gateway: Callable[[], bool] = lambda: True,
 ) -> list[web.RouteDef]:
     """`pages` has each path's file. The files that match `parts` are under /page/. A page may move on to `origins`."""
     files = {path: _FOLDER / name for path, name in pages.items()}
@@ -33,8 +36,8 @@ def page_routes(
         body, kind = bodies[request.path]
         return web.Response(body=body, content_type=kind, charset="utf-8", headers=headers)
 
-    async def ping(_: web.Request) -> web.StreamResponse:
-        return web.Response(status=204)
+    async def ping(request: web.Request) -> web.StreamResponse:
+        return web.Response(status=503 if "gateway" in request.query and not reaches_a_gateway() else 204)
 
     return [web.get("/ping", ping), *(web.get(path, get) for path in bodies)]
 

@@ -31,6 +31,7 @@ _MOST_STRANGERS = 2048
 _MOST_READERS = 6000
 _LONGEST_LINE_BYTES = 2**26
 _MOST_WAIT_S = 6.0  # for the proxy's word on a code that is not known
+_HUNG_S = 2.0  # the proxy has missed four ticks
 _AS_MEANT = str.maketrans("OIL", "011", "- ")
 
 
@@ -44,6 +45,7 @@ class Bulletin(Struct, array_like=True):
     posters_code: str | None = None  # one of the links, whose readers have a feed of their own
     posters_change: str | None = None
     posters_snapshot: str | None = None
+    reaches_the_gateway: bool = True
     made_at_s: float = field(default_factory=time.monotonic)
 
 
@@ -68,7 +70,7 @@ class _Hall:
         files = dict.fromkeys(("/", "/captions"), "captions.html") | dict.fromkeys(
             ("/screen", "/overlay"), "screen.html"
         )
-        pages = page_routes(files, origins, parts)
+        pages = page_routes(files, origins, parts, self._reaches_a_gateway)
         return [*pages, web.get("/v1/room", self._room), web.get("/v1/rooms/{room}/captions", self._captions)]
 
     async def publish(self, line: bytes) -> None:
@@ -81,6 +83,9 @@ class _Hall:
             self._news.notify_all()
         counts = {room: len(it.readers) + len(self._posters[room].readers) for room, it in self._feeds.items()}
         print(msgspec.json.encode(counts).decode(), flush=True)
+
+    def _reaches_a_gateway(self) -> bool:
+        return any(it.reaches_the_gateway and time.monotonic() < it.made_at_s + _HUNG_S for it in self._rooms.values())
 
     async def _room(self, request: web.Request) -> web.StreamResponse:
         code = _code_in(request)

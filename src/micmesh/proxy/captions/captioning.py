@@ -157,6 +157,7 @@ class Captioning:
             links[POSTER].code if POSTER in links else None,
             posters_change.decode() if posters_change else None,
             poster.snapshot().decode() if POSTER in links else None,
+            liaison.report is not None,
         )
 
     def _log_attendees(self, room: RoomCaptions, meeting: MeetingView, count: int) -> None:

@@ -1,6 +1,6 @@
 // The proxy's API, as docs/reference/http-api.md describes it.
 
-import { fetchFromAny } from "./failover.js";
+import { fetchFromAny, watchProxy } from "./failover.js";
 import { notify } from "./parts.js";
 import { openSocket } from "./socket.js";
 
@@ -11,6 +11,8 @@ export const PATIENTLY = { withinMs: undefined }; // for what reads or erases a 
 const RECONNECT_MS = 1000;
 
 let ordersOver = 0;
+
+watchProxy();
 
 class Refused extends Error {
   constructor(status, message) {

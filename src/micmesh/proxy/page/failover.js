@@ -6,26 +6,32 @@ const HEAD_START_MS = 250;
 const SILENT_MS = 1000;
 const PING_EVERY_MS = 500;
 const PING_WITHIN_MS = 5000;
+const WATCH_EVERY_MS = 3000;
 
 const all = [...new Set([location.origin, ...PROXIES])];
 let current = location.origin;
-let stay = new AbortController(); // aborted when the current proxy is left for its silence
+let stay = new AbortController(); // aborted when the current proxy is left
 let checking;
 
 export const hasOthers = all.length > 1;
 export const currentProxy = () => ({ origin: current, left: stay.signal });
 
+// Whether it reaches a gateway. It fails if the proxy is silent.
 const ping = (origin, withinMs) =>
-  fetch(`${origin}/ping`, { cache: "no-store", signal: AbortSignal.timeout(withinMs) }).then(() => origin);
+  fetch(`${origin}/ping?gateway`, { cache: "no-store", signal: AbortSignal.timeout(withinMs) }).then(({ ok }) => ok);
 
-const firstToAnswer = (origins) => Promise.any(origins.map((it) => ping(it, PING_WITHIN_MS))).catch(() => undefined);
+const first = (origins, ask) => Promise.any(origins.map(async (it) => ((await ask(it)) ? it : Promise.reject()))).catch(() => undefined);
+const firstToAnswer = (origins) => first(origins, (it) => ping(it, PING_WITHIN_MS).then(() => true));
 
-// Moves on if the current proxy is silent and another is not.
+// Moves on if the current proxy is silent and another is not, or if it reaches no gateway and another does.
 export function checkProxy() {
   if (!hasOthers) return Promise.resolve();
   checking ??= ping(current, SILENT_MS)
-    .catch(async () => {
-      const [other, before] = [await firstToAnswer(all.filter((it) => it !== current)), stay];
+    .catch(() => null)
+    .then(async (isWell) => {
+      if (isWell) return;
+      const [others, before] = [all.filter((it) => it !== current), stay];
+      const other = await (isWell === null ? firstToAnswer(others) : first(others, (it) => ping(it, SILENT_MS)));
       if (!other) return;
       [current, stay] = [other, new AbortController()];
       before.abort();
@@ -33,6 +39,9 @@ export function checkProxy() {
     .finally(() => (checking = undefined));
   return checking;
 }
+
+// A proxy that is cut off goes on answering, so no lost connection would make a page check it.
+export const watchProxy = (isInDoubt = () => true) => hasOthers && setInterval(() => isInDoubt() && checkProxy(), WATCH_EVERY_MS);
 
 export const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 

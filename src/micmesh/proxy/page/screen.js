@@ -1,7 +1,7 @@
 // Captions that nobody attends to: /screen fills a display, and /overlay is two lines on a transparent ground, for OBS.
 // Each has #room=ROOM&token=CODE, and keeps trying whatever happens.
 
-import { fetchFromAny } from "./failover.js";
+import { fetchFromAny, watchProxy } from "./failover.js";
 import { CaptionFeed, troubleOf } from "./feed.js";
 import { openSocket } from "./socket.js";
 
@@ -14,6 +14,9 @@ const asked = new URLSearchParams(location.hash.slice(1));
 const path = `/v1/rooms/${encodeURIComponent(asked.get("room"))}/captions?token=${encodeURIComponent(asked.get("token"))}`;
 const feed = new CaptionFeed();
 let quietTimer;
+let cleared = new Set(); // the lines that an overlay has cleared
+
+const keyOf = ([, start, text]) => `${start} ${text}`;
 
 function draw(said) {
   const names = said.map(([stream, , , isAnybodys]) => (!isAnybodys && feed.names[stream]) || "Someone");
@@ -27,15 +30,23 @@ function draw(said) {
   }));
 }
 
+function clear() {
+  document.body.classList.add("quiet");
+  if (document.body.matches(".overlay")) cleared = new Set(feed.lines.map(keyOf));
+}
+
 function show(message) {
-  draw([...feed.lines.slice(-MOST_LINES), ...[...feed.drafts].filter(([, text]) => text).map(([stream, text]) => [stream, 0, text])]);
+  if (message.reset && document.body.matches(".quiet")) clear();
+  for (const [old, line] of message.revised) if (cleared.has(keyOf(old))) cleared.add(keyOf(line));
+  const lines = feed.lines.filter((it) => !cleared.has(keyOf(it)));
+  draw([...lines.slice(-MOST_LINES), ...[...feed.drafts].filter(([, text]) => text).map(([stream, text]) => [stream, 0, text])]);
   title.textContent = feed.meeting?.title ?? "Captions";
   state.textContent = troubleOf(feed.meeting) ?? "";
-  const news = [...(message.reset ? [] : message.lines), ...Object.values(message.drafts ?? {})];
+  const news = [...(message.reset ? [] : message.lines.filter(([, , text]) => text)), ...Object.values(message.drafts ?? {})];
   if (!news.length) return;
   document.body.classList.remove("quiet");
   clearTimeout(quietTimer);
-  quietTimer = setTimeout(() => document.body.classList.add("quiet"), QUIET_MS);
+  quietTimer = setTimeout(clear, QUIET_MS);
 }
 
 function connect() {
@@ -53,4 +64,5 @@ function connect() {
 document.body.classList.add(location.pathname.slice(1), "quiet");
 addEventListener("hashchange", () => location.reload());
 navigator.wakeLock?.request("screen").catch(() => null);
+watchProxy();
 connect();
