@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: install lint test demo audit audit-random audit-aimed audit-each audit-calm audit-full audit-stories
+.PHONY: install lint test demo audit audit-random audit-aimed audit-each audit-calm audit-full audit-stories audit-figures
 
 install: .venv/installed
 
@@ -49,3 +49,6 @@ audit-full: install
 
 audit-stories: install
 	$(BIN)/pytest --numprocesses $$(($$(nproc) / 3)) --quiet tests/stories/story_*.py
+
+audit-figures: install
+	$(BIN)/python -m audit.figures

@@ -15,6 +15,7 @@ from audit.truth import RATE_HZ
 _LONGEST_FRAME = 2048
 _NOTICE_S = 0.5  # from when a node adopts a plan until that plan is in force
 _STREAM_ID = re.compile(r"[\w-]+", re.ASCII)  # it must fit in a file's name, and in `from=`
+_LAST_EMITTED_S, _LAST_SAVED_S = 6, 10  # after a run's sound: what left by the first is saved by the second
 _SURELY_YOUNG_S = 9  # a fresh client is owed all of a stream that is under 10 s old
 
 
@@ -33,6 +34,7 @@ def check_ledger(record: Record, orders: Orders, excused: Mapping[str, Frame]) -
         yield from _links(reading, record)
     yield from _order(record.archive, may_lack | _unheard(record, orders))
     yield from _finished(record)
+    yield from _saved_in_time(record)
     yield from _one_group_a_node(record)
     yield from _own_group(record)
     yield from _one_content(record, may_lack)
@@ -56,6 +58,15 @@ def _finished(record: Record) -> Iterator[Breach]:
     over = {end["stream"] for end in steady.of("end")} | {*record.takeovers.values()}
     for stream in steady.streams().keys() - over:
         yield Breach("order_unfinished", f"{stream} has no end, and was not taken over")
+
+
+def _saved_in_time(record: Record) -> Iterator[Breach]:
+    """A run goes on while anything comes, so a room that is behind would otherwise pass by ending later."""
+    steady, ended_at = record.live[0], record.started_at + (record.duration_s or math.inf)
+    told_at = {(it["stream"], it["seq"]): it["received_at"] for it in reversed(steady.of("saved"))}
+    for frame in (it for it in steady.frames if it.emitted_at < ended_at + _LAST_EMITTED_S):
+        if (after_s := told_at.get((frame.stream, frame.seq), -math.inf) - ended_at) > _LAST_SAVED_S:
+            yield Breach("saved_late", f"{frame} had no `saved` until {after_s:.1f} s after the sound had ended")
 
 
 def _labels(frame: Frame) -> Iterator[Breach]:

@@ -63,6 +63,18 @@ def test_an_honest_record_passes() -> None:
     assert verdict.counts["snr_checked"] == FRAMES - 1
 
 
+@pytest.mark.parametrize(
+    ("saved_at", "emitted_at", "is_late"),
+    [(11.9, 0.8, False), (12.1, 0.8, True), (12.1, 7.9, True), (12.1, 8.1, False)],
+)
+def test_a_frame_that_is_saved_long_after_the_run_is_caught(saved_at: float, emitted_at: float, is_late: bool) -> None:
+    record = record_with({FRAMES - 1: {"emitted_at": emitted_at}})
+    record.duration_s, last = 2, record.live[0].of("saved")[-1]
+    last["received_at"] = saved_at
+    record.live[0].events.append(last | {"received_at": 30.0})  # a repeat is not late
+    assert ("saved_late" in broken(record)) == is_late
+
+
 _AT = honest_frame(6).captured_at
 _SKIPPED = {seq: {"audio": cut(IMAGES[0], seq, shift=40)} for seq in range(PLAIN + 1, FRAMES)}
 BAD_FRAMES: list[tuple[str, dict[int, dict[str, Any]]]] = [

@@ -307,6 +307,7 @@ def test_open_pages_leave_a_proxy_that_answers_and_has_nothing_to_give(fault, mo
                 await until(page, f"{STATE} === 'Listening'")
 
     script_captions(monkeypatch, [("1", "from the first", True)])
+    monkeypatch.setattr("micmesh.proxy.captions.attendee_process._STUCK_S", 1000)  # a hung proxy kills no child
     asyncio.run(story())
 
 
