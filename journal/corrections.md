@@ -29,3 +29,8 @@ Nothing new is stored but whether a correction's line was nameless. The markers 
 
 The scripts of TR1 to TR12, WO1, UP1, UP5, UP6, UP7, UP9 and OP1 to OP3 each held in one more run on real processes. TR11's names its meeting, since `latest` needs the gateway.
 UP3's saw its first damage found and mended, and then stopped at a file that the mending had replaced. The soak's seed 31001 showed TR15.
+
+## The soak
+
+A tester's script has three talkers, two proxies, two editors, staff, a guest and searches on real processes for 4 minutes, while one part at a time is killed, paused or cut off.
+It holds every read, feed, search and export against the confirmed corrections, and then transcribes again, erases a talker and deletes the meeting.
