@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
+from micmesh.terms import term_of
 
 
 class VirtualClient:
@@ -12,7 +13,9 @@ class VirtualClient:
         self.tells_the_standby = tells_the_standby  # that the room is being served, as the proxy would
         self.term = 0  # of the gateway that it follows, which is the newest to have led, as the proxy would have it
         self.served_at_s = -math.inf  # when that gateway last published a frame, in true time
+        self.is_rescuing: Callable[[], bool] | None = None  # if set, an earlier gateway's `saved` wait their turn
         self._receive = receive
+        self._waiting: defaultdict[str, dict[int, Saved]] = defaultdict(dict)  # those, by stream and seq
         self._next_seq: Counter[str] = Counter()
         self._unsaved: defaultdict[str, set[int]] = defaultdict(set)
         self._taken_over: dict[str, int] = {}  # by stream, the frame that its successor begins with
@@ -40,13 +43,27 @@ class VirtualClient:
         for stream in sorted({stream for stream, _ in rescued}):  # the live API would read those from history
             while held := self._out_of_turn.pop((stream, self._next_seq[stream]), None):
                 self.resume(held)
+        if self.is_rescuing:
+            self._tell_in_turn(self.is_rescuing)
 
     def miss(self, events: Sequence[Event]) -> None:
         """What a gateway that it does not follow has published. Only those ends may come out of turn."""
         self._ended_elsewhere |= {event for event in events if isinstance(event, End)}
         self.resume(event for event in events if isinstance(event, Saved))  # the live API finds them in history
 
+    def _tell_in_turn(self, is_rescuing: Callable[[], bool]) -> None:
+        """A gateway saves what it rescues in any order. The live API passes over none that may yet come."""
+        for stream, waiting in self._waiting.items():
+            for seq in sorted(waiting):
+                if min(self._unsaved[stream], default=seq) < seq and is_rescuing():
+                    break
+                self._unsaved[stream].discard(seq)
+                self._receive(waiting.pop(seq))
+
     def _deliver(self, event: Event) -> None:
+        if isinstance(event, Saved) and self.is_rescuing and term_of(event.stream) != self.term:
+            self._waiting[event.stream][event.seq] = event
+            return
         if isinstance(event, End) and event in self._ended_elsewhere and self._next_seq[event.stream] <= event.seq:
             self._early_ends[event.stream] = event  # of a stream from the other side of a split, yet to be rescued
             return

@@ -46,6 +46,10 @@ class VirtualRoom:
         """Adds a client of the clear signal. Call it before the world runs."""
         self._clear_client = VirtualClearClient(self.world, partial(self._deliver, receive))
 
+    def order_the_saved(self) -> None:
+        """As the live API does. Otherwise a rescued frame's `saved` comes as soon as the gateway says it."""
+        self._client.is_rescuing = lambda: bool(self.gateway and self.gateway.core.most_inherited())
+
     @property
     def gateway(self) -> HostedGateway | None:
         """The one that leads, or led last."""
