@@ -10,6 +10,7 @@ import aiohttp
 import pytest
 import uvloop
 from msgspec.structs import replace
+from numpy import base_repr
 
 from micmesh.archive.exchange import Request
 from micmesh.archive.history import IsSpared, Page
@@ -19,6 +20,7 @@ from micmesh.client.progress import Progress
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import EarlierGroups, End, Event, Frame, Gap, Groups, Joined, SameTalker, Saved, from_message
 from micmesh.gateway.api.door import Door, HistoryLimit
+from micmesh.gateway.terms import next_term
 from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.orders.facts import ROOM, Release, Withhold
 from micmesh.orders.takes import UNLABELLED
@@ -908,3 +910,44 @@ def test_a_client_that_got_only_the_last_plan_is_not_taken_back_when_it_resumes_
         return epochs
 
     assert (epochs := asyncio.run(story())) == sorted(epochs)
+
+
+def test_a_client_that_joined_under_a_date_that_was_then_mended_gets_every_later_stream(loop: asyncio.Runner) -> None:
+    room = ScriptedRoom()
+    visitor = Visitor(room, from_start=False)
+    visitor.progress.record(Joined(room.name, room.now + 60))
+    room.begin("1")
+    room.advance(20)
+    loop.run(visitor.visit(4))
+    room.begin("2")
+    room.advance(20)
+    room.end("2")
+    room.advance(round(70 / SLOT_S))
+    loop.run(visitor.visit(4))
+    assert seqs(visitor.got, "1")[:24] == [*range(24)] and seqs(visitor.got, "2") == [*range(20)]
+
+
+def test_such_a_client_also_gets_the_streams_of_a_gateway_that_it_has_missed(loop: asyncio.Runner) -> None:
+    room = ScriptedRoom()
+    visitor, ahead_at = Visitor(room, from_start=False), room.now + 3600
+    visitor.progress.record(Joined(room.name, ahead_at))
+    room.begin(missed := f"1-{base_repr(next_term(0, 0, ahead_at - 100), 36).lower()}")
+    room.advance(20)
+    room.end(missed)
+    room.store()
+    room.restart(after_s=30)
+    loop.run(visitor.visit(4))
+    assert seqs(visitor.got, missed) == [*range(20)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="XK2: once that date has passed, it looks true")
+def test_such_a_client_gets_them_too_if_it_is_away_until_that_date_has_passed(loop: asyncio.Runner) -> None:
+    room = ScriptedRoom()
+    visitor = Visitor(room, from_start=False)
+    visitor.progress.record(Joined(room.name, room.now + 20))
+    room.begin("1")
+    room.advance(20)
+    room.end("1")
+    room.advance(round(30 / SLOT_S))
+    loop.run(visitor.visit(4))
+    assert seqs(visitor.got, "1") == [*range(20)]
