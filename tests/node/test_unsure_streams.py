@@ -25,10 +25,27 @@ from tests.node.toy_room import ToyRoom
 from tests.protocol.bare_link import BareLink
 
 
-def test_a_doubted_frame_is_either_heard_or_asks_for_its_streams_end() -> None:
-    guard, own_voice = after_a_turn(others_are_amplified=True), replace(another_voice(0.25, 0.03), active=0.01)
+@pytest.mark.parametrize("is_amplified", [False, True])
+def test_a_doubted_frame_is_either_heard_or_asks_for_its_streams_end(is_amplified: bool) -> None:
+    guard, own_voice = after_a_turn(is_amplified), replace(another_voice(0.25, 0.03), active=0.01)
     outcomes = {(guard.decide(own_voice, elsewhere=True).is_silent, guard.is_unsure) for _ in range(40)}
     assert outcomes == {(False, False), (True, True)}
+
+
+@pytest.mark.parametrize("level", [0.2, 0.3, 1])
+@pytest.mark.parametrize(("risk", "elsewhere"), [(0.03, True), (0.4, False)], ids=["in doubt", "a risky rest"])
+def test_a_stream_asks_to_end_before_a_louder_neighbour_outweighs_it(level: float, risk: float, elsewhere: bool):
+    guard = after_a_turn(others_are_amplified=False)
+    for _ in range(40):
+        assert guard.decide(another_voice(level, risk), elsewhere).is_silent == guard.is_unsure
+    assert guard.is_unsure and not guard.is_mixed
+
+
+def test_a_loud_frame_goes_out_if_the_head_hears_its_talker_in_it_or_has_yet_to_hear_them() -> None:
+    guard, loud = after_a_turn(others_are_amplified=False), another_voice(1, 0.4)
+    assert not guard.decide(replace(loud, active=0.6)).is_silent
+    guard.begin_a_stream()
+    assert not any(guard.decide(loud, elsewhere=True).is_silent for _ in range(40))
 
 
 @pytest.mark.parametrize("is_amplified", [False, True])
@@ -42,8 +59,8 @@ def test_only_a_young_stream_under_loudspeakers_ends_for_a_risky_rest(is_amplifi
     assert guard.is_unsure == (is_amplified and is_young and risk > 0.01)
 
 
-@pytest.mark.parametrize("is_amplified", [False, True])
-def test_a_head_reports_a_doubted_stream_that_an_amplified_voice_would_fill(is_amplified: bool, monkeypatch) -> None:
+@pytest.mark.parametrize(("is_amplified", "gain"), [(False, 1), (False, 4), (True, 4)])
+def test_a_head_reports_a_doubted_stream_that_a_loud_voice_would_fill(is_amplified: bool, gain: int, monkeypatch):
     monkeypatch.setattr("micmesh.node.head.head.is_of_a_holder", lambda _: is_amplified)
     link, room = BareLink(0), toy_room.room(3, 12)
     plans = PlanFollower(link)
@@ -51,13 +68,13 @@ def test_a_head_reports_a_doubted_stream_that_an_amplified_voice_would_fill(is_a
     plans.doubts = ((100, NO_TRACK),)
     head = Head(link, plans, TrueTime(link), {}, NodeSettings(), codec.NoiseFloor())
     for slot in range(100):
-        now_s, blocks = (slot + 1) * SLOT_S + 0.01, room.mics[:, slot] * np.float32(4 if slot > 44 else 1)
+        now_s, blocks = (slot + 1) * SLOT_S + 0.01, room.mics[:, slot] * np.float32(gain if slot > 44 else 1)
         for node in range(1, 12):
             head.receive(Heard(node, Signal(slot, codec.encode(blocks[node], 2e-3)), now_s))
         head.hear(slot, blocks[:1])
         while (now_s := head.step(now_s)) < math.inf:
             pass
-    assert any(isinstance(it, Unsure) and it.stream == 100 for it in head.take_voice_reports()) == is_amplified
+    assert any(isinstance(it, Unsure) and it.stream == 100 for it in head.take_voice_reports()) == (gain > 1)
 
 
 @pytest.mark.parametrize(("slots", "is_its_head", "ends"), [(70, True, False), (110, False, False), (110, True, True)])
