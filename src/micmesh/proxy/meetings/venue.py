@@ -9,6 +9,7 @@ from micmesh import vital
 from micmesh.archive.stores import Servers
 from micmesh.common import InputError
 from micmesh.proxy.access.log import AccessLog
+from micmesh.proxy.meetings import removed_rooms
 from micmesh.proxy.meetings.archive_reader import ArchiveReader
 from micmesh.proxy.meetings.custodian import Custodian
 from micmesh.proxy.meetings.liaison import Liaison
@@ -65,7 +66,8 @@ class Meetings:
     async def run(self) -> None:
         telling, sharing = Pacer(0.0), Pacer(_SHARING_WAITS_S)
         async with vital.alongside(
-            *(it for parts in self for it in (parts.liaison.run(telling), parts.custodian.run(sharing)))
+            *(it for parts in self for it in (parts.liaison.run(telling), parts.custodian.run(sharing))),
+            removed_rooms.keep_telling([it.room for it in self], self._gateways),
         ):
             while self._folder.seals.has_a_former_key and not await self._drop_former_keys():
                 await asyncio.sleep(WORD_LASTS_S)

@@ -18,7 +18,7 @@ from micmesh.common import IDEMPOTENCY_KEY, MALFORMED, InputError, room_secret
 from micmesh.orders.exchange import MOST_DOCUMENT_BYTES
 from micmesh.proxy.files import read_file, write_through
 from micmesh.web.access import RefusalError, UnansweredError
-from micmesh.web.status import ListeningReport
+from micmesh.web.status import ListeningReport, Telling
 
 T = TypeVar("T")
 
@@ -37,7 +37,13 @@ class Gateways:
     def __init__(
         self, urls: Mapping[str, str], secret: str | None, session: aiohttp.ClientSession, file: Path | None = None
     ) -> None:
-        """A room with a standby has both URLs, with a comma between. The `file` keeps whom it has followed."""
+        """A room with a standby has both URLs, with a comma between. The `file` keeps whom it has followed.
+
+        Another beside it keeps each room's last URLs, also once the room is removed.
+        """
+        self._addresses_file = file and file.with_name("gateways.json")
+        self._addresses = _read(self._addresses_file, dict[str, str])
+        self._noted_addresses = dict(self._addresses)
         self._urls: dict[str, list[URL]] = {}
         self._leaders: dict[str, int] = {}
         self._terms: dict[str, list[int]] = {}  # 0 if it stands by or is away
@@ -51,7 +57,7 @@ class Gateways:
         self.set_rooms(urls)
         self._file, self._writing = file, asyncio.Lock()
         self._notes: set[asyncio.Task[None]] = set()
-        self._noted = _followed_before(file)
+        self._noted = _read(file, dict[str, tuple[int, int]])  # by room, a term and its gateway's place
         for room, (term, index) in self._noted.items():
             if index in range(len(self._urls.get(room, ()))):
                 self._followed_terms[room], self._leaders[room] = term, index
@@ -59,6 +65,7 @@ class Gateways:
     def set_rooms(self, urls: Mapping[str, str]) -> list[str]:
         """Returns those that are new, gone or elsewhere. `follow_the_leaders` must not be running."""
         before, self._urls = self._urls, {room: [*map(URL, joined.split(","))] for room, joined in urls.items()}
+        self._addresses |= urls
         changed = [room for room in before | self._urls if before.get(room) != self._urls.get(room)]
         self._absent = {it for it in self._absent if it[0] not in changed}
         for room in changed:
@@ -77,6 +84,17 @@ class Gateways:
         if room not in self._urls:
             raise RefusalError(404, f"there is no room {room!r}; the rooms are {', '.join(self._urls)}")
         return self._urls[room][self._leaders[room]]
+
+    def former_urls(self, room: str) -> list[URL]:
+        """Of a room that has been removed."""
+        is_removed = room in self._addresses and room not in self._urls
+        return [*map(URL, self._addresses[room].split(","))] if is_removed else []
+
+    async def note_the_addresses(self) -> None:
+        if self._addresses_file and (addresses := dict(self._addresses)) != self._noted_addresses:
+            with suppress(OSError):
+                await write_through(self._addresses_file, msgspec.json.encode(addresses))
+                self._noted_addresses = addresses
 
     def leader(self, room: str) -> int:
         """Its place among the room's URLs."""
@@ -147,6 +165,11 @@ class Gateways:
             return None
         url = (self.url(room) if at is None else self._urls[room][at]).joinpath("v1", "rooms", room, resource)
         return await self._ask(method, room, url, kind, body)
+
+    async def tell(self, room: str, gateway: URL, telling: Telling) -> bool:
+        """Whether that one has taken it."""
+        url = gateway.joinpath("v1", "rooms", room, "orders")
+        return await self._ask("PUT", room, url, ListeningReport, telling) is not None
 
     async def _poll(self, room: str, index: int) -> None:
         """A gateway that wakes after it was replaced soon steps down. One that goes on alone is told to.
@@ -233,8 +256,8 @@ class Gateways:
             return answer.status, await answer.read()
 
 
-def _followed_before(file: Path | None) -> dict[str, tuple[int, int]]:
-    """By room, a term and its gateway's place. A file that is missing or damaged keeps no room from being served."""
+def _read(file: Path | None, kind: type[dict[str, T]]) -> dict[str, T]:
+    """A file that is missing or damaged keeps no room from being served."""
     with suppress(InputError):
-        return read_file(file, dict[str, tuple[int, int]]) if file else {}
+        return read_file(file, kind) if file else {}
     return {}
