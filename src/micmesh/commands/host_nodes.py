@@ -13,6 +13,7 @@ import msgspec
 from micmesh import vital
 from micmesh.children import child
 from micmesh.client import Client
+from micmesh.commands.host_leftovers import Leftovers
 from micmesh.commands.host_parts import RETRY_S, Parts, Work, say
 from micmesh.commands.host_phones import DEVICE_PORT, Phones
 from micmesh.common import InputError
@@ -46,6 +47,7 @@ class Nodes:
         self._gateway, self._owner, self._phones = gateway, owner, phones
         self._machine = socket.gethostname().partition(".")[0][:30]
         self._numbers = CardNumbers(disk)
+        self.leftovers = Leftovers(disk, self._numbers)
         self._running: dict[str, asyncio.Task[float]] = {}  # by place
         self._not_before_s: dict[str, float] = {}  # by place
         self._known: set[str] = set()  # the places of the last look
@@ -56,9 +58,10 @@ class Nodes:
 
     def named(self, devices: Sequence[str]) -> list[Work]:
         """A node for each of these, and for no other."""
-        self._enrol(range(1, len(devices) + 1))
         say(f"Sound inputs: {len(devices)}. The logs are in {self._parts.logs}.")
-        return [self._keep_running(number, device) for number, device in enumerate(devices, 1)]
+        places = [it + "+" * devices[:at].count(it) for at, it in enumerate(devices)]  # a shared input can come twice
+        numbers = self._number([cards.Card(it, "a named input") for it in places], {*places})
+        return [self._keep_running(number, device) for number, device in zip(numbers, devices, strict=True)]
 
     async def follow_the_cards(self) -> None:
         try:
@@ -128,12 +131,16 @@ class Nodes:
             return None
 
     def _start(self, ready: Sequence[cards.Card], present: set[str]) -> None:
+        for number, card in zip(self._number(ready, present), ready, strict=True):
+            self._running[card.place] = asyncio.create_task(self._run(number, card.place))
+
+    def _number(self, ready: Sequence[cards.Card], present: set[str]) -> list[int]:
         self._enrol(numbers := self._numbers.assign(ready, present))
         for number, card in zip(numbers, ready, strict=True):
             say(f"{self._machine}-{number} is {card.model}, at {card.place}.")
             if self._numbers.is_removed(number):
                 say(f"{self._machine}-{number} was revoked, and is not heard until it is approved on the page Nodes.")
-            self._running[card.place] = asyncio.create_task(self._run(number, card.place))
+        return numbers
 
     async def _stop(self, *places: str) -> None:
         tasks = [self._running.pop(place) for place in places]
@@ -168,8 +175,9 @@ class Nodes:
         """One life of a node. Returns when to start it again: later each time that it refuses its card."""
         name = f"{self._machine}-{number}"
         source = {"-": ["--stdin"], "default": []}.get(device, [f"--device={device}"])
-        while (end := await self._use(name, number, source)) is None:
-            say(f"{name} moves behind the bridge, to be in step with the phones.")
+        with self.leftovers.sparing(number):
+            while (end := await self._use(name, number, source)) is None:
+                say(f"{name} moves behind the bridge, to be in step with the phones.")
         has_refused, why = end
         say(f"{name} has stopped, and will be started again when its sound is there: {why}")
         self._retry_s[number] = (

@@ -72,6 +72,11 @@ class Enrolment:
         return sends
 
     @property
+    def is_shut_out(self) -> bool:
+        """It has been revoked, or moved and not yet taken in."""
+        return self._roster is not None and self._roster.member(self._identity.public_key) is None
+
+    @property
     def _trusted(self) -> bytes | None:
         return self._roster.moved.get(self._fingerprint, self._roster.gateway) if self._roster else None
 
