@@ -113,9 +113,13 @@ def run(arguments: argparse.Namespace) -> int:
             gauge = HardwareGauge(arguments.interface, not arguments.no_microphone)
             vital.start_thread("hardware", gauge.watch)
             vital.start_thread("load", partial(watch_the_load, lambda: gauge.standing))
+            emptied_under = b""  # that roster
             while True:
                 if seat := enrolment.seat:
                     _serve(arguments, seat, enrolment, sound, disk, settings, gauge)
+                elif enrolment.is_shut_out and emptied_under != enrolment.signed_roster:
+                    emptied_under = enrolment.signed_roster
+                    disk.remove_all()  # no erasure reaches it any more
                 time.sleep(0.1)
                 sound.read(sound.now_s())  # and drops it: a node in no room keeps nothing
                 disk.finished()

@@ -45,6 +45,11 @@ class FolderDisk:
     def remove(self, file: str) -> None:
         self._submit(Remove(file))
 
+    def remove_all(self) -> None:
+        self.await_writes(threading.TIMEOUT_MAX)
+        for file in self.load():
+            self.remove(file)
+
     def await_writes(self, most_s: float) -> None:
         if self._awaited.acquire(blocking=False):
             self._submit(self._awaited)
