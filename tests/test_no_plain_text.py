@@ -1,9 +1,19 @@
 """No server takes a token from another machine, or sends it one, without TLS."""
 
+import asyncio
+import re
+from dataclasses import replace
+from itertools import count
+
 import pytest
 
+from micmesh.client import Client
 from micmesh.client.failover import parse_urls
+from micmesh.commands import archive_server
 from micmesh.commands.cli import main
+from micmesh.common import InputError
+from tests.gateway.certificate import self_signed
+from tests.gateway.scripted_room import free_access, proxy
 
 NEAR = "--archive nats://127.0.0.1:1"
 DOOR = "door --state state"
@@ -45,3 +55,17 @@ def test_a_gateway_needs_all_three_servers_of_an_archive_on_other_machines(capsy
 def test_an_address_with_no_scheme_means_tls_unless_it_is_this_machines():
     urls = parse_urls("oak.venue:8700,192.0.2.7,localhost:8700,127.0.0.1,[::1]:8700,http://elm")
     assert [it.scheme for it in urls] == ["https"] * 2 + ["http"] * 4
+
+
+@pytest.mark.parametrize("line", re.findall(r"micmesh (archive-server .*alder.*)", archive_server.__doc__), ids=count())
+def test_the_examples_of_an_archive_server_have_tls(line):
+    assert "--tls-cert" in line.split()
+
+
+def test_a_client_that_speaks_plainly_to_a_proxy_with_a_certificate_is_told_so(tmp_path):
+    async def ask():
+        async with proxy({}, access := replace(free_access(), tls_cert=self_signed(tmp_path / "venue.pem"))):
+            await Client(f"http://127.0.0.1:{access.port}").request("GET", "rooms")
+
+    with pytest.raises(InputError, match="https:// and the name in its certificate"):
+        asyncio.run(ask())

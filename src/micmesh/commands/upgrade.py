@@ -4,7 +4,7 @@ Stop the gateways and the proxy first, and restart all three archive servers on 
 MICMESH_TOKEN, and the archive's in MICMESH_ARCHIVE_TOKEN. `micmesh host` does this by itself.
 
 example:
-  micmesh upgrade --state /var/lib/micmesh --archive nats://alder:4222,nats://birch:4222,nats://cedar:4222
+  micmesh upgrade --state /var/lib/micmesh --archive tls://alder:4222,tls://birch:4222,tls://cedar:4222
 """
 
 import argparse

@@ -19,13 +19,14 @@ from nats.aio.msg import Msg
 
 from micmesh import vital
 from micmesh.archive.accounts import streams_folder
-from micmesh.archive.nats_replica import REST, escaped, rooms_of
+from micmesh.archive.nats_replica import REST, escaped, rooms_of, unescaped
 from micmesh.archive.tiers.identity import KnownStore
 from micmesh.archive.tiers.keyring import share_keys
 from micmesh.archive.tiers.mover import File, Mover
 from micmesh.archive.tiers.nats_files import NatsFiles
 from micmesh.archive.tiers.notes import NATS_IS_SILENT
 from micmesh.archive.tiers.objects import Keys
+from micmesh.archive.tiers.order_copies import ORDERS
 from micmesh.archive.tiers.requests import READS, Reply, Request, Sweep
 from micmesh.archive.tiers.room_store import RoomStore
 from micmesh.archive.tiers.store import Bucket, StoreError
@@ -67,6 +68,7 @@ class Service:
         self.files: dict[str, list[File]] = {}  # by room
         self.turns = asyncio.Semaphore(_ROOMS_AT_ONCE)
         self._keys_due_s = -math.inf
+        self._restored: set[str] = set()  # rooms that only the store knew of
         self.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self.tls.check_hostname, self.tls.verify_flags = False, ssl.VERIFY_X509_PARTIAL_CHAIN
 
@@ -74,11 +76,12 @@ class Service:
         settings, running = self.settings, dict[str, asyncio.Task[None]]()
         venue = NatsFiles(settings.url, "", settings.token, settings.folder, self.tls)
         async with asyncio.TaskGroup() as group:
+            group.create_task(self._keep_finding_rooms())
             while True:
                 if settings.certificate:
                     with suppress(OSError):  # it may be renewed at any time
                         self.tls.load_verify_locations(settings.certificate)
-                rooms = {*self._rooms()}
+                rooms = {*self._rooms(), *self._restored}
                 venue.dial()
                 if settings.token:
                     await venue.listen(self._take_rooms)
@@ -92,15 +95,33 @@ class Service:
                 await asyncio.sleep(_DIAL_EVERY_S)
 
     async def _take_rooms(self, message: Msg) -> None:
-        """See `NatsReplica.tell_rooms`. An account follows its folder."""
+        """See `NatsReplica.tell_rooms`."""
         with suppress(*MALFORMED, nats.errors.Error, OSError, RuntimeError):
             new = {it for it in msgspec.msgpack.decode(message.data, type=set[str]) if "/" not in it} - {*self._rooms()}
             for room in new:
-                folder = streams_folder(self.settings.folder, room, self.settings.token).parent
-                folder.mkdir(parents=True, exist_ok=True)
-                (folder / "kept").touch()  # NATS removes an empty one
+                self._make_an_account(room)
             await asyncio.sleep(_RELOADED_WITHIN_S * bool(new))
             await message.respond(b"")
+
+    async def _keep_finding_rooms(self) -> None:
+        """A store may have been restored with a room that no server lists, whose sound must still expire."""
+        store = self.settings.store
+        while True:
+            with suppress(StoreError):
+                for name in {*await store.unchecked.names("")} - {*map(escaped, {*self._rooms(), *self._restored})}:
+                    with suppress(StoreError, OSError, ValueError, OverflowError):
+                        is_a_name = escaped(room := unescaped(name)) == name and "/" not in room
+                        if is_a_name and any(it == ORDERS or it.isdecimal() for it in await store.names(name)):
+                            self._make_an_account(room)
+                            self._restored.add(room)
+            await asyncio.sleep(_MOVE_EVERY_S)
+
+    def _make_an_account(self, room: str) -> None:
+        """It follows its folder."""
+        if self.settings.token:
+            folder = streams_folder(self.settings.folder, room, self.settings.token).parent
+            folder.mkdir(parents=True, exist_ok=True)
+            (folder / "kept").touch()  # NATS removes an empty one
 
     async def share_the_keys(self) -> None:
         """With no token, anybody can make the key that would seal them."""
