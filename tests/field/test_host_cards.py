@@ -16,8 +16,10 @@ from micmesh.commands.cli import main
 from micmesh.common import InputError
 from micmesh.devices.card_numbers import CardNumbers
 from micmesh.devices.cards import Card
+from micmesh.devices.keys import RosterFile, read_identity
 from micmesh.devices.multicast import FIRST_GROUP, LOBBY, _block_of
 from micmesh.protocol.security.identity import Identity
+from micmesh.protocol.security.roster import Roster
 from micmesh.proxy.programs import MICMESH
 from tests.field import hosts
 from tests.field.cards import Cards, Model, needs_cards, place, tones
@@ -155,3 +157,19 @@ def test_a_built_in_input_is_used_only_until_a_usb_one_has_been_seen(tmp_path: P
     assert numbers.wanted([jack.place]) == {jack.place} and numbers.assign([jack], [jack.place]) == [1]
     assert numbers.wanted([jack.place, usb.place]) == {usb.place} and numbers.assign([usb], [usb.place]) == [1]
     assert CardNumbers(tmp_path).wanted([jack.place]) == set()
+
+
+@pytest.mark.parametrize(
+    ("key", "words"), [("main.key", ["--join"]), ("node-1/node.key", ["--join"]), ("node-1/node.key", [])]
+)
+def test_the_disk_of_another_room_is_refused(key, words, tmp_path, monkeypatch, capsys):
+    def start(*_):
+        raise AssertionError("it has started")
+
+    (tmp_path / "node-1").mkdir()
+    gateway = read_identity(tmp_path / key)
+    RosterFile(tmp_path / key).keep(Roster("main", gateway.public_key, 1, b"salt").signed(gateway))
+    for name in "Nodes", "holding":
+        monkeypatch.setattr(f"micmesh.commands.host.{name}", start)
+    assert main(["host", *words, *[f"--trust={0:016}"] * len(words), "--interface=lo", f"--disk={tmp_path}"]) == 2
+    assert "give another --disk" in capsys.readouterr().err

@@ -165,6 +165,20 @@ def test_noise_that_a_head_takes_for_speech_does_not_make_the_next_turn_too_loud
     assert np.std(after[:32]) < 1.4 * np.std(before[:32])
 
 
+def test_nor_if_that_noise_is_the_first_that_an_output_hears():
+    leveller, turn = Leveller(), voice(6.4, -30, 1).astype(np.float32).reshape(-1, 1024)
+    for hiss in np.random.default_rng(0).normal(0, turn.std() / 100, (700, 1024)).astype(np.float32):
+        leveller.apply(hiss, 0.7)
+    assert 20 * np.log10(np.std([leveller.apply(it, 0.7) for it in turn[:48]])) == pytest.approx(-23, abs=3)
+
+
+def test_a_talkers_pause_that_comes_again_as_a_remark_is_not_raised_to_speech():
+    chair = on_time(replace(frame("1", slot, slot, 0.1), active=float(not 30 < slot < 65)) for slot in range(160))
+    breath = (frame(name := str(nameless_id(1, 1)), seq, 40 + seq, 0.002, 5 - seq * SLOT_S) for seq in range(16))
+    out = play(chair + on_time([replace(it, active=0.5, late=True) for it in breath]), 11)
+    assert out.get(name, np.zeros(BLOCK)).reshape(-1, BLOCK).std(axis=1).max() < 0.1 * out["1"][-40_000:-20_000].std()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="WK47: an output leaves out what is over 8 s old")
 def test_an_output_has_all_the_speech_of_a_long_outage() -> None:
     frames = [frame("1", slot, slot, 0.01 * (slot < 30), max(12 - slot * SLOT_S, 0.14)) for slot in range(200)]
