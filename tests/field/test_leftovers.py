@@ -68,7 +68,7 @@ def test_neither_an_unplugged_microphone_nor_a_revoked_node_keeps_sound(tmp_path
         room.has_nodes("12345")
         ask("POST", "meetings", body={"title": "Board", "retention_days": 1})
         ask("POST", "meetings", "current", "close")
-        wait_until(lambda: not ask("GET", "meetings", "latest")["saving"])
+        wait_until(lambda: not ask("GET", "meetings", "latest", "transcript")["saving"])
         cards.unplug(2)
         room.has_nodes("1345", missing="2")
         unplugged, revoked, working = (leave_sound(disk / f"node-{n}") for n in "234")
