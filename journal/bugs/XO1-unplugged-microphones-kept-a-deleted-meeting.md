@@ -2,6 +2,8 @@
 
 State: fixed
 
+Also: XK6
+
 Found by: a tester of the operator's tools, on real processes
 
 **How it showed.** Under `micmesh host`, two microphones were unplugged after a meeting, and revoked. The meeting was deleted, and their folders still had its 710 frames, beside the key.
