@@ -14,6 +14,6 @@ Reading again with the entry as a prompt was tried too: it took "affordable" for
 
 **Cost.** One more pass of the encoder, for a phrase that has a near miss. The limits were chosen on those cases, about 30 in all, and the nearest false one, "hypotension" for "hypertension", is only 0.3 nats away. With a server and no Whisper, only English is respelt.
 
-**Test.** `tests/client/test_true_words.py`. `python -m benchmarks.word_list` is meant to count errors with and without a list. It has not been run to its end.
+**Test.** `tests/client/test_true_words.py`. `python -m benchmarks.word_list` counts errors with and without a list ([the figures](WO2-a-rare-word-becomes-a-name.md)).
 
 **Rerun.** The tester's script no longer showed it, on real processes.

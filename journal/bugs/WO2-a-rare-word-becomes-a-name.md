@@ -18,7 +18,7 @@ Moonshine's judge split a text into its longest pieces, and the model knows only
 | 21,444 words of development speech, with 6,794 errors | 200 absent names: errors, and words replaced | 6,794, 15 | 6,794, 3 | 6,794, 0 |
 | | Its rare words: errors | 6,778 | 6,780 | 6,794 |
 
-**What is left.** Whisper, which has its own tokenizer and was not measured, still takes an entry at up to 15 to 1 against. Moonshine's margin is thin, and was chosen on the tests: "Geoffrey" for "Jeffrey" is at 0.88.
+**What is left.** Whisper still takes an entry at up to 15 to 1 against. In those 4,904 words it made 199 errors with no list, 199 with the absent names, and 193 with the rare words (399e0e6e, one run). That is half an hour of speech. Moonshine's margin is thin, and was chosen on the tests: "Geoffrey" for "Jeffrey" is at 0.88.
 No limit parts wrong from right: in the development speech, three wrong ones are at 1.2 to 2.0, and eight right ones at 1.3 to 2.6.
 
 **Cost.** With Moonshine a list puts fewer errors right: 5 in place of 7, and in the development speech, much of it accented, none in place of 16.
