@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack, contextmanager, suppress
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import psutil
 import pytest
@@ -61,6 +61,42 @@ def recognisers(process):
     with suppress(psutil.Error):
         return sum("--supervised" in it.cmdline() for it in family(process))
     return 0
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("trouble", ["the last line was never stored", "the next proxy is slow to read the store"])
+def test_no_line_is_lost_between_two_proxies_though(hall, tmp_path, monkeypatch, trouble):
+    is_unstored, honest = "never" in trouble, LiveCaptions._stored
+
+    async def slowly(it):
+        await eventually(lambda: it.leads)
+        return await honest(it)
+
+    async def story():
+        async with hall.running():
+            async with hall.proxy(state=tmp_path / "first") as url:
+                await hall.open(Client(url, SECRET))
+                async with vital.alongside((screen := Screen(hall.name, url)).follow()):
+                    while not screen.lines:  # until the recogniser has loaded
+                        await hall.say("701")
+                        await hall.wait(32)
+                    await eventually(hall.on_disk)
+                    if is_unstored:
+                        monkeypatch.setattr(LiveCaptions, "store", AsyncMock())
+                        await hall.say("702")
+                        await eventually(lambda: "702-*" in (tmp_path / "first/captions.json").read_text())
+            if not is_unstored:
+                await hall.say("702")
+            monkeypatch.setattr(LiveCaptions, "_stored", slowly)
+            async with (
+                hall.proxy(state=tmp_path / ("first" if is_unstored else "second")) as url,
+                vital.alongside((screen := Screen(hall.name, url)).follow()),
+            ):
+                while not any(it[0].startswith("703") for it in screen.lines):
+                    await hall.say("703")
+                assert await eventually(lambda: sum(it[0].startswith("702") for it in screen.lines)) == 1
+
+    asyncio.run(story())
 
 
 @pytest.mark.slow

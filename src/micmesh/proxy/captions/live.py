@@ -42,6 +42,7 @@ _RESTART_AFTER_S = 5.0  # a recogniser that keeps failing must not keep a core b
 _HEALTHY_BEATS = 5  # after so many a recogniser has taken over from one that failed, even if nobody speaks
 _FORGIVEN_AFTER_S = 30.0  # a failure, at a proxy that another has relieved
 _CUT_OFF_AFTER_S = 10.0  # a busy gateway misses requests, and each change of leader loads a model anew
+_GOES_BACK_WITHIN_S = 30.0  # later, a new recogniser could no longer reach what the first has skipped
 _STORE_EVERY_S = 1.0
 _FOLLOWER_STORES_EVERY_S = 30.0  # in case the leader cannot
 _UNCONFIRMED_EVERY_S = 5.0  # it looks for a correction that may be stored with no note, as when its proxy died
@@ -82,6 +83,8 @@ class LiveCaptions:
         self._reached_at_s = time.monotonic()  # the gateway
         self._beats = 0  # of the present recogniser
         self._revisions: dict[str, int] = {}  # of the final lines that it has had, by id
+        self._is_from_the_present = False  # that one was told of no earlier run
+        self._must_go_back = False  # that one began before the store had said what is captioned, and skips some
         self._latest: list[Line] = []
         self._unstored: dict[str, Text] = {}
 
@@ -135,15 +138,16 @@ class LiveCaptions:
         read = means.marks.of(name, self.meeting.id)
         read = {} if read is None and captioner else read  # it has the meeting from its opening
         means.marks.note(name, self.meeting.id, {})
+        self._is_from_the_present = read is None
         self._board.goes_on |= read is not None
-        self._beats, self.trouble = 0, ""
+        self._beats, self.trouble, self._must_go_back = 0, "", False
         job = Job(name, means.token(name, captioner.grant if captioner else None), vocabulary, read)
         run = asyncio.ensure_future((captioner or means).recognise(job, self._take))
         (rooms := captioner.rooms if captioner else set()).add(name)
         try:
             while not run.done() and self._should_lead() and means.captioners.best_for(name) is captioner:
                 await asyncio.wait([run], timeout=_POLL_S)
-                if vocabulary != self._room.fresh(self.meeting).vocabulary:
+                if self._must_go_back or vocabulary != self._room.fresh(self.meeting).vocabulary:
                     break
         finally:
             rooms.remove(name)
@@ -220,9 +224,11 @@ class LiveCaptions:
 
     async def _recall(self) -> None:
         """Gives readers the lines from before this proxy joined in, and then whatever is corrected at any proxy."""
+        began_at_s = time.monotonic()
         stamp, script = await self._stored()
-        if any((shown := script.shown).values()):
-            self._means.marks.note(self._room.name, self.meeting.id, shown)
+        has_lost = self._means.marks.settle(self._room.name, self.meeting.id, shown := script.shown)
+        has_missed = has_lost or (self._is_from_the_present and any(shown.values()))
+        self._must_go_back = has_missed and time.monotonic() < began_at_s + _GOES_BACK_WITHIN_S
         if script.heard:
             self._board.recall(script.lines)
             self._revisions = {id: it.revision for id, it in script.heard.items()} | self._revisions

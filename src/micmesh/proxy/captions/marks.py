@@ -27,6 +27,7 @@ class CaptionMarks:
     def __init__(self, file: Path | None) -> None:
         self._file = file
         self._rooms: dict[str, _Marks] = {}
+        self._own: dict[str, _Marks] = {}  # without the file's, whose lines may have died with the last process
         self._has_changed = asyncio.Event()
         with suppress(OSError, *MALFORMED):  # captions then begin at the present
             self._rooms = msgspec.json.decode(file.read_bytes(), type=dict[str, _Marks]) if file else {}
@@ -37,10 +38,19 @@ class CaptionMarks:
         return marks.read if marks and marks.meeting == meeting else None
 
     def note(self, room: str, meeting: str, more: Read) -> None:
-        earlier = self.of(room, meeting) or {}
-        read = {key: Moments([*earlier.get(key, ()), *more.get(key, ())]) for key in {*earlier, *more}}
-        kept = [(max((stop for its in read.values() for _, stop in its), default=0.0) - _KEPT_S, math.inf)]
-        marks = _Marks(meeting, {key: left.spans for key, its in read.items() if (left := its & kept)})
+        self._own[room] = _with(self._own.get(room), meeting, more)
+        self._set(room, _with(self._rooms.get(room), meeting, more))
+
+    def settle(self, room: str, meeting: str, stored: Read) -> bool:
+        """Takes the store's word in place of the file's. Returns whether the file had lines that were never stored."""
+        self._own[room] = own = _with(self._own.get(room), meeting, stored)
+        worded = ((key, its) for key, its in (self.of(room, meeting) or {}).items() if key.endswith("-*"))
+        has_lost = any(Moments(its) - own.read.get(key, ()) - stored.get(key, ()) for key, its in worded)
+        if has_lost or any(stored.values()):
+            self._set(room, own)
+        return has_lost
+
+    def _set(self, room: str, marks: _Marks) -> None:
         if marks != self._rooms.get(room):
             self._rooms[room] = marks
             self._has_changed.set()
@@ -52,3 +62,10 @@ class CaptionMarks:
             if self._file:
                 with suppress(OSError):  # some lines may then come twice after a restart
                     await asyncio.to_thread(durable.replace_file, self._file, msgspec.json.encode(self._rooms))
+
+
+def _with(marks: _Marks | None, meeting: str, more: Read) -> _Marks:
+    earlier = marks.read if marks and marks.meeting == meeting else {}
+    read = {key: Moments([*earlier.get(key, ()), *more.get(key, ())]) for key in {*earlier, *more}}
+    kept = [(max((stop for its in read.values() for _, stop in its), default=0.0) - _KEPT_S, math.inf)]
+    return _Marks(meeting, {key: left.spans for key, its in read.items() if (left := its & kept)})
