@@ -6,9 +6,26 @@ Found by: [the independent check of the promises](../promise-checks.md#seeds-581
 
 **How it showed.** The proxy said "saving has yet to catch up" for 40 to 100 s. Meanwhile clients lacked the other talkers' frames of the outage. The runs ended before the doubts were settled. Nothing was lost or served wrongly.
 
-**Cause.** A search takes whatever the archive lacks for the talker's speech, so it waits until the gateway owes nothing from before the order. Two of those rooms' faults were replayed in a stubbed room.
-There the second look went through blind time at about a second each second. A stream with a hole that only dead nodes could fill then held the search to the end of the run.
+**Cause.** A search takes whatever the archive lacks for the talker's speech, so it waited until the gateway owed nothing from before the order. Two things kept the gateway owing:
 
-**Fix.** There was no time for one. The search could go through what is settled, and leave only the owed moments waiting.
+1. A hole that only a silent node could fill. With one node dead and the others rebooted, that lasted for as long as nodes keep sound, and held every later meeting too.
+2. The second look, which goes through blind time at about a second each second, since it doubles the sketches' air.
 
-**Test.** None shows it. A stubbed room with one jam, or with one outage and a rebooted coordinator, caught up within 15 s.
+**Fix.** The first is fixed. The gateway reports such *stranded* holes apart. The search goes through all the rest, and only those moments wait, with a second or two around them. A meeting that has none of them is called saved.
+A talker who has no frame outside those holes is put in doubt, since the voice to compare them with is gone by the time their frames come.
+On real processes this did not work at first in a later meeting: each review after a stop cleared the mark of an earlier hole. That also kept every later remark from being judged. The hole is now cut to its span, and stays marked.
+
+**The attempt at the second failed.** The same search was run on all before the blind time, and the rest later. Four cases were played each way, with a voice in the blind time:
+
+| | Waiting, as now | Searching ahead |
+|---|--:|--:|
+| Another talker's earlier speech is served meanwhile | 0 of 4 | 4 of 4 |
+| Another's nameless remark is cleared | Yes | No: it is in doubt |
+| A few words of the erased talker, in a stream of their own, are withheld | Yes | **No: they are served** |
+
+The first pass destroys the speech from which the talker's voiceprint is made, and a second look exists to find just such remarks. Keeping the voiceprint for the second pass would store what an erasure must destroy.
+Nor would it give clients the outage's frames sooner: any of those may have overheard the talker, and only the second look can tell.
+
+**Cost.** A gateway's report has a new field, `stranded`. Exports and transcripts of a meeting with such a hole still wait for it while it is being erased from. A nameless remark that comes from a hole is always in doubt.
+
+**Test.** `tests/proxy/test_stranded_sound.py`, whose last test is the expected failure.

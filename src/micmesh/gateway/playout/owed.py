@@ -1,7 +1,7 @@
 """What a gateway owes of the past: the slots in which logged plans name a talker, less those that streams cover."""
 
 import math
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 
 from micmesh.archive.summary import Extent
 from micmesh.dsp.codec.framing import frame_start_s
@@ -130,22 +130,20 @@ class OwedSound:
         """Whether the logs may yet show it something that is owed."""
         return self.log_reader.is_waiting or self._lives is not self._context.logs.lives
 
-    @property
-    def unfetched_from(self) -> float:
-        """The first slot of any speech that may yet get a nameless stream, or is being fetched into one."""
-        fetched = (it.published.slot for it in self._playouts if is_nameless(it.stream))
+    def _unfetched_from(self, playouts: Iterable[StreamPlayout]) -> float:
+        """The first slot of any speech that may yet get a nameless stream, or is being fetched into one of those."""
+        fetched = (it.published.slot for it in playouts if is_nameless(it.stream))
         return min([self.remarks.unsettled_from, *(it.first_slot for it in self._nameless), *fetched])
 
     @property
     def unfetched_at(self) -> float:
         """The same, as a Unix time."""
-        time, slot = self._context.time, self.unfetched_from
+        time, slot = self._context.time, self._unfetched_from(self._playouts)
         return slot if slot == math.inf else time.local_s(frame_start_s(int(slot))) if time.locked else -math.inf
 
-    @property
-    def unsettled_from(self) -> float:
+    def unsettled_from(self, playouts: Iterable[StreamPlayout]) -> float:
         """Likewise a slot, unless a live stream has it. An erasure takes every moment that the archive lacks."""
-        listening, slot = self._context.listening, self.unfetched_from
+        listening, slot = self._context.listening, self._unfetched_from(playouts)
         if listening.state.stop is not None or slot < listening.first_slot:
             return slot
         is_live = any(it.stop_slot is None and it.published.slot - it.published.seq <= slot for it in self._playouts)

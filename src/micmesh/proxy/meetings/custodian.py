@@ -8,6 +8,8 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from micmesh import vital
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
@@ -19,6 +21,7 @@ from micmesh.orders.doubts import Doubt, candidates
 from micmesh.orders.facts import ROOM, Extent, Forget, Release
 from micmesh.orders.ledger import DRIFT
 from micmesh.orders.meeting import BY_DATE, Meeting
+from micmesh.orders.spans import Moments
 from micmesh.orders.takes import UNLABELLED, UNORDERED, label_of, take_of
 from micmesh.orders.verdict import FRAME_S, TOUCH_S, every_stream_of, touched_by
 from micmesh.proxy.access.log import AccessLog
@@ -163,16 +166,22 @@ class Custodian:
 
     async def carry_out(self, id: str) -> None:
         """Searches for the meeting's erased talkers, and shares the result. Raises InputError."""
+        room, must_wait = self.room, False
         async with self._searching[id]:
             if any(self._unsearched(id)) and not self.is_shared:
                 await self.share()
             for forget in self._unsearched(id):
-                await self._require_saved(id, forget)
-                await overheard.withhold(self.room, forget, self._reader, self._archive)
-                await search.search(self.room, self.room.ledger.meeting(id), forget, self._reader, self._archive)
-                self.room.follow()
-                await self._liaison.catch_up()
-                await self.share()
+                awaited = await self._require_saved(id, forget)
+                if any(it.places - awaited for it in search.unsearched(room, room.ledger.meeting(id), forget)):
+                    await overheard.withhold(room, forget, self._reader, self._archive)
+                    await search.search(room, room.ledger.meeting(id), forget, self._reader, self._archive, awaited)
+                    room.follow()
+                    await self._liaison.catch_up()
+                    await self.share()
+                must_wait |= bool(awaited)
+            if must_wait and any(self._unsearched(id)):
+                await self.find_doubts(id)
+                raise InputError("the rest is done, but nodes that do not answer may have more of some moments")
 
     async def find_doubts(self, id: str) -> bool:
         """Asks the archive where there is withheld sound. Returns whether there could be any. Raises InputError.
@@ -363,15 +372,24 @@ class Custodian:
             if search.unsearched(self.room, self.room.ledger.meeting(id), forget):
                 yield forget
 
-    async def _require_saved(self, id: str, forget: Forget) -> None:
-        """A meeting that has once been saved is owed nothing, though a gateway whose nodes are off cannot tell."""
-        meeting = self.room.view(id)
+    async def _require_saved(self, id: str, forget: Forget) -> Moments:
+        """Returns the places that must wait for silent nodes. Raises InputError if any other sound is on its way.
+
+        A meeting that has once been saved is owed nothing, though a gateway whose nodes are off cannot tell.
+        """
+        meeting, ledger = self.room.view(id), self.room.ledger
         if meeting is None or (meeting.state != "open" and not meeting.is_saving):
-            return
+            return Moments()
         if not await self._liaison.tell() or (report := self._liaison.report) is None or not report.leads:
             raise InputError("the gateway does not answer, and may have sound that the archive lacks")
-        if report.is_behind(report.now - self.room.ledger.age_s(meeting.facts.moment_of(forget))):
+        if not report.is_behind(until := report.now - ledger.age_s(meeting.facts.moment_of(forget))):
+            return Moments()
+        families = {ledger.family(it.piece.term) for it in search.unsearched(self.room, ledger.meeting(id), forget)}
+        stranded = report.stranded if families <= {ledger.family(report.term)} else None  # on no other clock
+        if stranded is None or replace(report, owed_from=stranded.rest_owed_from).is_behind(until):
             raise InputError("saving has yet to catch up")
+        search.suspect_the_unheard(self.room, ledger.meeting(id), forget, stranded.plans)
+        return search.around(stranded.spans)
 
     async def _with_sound(self, doubt: Doubt) -> Doubt | None:
         """Cut to the frames that the archive has, so that a verdict decides nothing that a person has not heard."""

@@ -335,7 +335,7 @@ class Liaison:
         room, until = self.room, min(it for it in (report.now, report.behind_from, report.owed_from) if it is not None)
         self._saved_until_s = max(self._saved_until_s, time.monotonic() - (report.now - until))
         for meeting in filter(None, map(room.view, sorted(room.unsaved))):
-            if meeting.is_saving and report.has_saved(self._stop_by(report, meeting)):
+            if meeting.is_saving and report.has_saved(self._stop_by(report, meeting), _start_by(report, meeting)):
                 room.notes.keep(meeting.id, SAVED + meeting.label)
             if not meeting.is_saving:
                 room.unsaved.discard(meeting.id)
@@ -355,3 +355,9 @@ class Liaison:
         is_checked = self.has_read_the_archive or time.monotonic() > self._started_at_s + _CHECK_WITHIN_S
         is_followed = gateway.told_at >= 0
         return live.label if is_followed and (is_checked or self.room.giver.has_given(live)) else ""
+
+
+def _start_by(report: ListeningReport, meeting: MeetingView) -> float:
+    """Where the meeting's sound begins on that gateway's clock, if it has placed the opening."""
+    placed = meeting.facts.placements(meeting.facts.listens[0])
+    return min((it.start for it in placed if term_of_take(it.take) == report.term), default=-math.inf)

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from micmesh.archive.moments import AFTER_S, BEFORE_S
@@ -12,6 +12,7 @@ from micmesh.common import InputError
 from micmesh.events import is_nameless, plan_id_of
 from micmesh.orders import talkers
 from micmesh.orders.facts import FIRST, LAST, Erase, Fact, Forget, Link, Release, Suspect, Voice, Withhold
+from micmesh.orders.ledger import IN_STEP_S
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import beside, take_of
@@ -21,6 +22,7 @@ from micmesh.proxy.meetings.room import Room
 
 _SAME_PLACE_S = 0.1
 _FIRST_S = 30.0
+_AROUND_S = max(BEFORE_S, AFTER_S) + IN_STEP_S + 2 * FRAME_S
 
 
 class Unsearched(NamedTuple):
@@ -39,10 +41,25 @@ def unsearched(room: Room, meeting: Meeting, forget: Forget) -> list[Unsearched]
     return found
 
 
-async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveReader, archive: Servers) -> None:
+def around(spans: Iterable[Moment]) -> Moments:
+    """With all that speech in them could take with it. In whole seconds, so that a clock's jitter changes nothing."""
+    return Moments((math.floor(start - _AROUND_S), math.ceil(stop + _AROUND_S)) for start, stop in spans)
+
+
+def suspect_the_unheard(room: Room, meeting: Meeting, forget: Forget, plans: Iterable[int]) -> None:
+    """Talkers whose every frame is awaited. By the time those come, the voice to compare them with is gone."""
+    heard = {*forget.plans, *(plan_id_of(it.stream) for it in meeting.all(Voice))}
+    unheard = (it for it in plans if forget.plans and it not in heard and not is_nameless(str(it)))
+    room.ledger.add(*(Suspect(meeting.id, forget.id, it) for it in unheard))
+
+
+async def search(
+    room: Room, meeting: Meeting, forget: Forget, reader: ArchiveReader, archive: Servers, awaited: Moments
+) -> None:
     """Whatever the archive lacks is taken for their speech, so saving must have caught up. Raises InputError.
 
-    While a silent server may have more, it destroys only what their frames show to be speech, and releases nothing.
+    In the `awaited` places it destroys only what their frames show to be speech, and releases nothing. It does so
+    everywhere while a silent server may have more.
     """
     families = defaultdict[int, list[Unsearched]](list)
     for part in unsearched(room, meeting, forget):
@@ -76,9 +93,12 @@ async def search(room: Room, meeting: Meeting, forget: Forget, reader: ArchiveRe
         # This family has no sound of these dates, and another keeps its own. So they must not be called erased.
         kept = (moments - spoken[family]) & (span for it, its in spared.items() if it != family for span in its)
         moments, elsewhere = moments - kept, elsewhere | kept
+        found = spoken[family], moments, elsewhere, speeches[family].disowned
         for part in parts:
-            facts = _facts(room, forget, part, spoken[family], moments, elsewhere, speeches[family].disowned)
-            room.ledger.add(*(it for it in facts if not lacking or (isinstance(it, Erase) and it.speech_of)))
+            waiting = part.places if lacking else part.places & awaited
+            facts = _facts(room, forget, part._replace(places=waiting), *found)
+            room.ledger.add(*(it for it in facts if isinstance(it, Erase) and it.speech_of))
+            room.ledger.add(*_facts(room, forget, part._replace(places=part.places - waiting), *found))
     if lacking:
         raise InputError(lacking)
     linked = [it for speech in speeches.values() for it in speech.linked]
@@ -150,7 +170,8 @@ def _facts(
         yield from [Withhold(id, take, _spans(region - sure), "voice", every_stream_of(plan))] if region - sure else ()
     if places := (spoken & (region - sure)) | (doubtful & region):
         yield Withhold(id, take, _spans(places), "voice")
-    yield Release(id, forget.id, take, tuple(part.places))
+    if region:
+        yield Release(id, forget.id, take, tuple(region))
 
 
 def _spans(places: Moments) -> tuple[Moment, ...]:
