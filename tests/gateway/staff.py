@@ -13,10 +13,10 @@ from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.simulator.hosting import HostedGateway
 from micmesh.lab.simulator.world import STARTED_AT, World
 from micmesh.orders.exchange import Peer, Reply
-from micmesh.orders.facts import Erase, Forget, Listen, Stop
+from micmesh.orders.facts import Erase, Forget, Listen, Note, Stop
 from micmesh.orders.giver import Giver
 from micmesh.orders.ledger import Ledger
-from micmesh.orders.meeting import Meeting
+from micmesh.orders.meeting import SAVED, Meeting
 from micmesh.orders.takes import UNORDERED
 from micmesh.orders.verdict import Verdicts
 from micmesh.web.status import Telling
@@ -142,6 +142,11 @@ def listening_from_boot(room: StubbedRoom) -> SimulatedStaff:
     """As the lab's proxy does, it takes what the room already records for the first meeting's."""
     (staff := SimulatedStaff(room.world)).open(UNORDERED)
     return staff
+
+
+def call_it_saved(staff: Staff) -> None:
+    staff.ledger.add(Note(staff.meeting.id, SAVED + staff.meeting.listens[-1].label, 0, b""))
+    staff.tell()
 
 
 def no_orders() -> Verdicts:

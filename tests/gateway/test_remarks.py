@@ -18,9 +18,10 @@ from micmesh.orders.talkers import talkers_of
 from micmesh.protocol.plan import GATEWAY_ID, nameless_id, next_serial
 from micmesh.web.alarms import Alarm
 from tests.gateway.spoken_meeting import Script, by_stream, fates, play
-from tests.gateway.staff import listening_from_boot
+from tests.gateway.staff import call_it_saved, listening_from_boot
 
 CHAIR, MEMBER, EMPTY_SEAT = range(3)
+_GUESSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="XK4: it guesses by a plan that has ended")
 _UNWRITTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN18: a power cut takes the last write")
 
 
@@ -178,6 +179,33 @@ def test_a_remark_that_a_close_cuts_short_is_fetched_on_less_evidence() -> None:
         staff.close()
         room.run(8)
         assert any(is_nameless(it.stream) for it, _ in room.frames)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_saved", [True, pytest.param(False, marks=_GUESSED)])
+def test_a_standby_does_not_repeat_the_last_words_of_a_meeting_that_has_just_closed(is_saved: bool) -> None:
+    def hear(finder: stubs._ScriptedFinder, until_slot: int, *from_identity: object) -> None:
+        refresh(finder, until_slot, *from_identity)
+        finder.news = finder.news._replace(speech=[Speech(0xFF, 0.99, (0,), None)] * (8 < room.world.now_s < 9))
+
+    refresh = stubs._ScriptedFinder.refresh
+    with (
+        StubbedRoom(talkers=1, standby_gateway=True) as room,
+        patch.object(stubs._ScriptedFinder, "refresh", hear),
+        patch.object(stubs._ScriptedHead, "_audio", lambda *_: stubs._constant(0)),
+    ):
+        staff = listening_from_boot(room)
+        room.run(10)
+        staff.close()
+        room.cast.clear()
+        room.run(4)
+        assert room.gateway.owed_from > STARTED_AT + 10
+        if is_saved:
+            call_it_saved(staff)
+        term = room.gateway.term
+        room.strike(do="kill", target="gateway", for_s=60)
+        room.run(15)
+        assert room.gateway.term > term and not any(is_nameless(it.stream) for it, _ in room.frames)
 
 
 def test_the_last_look_at_a_meeting_is_prompt(room: StubbedRoom) -> None:

@@ -11,6 +11,7 @@ from micmesh.node.sender.erasure import Eraser
 from micmesh.node.sender.sketcher import Sketcher
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Erase
+from micmesh.protocol.messages.groups import NO_SOUND
 
 TIME = Mock(room_s=float, local_s=float)
 
@@ -25,7 +26,7 @@ def buffer(awaited_from_s):
 def test_only_sound_that_cannot_come_is_given_up(awaited_from_s, is_owed):
     capture, slot = buffer(awaited_from_s), round(110 / SLOT_S)
     assert (capture.first_awaited_slot(130) <= slot) == is_owed
-    assert Sketcher(Mock(me=0), Mock(), TIME, capture, Mock()).past_sketch(slot) == (None if is_owed else b"")
+    assert Sketcher(Mock(me=0), Mock(), TIME, capture, Mock()).past_sketch(slot) == (None if is_owed else NO_SOUND)
 
 
 def test_an_erasure_is_repeated_until_its_sound_has_come():

@@ -15,3 +15,4 @@ class MeetingFile(Struct):
     languages: tuple[str, ...] = ("en",)
     words: tuple[str, ...] = ()
     generation: int = 0  # of its transcript
+    unheard: tuple[tuple[float, float], ...] = ()  # see `orders.facts.Unheard`

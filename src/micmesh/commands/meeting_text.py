@@ -21,7 +21,7 @@ ACTIONS = {
     "share": "make, list or revoke the read-only links to a meeting",
     "link": "print or revoke a room's lasting link for its screen, its overlay or its printed QR code",
 }
-_LACKING = "is damaged, on a silent server, or in a language for which the proxy has no model"
+_LACKING = "was never saved, or is damaged, on a silent server, or in a language for which the proxy has no model"
 _POLL_S = 1.0
 _SAVED_WITHIN_S = 15.0
 

@@ -11,7 +11,6 @@ from micmesh.orders.spans import Moment
 _NEWS = struct.Struct("<4d")  # by `host_s`: when it was told, the last span of listening, and from when sound is needed
 _NEWS_LASTS_S = 3.0
 _REPEAT_EVERY_S = 0.5
-_ORDERED_WITHIN_S = 5.0  # of its start, if the room is listening
 _NEVER = -math.inf, -math.inf
 
 
@@ -19,12 +18,13 @@ class GateNews:
     def __init__(self, fileno: int) -> None:
         os.set_blocking(fileno, False)
         self._fileno = fileno
-        self._span, self._due_s = _NEVER, host_s() + _ORDERED_WITHIN_S  # a stop makes the device give up its backlog
+        self._span: Moment | None = None
+        self._due_s = -math.inf
 
-    def tell(self, span: Moment, needed_from_s: float) -> None:
+    def tell(self, span: Moment | None, needed_from_s: float) -> None:
         if (now_s := host_s()) > self._due_s or span != self._span:
             with suppress(BlockingIOError, BrokenPipeError):
-                os.write(self._fileno, _NEWS.pack(now_s, *span, needed_from_s))
+                os.write(self._fileno, _NEWS.pack(now_s if span else -math.inf, *(span or _NEVER), needed_from_s))
                 self._span, self._due_s = span, now_s + _REPEAT_EVERY_S
 
 

@@ -309,9 +309,42 @@ class Horizon(_Fact, frozen=True, tag=19):
         return self.until
 
 
+class Unheard(_Fact, frozen=True, tag=20):
+    """Between these places the room listened at moments of which no sound could be had."""
+
+    term: Count
+    first: Place
+    last: Place
+
+    @property
+    def slot(self) -> Hashable:
+        return "unheard", self.term, self.first // 60  # so that a meeting's facts stay few
+
+    def joined(self, other: Self) -> Self:
+        return replace(self, first=min(self.first, other.first), last=max(self.last, other.last))
+
+
+class Unfetched(_Fact, frozen=True, tag=21):
+    """Speech from this place on may be in no stream yet. It outlasts a reboot of the gateway and every node."""
+
+    term: Count
+    version: Count
+    at: Place  # `LAST` unless the gateway is far behind with that
+
+    @property
+    def slot(self) -> Hashable:
+        return "unfetched"
+
+    @property
+    def precedence(self) -> tuple[int, int]:
+        return self.term, self.version
+
+
 Order: TypeAlias = Listen | Stop | Forget | Delete
 OfATake: TypeAlias = Placement | Extent | Erase | Withhold | Release | Mark | Horizon
-Fact: TypeAlias = Order | OfATake | Floor | Ceiling | Clock | Suspect | Voice | Link | Note | Retention
+Fact: TypeAlias = (
+    Order | OfATake | Floor | Ceiling | Clock | Suspect | Voice | Link | Note | Retention | Unheard | Unfetched
+)
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Fact).decode

@@ -31,6 +31,7 @@ F = TypeVar("F", bound=Fact)
 
 NAME = "name/"
 REQUEST = "request/"  # and the key of one that has been carried out. For a start or a stop, `/` and its id follow.
+SAVED = "saved/"  # and the label of an order to listen, once the archive has all the sound up to its stop
 SHOWN = "shown/"  # and the giver's name of a proxy that has shown the meeting as listening
 BY_DATE = "date"  # as the cause of a `Release`: the meeting's dates were wrong, and count from its span's
 _FEW = 6

@@ -155,6 +155,7 @@ class Breaks:
             hole, stop_slot, at = playout.hole, playout.stop_slot, playout.published
             if playout.is_unknown and stop_slot is not None and hole.stop >= stop_slot:  # all of it is owed
                 if (self._playouts.now_slot - stop_slot) * SLOT_S > SPOOL_S:
+                    self._context.listening.note_unheard(at.slot, stop_slot)
                     playout.end_now()
             elif now_s - since_s > STUCK_S and playout.knows_its_hole:
                 playout.end_now()

@@ -6,7 +6,7 @@ from operator import attrgetter
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.track import WINDOW_SLOTS
 from micmesh.gateway.context import GatewayContext
-from micmesh.orders.spans import Moments
+from micmesh.orders.spans import Moment, Moments
 from micmesh.protocol.messages import Hearing, Hearings, HearingsRequest, inbox_topic
 from micmesh.protocol.messages.groups import KEPT_SKETCHES
 from micmesh.protocol.timing import SPOOL_S
@@ -16,6 +16,7 @@ _ASK_EVERY_S = 1.0
 _BEHIND_SLOTS = round(3 / SLOT_S)
 _LEAST_BLIND_SLOTS = 3  # the tracker's windows on either side reach across fewer
 _PATIENT_SLOTS = round(70 / SLOT_S)  # a second look that begins by then still ends in time
+_DEVICES_SLOTS = round(120 / SLOT_S)  # that a bridge's devices keep
 _GIVEN_UP_SLOTS = round(10 / SLOT_S)  # at once
 _GONE_SHOWN_S = 600.0
 
@@ -41,19 +42,33 @@ class HearingReader:
     def receive(self, page: Hearings, now_slot: int) -> None:
         if not page.first_slot <= self.read_slot or page.stop_slot > now_slot + WINDOW_SLOTS:
             return
-        listening, told = self._context.listening, Moments([(page.first_slot, page.stop_slot)])
+        told = Moments([(page.first_slot, page.stop_slot)])
         news = told & [*((first, stop + WINDOW_SLOTS) for first, stop in self.blind), (self.read_slot, math.inf)]
+        for first, stop in news & page.soundless:
+            self._context.listening.note_unheard(first, stop)
         hearings = {*self.hearings, *(it for it in page.hearings if it.slot - 1 in news)}
         self.hearings = sorted(hearings, key=attrgetter("slot", "nodes", "voiced"))
-        spans = [*((it.start, it.stop) for it in listening.earlier_spans), (listening.first_slot, self.stop_slot)]
-        blind = ((self.blind | [(self.read_slot, page.stop_slot)]) - (told - page.blind)) & spans
+        blind = ((self.blind | [(self.read_slot, page.stop_slot)]) - (told - page.blind)) & self._listened(
+            self.stop_slot
+        )
         self.blind = Moments(it for it in blind if it[1] - it[0] >= _LEAST_BLIND_SLOTS or it[1] == page.stop_slot)
         self.read_slot, self._has_answer = max(self.read_slot, page.stop_slot), True
 
-    def look_back_to(self, slot: int) -> None:
-        """It is from before this time base, and is left alone unless a second look can still get to it."""
-        if 0 < (began_slot := int(self._context.time.first_slot)) - slot < _PATIENT_SLOTS:
-            self.blind |= [(max(slot, 0), began_slot)]
+    def look_back_at(self, slots: Moments) -> None:
+        """Those from before this time base. If a second look cannot get to them in time, one microphone is fetched."""
+        began_slot, listening = int(self._context.time.first_slot), self._context.listening
+        if not (slots := slots & [(max(listening.saved_slot, 0), began_slot)] & self._listened(listening.stop_slot)):
+            return
+        if began_slot - slots.spans[0][0] < _PATIENT_SLOTS:
+            self.blind |= slots
+            return
+        self.given_up |= slots & [(began_slot - _DEVICES_SLOTS, began_slot)]
+        for first, stop in slots - self.given_up:
+            listening.note_unheard(first, stop)
+
+    def _listened(self, stop_slot: float) -> list[Moment]:
+        listening = self._context.listening
+        return [*((it.start, it.stop) for it in listening.earlier_spans), (listening.first_slot, stop_slot)]
 
     def give_up(self, stop_slot: float, now_s: float) -> None:
         """It waits no longer for a second look at the slots before that one."""

@@ -173,6 +173,7 @@ class OwedSound:
         """Takes a predecessor's last word in this time base. What that had yet to fetch needs the logs too."""
         self.missed = MissedPlans(last.unbegun_from_slot)
         self.remarks.reader.read_slot = max(last.unbegun_from_slot - _JUDGED_SLOTS, 0)
+        self.remarks.saved_until = min(self._context.listening.saved_slot, last.unbegun_from_slot)
         if last.room_s is not None:
             self.remarks.inherited_until = last.room_s / SLOT_S + LEASE_FRAMES
         if (last.unbegun_from_slot - last.needed_from_slot) * SLOT_S > STUCK_S:
@@ -182,7 +183,7 @@ class OwedSound:
         """Likewise in an earlier time base. The hearings since then are gone, but nodes may have written the sound."""
         if last.room_s is not None and last.unbegun_from_slot:
             slot = self._playouts.slot_at(last.at - last.room_s + last.unbegun_from_slot * SLOT_S)
-            self.remarks.reader.look_back_to(slot)
+            self.remarks.reader.look_back_at(Moments([(slot, math.inf)]))
 
     def refetch(self, frontier: Frontier, seqs: range, now_s: float) -> None:
         """Fetches the sound of those frames into a short stream that is linked to theirs."""
@@ -228,6 +229,7 @@ class OwedSound:
         firsts += [] if has_stopped else [self.missed.unread_from(now_slot), now_slot - _FIRST_WORDS_SLOTS]
         self._open_nameless([] if self._nameless else self.remarks.take(plan, min(firsts)), now_s)
         self._left_from = self.remarks.heard_from
+        self._context.listening.shortfall.note_unfetched(self.unfetched_at, now_s)
 
     def _open_nameless(self, speeches: list[Speech], now_s: float) -> None:
         self._nameless += speeches

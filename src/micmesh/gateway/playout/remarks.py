@@ -59,6 +59,7 @@ class Remarks:
     def __init__(self, context: GatewayContext, playouts: Playouts) -> None:
         self.reader = HearingReader(context)
         self.inherited_until = math.inf  # a slot. What was published before it, only a predecessor knew.
+        self.saved_until = -math.inf  # likewise. That one had settled all earlier speech, so nothing is guessed of it.
         self._context = context
         self._playouts = playouts
         self._open: list[_Remark] = []
@@ -111,7 +112,7 @@ class Remarks:
         """Where no tracker can look, anybody may have spoken. So one microphone is owed, unless a stream has one."""
         due = [it for it in self.reader.given_up if it[1] <= settled_slot]
         self.reader.given_up -= due
-        slots = (slot for first, stop in due for slot in range(int(first), int(stop)))
+        slots = (slot for first, stop in due for slot in range(int(max(first, self.saved_until)), int(stop)))
         uncarried = ((it, it + 1) for it in slots if not any(each.is_bare for each in self._carriers(it, plan)))
         for first, stop in Moments(uncarried, _PAUSE_SLOTS):
             if stop - first >= _WORD_SLOTS:
@@ -124,7 +125,7 @@ class Remarks:
             slots = [
                 slot
                 for slot in hearing.slots
-                if not (hearing.stream and slot < self.inherited_until)
+                if slot >= (self.inherited_until if hearing.stream else self.saved_until)
                 and not any(
                     (it.plan_id == hearing.stream and not _was_deaf(it, hearing, plan))
                     or (it.is_bare and it.reference in hearing.nodes)

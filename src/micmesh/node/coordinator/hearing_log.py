@@ -10,9 +10,10 @@ from collections.abc import Callable, Mapping
 from operator import attrgetter
 
 from micmesh.dsp.primitives.units import SLOT_S
-from micmesh.dsp.tracking.places import PlaceFinder, TrackNews, are_too_few
-from micmesh.dsp.tracking.track import WINDOW_SLOTS
+from micmesh.dsp.tracking.places import PlaceFinder, Speech, TrackNews, are_too_few
+from micmesh.dsp.tracking.track import REFRESH_SLOTS, WINDOW_SLOTS
 from micmesh.node.coordinator.second_look import SecondLook
+from micmesh.node.coordinator.undetected import Undetected
 from micmesh.orders.spans import Moments
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Hearing, Hearings, HearingsRequest, PastSketches, Topic
@@ -35,7 +36,9 @@ class HearingLog:
     def start_over(self) -> None:
         """Room time has stepped."""
         self._hearings: list[Hearing] = []  # in order
-        self._seen = Moments()
+        self._seen, self._soundless = Moments(), Moments()
+        self._undetected = Undetected()
+        self._blind_slot = 0  # where the live tracker was last blind
         self._sketches = Counter[int]()  # by slot
         self.tracked_slot = 0  # the live tracker will look at no earlier slot
         self._wanted = range(0)  # of a second look
@@ -63,8 +66,15 @@ class HearingLog:
             it for it in window if it in self._sketches and not are_too_few(self._sketches[it], finder.awaited_nodes)
         )
         self._seen |= ((it, it + 1) for it in seen)
+        if window.start not in self._seen:
+            self._blind_slot = max(self._blind_slot, window.start + REFRESH_SLOTS)
         self._sketches = Counter({it: n for it, n in self._sketches.items() if 0 < it - window.start < KEPT_SKETCHES})
-        self._note(finder.news, streams)
+        first = self._undetected.undecided_from(slot - REFRESH_SLOTS)
+        self._note(finder.news, streams, self._undetected)
+        stop = min(self._undetected.undecided_from(slot), slot)
+        if first < min(stop, self._blind_slot + WINDOW_SLOTS) and not finder.news.speech:
+            self._seen -= [(first, stop)]  # it may go on from speech that only a second look will hear
+            self._blind_slot = stop
         self._forget_before(slot - _KEPT_SLOTS)
 
     def receive(self, heard: Heard) -> None:
@@ -80,19 +90,32 @@ class HearingLog:
     def look_again(self, live: PlaceFinder, streams: Mapping[int, int | None], nodes: int, now_s: float) -> None:
         """Call it only with air and processor time to spare, or it would bring a jam back. `nodes` are those alive."""
         if not (unseen := Moments([(self._wanted.start, self._wanted.stop)]) - self._seen):
+            self._end_the_look()
             self._tell_the_wanted()
-            self._wanted, self._second_look = range(0), None
+            self._wanted = range(0)
             return
         look, slot = self._second_look, int(unseen.spans[0][0])
         if not look or not look.tracked_slot <= slot <= look.tracked_slot + 2 * WINDOW_SLOTS:
+            self._end_the_look()
             look = self._second_look = SecondLook(self._link, live, slot, self._own_sketch)
         if (news := look.step(nodes - 1, now_s)) and news.slot > slot:
             self._seen |= [(slot, news.slot)]
-            self._note(news, streams)
+            self._soundless |= ((it, it + 1) for it in range(slot, news.slot) if it not in look.sounded)
+            if news.loud and news.loud.is_lone:  # nothing can show that it is no speech
+                news = news._replace(speech=[Speech(news.loud.voiced, 1.0, (news.loud.node,), None)], loud=None)
+            self._note(news, streams, look.undetected)
 
-    def _note(self, news: TrackNews, streams: Mapping[int, int | None]) -> None:
-        for it in news.speech:
-            hearing = Hearing(news.slot, it.voiced, round(100 * it.chance), it.nodes, streams.get(it.track or 0) or 0)
+    def _end_the_look(self) -> None:
+        look, self._second_look = self._second_look, None
+        for hearing in look.undetected.follow(-1, (), None) if look else ():
+            insort(self._hearings, hearing, key=_slot_of)
+
+    def _note(self, news: TrackNews, streams: Mapping[int, int | None], undetected: Undetected) -> None:
+        hearings = [
+            Hearing(news.slot, it.voiced, round(100 * it.chance), it.nodes, streams.get(it.track or 0) or 0)
+            for it in news.speech
+        ]
+        for hearing in (*hearings, *undetected.follow(news.slot, hearings, news.loud)):
             insort(self._hearings, hearing, key=_slot_of)
 
     def _tell_the_wanted(self) -> None:
@@ -103,15 +126,24 @@ class HearingLog:
 
     def _tell(self, first_slot: int, stop_slot: int) -> None:
         first = bisect_right(self._hearings, first_slot, key=_slot_of)
+        undecided = [self._undetected.undecided_from(self.tracked_slot)]
+        undecided += [look.undetected.undecided_from(look.tracked_slot)] if (look := self._second_look) else []
+        stop_slot = int(min([stop_slot, *(it for it in undecided if it > first_slot - REFRESH_SLOTS)]))
         if len(self._hearings) > first + MOST_HEARINGS:
             stop_slot = min(stop_slot, max(self._hearings[first + MOST_HEARINGS].slot - 1, first_slot + 1))
         if first_slot < stop_slot:
-            blind = [(int(start), int(stop)) for start, stop in Moments([(first_slot, stop_slot)]) - self._seen]
-            stop_slot = blind[MOST_BLIND_SPANS][0] if len(blind) > MOST_BLIND_SPANS else stop_slot
+            page = Moments([(first_slot, stop_slot)])
+            spans = [
+                [(int(start), int(stop)) for start, stop in it] for it in (page - self._seen, page & self._soundless)
+            ]
+            stop_slot = min([stop_slot, *(it[MOST_BLIND_SPANS][0] for it in spans if len(it) > MOST_BLIND_SPANS)])
+            blind, soundless = (tuple(it[:MOST_BLIND_SPANS]) for it in spans)
             hearings = tuple(it for it in self._hearings[first : first + MOST_HEARINGS] if it.slot <= stop_slot)
-            self._link.send(Topic.REPORTS, Hearings(first_slot, stop_slot, hearings, tuple(blind[:MOST_BLIND_SPANS])))
+            self._link.send(Topic.REPORTS, Hearings(first_slot, stop_slot, hearings, blind, soundless))
 
     def _forget_before(self, slot: int) -> None:
         del self._hearings[: bisect_right(self._hearings, slot, key=_slot_of)]
         if self._seen and self._seen.spans[0][1] < slot:
             del self._seen.spans[0]
+        if self._soundless and self._soundless.spans[0][1] < slot:
+            del self._soundless.spans[0]

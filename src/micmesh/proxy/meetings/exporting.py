@@ -19,6 +19,7 @@ from micmesh import vital
 from micmesh.archive.deliverable.wishes import USUAL_LUFS, file_name, loudness_from
 from micmesh.archive.meeting_file import MeetingFile
 from micmesh.common import InputError
+from micmesh.orders.shortfall import unheard_in
 from micmesh.proxy.meetings.view import MeetingView
 from micmesh.proxy.meetings.watch import EditionWatch
 from micmesh.proxy.programs import MICMESH, job
@@ -89,6 +90,7 @@ class Exporter:
             meeting.is_saving,
             meeting.title,
             generation=meeting.generation,
+            unheard=tuple(unheard_in([meeting.facts])),
             **vars(meeting.vocabulary),
         )
         try:

@@ -12,6 +12,7 @@ from micmesh.client.lines import Vocabulary
 from micmesh.events import called, plan_id_of
 from micmesh.orders.facts import FIRST, LAST, Erase, Extent, Forget, Order, Placement, Retention, Voice
 from micmesh.orders.meeting import REQUEST as REQUEST
+from micmesh.orders.meeting import SAVED as SAVED
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import label_of, term_of_take
@@ -24,7 +25,7 @@ _PLAIN_LETTERS = str.maketrans(dict(zip("łøđħŧ\u0131ðæœ", [*"lodhtid", "
 DAY_S = 86_400
 # The keys of a meeting's notes. A plan id, a label or a token's id follows the slash.
 GENERATION = "generation"  # how often the meeting has been transcribed again
-TITLE, CODE, CHANNEL, SAVED, CONFIRMED, FIRST_USE = "title", "code", "channel/", "saved/", "confirmed/", "used/"
+TITLE, CODE, CHANNEL, CONFIRMED, FIRST_USE = "title", "code", "channel/", "confirmed/", "used/"
 EXPIRING = "expiring/"  # and the version of the retention by which a proxy is about to destroy the meeting
 LANGUAGES, WORDS, PRIVATE, POSTER = "languages", "words", "private", "poster"
 PUBLIC_FROM, POSTER_FROM = "public", "poster from"  # when it last stopped being private, and was put on the poster

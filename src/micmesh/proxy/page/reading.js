@@ -74,7 +74,7 @@ export class Reading {
     if (refusal) say(progress, this.#meeting.doubt ? "The transcript is withheld until what is in doubt has been decided." : sentence(refusal));
     else if (isOpen) say(progress, "These are the captions so far. The transcript is completed once the meeting has ended.");
     else if (this.#isGrowing) say(progress, `${doing} ${this.clock(this.lines.at(-1)?.end ?? 0)} so far.`);
-    else if (lacking) say(progress, "Words may be missing: some saved sound is damaged, on an archive server that did not answer, or in a language for which the proxy has no model.");
+    else if (lacking) say(progress, "Words may be missing: some sound was never saved, or is damaged, on an archive server that did not answer, or in a language for which the proxy has no model.");
     else say(progress, this.lines.length ? "" : "Nothing was heard.");
     this.#showLines();
   }

@@ -10,6 +10,7 @@ from aiohttp import web
 from msgspec import UNSET, Meta, Struct, UnsetType
 
 from micmesh.common import InputError, printable
+from micmesh.orders.facts import Unheard
 from micmesh.proxy.access.admission import ATTEMPT
 from micmesh.proxy.meetings.api import MeetingApi, request_key, talker_of
 from micmesh.proxy.meetings.venue import Meetings
@@ -60,6 +61,7 @@ class TranscriptApi:
                 await self._note(meeting, key)
         it, grant = await _or_unavailable(self._library.complete(meeting)), request[ATTEMPT].grant
         lines, is_lacking = it.script.lines, it.lacking_since_s < math.inf
+        is_lacking |= not it.is_growing and bool(meeting.facts.all(Unheard))
         is_saving = meeting.state == "closed" and meeting.is_saving
         answer = {
             "whole": meeting.state == "closed" and not (it.is_growing or is_saving or is_lacking),
