@@ -13,14 +13,15 @@ Found by: a tester of the fixes to phones. The fix of [ED3](ED3-phones-lose-an-o
 **Fix.** Sound that is over 2.5 s old reaches a node only once it has been compared with the other devices' sound of that time (`bridge/vetting.py`). A second from elsewhere is dropped, with the one on each side.
 A backlog waits up to 10 s for devices that were lost in the same outage, which to a new bridge are all that have a seat. If they do not come, lively sound that no other device bears out is dropped, unless the room has only two.
 
-**Cost.** If some phones never come back, the room is 10 s later. If only one of several phones has a backlog, its speech is lost, as all of it was before ED3's fix.
+**Cost.** If some phones never come back, the room is 10 s later. If only one of several phones has a backlog, its speech is lost, and the export says so.
 The comparison runs on the bridge's main thread. A room of one or two phones cannot tell which has left, live or late ([ED2](ED2-a-phone-was-carried-out.md)).
 In twelve simulated rooms with no fault, nodes got no less sound than before.
 
-**What stays open.** The wait was at first 105 s if half of the phones were away. That caused [HS2](HS2-held-sound-dies-with-the-bridge.md) and [HS4](HS4-a-new-bridge-waited-for-phones-that-had-left.md), which take only ordinary faults, so it was cut. Two cases remain, each a strict expected failure. There was no time to try a fix.
+**Phones that come back singly.** A backlog with no witness was erased, so it could not bear out the next, and the outage's speech was lost. The bridge now keeps such sound aside for two minutes, as a witness only. A second look also takes loud sound that only one node has.
+That costs up to 8 MB for each of two phones. And two that left together now bear each other out even if they come back far apart. `test_phones_that_come_back_singly_and_far_apart_lose_no_speech` shows the fix.
 
-- Two phones that left together, and come back over 10 s before the rest, bear each other out: `test_two_that_left_together_and_come_back_long_before_the_rest_give_nothing_of_that`. The longer wait passed this test.
-- A backlog with no witness is erased, so it cannot bear out the next: `test_phones_that_come_back_singly_and_far_apart_lose_no_speech`.
+**What stays open.** Two phones that left together, and come back over 10 s before the rest, bear each other out: `test_two_that_left_together_and_come_back_long_before_the_rest_give_nothing_of_that` is a strict expected failure.
+A wait of 105 s passed it, but caused [HS2](HS2-held-sound-dies-with-the-bridge.md) and [HS4](HS4-a-new-bridge-waited-for-phones-that-had-left.md), which take only ordinary faults.
 
 **Test.** `test_a_phone_that_was_carried_out_in_an_outage_gives_nothing_of_that`, and the three after it.
 

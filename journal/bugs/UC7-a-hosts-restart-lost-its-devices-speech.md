@@ -1,6 +1,6 @@
 # UC7: A restart of `micmesh host` lost speech that its devices had
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of clients
 
@@ -16,12 +16,22 @@ It does not if the archive has an open stream that its journal lacks. A first ve
 
 **Cost.** Up to 3 s more of a bare microphone in each inherited talker's stream. The second look takes as long as the outage, and up to 15 s more, and the meeting is not saved until it ends.
 
-**Open.**
+**The rest, traced later** on a real host, with a log of the bridge, the trackers and the gateway. The guess had been that the new bridge gives up backlogs. That was the least of six causes.
 
-- No second look reaches back over 70 s, though devices keep 120 s. The expected failure shows this.
-- On three overloaded cores, with nobody in a stream at the stop, the second look fetched the outage in only 1 of 3 restarts. The others lost 13 and 16 s.
-- With talkers in streams, the outage itself came in all 7 such restarts, but 6 lacked 0.5 to 5.5 s just before the first new stream. So the tester's script still fails.
+| Cause | How it showed | Fix |
+|---|---|---|
+| A tracker that knows no talker needs a pair of nodes to cohere at 5 standard deviations. Three far-apart microphones gave 3.4 to 4.7, at 30 to 40 dB over their noise | 0.5 to 3.5 s before the first new stream. With no fault, a new talker's first second | Loud sound in which no source is detected is owed if it adjoins a newcomer's speech at the same node, for up to 4 s (`node/coordinator/undetected.py`). If it begins as the tracker regains its sight, it is left to the second look |
+| A second look takes as long as the outage, and a second restart forgot it | 9 s | While a gateway is over 8 s behind with that, the room's facts say from where (`Unfetched`). Its successor looks back at all of that which no stored stream covers |
+| No look reached back over 70 s | By reading, and on virtual time | One microphone is fetched for the last 120 s |
+| A node that had no order 5 s after its start told the bridge that the room was stopped. One that had a standby's order dated the span from then. Either makes a device give up its backlog | By reading. It fits the 13 and 16 s that were lost on overloaded cores | A node tells the bridge nothing until a leader has spoken, or for 60 s after a standby has |
+| A second look took a page with no sound, or one node's, for one with no speech | On virtual time | It waits for every node while a page has no sound. Loud sound that only one node has is owed |
+| The bridge dropped the backlog of a device that it judged too late | 12 s of one phone | It does not judge that while a backlog is held |
 
-The last two were not traced, for lack of time, and have no test. A guess is that the new bridge places its devices late, and gives up their backlog.
+**What cannot be had is said.** The gateway notes time of listening of which no node has sound as a fact of the meeting (`Unheard`, `orders/shortfall.py`). The export then has a `GAP` line and is not whole, and the transcript is `lacking`.
+That covers a power cut too. It leaves out the second beside an order or an erasure, and anything under 0.3 s. Lost frames in a nameless stream were rejected for this: a power cut of 45 minutes would take 42,000.
 
-**Test.** `tests/gateway/test_sound_before_a_time_base.py`. Its nodes have no such sound, so it checks what the gateway asks for.
+**Cost of those.** Two new kinds of fact, and one more field on the radio. After a power cut in an open meeting, `archive export` exits with 1, and a gap can be named up to 15 s too early.
+A noise that runs into a newcomer's words is fetched with them, and while such a noise lasts, remarks are up to 4 s later. An outage of over 70 s comes as one bare microphone, silence included.
+A search's `whole` still speaks only of its index.
+
+**Test.** `tests/gateway/test_sound_before_a_time_base.py`, `test_late_microphones.py` and `test_unheard_time.py`; `tests/proxy/test_gaps.py`; and two on what a bridge is told, in `tests/node/test_muting.py`.

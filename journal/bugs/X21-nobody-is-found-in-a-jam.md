@@ -53,7 +53,7 @@ A time that no tracker has looked at after 100 s, as in a starved room, is fetch
 
 If the gateway reboots with them, room time begins anew. The new gateway then has a second look taken from where its predecessor's last announcement had come to.
 
-**Open:** it does so only if that is under 70 s back, since nothing says for how long the power was off. The expected failure is in `test_look_after_a_reboot.py`.
+**Open:** it does so only if that is under 70 s back. Otherwise one microphone is fetched for the last 120 s, which may be far from the talker, and the export says that earlier speech may be missing. The expected failure is in `test_look_after_a_reboot.py`.
 
 **Test.** `tests/gateway/test_blind_rooms.py`, which plays real jams, and `tests/gateway/test_owed_sound.py::test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_rebooted`.
 `tests/gateway/test_blind_rooms.py::test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near` has a scripted second tracker. In one case the coordinator dies.

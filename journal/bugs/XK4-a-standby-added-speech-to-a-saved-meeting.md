@@ -1,0 +1,15 @@
+# XK4: A standby added repeated speech to a meeting that was closed and saved
+
+State: partly fixed
+
+Found by: a tester of the core. An earlier one had seen a nameless remark come 3 s after `saving` had ended, also just after a kill of the leader.
+
+**How it showed.** The leader died within about 10 s of a close. The meeting had been called saved, with 2 talkers, and then listed 5. The new nameless streams repeated first and last words (4 of 4).
+
+**Cause.** A successor judges the last 8 s again. A standby has no journal of what was carried, so it guesses by the present plan, whose groups a close has ended.
+
+**Fix.** It looks for no remark in a span that a proxy has called saved. The room's facts say which those are.
+
+**Open.** If the leader dies between the close and that moment, the standby still guesses, and can repeat some words. To take any stored stream of that time for a carrier would lose a true remark under another talker, so it was not tried.
+
+**Test.** `test_a_standby_does_not_repeat_the_last_words_of_a_meeting_that_has_just_closed`. The open case is a strict expected failure.
