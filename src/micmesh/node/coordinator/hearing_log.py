@@ -38,7 +38,7 @@ class HearingLog:
         self._hearings: list[Hearing] = []  # in order
         self._seen, self._soundless = Moments(), Moments()
         self._undetected = Undetected()
-        self._blind_slot = 0  # where the live tracker was last blind
+        self._blind_slot = 0.0  # where the live tracker was last blind
         self._sketches = Counter[int]()  # by slot
         self.tracked_slot = 0  # the live tracker will look at no earlier slot
         self._wanted = range(0)  # of a second look
