@@ -16,9 +16,10 @@ from micmesh.archive.history import read_summary
 from micmesh.archive.mending import diagnose
 from micmesh.archive.scrub import Scrubber
 from micmesh.archive.segment import Segment, cut, page_of
+from micmesh.archive.summary import Summary
 from micmesh.archive.union import ArchiveUnreachableError, Listing, Union, by_name
 from micmesh.archive.writer import RECENT_PAGES, Writer
-from micmesh.events import End, Event, Frame, Gap, Saved, digest
+from micmesh.events import End, Event, Frame, Gap, Groups, Saved, digest
 from micmesh.lab.emulation.faults import DiskFate
 from micmesh.lab.emulation.memory_archive import MemoryArchive, MemoryReplica, at_once
 from tests.archive.adversary import attack
@@ -259,6 +260,22 @@ def test_what_has_expired_is_a_gap_and_history_goes_on() -> None:
     assert [seq for gap in gaps for seq in range(gap.first, gap.last + 1)] + seqs == list(range(700))
     assert Gap("fir", "2", 0, 99, "expired") in rig.events() and End("fir", "2", 99) in rig.events()
     assert at_once(read_summary(rig.union)).streams["2"].ended
+
+
+def test_a_plan_that_a_wrong_date_left_in_the_future_hides_no_later_stream():
+    room = ScriptedRoom("fir")
+    room.begin("1")
+    room.advance(100)
+    room.end("1")
+    room.begin("2")
+    room.advance(1000)
+    rig, plan = Rig(room.now), next(it for it in EVENTS if isinstance(it, Groups))
+    rig.archive = room.archive
+    rig.replace_the_gateway()
+    for days in 1, 2:
+        for segment in cut([(room.now + days * 86_400, plan)], Summary(groups=plan), room.now):
+            at_once(rig.union.store(segment))
+    assert at_once(read_summary(rig.union)).streams.keys() == {"1", "2"}
 
 
 def test_a_stream_whose_end_is_stored_before_its_frames_is_known_to_have_ended() -> None:
