@@ -17,9 +17,8 @@ def refusal(disk: Path, index: int, hosts: str | None, *has: str) -> str | None:
     """Why the machine at that place does not start, if its disk has those folders."""
     for name in has:
         (disk / name).mkdir()
-    machine = host._Host(
-        Namespace(room="main", disk=disk, interface="lo", heads="auto", hosts=hosts, join=False, second_proxy=False)
-    )
+    defaults = {"join": False, "second_proxy": False, "trust": None}
+    machine = host._Host(Namespace(room="main", disk=disk, interface="lo", heads="auto", hosts=hosts, **defaults))
     machine._archive_token = "token"
     with (
         patch.object(host, "_index_among", return_value=index),

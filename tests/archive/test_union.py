@@ -270,10 +270,11 @@ def test_a_plan_that_a_wrong_date_left_in_the_future_hides_no_later_stream():
     room.begin("2")
     room.advance(1000)
     rig, plan = Rig(room.now), next(it for it in EVENTS if isinstance(it, Groups))
-    rig.archive = room.archive
-    rig.replace_the_gateway()
-    for days in 1, 2:
-        for segment in cut([(room.now + days * 86_400, plan)], Summary(groups=plan), room.now):
+    for request in room.requests:
+        rig.now = max(at for at, _ in request.records)
+        rig.store([request])
+    for ahead in room.now + 86_400, room.now + 86_500:
+        for segment in cut([(ahead, plan)], Summary(groups=plan), ahead):
             at_once(rig.union.store(segment))
     assert at_once(read_summary(rig.union)).streams.keys() == {"1", "2"}
 
