@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Any
+from zipfile import is_zipfile
 
 import pytest
 from playwright.async_api import Page, expect
@@ -135,6 +136,27 @@ def test_erasing_streams_that_were_joined_by_voice_asks_first_and_is_settled_on_
 
     with archived_meeting(tmp_path, join) as settings:
         asyncio.run(story())
+
+
+@pytest.mark.slow
+def test_an_export_whose_bytes_stop_coming_begins_again(settings: dict[str, Any]) -> None:
+    stall_once = """() => {
+      const real = fetch, stalled = new ReadableStream({ start: (it) => it.enqueue(new Uint8Array(9)) });
+      window.fetch = async (url, options) => {
+        if (!url.includes("/export")) return real(url, options);
+        window.fetch = real;
+        return new Response(stalled);
+      };
+    }"""
+
+    async def story() -> None:
+        async with board(settings) as (page, _, _):
+            await page.evaluate(stall_once)
+            async with page.expect_download(timeout=180_000) as download:
+                await page.click("[data-do=export]")
+            assert is_zipfile(await (await download.value).path())
+
+    asyncio.run(story())
 
 
 @pytest.mark.slow

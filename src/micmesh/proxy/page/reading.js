@@ -8,10 +8,29 @@ import { hasAll, marked, wordsOf } from "./search.js";
 const POLL_MS = 1000;
 const WATCH_MS = 4000; // for what somebody else erases
 const TRANSCRIPT_WITHIN_MS = 60000;
+const STALLED_MS = 20000; // an export is made before its first byte is sent
 const TYPING_MS = 200; // a search waits for a pause, since a day's lines take longer to draw than a key to press
 const MARGIN_S = 0.2; // around a line that is played
 
 const find = (selector) => document.querySelector(selector);
+
+// Null if it is cut off. A proxy that hangs or loses power closes nothing.
+async function wholeBodyOf({ body, headers }) {
+  const stalled = new AbortController();
+  let timer;
+  const wait = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => stalled.abort(), STALLED_MS);
+  };
+  const watched = new TransformStream({ start: wait, transform: (piece, out) => (wait(), out.enqueue(piece)) });
+  try {
+    return await new Response(body.pipeThrough(watched, { signal: stalled.signal }), { headers }).blob();
+  } catch {
+    return null;
+  } finally {
+    clearTimeout(timer);
+  }
+}
 const talkerIn = (meeting, stream) => Object.entries(meeting.talkers).find(([, { streams }]) => streams.includes(stream));
 
 function loudnessChoice(button) {
@@ -137,7 +156,10 @@ export class Reading {
     const label = button.textContent, name = `${this.#meeting.title}.zip`;
     button.textContent = "Exporting…";
     try {
-      const href = URL.createObjectURL(await (await request(`${this.#path}/export?loudness=${lufs}`, { token: this.#token })).blob());
+      const fetchIt = async () => wholeBodyOf(await request(`${this.#path}/export?loudness=${lufs}`, { token: this.#token }));
+      const zip = (await fetchIt()) ?? (await fetchIt()); // perhaps from another proxy
+      if (!zip) throw new Error("The export was cut off. Try again.");
+      const href = URL.createObjectURL(zip);
       Object.assign(document.createElement("a"), { href, download: name }).click();
     } finally {
       button.textContent = label;
