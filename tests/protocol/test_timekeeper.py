@@ -521,9 +521,6 @@ def test_nodes_that_boot_in_a_brief_spell_of_slow_radio_have_the_right_time_a_se
     assert max(abs(ahead_s(room, node)) for node in NODES[4:]) < 2e-3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="G3: a slow radio that lasts passes for a node's own path"
-)
 def test_nodes_that_boot_in_a_long_spell_of_slow_radio_are_never_out() -> None:
     (room := booted_while_the_radio_was_slow(20)).run_to(30)
     assert worst_error_s(room, NODES[4:]) < 2e-3
