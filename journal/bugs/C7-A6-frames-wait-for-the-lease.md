@@ -59,4 +59,7 @@ Its heads were overloaded and rested 17 times. It broke the 1 dB promise, two st
 Nothing was changed here. Each row costs only time, and a right answer now comes before a prompt one: [the smaller side of a split](../one-leader.md) waits too.
 Keeping the owed slots in the journal and the archive, in place of the announcement, would lift the bound of 64. It was not built, since a successor with neither would then lose those slots.
 
-There has been no time for another attempt at that bound.
+**An attempt without the bound failed.** Four talkers at 5% loss were played with a gateway that no node heard. For the first 50 s it helped: 3,243 frames left, where 2,269 do with the bound.
+But every owed slot is in each announcement, which grew to 4.9, 11.3, 17.6 and 27.8 kB after 30, 60, 90 and 120 s. In the last 30 s, 972 of 1,149 frames were over 2 s late. So the wait only came later, and with a heavier channel.
+
+Waiting is what this bug is, and it costs no right answer. The frames come once a node hears the gateway.

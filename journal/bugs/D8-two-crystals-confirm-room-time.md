@@ -17,6 +17,9 @@ wrong date, in an honest room, hears just the same, and must follow.
 An attempt failed: the gateway refused any step of over 5 s where the proxy's date sided with its own. That held five thieves of six off. But a host that is halted with its clock shows just that too,
 and `micmesh host` has gateway, proxy and archive on one. After a halt of 40 s in an honest room, all later frames were dated 40 s early, and 40 s of sound were never fetched. That is worse than the bug.
 
+Refusing was tried as well: a gateway that would have to set its clock on by over 5 s waits instead. Five thieves of six then moved no date, but the room published nothing in the 20 s that were played. Nor did an honest room whose gateway booted 40 s behind, which today has 316 frames with true dates.
+Waiting cannot end that, since both clocks run on at one rate, and so differ by as much for ever. A gateway must then follow in both rooms, keep its own date in both, or stop both for good. Each is wrong in one of the two.
+
 **Test.** `tests/gateway/test_calendar.py::test_a_stolen_node_can_neither_move_the_calendar_nor_stop_the_room_for_good`, `::test_stolen_nodes_cannot_move_the_calendar_unless_they_are_most`.
 The expected failure is the case `most` of that last test.
 

@@ -8,9 +8,16 @@ Found by: a tester of the operator's tools, with real processes, as [N449](N449-
 
 **Cause.** The archive's pages, terms, epochs and a client's place are all ordered by date. A gateway that went back would date new speech over old, which is [SA3](SA3-new-speech-was-dated-over-old.md).
 
-**No fix was built.** Waiting mends it, as the alarm's guide says: with the gateways off, true time catches up. To enforce that wait would lose all speech meanwhile, for a wrong date that may be years ahead.
-A calendar that runs slow between meetings would mend small errors by itself. A new calendar needs a number in every page and id, and so a new stored format. Neither was tried.
+**Two attempts failed.** Each was played in a stubbed room whose gateway and nodes all reboot, for the 20 s after that.
+
+| The gateway | Its clock was 600 s ahead, and is mended | Its clock was right, and boots 600 s behind |
+|---|---|---|
+| Goes on from the room's dates, as today | 311 frames, 600 s ahead | 311 frames, within 1 s of true |
+| Takes its machine's date | 289 frames, true, but dated before earlier sound | 289 frames, 600 s behind and dated before earlier sound |
+| Waits until its machine's date has nearly caught up | No frame | No frame |
+
+**Why no rule can do better.** In both columns the gateway finds the same: stored dates that are 600 s ahead of its machine's. That stays so however long it waits, and a proxy on the same machine adds nothing.
+So any date that is true in one column is false in the other. Refusing is the only answer that is never wrong, and it loses all speech for as long as the error, which for a machine with no clock battery is years.
+Only a word from outside can settle it. An order to begin a new calendar would be one; it needs a number in every page and id, and was not built. Today that word is to leave the gateways off, as the alarm's guide says.
 
 **Test.** `tests/gateway/test_calendar.py::test_a_room_whose_clock_was_ahead_dates_sound_truly_once_that_is_mended` is an expected failure.
-
-There has been no time for an attempt.

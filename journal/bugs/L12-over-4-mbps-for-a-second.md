@@ -18,10 +18,10 @@ For (2), a coordinator leaves the seat of each sender that it misses empty for 2
 An earlier attempt failed. A node that had heard neither coordinator nor gateway for 0.45 s was made to go to level 3 by itself. That peak then fell to 3,685 kbps. It was not kept: a member reads its datagrams only every 0.2 s, so one lost heartbeat could
 stop its signal in a healthy room, and the other side's new coordinator still brought the senders back to 34.
 
-**Open:** if each side keeps a gateway, as while the archive is away, both fill their seats after those 2 s, until a queue shows. No fix is possible that keeps a room's gain: a coordinator cannot tell nodes that are dead, whose seats it must fill, from those that send on unheard.
+If each side kept a gateway, both still filled their seats after those 2 s. The last sections are about that.
 
 **Test.** `tests/gateway/test_repair_budget.py::test_catching_up_fits_the_channel_in_the_second_in_which_full_rates_return`, and the one after it, and
-`tests/protocol/test_rate_control.py::test_a_room_that_has_just_split_has_no_more_senders_than_fit_the_channel`. The expected failure is the one after that.
+`tests/protocol/test_rate_control.py::test_a_room_that_has_just_split_has_no_more_senders_than_fit_the_channel`. The one after that has a gateway on each side.
 
 **Cost.** That room took a second longer to catch up, and had 871 late frames for 810. Sound that several nodes lack is fetched more slowly; that was not measured.
 When senders die, heads filter with so many fewer for 2 s, or until the next regrouping if they were under four. What that costs in gain was not measured. Four or more cost one more plan.
@@ -30,3 +30,10 @@ When senders die, heads filter with so many fewer for 2 s, or until the next reg
 
 A leader on the smaller side [now waits](../one-leader.md), and for its first 30 s has its nodes send only references. The expected failure passes, and has a new case for the time after that.
 Yielding for the whole split was tried first. But that side then sends no sketches, and nodes keep only 100 s of them. If the other side is in fact dead, talkers would be missed, which is worse than a full channel.
+
+## For the whole split
+
+That choice was false: one level of the channel has only references, and keeps the sketches. It is the level of a side that has no gateway. A leader that waits now says so in each announcement (`is_in_doubt`), and its side keeps to that level.
+The test's second case passes. The cost is a byte in each announcement, and no filtering on a side that publishes nothing.
+
+**What is left** is [T11](T11-a-stream-goes-on-after-its-takeover.md)'s case. After ten minutes both sides publish, and both fill their seats until a queue shows. Neither can tell nodes that are dead, whose seats it must fill, from those that send on unheard. That has no test of its own.

@@ -23,3 +23,5 @@ A second attempt made every frame wait for a keeper, but only until its deadline
 
 No wait closes this. A frame's content is fixed once any keeper may have heard it. The first frame after a one-way cut is filtered, and the gateway cannot know whether it was heard.
 It can then only leave with no copy (P24), leave late and not degraded (P9), or be withheld (P10). The last two are the brief's.
+
+A third attempt let every frame wait without limit. In four rooms under these faults no frame was then gone, against 117, but 96 of 276 were late, and 14 of those were not degraded. [X57](X57-live-frames-with-no-copy.md#waiting-without-limit) has the figures, and why no wait is a fix.

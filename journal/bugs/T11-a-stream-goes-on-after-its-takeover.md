@@ -39,3 +39,10 @@ That was not built: it ends live sound for the whole of such an outage, to preve
 **What is left.** After ten minutes the silent nodes count no more, and both sides go on. No longer wait closes that. If the other side is dead, the living nodes' sound is lost after 45 minutes, and a loss is worse than a repeat that readers drop.
 
 **Test.** `tests/gateway/test_split_rooms.py::test_a_stream_that_is_taken_over_in_a_split_gets_no_more_frames`, and the four after it, of which the last is the expected failure.
+
+## Waiting for ever
+
+That was built too: silent nodes always count. In a stubbed room of five nodes, three died together with the standby's machine. After 7 more frames the two living nodes had nothing published for 50 minutes, and fetching began only when the three returned. It was not kept.
+
+**Why no wait is a fix.** Take a gateway that hears a minority, and neither the archive nor the other gateway. In one history the rest is dead for good, and in the other it leads beyond a split. What the gateway hears is the same in both, for ever.
+If it publishes at any time, the second history has the sound twice. If it never does, the first has no live sound and no `saved` again, and loses speech once its disks are full. Any protocol does one or the other. Only a person, or a witness that both sides reach, can tell the two apart.

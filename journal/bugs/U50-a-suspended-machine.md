@@ -30,3 +30,14 @@ No real machine was suspended.
 The brief halt is `tests/protocol/test_timekeeper.py::test_a_master_whose_clock_has_stood_still_for_a_moment_is_soon_in_step` and `::test_a_halt_that_no_first_echo_shows_does_not_move_room_time`, and the expected failure `::test_a_halt_that_is_shorter_than_a_round_trip_does_not_move_room_time`.
 
 **Cost.** A new message, `CoastingEcho`, some 5 bytes longer than an echo. A suspension costs a node what a reboot does. A stand-in whose clock leaps ahead by 0.35 to 20 s now takes the room with it.
+
+## A third attempt
+
+A follower's own count shows how long its echo took on the way up. The master gave up its time if that was 2 ms less than the radio's delay, where today it must be 3 ms less than nothing.
+In eight rooms, half of them of three nodes with 20% loss, a halt of 4 ms then moved room time in 1 and not 7, and one of 7 ms in none and not 2.
+
+It was not kept. A queue that lasts raises the master's delay, and may be only on the way down, so a jam could pass for a halt. Going by the least delay that the master has known avoids that.
+But the halt's own first echoes lower that delay, and one of three rooms of eight nodes then moved by 4 ms again. And in seed 39 of `test_a_halt_that_no_first_echo_shows_does_not_move_room_time` the former master ended 1.002 ms out, where 1 ms is allowed. It is 0.988 ms with a looser limit.
+That error is there either way: the stand-in gives a delay of 2.2 ms for a radio of 3, probably from a round trip that straddled the halt. Keeping such trips out of the delay is the next thing to try.
+
+So a halt of 4 ms and more can be told, given more work. A halt of under a follower's own error cannot, however long anyone waits: a master that lost 0.5 ms and followers that gained it send the same datagrams ever after.

@@ -61,3 +61,18 @@ The test of a whole room's power cut was lucky in the same way, and turned when 
 
 [Seeds 581003 to 581005](../promise-checks.md#seeds-581003-to-581005) lost live frames in 4 of 30 rooms. One lost a single frame, to a wipe during a fault of the radio. In the other three, the gateway's disk was gone and at least half the nodes were wiped before the archive could take them. No wait for keepers would have kept those.
 Only a wait for the archive would, which ends live sound whenever that is away (P10, P48).
+
+## Waiting without limit
+
+Both forms were built and played, in stubbed rooms of 8 nodes and 3 talkers with 5% loss and no archive, whose gateway is then wiped. Eight rooms had a jam of 250 kbps. In four, the nodes twice stopped hearing the gateway.
+
+| Who waits for a copy | Jam: live frames, gone, late | Unheard: live frames, gone, late | Late and not degraded |
+|---|---|---|--:|
+| Only late frames, as today | 150, 1, 39 | 393, 117, 0 | 0 |
+| Every degraded frame | 128, 0, 78 | 319, 43, 28 | 0 |
+| Every frame | 107, 0, 77 | 276, 0, 96 | 30 |
+
+Neither was kept. The first doubles a jam's late frames and leaves the bug. The second closes it, but 30 frames then left past 250 ms with no `degraded` mark, which is a wrong label.
+
+**Why no wait is a fix.** When a frame is due and has no copy, the gateway can send it, or not. If it does, a wipe in the next instant takes it, under any protocol, since nothing else has its bytes.
+If it does not, it has withheld a frame past 250 ms, which the brief forbids in so many words. So waiting only exchanges this bug for a breach of the brief. The frame was never `saved`, and its sound is fetched again.
