@@ -5,8 +5,11 @@ import asyncio
 import pytest
 
 from micmesh.archive.union import ArchiveUnreachableError
+from micmesh.events import End, SameTalker
 from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
+from micmesh.lab.emulation.equipment import CLOSING_S
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from tests.gateway.scripted_room import ScriptedRoom
 from tests.gateway.test_resuming import drain, live, no_waiting  # noqa: F401
 
@@ -45,3 +48,22 @@ def test_only_a_client_that_lacks_frames_waits_for_the_archive_after_the_room_ha
         following.cancel()
 
     asyncio.run(story())
+
+
+@pytest.mark.slow
+def test_a_room_that_has_closed_waits_for_no_silent_server_to_end_its_wiped_gateways_streams() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(2)
+        room.strike(do="kill", target="archive", count=2, for_s=2)
+        room.run(1)
+        stream = room.frames[-1][0].stream
+        room.strike(do="kill", target="archive")
+        room.strike(do="kill", target="gateway", for_s=3, disk="empty")
+        room.strike(do="kill", target="any", count=4, for_s=1, disk="empty")
+        room.run(8)
+        room.gateway.close(room.now)
+        room.run(CLOSING_S)
+        assert room.gateway.finished
+        notices = [it for it, _ in room.notices]
+        (successor,) = {it.stream for it in notices if isinstance(it, SameTalker) and it.earlier == stream}
+        assert any(isinstance(it, End) and it.stream == successor for it in notices)
