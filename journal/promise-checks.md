@@ -818,7 +818,7 @@ Tests and scripts shared those cores at times. **None was clean. No process cras
 | P5, P7, P25 | 581005, 10 frames | An erasure took 1.4 s to be answered, and took the talker's speech until 0.8 s into that time, with its margin. The judge allows only what was said before the request. The order took effect within its request, so we hold the judge too strict. It was not changed. |
 | P24, P28 | 581003, 4 frames | Three keepers had synced them. The gateway died for good, and half the nodes were wiped before another led ([X57](bugs/X57-live-frames-with-no-copy.md)). |
 | P4, P7, P24, P28, P29, P44 | 581004, 117 frames | Two servers were away, one gateway was wiped and the other died for good, and 16 nodes were wiped 2 s after the next takeover. Five `saved` behind the hole came at the close, and named keepers that were gone by then. |
-| P24, P42, P50 | 581005, 1,817 frames | The archive was away for 29 s, and the gateway and every node were then wiped. The room also never closed, and four of those streams got no `end`: probably since two servers had restarted and the third died, so that history waited. |
+| P24, P42, P50 | 581005, 1,817 frames | The archive was away for 29 s, and the gateway and every node were then wiped. The room also never closed, and four of those streams got no `end`: two servers had restarted and the third died, so the gateway waited for that one ([Q605](bugs/Q605-no-close-after-a-long-run-of-faults.md#a-room-whose-gateway-and-nodes-had-all-been-wiped)). |
 | P24 | 581005, 1 frame | Its gateway was wiped during a fault of the radio. |
 | P20, P50 | 581005, one aimed room | Clients were not told that the room had closed. Its batch lacked processor time, as in [Q605](bugs/Q605-no-close-after-a-long-run-of-faults.md). Not traced. |
 | P40 | 581003, 2 frames at 363 ms | That client had the frame before them in 13 ms, and another client had them in 4 ms. It probably stalled itself. |

@@ -26,4 +26,18 @@ A lab's room still closes only after the survey, as it must. Seed 460001 was not
 
 Starved rooms of seed 583001 did not close within the lab's 15 s either. The test after that one shows it, as an expected failure.
 
-There has been no time for another attempt.
+## A room whose gateway and nodes had all been wiped
+
+One room of [seed 581005](../promise-checks.md#seeds-581003-to-581005) never closed, and four streams got no `end`. Two archive servers had restarted, and the third had died. Its record is gone, but those faults did the same in 4 of 12 stubbed rooms.
+
+**Cause.** It was not the survey. Only the archive then knows of the open streams, and the silent server may have their ends. So the gateway waits for it until 25 s after the last rescue, and says nothing meanwhile. The lab gives up after 10 s with no event.
+
+**Fix.** Once a room has closed for good, its gateway waits for no silent server, as its feeds already did not. It does what it would have done after the 25 s. Those four rooms now close within 2.4 s.
+The test is `tests/gateway/test_closing.py::test_a_room_that_has_closed_waits_for_no_silent_server_to_end_its_wiped_gateways_streams`.
+
+That seed's other unclosed room was starved, and had all its servers. It may be the survey's, and was not reproduced.
+
+## Closing on labels alone
+
+That was tried for the survey: the room closed once the keepers had nothing that the archive's labels lack. With a survey that was slowed to 8 s a page, it closed after 6.8 s and not 38.6.
+But with eight segments rotten on every server, it then closed while the archive lacked 57 of 622 saved frames, which keepers still had. Today it lacks none. So it was not kept. The room does close, to a client that waits.

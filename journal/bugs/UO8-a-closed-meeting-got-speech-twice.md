@@ -13,4 +13,4 @@ A third stream repeated those 11 s under the first talker, with another's turn i
 
 **Cost.** That takeover comes 1 s after the rescue, or 25 s while an archive server is silent. Keepers that return later still cannot prevent the repeat.
 
-**Test.** `tests/gateway/test_ends_that_keepers_have.py`. In a rerun of the tester's script there were two streams and no doubt. It was not rerun across an upgrade.
+**Test.** `tests/gateway/test_ends_that_keepers_have.py`. In a rerun of the tester's script there were two streams and no doubt. Across an upgrade it still showed, which is [XO8](XO8-a-closed-meeting-went-on-across-an-upgrade.md).
