@@ -9,7 +9,7 @@ from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Listening, ListeningRequest, ListeningState
 from micmesh.protocol.plan import GATEWAY_ID
 from tests.gateway.staff import listening_from_boot
-from tests.gateway.test_split_rooms import with_a_proxy_on_each_side
+from tests.gateway.test_split_rooms import standby_seat, with_a_proxy_on_each_side
 from tests.life.nodes import Node
 
 
@@ -27,7 +27,9 @@ def test_what_is_said_while_a_standby_waits_is_fetched_later(was_muted: bool) ->
                 if was_muted:
                     order()
             said_at = room.now + 8
-            room.run(16)
+            room.run(15)
+            assert not room.world.processes[standby_seat(room)].station.core.leads, "it hears three of seven nodes"
+            room.run(1)
         room.run(20)
         assert any(abs(frame.captured_at - said_at) < 0.1 and not frame.lost for frame, _ in room.frames)
 
