@@ -57,6 +57,7 @@ paths:
                   meetings: { type: object, additionalProperties: { $ref: "#/components/schemas/Meeting" } }
                   lab: { type: boolean }
                   bridged: { type: array, items: { type: string }, description: The rooms that take phones. }
+                  unheard: { type: array, items: { type: string }, description: "The rooms of which this proxy has heard from neither a gateway nor the archive since it started. Their meetings may be missing." }
         default: *refused
   /v1/rooms/{room}/status:
     parameters:

@@ -7,10 +7,12 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
+from micmesh.client import Client
 from micmesh.client.one_talker import OneTalker
 from micmesh.commands import listen
 from micmesh.events import End, Event, Frame, SameTalker
 from tests.client.test_takeovers import Replay, said
+from tests.gateway.scripted_room import free_access, live_room, proxy
 
 
 def given(events: list[Event]) -> list[Frame]:
@@ -24,6 +26,19 @@ def test_words_from_a_new_seat_are_given_though_the_old_stream_ran_on_in_silence
     events: list[Event] = [*said("7-a", range(30)), *silence, *moved[:60], End("aspen", "7-a", 99)]
     events += [SameTalker("aspen", "8-a", "7-a"), *moved[60:]]
     assert sum(it.stream == "8-a" for it in given(events)) == len(moved)
+
+
+def test_a_proxy_that_has_heard_of_no_meeting_yet_does_not_pass_for_a_close() -> None:
+    async def story() -> None:
+        room, gateway = live_room(), free_access()
+        async with proxy({"aspen": gateway.url}, access := free_access(), lab_opens_at=None):
+            client = Client(access.url)
+            assert await listen._state_of(client, "aspen", "board") == ""
+            async with room.serving(gateway), asyncio.timeout(60):
+                while await listen._state_of(client, "aspen", "board") != "closed":
+                    await asyncio.sleep(0.1)
+
+    asyncio.run(story())
 
 
 def test_it_waits_through_a_mute_of_any_length(monkeypatch: pytest.MonkeyPatch) -> None:

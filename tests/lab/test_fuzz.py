@@ -198,10 +198,24 @@ def test_the_explorer_catches_the_lack_of_epochs_from_the_term() -> None:
 
 @pytest.mark.slow
 def test_the_explorer_catches_the_lack_of_the_epoch_rule() -> None:
-    """Playout refuses a frame of an earlier plan, and the publisher never lowers a stream's epoch."""
+    """Playout refuses a frame of an earlier plan, and the publisher never lowers a stream's epoch.
 
+    The publisher's part also lends nodes. Without that most runs would end early, or fail at a takeover, so only a
+    fall within a stream counts.
+    """
+    seeds = sorted(range(100), key=lambda seed: seed != 57)
+    with (
+        patch.object(StreamPlayout, "_takes_it_back", lambda *_: False),
+        patch.object(FrameEpochs, "of", lambda it, _, version, __: it._names.epoch(version.epoch)),
+        patch.object(Promises, "see_groups", _nothing),
+    ):
+        assert any(line.endswith("goes back in epoch") for seed in seeds for line in play(draw(seed)).broken)
+
+
+@pytest.mark.slow
+def test_the_epoch_rule_holds_against_a_head_that_keeps_sending_stale_frames() -> None:
     def send_some_stale(link, topic, message, *more, **options):
-        """As a head does that has missed a plan. Random faults bring that about too seldom."""
+        """As a head does that has missed a plan. Random faults bring that about in one schedule of a hundred."""
         if isinstance(message, messages.Frame):
             first = first_epochs.setdefault(message.stream, message.epoch)
             message = msgspec.structs.replace(message, epoch=first) if message.slot % 8 == 0 else message

@@ -128,6 +128,8 @@ async def _next(
 async def _state_of(client: Client, room: str, meeting: str | None) -> str:
     """Empty if that is not known. While it goes on, the room may have no stream only because its nodes restarted."""
     with suppress(InputError):
-        current = (await client.request("GET", "rooms"))["meetings"].get(room) if meeting else None
-        return str(current.get("state", "open")) if current and current["id"] == meeting else "closed"
+        venue = await client.request("GET", "rooms") if meeting else {"meetings": {}}
+        if room not in venue.get("unheard", ()):
+            current = venue["meetings"].get(room)
+            return str(current.get("state", "open")) if current and current["id"] == meeting else "closed"
     return ""
