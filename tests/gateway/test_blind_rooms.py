@@ -8,6 +8,7 @@ from contextlib import ExitStack
 from functools import cache
 from itertools import count, pairwise
 from multiprocessing import get_context
+from random import Random
 from unittest.mock import patch
 
 import numpy as np
@@ -17,7 +18,7 @@ from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.dsp.tracking.places import PlaceFinder, Speech, TrackNews
 from micmesh.dsp.tracking.sketch import sketch
 from micmesh.dsp.tracking.track import REFRESH_SLOTS
-from micmesh.events import plan_id_of
+from micmesh.events import is_nameless, plan_id_of
 from micmesh.lab.fuzz import stubs
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
@@ -26,6 +27,7 @@ from micmesh.node.coordinator import second_look
 from micmesh.node.coordinator.blindness import Blindness
 from micmesh.node.coordinator.election import Election
 from micmesh.node.sender import sketcher
+from micmesh.protocol.messages.groups import NO_SOUND
 from micmesh.protocol.plan_follower import PlanFollower
 from tests.gateway.test_failover import assert_all_is_saved, leader_of
 from tests.gateway.test_outages import spooled
@@ -83,14 +85,31 @@ def test_speech_comes_only_once_if_every_node_reboots_in_a_jam() -> None:
 
 @cache
 def copies_through_a_reboot_in_a_jam(seed: int) -> list[int]:
-    """How many streams have all of the first talker's speech, and of the second's."""
+    """How many streams have all of the first talker's speech, and of the second's.
+
+    If no island has found the second in time, a second look must: his best microphone then counts as one stream.
+    """
     publish, talker_of, track_of = stubs._ScriptedFinder._publish, {}, {}
 
     def note(finder: stubs._ScriptedFinder) -> None:
         publish(finder)
         talker_of.update(finder._talkers())
 
-    with StubbedRoom(talkers=1, seed=seed) as room, patch.object(stubs._ScriptedFinder, "_publish", note):
+    class FinderOfTheSecond(FinderOfMarks):
+        def add(self, node, slot, sketch):
+            self.marked += [slot] * (sketch != NO_SOUND)
+
+        def refresh(self, until_slot):
+            speaks = room.gateway._context.time.local_s(until_slot * SLOT_S) - STARTED_AT < 18.5
+            is_heard = speaks and self.marked.count(until_slot - 1) > 2
+            self.news = TrackNews(until_slot, speech=[Speech(0xFFFF, 0.99, (best,), None)] * is_heard)
+
+    best = int(np.argmax([place.random() for place in [Random(1000)] * 6]))  # as the scripted finder places him
+    with (
+        StubbedRoom(talkers=1, seed=seed) as room,
+        patch.object(stubs._ScriptedFinder, "_publish", note),
+        patch.object(second_look, "PlaceFinder", FinderOfTheSecond),
+    ):
         room.cast.append(ScriptedTalker(-math.inf, 18, math.inf))
         room.run(6)
         jam(room, 15)
@@ -101,11 +120,13 @@ def copies_through_a_reboot_in_a_jam(seed: int) -> list[int]:
             room.run(0.25)
             plans = filter(None, (room.node(node)._plans.newest for node in range(6)))
             track_of |= {it.stream: it.track for plan in plans for it in plan.groups if it.track in talker_of}
-        frames = Counter(plan_id_of(it.stream) for it, _ in room.frames if 10 < it.captured_at - STARTED_AT < 18)
+        spoken = [it for it, _ in room.frames if 10 < it.captured_at - STARTED_AT < 18]
+        frames = Counter(plan_id_of(it.stream) for it in spoken if not is_nameless(it.stream))
+        his = [it.captured_at - STARTED_AT for it in spoken if it.nodes == (best,) and not it.lost]
         assert not holes_s([it for it in heard_s(room) if it > 10])
         assert_all_is_saved(room)
     talkers = [talker_of[track_of[stream]] for stream, held in frames.items() if held * SLOT_S > 7.9]
-    return [talkers.count(0), talkers.count(1)]
+    return [talkers.count(0), talkers.count(1) or int(not holes_s(sorted([10, *his, 18])))]
 
 
 @pytest.mark.slow

@@ -11,6 +11,7 @@ import pytest
 from micmesh.common import RATE_HZ
 from micmesh.dsp.tracking import places
 from micmesh.lab.emulation.equipment import SoundCard
+from micmesh.node.coordinator.hearing_log import HearingLog
 from micmesh.node.coordinator.undetected import Undetected
 from micmesh.node.node import Node
 from micmesh.protocol.messages import Hearing
@@ -53,15 +54,17 @@ def phones_out_of_reach(start_s: float, stop_s: float, with_a_backlog: range):
 
 
 @pytest.mark.slow
-def test_a_meeting_that_follows_a_close_within_one_outage_lacks_nothing(tmp_path) -> None:
+@pytest.mark.parametrize("is_starved", [False, True])
+def test_a_meeting_that_follows_a_close_within_one_outage_lacks_nothing(tmp_path, is_starved: bool) -> None:
+    """A starved coordinator takes no second look, so one microphone is fetched after 100 s."""
     script = Script(3)
     script.order("open", 1)
     script.say("turn", 0, 7, 1)
     script.order("close", 2)
     script.order("open", 1.5)
     script.say("turn", 1, 4)
-    script.say("turn", 0, 8, 25)
-    with phones_out_of_reach(8, 21, range(4)):
+    script.say("turn", 0, 8, 100 if is_starved else 25)
+    with phones_out_of_reach(8, 21, range(4)), patch.object(HearingLog, "look_again") if is_starved else nullcontext():
         played = play(script, tmp_path, **ROOM)
     assert min(it.in_export for it in fates(script, *played)) > 0.95
 
