@@ -1,15 +1,16 @@
 # HS5: A meeting that follows a close within one outage of the phones can lack its first 13 s
 
-State: open
+State: closed, not reproduced as a loss
 
 Found by: a tester of the fixes to phones
 
-**How it showed.** Three phones were out of reach from 15 to 40 s. A meeting closed at 29 s, and the next opened at 33 s. Speech from 35 to 45 s was in no stream by 130 s, in 2 runs of 2 on a real host. It may be very late and not lost: some frames came after 93 s.
-With a mute in place of the close, all came within 10 s.
+**How it showed.** Three phones were out of reach from 15 to 40 s. A meeting closed at 29 s, and the next opened at 33 s. Speech from 35 to 45 s was in no stream by 130 s, in 2 runs of 2 on a real host. Some frames came after 93 s.
 
-**Cause.** Not traced. No phone stays away, so the wait for absent phones is an unlikely cause. A lead is that the end of a meeting resets the coordinator (`_forget_talkers` in `node/roles.py`) while backlogs are still to come.
+**Cause.** That speech was late. The new meeting has no talkers yet, so only a second look finds it. That goes oldest first at the pace of the sound, so it first goes through the last meeting's part of the outage: in a traced run the speech came 32 s late.
+A coordinator that is short of processor time takes no second look, and the gateway then fetches one microphone after 100 s, which fits the 93 s. Meanwhile the meeting is not called saved. With a mute, the talkers' own streams go on, which is why that control was prompt.
 
-**Reruns.** It showed in 1 run of 3 without the fix of [HS4](HS4-a-new-bridge-waited-for-phones-that-had-left.md), and in 0 of 4 with it, which is too few to call it fixed. When that speech came, its start was 31 to 47 s late.
-Second 54 was also missing in 2 of those 3 runs and in 3 of those 4, but not in the one control.
+**A loss that the trace did show.** The bridge judged one phone too late while it was catching up, and dropped 12 s of its backlog. That is fixed with [UC7](UC7-a-hosts-restart-lost-its-devices-speech.md).
 
-**Test.** None yet. There was no time to reproduce it on virtual time, which a strict expected failure needs, or to try a fix.
+**What is left.** The lateness, which is that of any starved room ([O303](O303-a-starved-venue-ends-unsaved.md)). Nodes keep late sound only in memory, for two minutes, so such a fetch has about 20 s to spare.
+
+**Test.** `test_a_meeting_that_follows_a_close_within_one_outage_lacks_nothing`, with a second look and without, and `test_a_phone_that_comes_back_to_a_slow_network_still_gives_its_backlog`.

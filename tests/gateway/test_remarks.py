@@ -272,3 +272,19 @@ def test_a_power_cut_in_an_outage_takes_under_one_and_a_half_seconds(after_s: fl
 def test_clients_know_a_nameless_stream_by_its_id() -> None:
     assert all(is_nameless(f"{nameless_id(slot, node)}-a-x") for slot in (0, 2**24, 2**39) for node in (0, 1022))
     assert not any(map(is_nameless, (f"{next_serial(0, GATEWAY_ID - 1, -1)}-a-x", "7", "no id")))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("after_s", [0.7, 1.5])
+def test_a_standby_does_not_publish_a_closed_meetings_talkers_again(after_s: float) -> None:
+    """The plan that it finds still names them (XK7)."""
+    with StubbedRoom(talkers=2, standby_gateway=True) as room:
+        staff = listening_from_boot(room)
+        room.run(9)
+        staff.close()
+        room.run(after_s)
+        term = room.gateway.term
+        room.strike(do="kill", target="gateway", for_s=60)
+        room.run(15)
+        in_the_middle = [it for it, _ in room.frames if 4 < it.captured_at - STARTED_AT < 5]
+        assert room.gateway.term > term and len(by_stream(in_the_middle)) == 2

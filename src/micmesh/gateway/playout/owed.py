@@ -173,7 +173,7 @@ class OwedSound:
         """Takes a predecessor's last word in this time base. What that had yet to fetch needs the logs too."""
         self.missed = MissedPlans(last.unbegun_from_slot)
         self.remarks.reader.read_slot = max(last.unbegun_from_slot - _JUDGED_SLOTS, 0)
-        self.remarks.saved_until = min(self._context.listening.saved_slot, last.unbegun_from_slot)
+        self.remarks.saved_until = self._context.listening.saved_slot
         if last.room_s is not None:
             self.remarks.inherited_until = last.room_s / SLOT_S + LEASE_FRAMES
         if (last.unbegun_from_slot - last.needed_from_slot) * SLOT_S > STUCK_S:
