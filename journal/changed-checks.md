@@ -668,3 +668,15 @@ Two tests changed with their fixes. In `proxy/test_crossing_transcripts.py`, a l
 | `test_fuzz.py`, the epoch rule | Stale frames are injected, so it no longer shows that drawn schedules find that bug. | Its 100 seeds no longer did. |
 
 The rest were found as strict or stricter. Later changes to `phones/test_backlogs.py` and `proxy/test_after_a_correction.py` have not been read.
+
+## A second reading of 399e0e6e to 2f6ad380
+
+The reader wrote none of these changes. The others of that span only give a stand-in a new field, drop an expected failure, or are stricter.
+
+| Check | What is easier | Verdict |
+|---|---|---|
+| `gateway/test_blind_rooms.py`, twenty rooms | A nameless fetch of the second talker's microphone passed for their stream, after seed 11 had begun to fail. | Not allowed alone. The old demand is put back beside it. |
+| `dsp/test_guard.py`, a doubt with no loudspeakers | Its loud case is now an expected failure. | A7's fix mutes those frames on purpose, and ends the stream. That is its cost. |
+| The lab's virtual client (ST7) | It puts a rescued frame's `saved` in order, so a virtual run no longer shows a gateway's own order. | It now does what the live API does, which runs of real processes still check. |
+| `gateway/test_sound_before_a_time_base.py` | An outage of 75 s need not get a second look. | It was an expected failure. All of that outage's sound must now be fetched. |
+| `proxy/test_split_orders.py` | A leader alone no longer says that no meeting is open. | That is HO4's fix, and the test is stricter for it. |
