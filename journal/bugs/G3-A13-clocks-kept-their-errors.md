@@ -35,5 +35,9 @@ It now waits for 8 s, and holds its sound meanwhile. A gateway still waits for 4
 
 **Cost.** A node on a jittery radio, or with a slower path than the others, joins up to 4 s later than before.
 
+**It does nothing for a jam.** In 19 pairs of stubbed rooms whose nodes reboot into one, clocks were over 2 ms apart for 2.75 s in all with the old wait, and for 3.5 s with the new, in two rooms each. Nodes were without room time for about a quarter longer.
+The audit's room of that kind (seed 910001, aimed, on virtual time) had one `order_jump` of 2.5 ms before. Afterwards it had three of up to 4.7 ms, and two `order_degraded`. In both runs every node had rebooted, and took the gateway's time through the queue as its wait ran out, 1.9 and 4.6 ms behind.
+That probably explains the jumps (P39) that earlier checks found in that room.
+
 **What is left.** A queue that lasts, and a path that is slower for one node alone. A node that waited for ever would never be out, but one with such a path would never join, and it holds only 30 s of sound.
 No wait tells it more: a path that is slower one way gives the same round trips as one that is slower the other way.

@@ -36,4 +36,4 @@ Yielding for the whole split was tried first. But that side then sends no sketch
 That choice was false: one level of the channel has only references, and keeps the sketches. It is the level of a side that has no gateway. A leader that waits now says so in each announcement (`is_in_doubt`), and its side keeps to that level.
 The test's second case passes. The cost is a byte in each announcement, and no filtering on a side that publishes nothing.
 
-**What is left** is [T11](T11-a-stream-goes-on-after-its-takeover.md)'s case. After ten minutes both sides publish, and both fill their seats until a queue shows. Neither can tell nodes that are dead, whose seats it must fill, from those that send on unheard. That has no test of its own.
+**What is left** is [T11](T11-a-stream-goes-on-after-its-takeover.md)'s case. After ten minutes both sides publish, and both fill their seats until a queue shows. Neither can tell nodes that are dead, whose seats it must fill, from those that send on unheard. The test after that one is the expected failure.

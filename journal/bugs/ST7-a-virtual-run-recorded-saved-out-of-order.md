@@ -10,6 +10,7 @@ Found by: `python -m audit --seed 910001 --aimed --virtual`.
 To make sure, 66 stubbed rooms were played under random faults with the imitation and five readers of the real feed side by side. Eleven had it in the imitation, and none in any real reader.
 
 **Fix.** A virtual run's client holds such a `saved` while an earlier frame lacks one, for as long as the gateway knows of inherited frames that are unsaved. The `saved` of a gateway's own frames are recorded as they come, so the audit still judges those.
+The same five rooms then had no `saved_out_of_order`. They still had 24 misses of 1 dB, against 41, and the five breaches that [G3](G3-A13-clocks-kept-their-errors.md#a-longer-wait) tells of.
 
 **Test.** `tests/lab/test_virtual_client.py`.
 

@@ -265,3 +265,10 @@ def test_a_room_that_is_split_with_a_gateway_on_each_side_has_no_more_senders_th
         room.run(6)
         slot = int(room.gateway._context.time.room_s(room.now) / SLOT_S)
         assert sum(room.node(node)._member.sends(slot) for node in range(40)) <= SENDERS
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L12: after ten minutes, each side fills its seats")
+def test_so_has_one_whose_silent_nodes_count_no_more(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("micmesh.gateway.leader.NODES_COUNT_S", 1)
+    test_a_room_that_is_split_with_a_gateway_on_each_side_has_no_more_senders_than_fit_the_channel(True, monkeypatch)
