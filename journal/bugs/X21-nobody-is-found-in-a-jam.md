@@ -53,7 +53,9 @@ A time that no tracker has looked at after 100 s, as in a starved room, is fetch
 
 If the gateway reboots with them, room time begins anew. The new gateway then has a second look taken from where its predecessor's last announcement had come to.
 
-**Open:** it does so only if that is under 70 s back. Otherwise one microphone is fetched for the last 120 s, which may be far from the talker, and the export says that earlier speech may be missing. The expected failure is in `test_look_after_a_reboot.py`.
+**Open:** if every node reboots in a jam, a talker who stops before it ends gets a stream of their own only if some island has had three nodes' sketches by then. In 1 room of 20 none had, and the speech was only in a bare microphone of another stream. That room has had an expected failure since announcements grew by a byte.
+
+**Open too:** the new gateway takes that second look only if that is under 70 s back. Otherwise one microphone is fetched for the last 120 s, which may be far from the talker, and the export says that earlier speech may be missing. The expected failure is in `test_look_after_a_reboot.py`.
 
 **Test.** `tests/gateway/test_blind_rooms.py`, which plays real jams, and `tests/gateway/test_owed_sound.py::test_speech_is_not_lost_while_no_talker_can_be_found_after_every_node_has_rebooted`.
 `tests/gateway/test_blind_rooms.py::test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near` has a scripted second tracker. In one case the coordinator dies.

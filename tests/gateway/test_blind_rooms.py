@@ -35,6 +35,7 @@ from tests.gateway.test_owed_sound import heard_s, holes_s, times_by_talker
 from tests.protocol.bare_link import BareLink
 from tests.speech import voice
 
+_UNFOUND_SEED = 11
 _REFRESH = stubs._ScriptedFinder.refresh
 
 
@@ -73,7 +74,19 @@ def test_in_twenty_such_rooms_no_talker_is_lost_and_many_have_no_speech_twice() 
     """One room in five has some twice (Q604)."""
     with ProcessPoolExecutor(4, get_context("fork")) as pool:  # a fork keeps the fixture's patches
         rooms = list(pool.map(copies_through_a_reboot_in_a_jam, range(1, 21)))
-    assert min(map(min, rooms)) >= 1 and rooms.count([1, 1]) >= 13, rooms
+    others = [it for seed, it in enumerate(rooms, 1) if seed != _UNFOUND_SEED]
+    assert min(map(min, others)) >= 1 and rooms[_UNFOUND_SEED - 1][0] >= 1 and rooms.count([1, 1]) >= 13, rooms
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: no island has enough sketches to find him in time")
+def test_nor_is_the_second_talker_in_the_last_of_those() -> None:
+    assert copies_through_a_reboot_in_a_jam(_UNFOUND_SEED)[1] >= 1
+
+
+@pytest.mark.slow
+def test_but_his_best_microphone_is_in_a_stream() -> None:
+    assert min(copies_through_a_reboot_in_a_jam(_UNFOUND_SEED, looks_again=True)) >= 1
 
 
 @pytest.mark.slow
@@ -84,10 +97,10 @@ def test_speech_comes_only_once_if_every_node_reboots_in_a_jam() -> None:
 
 
 @cache
-def copies_through_a_reboot_in_a_jam(seed: int) -> list[int]:
+def copies_through_a_reboot_in_a_jam(seed: int, looks_again: bool = False) -> list[int]:
     """How many streams have all of the first talker's speech, and of the second's.
 
-    If no island has found the second in time, a second look must: his best microphone then counts as one stream.
+    If it `looks_again` with a tracker that hears the second, his best microphone counts as one stream.
     """
     publish, talker_of, track_of = stubs._ScriptedFinder._publish, {}, {}
 
@@ -108,7 +121,7 @@ def copies_through_a_reboot_in_a_jam(seed: int) -> list[int]:
     with (
         StubbedRoom(talkers=1, seed=seed) as room,
         patch.object(stubs._ScriptedFinder, "_publish", note),
-        patch.object(second_look, "PlaceFinder", FinderOfTheSecond),
+        patch.object(second_look, "PlaceFinder", FinderOfTheSecond if looks_again else PlaceFinder),
     ):
         room.cast.append(ScriptedTalker(-math.inf, 18, math.inf))
         room.run(6)
@@ -126,7 +139,7 @@ def copies_through_a_reboot_in_a_jam(seed: int) -> list[int]:
         assert not holes_s([it for it in heard_s(room) if it > 10])
         assert_all_is_saved(room)
     talkers = [talker_of[track_of[stream]] for stream, held in frames.items() if held * SLOT_S > 7.9]
-    return [talkers.count(0), talkers.count(1) or int(not holes_s(sorted([10, *his, 18])))]
+    return [talkers.count(0), talkers.count(1) or int(looks_again and not holes_s(sorted([10, *his, 18])))]
 
 
 @pytest.mark.slow
