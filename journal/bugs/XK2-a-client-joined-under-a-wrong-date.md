@@ -8,11 +8,11 @@ Found by: a tester of the core, with real processes.
 
 **Cause.** They resumed with the `since=` that `joined` had given them, which was now in the future. So they were owed no stream for an hour.
 
-**Fix.** Nobody can have joined after the present. Such a client counts as having joined when this gateway began to lead, and gets a new `joined`, so that its place holds once true time has passed the wrong date.
-Terms never go back, so it is also owed the streams of any gateway in between. In the same case all three clients now got 435 frames of 435.
+**Fix.** Nobody can have joined after the present. Such a client is given a date before all that it may lack, in a new `joined`, so that its place holds once true time has passed the wrong date.
+[YO4](YO4-a-mended-date-skipped-a-gateway.md) says which date. In the same case all three clients now got 433 frames of 433.
 
 **Open.** A client that does not connect once before the wrong date has passed misses the streams that ended by then. Its query is the very one of a client that truly joined at that date, so only a `joined` that also named its calendar could tell them apart. That was not built.
 
-**Test.** `tests/gateway/test_saying_what_one_has.py::test_a_client_that_joined_under_a_date_that_was_then_mended_gets_every_later_stream`, and the two after it. The last is the expected failure.
+**Test.** `tests/gateway/test_saying_what_one_has.py::test_a_client_that_joined_under_a_date_that_was_then_mended_gets_every_later_stream`, and the three after it. The last is the expected failure.
 
 **Cost.** `joined` can now come on a resume. The Python client already took it there.

@@ -940,6 +940,32 @@ def test_such_a_client_also_gets_the_streams_of_a_gateway_that_it_has_missed(loo
     assert seqs(visitor.got, missed) == [*range(20)]
 
 
+@pytest.mark.parametrize("archive_is_up", [True, False])
+@pytest.mark.parametrize("has_a_plan", [True, False])
+def test_such_a_client_gets_them_though_their_term_has_a_true_date(
+    loop: asyncio.Runner, has_a_plan: bool, archive_is_up: bool
+) -> None:
+    room, streams = ScriptedRoom(), list[str]()
+    visitor = Visitor(room, from_start=False)
+    for talker in (1, 2):
+        term = next_term(0, 0, room.now)
+        room.begin(stream := f"{talker}-{base_repr(term, 36).lower()}")
+        room.advance(20)
+        room.end(stream)
+        room.store()
+        room.archive_is_up = archive_is_up or not streams
+        room.restart(after_s=30)
+        if not streams:
+            visitor.progress.record(Joined(room.name, room.now + 3600))
+            visitor.progress.record(Groups(room.name, term * has_a_plan, {}))
+        streams.append(stream)
+    loop.run(visitor.visit(16))
+    room.archive_is_up = True
+    loop.run(visitor.visit(16))
+    assert seqs(visitor.got, streams[1]) == [*range(20)]
+    assert not (has_a_plan and seqs(visitor.got, streams[0])), "its epoch shows that it came after that one"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="XK2: once that date has passed, it looks true")
 def test_such_a_client_gets_them_too_if_it_is_away_until_that_date_has_passed(loop: asyncio.Runner) -> None:
     room = ScriptedRoom()
