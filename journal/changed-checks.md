@@ -652,7 +652,7 @@ All other changes were found as strict or stricter, but for these:
 Two tests changed with their fixes. In `proxy/test_crossing_transcripts.py`, a line that is given up stays as a provisional one until it is read again (GA5).
 `proxy/test_connections_out.py` counts readings of the authorities by another call (UO1).
 
-`proxy/test_named_streams.py` failed once on a busy machine, when a doubt's clip was answered "ask again". Letting the test ask again was easier, and is undone. What had changed the meeting just then was not traced.
+`proxy/test_named_streams.py` failed once on a busy machine, when a doubt's clip was answered "ask again". Letting the test ask again was easier, and is undone.
 
 ## A second reading of a3792274 to aa9e937b
 
@@ -667,7 +667,25 @@ Two tests changed with their fixes. In `proxy/test_crossing_transcripts.py`, a l
 | Two walk-throughs with phones | They use `--insecure-phones`. | Yes, by WK39 |
 | `test_fuzz.py`, the epoch rule | Stale frames are injected, so it no longer shows that drawn schedules find that bug. | Its 100 seeds no longer did. |
 
-The rest were found as strict or stricter. Later changes to `phones/test_backlogs.py` and `proxy/test_after_a_correction.py` have not been read.
+The rest were found as strict or stricter.
+
+## What became of those
+
+| Check | Now |
+|---|---|
+| `audit/` | It has `saved_late`, with the checker's limits and no excuse. A planted breach is caught. One room with 22 faults passed on virtual time (seed 61101); it has judged no run in real time. |
+| `test_fuzz.py`, the epoch rule | Drawn schedules find that bug again: seed 57 does, and passes if playout keeps its half of the rule. The sabotage had come to remove the lending of nodes too, which ended most runs early, so that is now overlooked. Only a fall within a stream counts. Seed 57 alone of the first 87 has a stale frame, also with a head for each group, so the injected frames stay as a second test. |
+| `proxy/test_named_streams.py` | Unchanged. Its failure was the product's: [TR17](bugs/TR17-a-clip-was-refused-for-no-erasure.md). |
+| P141 and P228 | `make audit-figures` reruns the commands behind three tables of times, and fails at twice the page's figure. The other tables of P228 still have no check. |
+
+Somebody who wrote none of them read the changes since aa9e937b to two more files:
+
+| Check | Verdict |
+|---|---|
+| `phones/test_backlogs.py` | Stricter. One test no longer shortens the product's wait, and seven are new. No limit moved. Two of the new ones are expected failures of GP1, and the product passed one of those before 17099b96: that is a loss in the product, which GP1's page records. |
+| `proxy/test_after_a_correction.py` | Stricter. It only gained a test. |
+
+The [soak of corrections](corrections.md#the-soak) took two lines for one moment if they began within 1 s, and so failed on the two parts of a sentence. Now either must have the other's middle, which also catches a fragment from later in a line. A second reader found that as strict.
 
 ## A second reading of 399e0e6e to 2f6ad380
 

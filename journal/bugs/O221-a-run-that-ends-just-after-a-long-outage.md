@@ -10,10 +10,10 @@ Found by: [the explorer](../explorer.md), with lasting seed 796159, once it no l
 
 **Fix.** A gateway that must exit gives up only after 6 s in which no stream has got on, and it fetches what no tracker has looked at without waiting for one. A run goes on until nothing has come for 10 s.
 
-Waiting had been rejected, since it would have hidden [O303](O303-a-starved-venue-ends-unsaved.md). So the checker now holds the old limit, as `saved_late`.
+Waiting had been rejected, since it would have hidden [O303](O303-a-starved-venue-ends-unsaved.md). So the checker and the audit now hold the old limit, as `saved_late`.
 The explorer goes past its 25 s only while frames come, and only up to its limit for catching up.
 
 **Test.** `tests/gateway/test_owed_sound.py::test_a_gateway_that_must_exit_just_after_a_long_outage_dates_and_fetches_it[450]`, and the one after it. Seed 796159 was not played again.
 
-**Cost.** A run that is behind ends later. The audit has no counterpart of `saved_late`.
+**Cost.** A run that is behind ends later.
 A first form waited for a second look, which took longer than the explorer allows, and showed that a nameless stream of the far past was dated by an unsure clock. Both are mended.

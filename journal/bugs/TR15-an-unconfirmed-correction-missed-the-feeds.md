@@ -15,4 +15,4 @@ Found by: a tester's soak of two proxies under faults, with seed 31001
 **Test.** `tests/proxy/test_after_a_correction.py::test_a_feed_gets_a_correction_whose_proxy_stopped_just_after_storing_it`
 
 **Rerun.** Once, with that seed, and no feed lacked a correction. One had a corrected line twice. A board that has a line from the store added it again when a peer sent it, which
-`test_a_line_that_a_peer_sends_after_its_correction_is_not_shown_again` shows, with words that were taken out too. That is fixed, but the soak has not been run since.
+`test_a_line_that_a_peer_sends_after_its_correction_is_not_shown_again` shows, with words that were taken out too. That is fixed, and [no later soak](../corrections.md#the-soak) had it.

@@ -15,3 +15,5 @@ XC2: the first proxy's own process was stopped. Its screens and phones kept dial
 A page does not leave a proxy that has lost only some rooms' gateways, and a phone that waits for a meeting does not leave one that is cut off.
 
 **Test.** `tests/proxy/test_failover.py::test_open_pages_leave_a_proxy_that_answers_and_has_nothing_to_give`
+
+**Rerun.** Each script ran once more. The pages had moved, and had the later lines.

@@ -13,3 +13,5 @@ Found by: a tester of the clients, on real processes
 **Cost.** One more field. After a close, `listen` also waits while a restarted proxy is cut off.
 
 **Test.** `tests/client/test_whole_talker.py::test_a_proxy_that_has_heard_of_no_meeting_yet_does_not_pass_for_a_close`
+
+**Rerun.** Once. `listen` went on.

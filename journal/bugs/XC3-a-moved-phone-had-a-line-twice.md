@@ -14,3 +14,5 @@ Dropping it at the reset would be simpler, but the other proxy does not always r
 **Cost.** If it is not read again, and its talker's next line starts within a second, the phone loses it. The transcript does not.
 
 **Test.** `tests/proxy/test_lines_on_pages.py::test_a_phone_that_moves_has_each_line_once_and_in_its_place`
+
+**Rerun.** Once, on a starved machine. The phone had each of the transcript's seven lines once. The script still fails, since it also wants them in order: the second recogniser added one from before the first had loaded, and a new line goes last.

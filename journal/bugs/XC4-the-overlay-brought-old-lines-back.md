@@ -13,3 +13,5 @@ Found by: a tester of the clients, in a real browser
 **Cost.** None.
 
 **Test.** `tests/proxy/test_lines_on_pages.py::test_an_overlay_does_not_bring_back_the_lines_that_it_has_cleared`
+
+**Rerun.** Twice. The first run stopped before its trigger, since no words had come within 3 s on a starved machine. The second did not show it.

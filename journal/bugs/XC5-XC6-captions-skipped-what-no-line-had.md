@@ -15,3 +15,5 @@ Writing only stored lines to the file would be simpler, but lines would then com
 **Cost.** The models are then loaded twice. If the store does not answer within 30 s, those words still come only at the close.
 
 **Test.** `tests/proxy/test_captioners.py::test_no_line_is_lost_between_two_proxies_though`
+
+**Rerun.** Each script ran once more, on a starved machine. XC5's did not show it. In XC6's, phone, screen and transcript had every line after each of three kills. It still failed at the third, since it also wants the phone's order unchanged, and the snapshot had put two lines in order of time.

@@ -13,3 +13,5 @@ Found by: a tester of the clients, with two proxies and a real browser
 **Cost.** None. A clip's body is still not watched.
 
 **Test.** `tests/proxy/test_meeting_page.py::test_an_export_whose_bytes_stop_coming_begins_again`
+
+**Rerun.** Once, with a frozen proxy. The file came.
