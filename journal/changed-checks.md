@@ -682,7 +682,7 @@ Somebody who wrote none of them read the changes since aa9e937b to two more file
 
 | Check | Verdict |
 |---|---|
-| `phones/test_backlogs.py` | Stricter. One test no longer shortens the product's wait, and seven are new. No limit moved. Two of the new ones are expected failures of GP1, and the product passed one of those before 17099b96: that is a loss in the product, which GP1's page records. |
+| `phones/test_backlogs.py` | Stricter. One test no longer shortens the product's wait, and six are new. No limit moved. Two of the new ones are expected failures of GP1, and the product passed one of those before 17099b96: that is a loss in the product, which GP1's page records. |
 | `proxy/test_after_a_correction.py` | Stricter. It only gained a test. |
 
 The [soak of corrections](corrections.md#the-soak) took two lines for one moment if they began within 1 s, and so failed on the two parts of a sentence. Now either must have the other's middle, which also catches a fragment from later in a line. A second reader found that as strict.
