@@ -188,6 +188,37 @@ async def test_a_close_that_stands_closes_a_muted_meeting_and_spares_a_later_one
     assert (await desk.ask(A, "GET", later))["state"] == "muted"
 
 
+@scripted_with_two_proxies
+async def test_a_close_that_stands_leaves_a_muted_meeting_that_has_been_unmuted_since(it):
+    it.cut(GATEWAYS, ARCHIVE)
+    id = await (desk := Desk(it)).open(B)
+    await desk.ask(B, "POST", id, "mute")
+    await it.wait(2)
+    await stands(desk.ask(A, "POST", "current", "close"))
+    await it.wait(5)
+    await desk.ask(B, "POST", id, "unmute")
+    said = await it.say()
+    await desk.heal()
+    meeting = await desk.ask(B, "GET", id)
+    assert (meeting["state"], meeting["doubt"]) == ("open", None) and await it.is_served(said)
+
+
+@scripted_with_two_proxies
+async def test_a_close_in_an_idle_room_spares_the_next_meeting_though_its_proxy_loses_power(it, monkeypatch):
+    desk, proxy = Desk(it), it.venue.proxy
+    it.cut(it.venue.room.standby.machine)
+    await it.wait(3)
+    await stands(desk.ask(A, "POST", "current", "close"))
+    await proxy.stop()
+    await asyncio.sleep(5)
+    id = await desk.open(B)
+    await asyncio.sleep(10)
+    monkeypatch.setattr("micmesh.proxy.meetings.stamps.clock_id", lambda: "another boot")
+    await proxy.start()
+    await desk.heal()
+    assert (await desk.ask(B, "GET", id))["state"] == "open"
+
+
 @pytest.mark.parametrize("is_replaced", [False, True])
 @scripted_with_two_proxies
 async def test_an_erasure_that_waits_for_a_silent_server_ends_when_any_is_at_its_address(it, is_replaced):

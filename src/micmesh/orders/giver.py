@@ -335,7 +335,8 @@ class Giver:
     def _had_ended(self, listen: Listen, wish: Listen | Stop) -> bool:
         """Ages lose the time for which everybody was off. So dates may speak for a span that was duly ended."""
         meeting = self._ledger.meeting(listen.meeting)
-        stops = meeting.closes if _closes_any(wish) else meeting.all(Stop)  # a muted meeting is still to be closed
+        is_to_be_closed = _closes_any(wish) and listen == meeting.listens[-1]  # if muted too, unless unmuted since
+        stops = meeting.closes if is_to_be_closed else meeting.all(Stop)
         if any(it.has_seen(listen) and self._overrules(wish, it) for it in reversed(stops)):
             return True
         ended_at = min((it.date for it in meeting.enders(listen) if not it.is_presumed), default=math.inf)

@@ -187,6 +187,7 @@ class MeetingApi:
         if is_unknown and (may_have_missed_it or (is_any and room.ledger.is_contested)):
             id = _named(request) if re.fullmatch(_MEETING_ID, _named(request)) else ""
             room.stop(None, key, closes=closes and (is_any or bool(id)), id=id)
+            await liaison.tell_those_in_touch()  # they count its age while this proxy is off
             await holders.save(self._meetings.of(room.name))
             problem = f"no such meeting is known to be open in room {room.name!r}, but a gateway does not answer"
             then = "if there is one, it will be closed" if closes else "if the room listens, it will be muted"

@@ -181,6 +181,9 @@ class Liaison:
         """Whether each of them now has all the orders."""
         return await asyncio.gather(*map(self._tell, range(len(self._each))))
 
+    async def tell_those_in_touch(self) -> None:
+        await asyncio.gather(*(self._tell(at) for at, it in enumerate(self._each) if it.is_in_touch))
+
     async def get_in_step(self, *, insists: bool) -> bool:
         """Whether it now has all that the leader has or, while none leads, all that every gateway has.
 
