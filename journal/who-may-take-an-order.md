@@ -76,3 +76,20 @@ Three runs of each were planned, and there was time for fewer. **No run showed i
 
 Of the stories with `--answers --redundant`, a run of 100 from 940000 at 5c8a8a66 ran out of time. It had found [OR14](bugs/OR14-a-carried-stop-had-an-old-floor.md).
 At 360a893b, none of 80 from 941000 fails. They saved 15,848 frames, and destroyed 6,904 by order. The run of 2,000 was not repeated.
+
+## The last runs
+
+These were at ce04dbde, before the fixes of YO1 to YO3 and YO5, side by side on three cores of a busy machine. Each seed was played once.
+
+| Run | Result |
+|---|---|
+| Stories with `--answers --redundant`, 2,000 from 5400000 | **Stopped after the first 500,** to free the cores. None of those fails. They saved 93,956 frames, and destroyed 48,804 by order. |
+| The record of random orders on real processes, 120 s each, with kills, pauses and cuts: seeds 5431 to 5435 | Clean |
+| The same with a standby, restored proxy folders and splits: seeds 5421 to 5425 | Four are clean. In 5423 clients got 72 frames from after a close. |
+| Without splits, on the code just before: seed 5411 | Clean |
+
+5423's close was given in a split, on the side without the leader, and the other side went on until the heal. The checker was written without splits, and takes every 200 for confirmed.
+That answer took the 0.7 s after which it names the nodes that have not confirmed, but its body was not kept. The deleted meeting's sound of that time was in doubt at the end.
+
+The scripts of HO1, HO4, HO5, XK1 and XO6 each held once after their fix, without controls. The first three had each shown their bug once just before.
+The scripts of YO1, YO2, YO3 and YO5 each held once after theirs, and those of HO1 and HO5 held again.

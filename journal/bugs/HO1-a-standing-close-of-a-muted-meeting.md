@@ -10,6 +10,6 @@ Found by: a tester of the fixes of orders and stores, on real processes
 
 **Fix.** For a close of `current`, only an earlier close counts as an end.
 
-**Cost.** None.
+**Cost.** At first it also closed a meeting that had been unmuted since ([YO3](YO3-a-close-ended-a-meeting-unmuted-since.md)).
 
 **Test.** `tests/life/test_told_again.py::test_a_close_that_stands_closes_a_muted_meeting_and_spares_a_later_one`

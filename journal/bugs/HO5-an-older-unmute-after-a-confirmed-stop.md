@@ -1,6 +1,6 @@
 # HO5: An older unmute switched nodes on after a confirmed stop
 
-State: fixed
+State: open
 
 Found by: a tester of the fixes of orders and stores, on real processes
 
@@ -8,11 +8,14 @@ Found by: a tester of the fixes of orders and stores, on real processes
 
 **Cause.** A node obeyed any higher revision. The start was taken by the standby and the archive, and the stop by the leader and the nodes, so nobody had both. It did not need GS5's fix: a standby that took over did the same.
 
-**Fix.** The two meet at the node. A stopped node obeys a start at once only from the leader that stopped it. To any other gateway it sends a challenge that carries the stop, and obeys only the answer.
+**Fix.** Unmutes are fixed. The two meet at the node. A stopped node obeys a start at once only from the leader that stopped it. To any other gateway it sends a challenge that carries the stop, and obeys only the answer.
 The gateway merges that stop first, and a new one voids the proxy's word for the start until the proxy has had it too. Announcements now carry the youngest stop as well as the first.
 
-**Cost.** `ListeningRequest` has one more field. The first start by another gateway takes one more round trip.
-By reading, two cases remain. A stop is forgotten by the nodes if a new leader that lacks it repeats an earlier one before it gets the start.
-And a mute of one meeting does not hold back the opening of another that a leader beyond the split has already obeyed, until their proxies meet.
+**The attempt for openings failed.** The same rule held an older opening back. But a node's stop has no age, since a node could overstate one, so it also muted a later opening and lost its speech, in 4 of 4 real runs ([YO2](YO2-an-earlier-stop-muted-a-later-meeting.md)).
+That was undone. An opening that stood beyond a split can switch nodes on after a later mute of the meeting before, until that mute's proxy or gateway is back.
 
-**Test.** `tests/gateway/test_overruled_starts.py`
+**Cost.** `ListeningRequest` has one more field. The first start by another gateway takes one more round trip.
+By reading, a repeated mute that only the nodes have also ends a later unmute from beyond the split. The meeting then shows as muted until somebody unmutes it, or the mute's age turns up.
+And the nodes forget a stop if a new leader that lacks it repeats an earlier one before it gets the start.
+
+**Test.** `tests/gateway/test_overruled_starts.py`, where the opening is an expected failure

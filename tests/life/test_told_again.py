@@ -188,14 +188,18 @@ async def test_a_close_that_stands_closes_a_muted_meeting_and_spares_a_later_one
     assert (await desk.ask(A, "GET", later))["state"] == "muted"
 
 
+@pytest.mark.parametrize("is_muted_first", [True, False])
 @scripted_with_two_proxies
-async def test_a_close_that_stands_leaves_a_muted_meeting_that_has_been_unmuted_since(it):
+async def test_a_close_that_stands_leaves_a_muted_meeting_that_has_been_unmuted_since(it, is_muted_first):
     it.cut(GATEWAYS, ARCHIVE)
     id = await (desk := Desk(it)).open(B)
-    await desk.ask(B, "POST", id, "mute")
+    await it.wait(2)
+    if is_muted_first:
+        await desk.ask(B, "POST", id, "mute")
     await it.wait(2)
     await stands(desk.ask(A, "POST", "current", "close"))
     await it.wait(5)
+    await desk.ask(B, "POST", id, "mute")
     await desk.ask(B, "POST", id, "unmute")
     said = await it.say()
     await desk.heal()

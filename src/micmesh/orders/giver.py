@@ -319,7 +319,8 @@ class Giver:
             return  # its giver has done that, and knows the moment better
         id, name, number, _, date = self._head(listen.meeting, wish.date)
         is_asked = any(it.meeting == id and it.has_seen(listen) for it in repeats)
-        stop = Stop(id, name, number, Meeting(id, [listen]).seen, date, _closes_any(wish), is_presumed=not is_asked)
+        closes = self._closes(wish, listen)
+        stop = Stop(id, name, number, Meeting(id, [listen]).seen, date, closes, is_presumed=not is_asked)
         if is_asked:
             self._note_request(id, key, stop)
         if self._knows_the_age(wish):
@@ -332,11 +333,15 @@ class Giver:
         """As those of the stop that stands for it."""
         return [Floor(stop.meeting, stop.id, *it) for it in self._ledger.meeting(wish.meeting).floors(wish).items()]
 
+    def _closes(self, wish: Listen | Stop, listen: Listen) -> bool:
+        """Whether it is a close of whichever meeting is open, and nobody has told that one to listen since."""
+        is_last = listen == self._ledger.meeting(listen.meeting).listens[-1]
+        return isinstance(wish, Stop) and wish.closes and wish.meeting.startswith(_ANY) and is_last
+
     def _had_ended(self, listen: Listen, wish: Listen | Stop) -> bool:
         """Ages lose the time for which everybody was off. So dates may speak for a span that was duly ended."""
         meeting = self._ledger.meeting(listen.meeting)
-        is_to_be_closed = _closes_any(wish) and listen == meeting.listens[-1]  # if muted too, unless unmuted since
-        stops = meeting.closes if is_to_be_closed else meeting.all(Stop)
+        stops = meeting.closes if self._closes(wish, listen) else meeting.all(Stop)  # also if it is muted
         if any(it.has_seen(listen) and self._overrules(wish, it) for it in reversed(stops)):
             return True
         ended_at = min((it.date for it in meeting.enders(listen) if not it.is_presumed), default=math.inf)
@@ -438,10 +443,6 @@ class Giver:
                 at = min(at, max((it for term, it in floors.items() if term < clock.term), default=at))
             if at > floors.get(clock.term, -math.inf) + _WORTH_S:
                 ledger.add(Floor(order.meeting, order.id, clock.term, bounded(at)))
-
-
-def _closes_any(wish: Listen | Stop) -> bool:
-    return isinstance(wish, Stop) and wish.closes and wish.meeting.startswith(_ANY)
 
 
 def _is_against(meeting: Meeting, order: Listen | Stop) -> bool:

@@ -1,0 +1,15 @@
+# YO2: An earlier stop, learnt from the nodes, muted a later meeting
+
+State: fixed
+
+Found by: a tester of the last fixes of orders, on real processes
+
+**How it showed.** In a split, a muted meeting was closed on the nodes' side. Later the next was opened on the other. The first side's proxy and gateway died, and the split healed. The new meeting was muted and its speech recorded nowhere, in 2 of 2 runs.
+
+**Cause.** Since [HO5](HO5-an-older-unmute-after-a-confirmed-stop.md)'s fix a node hands its stop to the gateway. It comes with no age, so it passed for later than the opening.
+
+**Fix.** That part of HO5's fix is undone: a gateway takes a node's stop in only if it is of the meeting that is to start.
+
+**Cost.** HO5 is open again for openings. Lost speech is the worse of the two.
+
+**Test.** `tests/gateway/test_overruled_starts.py::test_an_earlier_stop_that_only_the_node_has_does_not_mute_the_next_meeting`
