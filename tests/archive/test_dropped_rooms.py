@@ -49,8 +49,9 @@ def test_it_is_restored_from_a_backup_of_the_stores(tmp_path):
             servers.kill(index)
             shutil.rmtree(servers.disk(index) / "jetstream")
             (servers.disk(index) / "store/lost+found").mkdir()
-            (servers.disk(index) / "store/notes").mkdir()
+            (minutes := servers.disk(index) / "store/minutes/2026/board.draft").parent.mkdir(parents=True)
+            minutes.write_text("somebody else's")
         asyncio.run(servers.restart(0, 1, 2))
         assert eventually(lambda: all({*stored_rooms(servers.disk(it))} - {"oak"} == {"fir"} for it in range(3)), 60)
         assert eventually(lambda: archive_command("scrub", servers) == 0)
-        assert seqs_read(servers)[:200] == [*segments][:200]
+        assert seqs_read(servers)[:200] == [*segments][:200] and minutes.exists()

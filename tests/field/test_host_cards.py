@@ -10,6 +10,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from micmesh.client import Client
 from micmesh.commands.cli import main
@@ -18,7 +19,7 @@ from micmesh.devices.card_numbers import CardNumbers
 from micmesh.devices.cards import Card
 from micmesh.devices.keys import RosterFile, read_identity
 from micmesh.devices.multicast import FIRST_GROUP, LOBBY, _block_of
-from micmesh.protocol.security.identity import Identity
+from micmesh.protocol.security.identity import Identity, fingerprint
 from micmesh.protocol.security.roster import Roster
 from micmesh.proxy.programs import MICMESH
 from tests.field import hosts
@@ -167,9 +168,14 @@ def test_the_disk_of_another_room_is_refused(key, words, tmp_path, monkeypatch, 
         raise AssertionError("it has started")
 
     (tmp_path / "node-1").mkdir()
-    gateway = read_identity(tmp_path / key)
-    RosterFile(tmp_path / key).keep(Roster("main", gateway.public_key, 1, b"salt").signed(gateway))
+    gateway, moved = read_identity(tmp_path / key), {f"{7:016}": (other := Identity(bytes(32)).public_key)}
+    RosterFile(tmp_path / key).keep(
+        replace(Roster("main", gateway.public_key, 1, b"salt"), moved=moved).signed(gateway)
+    )
     for name in "Nodes", "holding":
         monkeypatch.setattr(f"micmesh.commands.host.{name}", start)
-    assert main(["host", *words, *[f"--trust={0:016}"] * len(words), "--interface=lo", f"--disk={tmp_path}"]) == 2
+    assert (
+        main(["host", *words, *[f"--trust={fingerprint(other)}"] * len(words), "--interface=lo", f"--disk={tmp_path}"])
+        == 2
+    )
     assert "give another --disk" in capsys.readouterr().err

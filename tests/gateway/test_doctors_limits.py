@@ -87,7 +87,7 @@ def test_phones_that_send_nothing_are_at_fault_only_while_the_room_listens(order
     ward, step = Ward(), Node.step
     monkeypatch.setattr(SoundCard, "read", lambda *_: None)
     monkeypatch.setattr(
-        Node, "step", lambda it, at_s, got: it.follow_the_bridge(math.inf, at_s) and step(it, at_s, got)
+        Node, "step", lambda it, at_s, got: (it.follow_the_bridge(math.inf, at_s), step(it, at_s, got))[1]
     )
     staff = SimulatedStaff(ward.world)
     for at_s, order in enumerate(orders, 9):

@@ -179,6 +179,13 @@ def test_a_talkers_pause_that_comes_again_as_a_remark_is_not_raised_to_speech():
     assert out.get(name, np.zeros(BLOCK)).reshape(-1, BLOCK).std(axis=1).max() < 0.1 * out["1"][-40_000:-20_000].std()
 
 
+def test_a_soft_answer_just_after_a_turn_is_raised_to_speech():
+    chair = on_time(replace(frame("1", slot, slot, 0.1), active=float(slot < 30)) for slot in range(160))
+    answer = (frame(name := str(nameless_id(1, 1)), seq, 35 + seq, 0.01, 5 - seq * SLOT_S) for seq in range(12))
+    played = play(chair + on_time([replace(it, active=0.5, late=True) for it in answer]), 11)[name]
+    assert 20 * np.log10(played[played != 0].std()) == pytest.approx(-23, abs=1)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="WK47: an output leaves out what is over 8 s old")
 def test_an_output_has_all_the_speech_of_a_long_outage() -> None:
     frames = [frame("1", slot, slot, 0.01 * (slot < 30), max(12 - slot * SLOT_S, 0.14)) for slot in range(200)]

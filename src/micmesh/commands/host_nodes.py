@@ -215,11 +215,13 @@ class Nodes:
 def refuse_another_rooms_nodes(disk: Path, gateway: str | None) -> None:
     """A node obeys the gateway that it has, whichever it is told to trust."""
     for key in sorted(disk.glob("node-*/node.key")) if gateway else ():
-        roster = verified(RosterFile(key).signed)
-        if roster and gateway not in {*map(fingerprint, (roster.gateway, *roster.moved.values()))}:
+        if not (roster := verified(RosterFile(key).signed)):
+            continue
+        obeyed = fingerprint(roster.moved.get(fingerprint(read_identity(key).public_key), roster.gateway))
+        if obeyed != gateway:
             raise InputError(
-                f"the microphones of {disk} are in the room {roster.room} of {fingerprint(roster.gateway)}, and would "
-                "record for that; give another --disk"
+                f"the microphones of {disk} obey the gateway {obeyed}, and would record for its room;"
+                " give another --disk"
             )
 
 

@@ -111,10 +111,18 @@ class Service:
                 for name in {*await store.unchecked.names("")} - {*map(escaped, {*self._rooms(), *self._restored})}:
                     with suppress(StoreError, OSError, ValueError, OverflowError):
                         is_a_name = escaped(room := unescaped(name)) == name and "/" not in room
-                        if is_a_name and any(it == ORDERS or it.isdecimal() for it in await store.names(name)):
+                        if is_a_name and await self._has_our_objects(name):
                             self._make_an_account(room)
                             self._restored.add(room)
-            await asyncio.sleep(_MOVE_EVERY_S)
+            await asyncio.sleep(_TEND_EVERY_S)
+
+    async def _has_our_objects(self, folder: str) -> bool:
+        """Other programs, and other archives, may have folders in the same place."""
+        store = self.settings.store.unchecked
+        for part in (it for it in sorted(await store.names(folder), reverse=True) if it == ORDERS or it.isdecimal()):
+            if any(it.rpartition("_")[2] in self.settings.keys for it in await store.names(f"{folder}/{part}")):
+                return True
+        return False
 
     def _make_an_account(self, room: str) -> None:
         """It follows its folder."""
