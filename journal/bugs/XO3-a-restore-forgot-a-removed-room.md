@@ -8,7 +8,7 @@ Found by: a tester of the operator's tools, on real processes
 
 **Cause.** A server knew its rooms only from its list and from NATS's folders.
 
-**Fix.** It also lists its store's rooms, every 10 s.
+**Fix.** It also lists its store's rooms, [once a minute](YP1-a-store-took-other-folders-for-rooms.md).
 
 **Cost.** That listing.
 
