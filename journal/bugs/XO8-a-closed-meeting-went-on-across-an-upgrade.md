@@ -13,3 +13,5 @@ Found by: a tester of the operator's tools, with real processes.
 **Test.** `tests/gateway/test_ends_that_keepers_have.py`, with `are_upgraded`.
 
 **Cost.** As UO8's, in that case too.
+
+**A bug that the fix caused.** If nodes had rebooted in turn, their plan still named the talker, who got a stream from their birth while the inherited one waited. So 189 s came twice. A stream that the plan names is now taken over at once. `test_a_past_that_waits_to_be_dated_comes_once_though_there_is_a_restart_meanwhile` showed it.
