@@ -698,3 +698,12 @@ The reader wrote none of these changes. The others of that span only give a stan
 | The lab's virtual client (ST7) | It puts a rescued frame's `saved` in order, so a virtual run no longer shows a gateway's own order. | It now does what the live API does, which runs of real processes still check. |
 | `gateway/test_sound_before_a_time_base.py` | An outage of 75 s need not get a second look. | It was an expected failure. All of that outage's sound must now be fetched. |
 | `proxy/test_split_orders.py` | A leader alone no longer says that no meeting is open. | That is HO4's fix, and the test is stricter for it. |
+
+## When a louder neighbour ends a stream
+
+These have had no second reading.
+
+| Check | What changed | Why |
+|---|---|---|
+| `test_guard.py`, a doubt with no loudspeakers | Its voice, at 9 times the talker's energy, is a strict expected failure. Two quieter ones must pass, and `test_unsure_streams.py` asks that a loud one is heard or ends its stream. | To let it in for good cost [one room](unsure-streams.md#a-louder-neighbour) 1,010 misses. |
+| `test_unsure_streams.py`, a head's report | A loud voice with no loudspeakers must now be reported. A room that grows no louder must not. | The same |

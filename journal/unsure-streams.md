@@ -2,7 +2,7 @@
 
 # A stream that has to mute a doubt ends
 
-**The rule removes the runs of hundreds of misses behind a roving microphone. Such rooms lose gain, and a talker has more streams that no link joins.** It does not reach 1 miss in 1,000: one of 18 fresh rooms missed 1,019 times.
+**The rule removes the runs of hundreds of misses behind a roving microphone. Such rooms lose gain, and a talker has more streams that no link joins.** It does not reach 1 miss in 1,000: one of 18 fresh rooms missed 1,019 times, and 149 since [a louder neighbour ends a stream too](#a-louder-neighbour).
 
 ## The problem
 Thirteen rooms of a real day were played at a3792274 with the voices for development, and each frame was joined to what its head knew. They were chosen for their hazards, from seeds 8000 to 8056, and missed 494 times.
@@ -46,7 +46,7 @@ No other promise was broken, but for one jump at 7da82d50. The newer ghosts incl
 
 **Workshop 900713 has 1,019 of the misses,** against 7 at 7da82d50 and 618 at a3792274. So the fault is older than this page, and may be a regression since 0.4, which was not bisected. The other 17 rooms missed 60 times in 60,481 frames, against 74.
 It has no loudspeakers. A stream that had heard under 1 s of its talker let in the main talker through its rests, and was then silent in that person's turns for the whole run. Its head reckoned other sound at 1.3 times its own by then.
-Ending a resting stream above 1, if its head has seen it from its birth, was played in that room alone. It gave 276 misses, the same gain, and 8 ghosts for 3. It is not in the code, and should be tried next, on many rooms.
+Ending a resting stream above 1, if its head has seen it from its birth, was played in that room alone. It gave 276 misses, the same gain, and 8 ghosts for 3. It is not in the code.
 
 ## What did not help
 - **Marking silence.** A degraded frame must be its microphone, so to mark a rest is to open it, which [makes the stream another's](paused-streams.md#what-did-not-help). So little of the allowance for degraded frames could be spent.
@@ -94,3 +94,40 @@ Neither ends the jumps, and both join two people, probably since a short piece o
 
 It misses 7 times at b06a094d, and 244 at the next commit, 9b8003e3, which lets a frame that is sent in doubt pass the gate.
 It then misses 110 times at d97d9038, 357 at 8517ef85, 802 at 25764a52 and 1,019 at f83683ec. Each run used its own commit's checker. It is one room, so the later rises are tied to no single commit.
+
+**That bisection misled.** 9b8003e3 changes no choice of the guard, only `active` and with it the radio's traffic. With the radio's loss changed by 0.1%, 7da82d50 misses 112 and 530 times in this room, so its 7 were luck.
+The regression is real all the same, as the next table shows. Which commits made it was not found.
+
+## A louder neighbour
+Two streams have 1,010 of the 1,019 misses. Their talkers are quiet, and the presenter walks up beside them, at 10 to 100 times their usual energy at their references.
+With no loudspeakers a doubt was never muted, and nor was a rest with a risk of over 15%, however much they let in. One head counted 15 times as much other sound as its own.
+The checker then holds the stream to the presenter, so every silent frame in the presenter's turns misses, **also those from before**. That is why it is too late to end a stream that has been outweighed, or to mark its frames.
+
+**The rule** is the one for loudspeakers. A frame that is mostly other sound, at over twice the talker's usual energy, is muted once other sound is a quarter of the stream, or if it alone would make that half.
+If it is in doubt, or silence has a risk of over 15%, the stream ends. The frames until that end, mostly one to three, are silent and unmarked. Marking them is no way out, since a degraded frame must be its microphone.
+
+| Workshop 900713, at a loss of 2.3%, 2.4% and 2.2% | Misses | Gain, dB |
+|---|--:|--:|
+| 7da82d50 | 7, 112, 530 | not noted, 2.5, 3.5 |
+| 399e0e6e | 1,019, 954, 1,239 | 2.2, 1.6, 1.3 |
+| **The rule, once the head has heard 0.5 s of its talker in this stream.** Kept. | 149, 270, 253 | 3.8, 3.4, 3.5 |
+| The rule, once it has heard that in any stream at this place | 37, 33, 158 | 4.8, 4.3, 2.7 |
+| That, muting the first frame that would pass a quarter | 28 | 4.7 |
+| That, ending only for a doubt | 40 | 4.7 |
+
+The condition was added since the fifth row ended the presenter's own stream just after it had moved. The fourth row's other two runs came too late to check it on fresh rooms, and one had a wrong link. **It is the next thing to try.**
+Of the 149, 144 are in one new stream, a quarter of whose sound is a backfill of the presenter. No head counts a backfill.
+
+Sixteen fresh rooms were played with the rule: 900800 to 900804, 900807 to 900809, 900812, 900813, 900817, 900818, 900823, 900828, 900833 and 900838. Eight are workshops, where it acts most.
+It muted a frame in seven, which were played at 399e0e6e too. The other nine are counted alike on both sides, since virtual time repeats. Gain and leak are medians.
+
+| 399e0e6e, the rule | Misses | Worst room | `snr_checked` | Gain, dB | Degraded | Leak, dB | Ghosts | Unlinked changes | Wrong links | Remarks missing |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| The seven | 26, 20 | 8, 9 | 26,797, 26,705 | 8.4, 8.4 | 2.3%, 2.4% | -27, -25 | 8, 5 | 7, 8 | 0, 0 | 3, 3 |
+| All 16 | 95, 89 | 30, 30 | 53,887, 53,795 | 9.1, 9.0 | 2.5%, 2.5% | -25, -23 | 26, 23 | 38, 39 | 2, 2 | 8, 8 |
+
+None of them had an outweighed stream, so they show the rule's cost, and not its use. The leak rose in five of the seven, by up to 9 dB, which was not traced.
+Two storms (seeds 8511 and 8512) had the same figures with it and without, and no breach.
+
+The wrong links are older. One is behind a roving microphone. In board 900807 a newcomer took the seat of somebody who had left, and 0.8 s of their speech got a stream that was linked to that person, by the place alone.
+The ghosts are [VN3](bugs/VN3-noises-get-nameless-streams.md).

@@ -53,4 +53,5 @@ and the one after it, and `tests/dsp/test_tracker.py::test_a_track_leaps_to_anot
 **Later still,** a stream that can be neither silent nor open [ends until its talker speaks](../paused-streams.md). That holds under loudspeakers. In 60 fresh rooms misses went from 696 to 348, which is about 1 frame in 500. That page has the kinds that are left, with what was tried for each.
 The pauses were [taken back](../paused-streams.md#taken-back), and the changes to the guard stay.
 
-**Now** [a stream that has to mute a doubt ends](../unsure-streams.md). The tests are in `tests/node/test_unsure_streams.py`. What is left is the first second from a new place, and a stream that fills with a louder voice with no loudspeakers, which cost one fresh room 1,019 misses.
+**Now** [a stream that has to mute a doubt ends](../unsure-streams.md). The tests are in `tests/node/test_unsure_streams.py`. So does one that [a louder neighbour would outweigh](../unsure-streams.md#a-louder-neighbour), which took one room from 1,019 misses to 149, at no cost in gain.
+What is left is the first second from a new place, a backfill that is largely a neighbour's, and the muted frames before such an end (an expected failure in `tests/dsp/test_guard.py`).

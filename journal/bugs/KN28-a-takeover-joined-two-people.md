@@ -28,4 +28,14 @@ A room of one microphone is excepted, since no head can judge it. A plain link i
 **Later,** three fresh storms had 46 takeovers, none of which changed its talker by the checker, and no jump ([the figures](../paused-streams.md#under-faults)). A fourth, with a roving microphone, had one that did, as it had at 92963b18. The expected failure is `tests/gateway/test_resting_takeover.py`.
 
 **Since [unsure streams end](../unsure-streams.md#under-faults)** and [VN1](VN1-a-new-coordinator-heard-every-track.md) is fixed, that fourth storm has no such takeover, where a3792274 had three. Three fresh ones had none in 49, though one had a wrong link.
-The expected failure stands, and no change was tried for it. A successor may have no gap, and a late frame must be its microphone, so what it catches up on has whoever spoke.
+
+**Two attempts on the expected failure failed.** Each used the head's logged `active`, below 10%, to know a rest. The room had 12 nodes and 4 talkers, and its gateway was killed for 3 s every 11 s (seed 8701, 45 s, 8 takeovers).
+
+| While it catches up, a resting successor | Wrong links | Leak, dB | Breaches | The test |
+|---|--:|--:|---|---|
+| Carries its microphone, marked. As it is. | 2 | -19 | None | Fails |
+| Is silent, and marked | 0 | -46 | 373 of `order_degraded` | Fails |
+| Skips the start of its rest | 2 | -44 | 12 of `order_gap` | Fails |
+
+By chain, none had a wrong link. Neither was kept, since each breaks the third promise: a successor may have no gap, and a late frame must be its microphone, which has whoever spoke.
+So no fix is possible while a resting stream is taken over. To end it instead, and link its talker's next turn, was not built.
