@@ -8,7 +8,7 @@ Found by: a tester of the clients, with two proxies and real browsers
 
 **Cause.** The page took each line that a reset lacked for one that is too old, and put it first. That line had not been stored, so the other proxy read its sound again.
 
-**Fix.** Such a line goes to its place in time. If it is not older than the reset's first, it gives way to a new line of its talker, or of nobody, that starts within a second of it.
+**Fix.** Such a line stays before the one that followed it, or else goes to its place in time. Placing all by time was wrong, since a long phrase comes after later ones: `test_a_phone_that_reconnects_keeps_every_line` caught that. If it is not older than the reset's first, it gives way to a new line of its talker, or of nobody, that starts within a second of it.
 Dropping it at the reset would be simpler, but the other proxy does not always read it again.
 
 **Cost.** If it is not read again, and its talker's next line starts within a second, the phone loses it. The transcript does not.
