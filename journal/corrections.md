@@ -34,3 +34,20 @@ UP3's saw its first damage found and mended, and then stopped at a file that the
 
 A tester's script has three talkers, two proxies, two editors, staff, a guest and searches on real processes for 4 minutes, while one part at a time is killed, paused or cut off.
 It holds every read, feed, search and export against the confirmed corrections, and then transcribes again, erases a talker and deletes the meeting.
+
+These are all of its runs since TR15's fix, on three cores that other tests shared. Eight of eleven fresh seeds were clean.
+
+| Seed | Options | Code | Result |
+|---|---|---|---|
+| 61001 | | 399e0e6e | Not clean, by the script's own mistake: it took the two parts of a sentence for one moment. [That check was replaced](changed-checks.md#what-became-of-those). |
+| 61002 | one store | 399e0e6e | [TR16](bugs/TR16-a-second-captioner-repeated-unjudged-words.md) |
+| 61003 | only kills | with TR17's fix | Clean |
+| 61004 | | with TR16's, and XC1 to XC4 | Clean |
+| 61005 | one store, only kills | the same | Clean |
+| 61006 | | the same | Clean |
+| 61002 again | one store | with XC5 and XC6 | Not clean. A proxy that had been cut off showed its own reading of one uncorrected line, with one word less than the transcript's. No promise forbids that, and neither the product nor the script was changed. |
+| 61007 | one store | the same | Clean |
+| 61008 | | with XC9 | Clean |
+| 61009 | only kills | 703f34fe | Clean |
+| 61010 | one store | the same, and two small changes elsewhere | Clean |
+| 61011 | | the same | TR16 again, which stays partly open |

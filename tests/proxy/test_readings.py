@@ -125,6 +125,21 @@ def test_a_second_run_gives_unjudged_words_of_another_stream_only_if_the_first_h
     assert all(it.captured_at in read_of(it.stream, script.read) for it in frames)
 
 
+@pytest.mark.xfail(
+    raises=AssertionError, reason="TR16: an earlier line claims its sound only once its frames have come"
+)
+def test_nor_does_it_if_the_other_stream_comes_first():
+    frames, script = fetched_in_turn(0.6 * voice(6), voice(3)), script_of()
+    before = read_into(script, [it for it in frames if it.stream == "1"], Passes.of(lambda _: "first"))
+    run = Run(script.read)
+    captioner, passes = Captioner(run.is_read, is_worded=run.is_worded), Passes.of(lambda it: "second" * (len(it) > 0))
+    for frame in (it for it in frames if it.stream == "2"):
+        run.note(frame)
+        captioner.receive(frame)
+    captioner.close()
+    assert before and not any(it.text for it in captioner.finals(passes) if isinstance(it, Caption))
+
+
 def away(_):
     raise NoAnswerError
 

@@ -8,7 +8,7 @@ knows only which proxies ever have.
 import math
 from collections.abc import Container, Iterator
 from itertools import pairwise
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
@@ -43,6 +43,7 @@ _CLOSE_S = 0.1  # two places that are nearer are one
 _MOST_SPANS = 256  # more than an announcement can name
 _NEW_SPANS = 16  # each step works these out anew, and the earlier ones only now and then
 _REVISED_EVERY_S = 15.0
+_SLOWEST_START_S = 60.0  # of a gateway, after its nodes
 
 
 class Span(NamedTuple):
@@ -176,7 +177,7 @@ class Recorder:
         ceiling, floor = self._ceiling(listen, now), self._ledger.floor(listen, self._term)
         if listen.label == UNORDERED and not self._follows_another(listen):
             return -math.inf
-        if earlier := self._inherited(listen, ceiling):
+        if earlier := self._inherited(listen, ceiling, "start"):
             return earlier.start if ceiling < self._true_from else min(earlier.start, ceiling)
         if ceiling < self._true_from and self._follows_another(listen):
             return self._true_from  # earlier sound stays the last order's, and is withheld from its stop
@@ -188,7 +189,7 @@ class Recorder:
         if not cuts and self._ledger.meeting(listen.meeting).state == "closed":
             cuts = [self._learnt_at.setdefault(listen.meeting, now)]
         cut = min(cuts, default=math.inf)
-        earlier = self._inherited(listen, cut)
+        earlier = self._inherited(listen, cut, "stop")
         return min(cut, earlier.stop) if earlier and earlier.stop < LAST else cut
 
     def _stops_of(self, listen: Listen) -> list[Stop]:
@@ -255,14 +256,24 @@ class Recorder:
             self._ceilings[order.id] = at
         return self._ceilings[order.id]
 
-    def _inherited(self, listen: Listen, near: float) -> Placement | None:
+    def _inherited(self, listen: Listen, near: float, of: Literal["start", "stop", ""] = "") -> Placement | None:
         """As the last gateway placed it, if its clock is in step, or if nodes have dated that sound by its clock."""
         ledger, found = self._ledger, list[Placement]()
         for it in ledger.meeting(listen.meeting).placements(listen):
             if listen.label == label_of(it.take) and (term := term_of_take(it.take)) != self._term:
                 is_before_a_cut = near <= self._true_from and it.start < self._true_from
+                is_before_a_cut |= bool(of) and self._precedes_a_slow_start(it, getattr(it, of), near)
                 found += [it] * (is_before_a_cut or ledger.family(term) == ledger.family(self._term))
         return max(found, key=lambda it: term_of_take(it.take), default=None)
+
+    def _precedes_a_slow_start(self, placement: Placement, at: float, ceiling: float) -> bool:
+        """No age counts the time until a restarted holder has its ledger, so a ceiling can follow `true_from`.
+
+        The order is from before that if the dates say so, and its term had run longer by then than this time base has.
+        """
+        term, clocks = term_of_take(placement.take), self._ledger.meeting(placement.meeting).all(Clock)
+        had_run_s = min((at - it.true_from for it in clocks if it.term == term), default=0.0)
+        return at < self._true_from and ceiling - self._true_from < min(had_run_s - SLIVER_S, _SLOWEST_START_S)
 
     def _follows_another(self, listen: Listen) -> bool:
         return self._ledger.ranked[0] != listen
