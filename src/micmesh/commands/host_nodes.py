@@ -213,16 +213,17 @@ class Nodes:
 
 
 def refuse_another_rooms_nodes(disk: Path, gateway: str | None) -> None:
-    """A node obeys the gateway that it has, whichever it is told to trust."""
-    for key in sorted(disk.glob("node-*/node.key")) if gateway else ():
-        if not (roster := verified(RosterFile(key).signed)):
-            continue
-        obeyed = fingerprint(roster.moved.get(fingerprint(read_identity(key).public_key), roster.gateway))
-        if obeyed != gateway:
-            raise InputError(
-                f"the microphones of {disk} obey the gateway {obeyed}, and would record for its room;"
-                " give another --disk"
-            )
+    """A node obeys the gateway that it has, whichever it is told to trust. Some may have been moved on purpose."""
+    obeyed = {
+        fingerprint(roster.moved.get(fingerprint(read_identity(key).public_key), roster.gateway))
+        for key in disk.glob("node-*/node.key")
+        if (roster := verified(RosterFile(key).signed))
+    }
+    if gateway and obeyed and gateway not in obeyed:
+        raise InputError(
+            f"the microphones of {disk} obey the gateway {min(obeyed)}, and would record for its room; "
+            "give another --disk"
+        )
 
 
 async def _ask_portaudio() -> list[cards.Card]:
