@@ -93,3 +93,4 @@ That answer took the 0.7 s after which it names the nodes that have not confirme
 
 The scripts of HO1, HO4, HO5, XK1 and XO6 each held once after their fix, without controls. The first three had each shown their bug once just before.
 The scripts of YO1, YO2, YO3 and YO5 each held once after theirs, and those of HO1 and HO5 held again.
+Then, at 2536adb4, one of 200 stories from 5410000 failed: [OR15](bugs/OR15-a-close-misses-an-opening-of-just-before.md). They saved 36,312 frames, and destroyed 16,904 by order.

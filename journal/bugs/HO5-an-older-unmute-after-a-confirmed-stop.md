@@ -14,8 +14,11 @@ The gateway merges that stop first, and a new one voids the proxy's word for the
 **The attempt for openings failed.** The same rule held an older opening back. But a node's stop has no age, since a node could overstate one, so it also muted a later opening and lost its speech, in 4 of 4 real runs ([YO2](YO2-an-earlier-stop-muted-a-later-meeting.md)).
 That was undone. An opening that stood beyond a split can switch nodes on after a later mute of the meeting before, until that mute's proxy or gateway is back.
 
+**It also shows if every node restarts** (YO6, found by a tester on real processes, 2 of 2). The stopping side's proxy and gateway died, and all five nodes listened again after a confirmed close; a client got that sound. With one node restarted, none started.
+A node keeps its last stop only in memory. It could keep that on its disk; there was no time to try.
+
 **Cost.** `ListeningRequest` has one more field. The first start by another gateway takes one more round trip.
 By reading, a repeated mute that only the nodes have also ends a later unmute from beyond the split. The meeting then shows as muted until somebody unmutes it, or the mute's age turns up.
 And the nodes forget a stop if a new leader that lacks it repeats an earlier one before it gets the start.
 
-**Test.** `tests/gateway/test_overruled_starts.py`, where the opening is an expected failure
+**Test.** `tests/gateway/test_overruled_starts.py`, where the opening and the restart are expected failures

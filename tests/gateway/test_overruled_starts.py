@@ -101,6 +101,17 @@ def test_an_opening_that_a_standby_holds_does_not_undo_a_later_mute() -> None:
     assert not room.listens_with(room.far)
 
 
+@pytest.mark.xfail(strict=True, reason="HO5: a node keeps its last stop only in memory")
+def test_an_unmute_that_a_standby_holds_does_not_undo_a_later_close_though_the_node_restarts() -> None:
+    room = Room()
+    room.far.unmute()
+    room.listens_with(room.near)
+    room.near.close()
+    room.listens_with(room.near)
+    room.node = Node(0, Random(1))
+    assert not room.listens_with(room.far)
+
+
 def test_an_unmute_by_the_leader_that_muted_costs_no_request() -> None:
     requests = (room := Room()).requests
     room.near.unmute()

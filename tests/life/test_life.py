@@ -6,6 +6,7 @@ from tests.life.answers import Answers
 from tests.life.story import play
 
 _WITH_EACH_VENUE = pytest.mark.parametrize("is_redundant", [False, True], ids=["one proxy", "two proxies"])
+_OR15 = pytest.mark.xfail(strict=True, reason="OR15: a close misses an opening of milliseconds before")
 
 
 def _require_no_breach(seed: int, **kind: object) -> None:
@@ -33,7 +34,7 @@ def test_more_stories_keep_every_promise(first: int, is_redundant: bool) -> None
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", [*range(24), 940034])
+@pytest.mark.parametrize("seed", [*range(24), 940034, pytest.param(5410104, marks=_OR15)])
 def test_nothing_happens_against_what_a_client_was_told(seed: int) -> None:
     _require_no_breach(seed, is_redundant=True, story=Answers)
 
