@@ -1,6 +1,6 @@
 # HO5: An older unmute switched nodes on after a confirmed stop
 
-State: open
+State: partly fixed
 
 Found by: a tester of the fixes of orders and stores, on real processes
 

@@ -1,6 +1,6 @@
 # ST6: After an outage, an erasure withholds everybody's speech for a minute or more
 
-State: open
+State: partly fixed
 
 Found by: [the independent check of the promises](../promise-checks.md#seeds-581003-to-581005), in four of six rooms with an erasure.
 

@@ -8,7 +8,7 @@ Found by: a tester of the last fixes of orders, on real processes
 
 **Cause.** [HO4](HO4-a-standby-starts-nodes-beyond-a-split.md)'s fix keeps such a stop, and answered with it only in the proxy's folder. Its age lost the time for which that was off, so the later opening seemed earlier.
 
-**Fix.** The gateways that are in touch get the stop before it is saved and answered. They count its age meanwhile.
+**Fix.** The gateways that are in touch get the stop before it is saved and answered. They count its age meanwhile. If none is, it still shows, as it did before ([ZL1](ZL1-a-standing-close-closes-a-later-meeting.md)).
 
 **Cost.** One more exchange before that answer.
 

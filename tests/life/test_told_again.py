@@ -207,10 +207,16 @@ async def test_a_close_that_stands_leaves_a_muted_meeting_that_has_been_unmuted_
     assert (meeting["state"], meeting["doubt"]) == ("open", None) and await it.is_served(said)
 
 
+_ZL1 = pytest.mark.xfail(strict=True, reason="ZL1: nobody counts the stop's age while its proxy is off")
+
+
+@pytest.mark.parametrize("is_cut_off", [False, pytest.param(True, marks=_ZL1)])
 @scripted_with_two_proxies
-async def test_a_close_in_an_idle_room_spares_the_next_meeting_though_its_proxy_loses_power(it, monkeypatch):
+async def test_a_close_in_an_idle_room_spares_the_next_meeting_though_its_proxy_loses_power(
+    it, monkeypatch, is_cut_off
+):
     desk, proxy = Desk(it), it.venue.proxy
-    it.cut(it.venue.room.standby.machine)
+    it.cut(*(GATEWAYS, ARCHIVE) if is_cut_off else [it.venue.room.standby.machine])
     await it.wait(3)
     await stands(desk.ask(A, "POST", "current", "close"))
     await proxy.stop()
