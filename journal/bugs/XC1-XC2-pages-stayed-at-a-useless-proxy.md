@@ -17,3 +17,5 @@ A page does not leave a proxy that has lost only some rooms' gateways, and a pho
 **Test.** `tests/proxy/test_failover.py::test_open_pages_leave_a_proxy_that_answers_and_has_nothing_to_give`
 
 **Rerun.** Each script ran once more. The pages had moved, and had the later lines.
+
+**It caused YP4.** See [that page](YP4-a-screen-on-a-slow-line-kept-moving.md).

@@ -312,6 +312,30 @@ def test_open_pages_leave_a_proxy_that_answers_and_has_nothing_to_give(fault, mo
 
 
 @pytest.mark.slow
+@needs_chromium
+@with_an_archive
+def test_a_screen_whose_feed_comes_stays_though_its_pings_are_slow(monkeypatch):
+    slow_pings = """const real = fetch, now = Date.now(); window.pinged = [];
+      Date.now = () => now; // so that a busy machine cannot make the feed seem quiet
+      window.fetch = async (url, options) => {
+        pinged.push(new URL(url, location).origin);
+        await new Promise((it) => setTimeout(it, 1500));
+        return real(url, options);
+      };"""
+
+    async def story():
+        async with two_proxies() as site, browser() as page:
+            code = (await site.owner.request("GET", *LATEST, "invitation"))["code"]
+            await page.goto(f"{site.wifi[0].url}/screen#room=aspen&token={code}")
+            await until(page, f"{SHOWN}.includes('words')")
+            await page.evaluate(f"() => {{ {slow_pings} }}")
+            assert len({*await until(page, "pinged.length > 2 && pinged")}) == 1
+
+    script_captions(monkeypatch, [("1", "words", True)] * 999, 0.2)
+    asyncio.run(story())
+
+
+@pytest.mark.slow
 @pytest.mark.whole_room
 def test_a_lab_of_real_processes_loses_nothing_when_a_proxy_freezes_and_is_killed_and_wiped(tmp_path):
     assert lose_a_proxy(tmp_path, freezes=True).keys() == {"clients", "order", "mute", "rtp", "ogg", "captions"}

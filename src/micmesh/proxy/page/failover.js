@@ -23,6 +23,13 @@ const ping = (origin, withinMs) =>
 const first = (origins, ask) => Promise.any(origins.map(async (it) => ((await ask(it)) ? it : Promise.reject()))).catch(() => undefined);
 const firstToAnswer = (origins) => first(origins, (it) => ping(it, PING_WITHIN_MS).then(() => true));
 
+async function moveTo(choose) {
+  const before = stay, other = await choose(all.filter((it) => it !== current));
+  if (!other || stay !== before) return;
+  [current, stay] = [other, new AbortController()];
+  before.abort();
+}
+
 // Moves on if the current proxy is silent and another is not, or if it reaches no gateway and another does.
 export function checkProxy() {
   if (!hasOthers) return Promise.resolve();
@@ -30,18 +37,21 @@ export function checkProxy() {
     .catch(() => null)
     .then(async (isWell) => {
       if (isWell) return;
-      const [others, before] = [all.filter((it) => it !== current), stay];
-      const other = await (isWell === null ? firstToAnswer(others) : first(others, (it) => ping(it, SILENT_MS)));
-      if (!other) return;
-      [current, stay] = [other, new AbortController()];
-      before.abort();
+      await moveTo((others) => (isWell === null ? firstToAnswer(others) : first(others, (it) => ping(it, SILENT_MS))));
     })
     .finally(() => (checking = undefined));
   return checking;
 }
 
 // A proxy that is cut off goes on answering, so no lost connection would make a page check it.
-export const watchProxy = (isInDoubt = () => true) => hasOthers && setInterval(() => isInDoubt() && checkProxy(), WATCH_EVERY_MS);
+// Only its own word counts here, since a late answer may only show a slow line.
+export function watchProxy(isInDoubt = () => true) {
+  const watch = async () => {
+    const asked = current, isWell = await ping(asked, PING_WITHIN_MS).catch(() => true);
+    if (!isWell && asked === current) await moveTo((others) => first(others, (it) => ping(it, PING_WITHIN_MS)));
+  };
+  if (hasOthers) setInterval(() => isInDoubt() && watch(), WATCH_EVERY_MS);
+}
 
 export const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
