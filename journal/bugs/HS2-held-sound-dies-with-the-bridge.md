@@ -16,4 +16,6 @@ To release what a node has had would not do: nodes die with their bridge, and do
 **Cost.** A new bridge gets about 8 s again, in place of 2, so it catches up 2 s later. If the gateway was behind, it gets up to two minutes: 42 s in one run with two restarts. A device with older firmware still goes back only 2 s.
 A device keeps only its latest window. So what came before a mute that it knew of, and was still unfetched, is lost with the bridge. The export then [says so](UC7-a-hosts-restart-lost-its-devices-speech.md).
 
+**Rerun.** On a real host, two of four phones came back from an outage of 8 s, and the bridge was killed 7 s later. No more was missing than in a run with no fault. The outage's speech came 31 s late.
+
 **Test.** `test_a_bridge_that_dies_while_a_backlog_waits_loses_nothing`, the test after it, and `test_a_new_bridge_gets_all_that_the_last_had_not_released_and_little_else`.

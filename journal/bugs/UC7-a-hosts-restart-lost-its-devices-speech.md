@@ -34,4 +34,7 @@ That covers a power cut too. It leaves out the second beside an order or an eras
 A noise that runs into a newcomer's words is fetched with them, and while such a noise lasts, remarks are up to 4 s later. An outage of over 70 s comes as one bare microphone, silence included.
 A search's `whole` still speaks only of its index.
 
+**Reruns,** once each on a real host. The tester's script lost nothing in its two restarts, on cores that another host shared. Nor did an outage of 80 s with nobody in a stream. [YS3](YS3-a-restart-lost-a-waiting-remark.md) was found afterwards.
+In six rooms with clatter (`benchmarks.remarks` from seed 559001, development voices), there were 57 nameless streams in place of 58, one with no speech in each case. The same 3 remarks of 150 were not exported. 3.1 s came twice, in place of 2.6.
+
 **Test.** `tests/gateway/test_sound_before_a_time_base.py`, `test_late_microphones.py` and `test_unheard_time.py`; `tests/proxy/test_gaps.py`; and two on what a bridge is told, in `tests/node/test_muting.py`.

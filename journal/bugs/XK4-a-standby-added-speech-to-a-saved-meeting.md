@@ -12,4 +12,6 @@ Found by: a tester of the core. An earlier one had seen a nameless remark come 3
 
 **Open.** If the leader dies between the close and that moment, the standby still guesses, and can repeat some words. To take any stored stream of that time for a carrier would lose a true remark under another talker, so it was not tried.
 
+**Rerun.** The tester's script added nothing to either of its meetings, in one run. A first version went only as far as the last announcement, and added one stream.
+
 **Test.** `test_a_standby_does_not_repeat_the_last_words_of_a_meeting_that_has_just_closed`. The open case is a strict expected failure.

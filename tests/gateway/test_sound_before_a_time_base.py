@@ -6,12 +6,18 @@ import numpy as np
 import pytest
 
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
+from micmesh.dsp.tracking.places import Speech, TrackNews
 from micmesh.gateway.playout.owed import OwedSound
+from micmesh.lab.fuzz import stubs
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.simulator.world import STARTED_AT
+from micmesh.node.coordinator import second_look
+from micmesh.node.coordinator.hearing_log import HearingLog
 from micmesh.node.sender.member import Member
 from micmesh.node.sender.sketcher import Sketcher
+from micmesh.protocol.timing import JUDGED_AGAIN_S
 from tests.gateway.staff import listening_from_boot
+from tests.gateway.test_blind_rooms import FinderOfMarks
 from tests.gateway.test_failover import leader_of
 
 
@@ -74,6 +80,50 @@ def test_a_second_restart_does_not_end_the_look_at_the_first() -> None:
         room.run(10)
         restart(room, 3)
         past_sketch.reset_mock()
-        room.run(45)
+        room.run(45 + JUDGED_AGAIN_S)
         first, stop = (int(room.gateway._context.time.room_s(STARTED_AT + it) / SLOT_S) for it in (13, 36))
         assert {it.args[1] for it in past_sketch.mock_calls} >= {*range(first, stop)}
+
+
+_SPANNED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="YS3: any stored stream hides older time")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("unread_s", [6, pytest.param(14, marks=_SPANNED)])
+def test_a_second_look_goes_through_what_was_unread_at_a_restart_though_a_stream_spans_it(unread_s: int) -> None:
+    spy = patch.object(Sketcher, "past_sketch", autospec=True, side_effect=Sketcher.past_sketch)
+    with StubbedRoom(nodes=4, talkers=1) as room, spy as past_sketch:
+        listening_from_boot(room)
+        room.run(6)
+        with patch.object(HearingLog, "_tell"):
+            room.run(unread_s)
+        restart(room, 3)
+        past_sketch.reset_mock()
+        room.run(20 + unread_s)
+        first, stop = (int(room.gateway._context.time.room_s(STARTED_AT + it) / SLOT_S) for it in (6, 6 + unread_s))
+        assert {it.args[1] for it in past_sketch.mock_calls} >= {*range(first, stop)}
+
+
+@pytest.mark.slow
+def test_that_look_repeats_nothing_that_the_journal_shows_to_have_been_carried() -> None:
+    class Finder(FinderOfMarks):
+        def refresh(self, until_slot):
+            is_heard = 6 < room.gateway._context.time.local_s(until_slot * SLOT_S) - STARTED_AT < 10
+            heard.extend([until_slot] * is_heard)
+            self.news = TrackNews(until_slot, speech=[Speech(0xFFFF, 0.99, (reference,), None)] * is_heard)
+
+    heard = list[int]()
+    with (
+        StubbedRoom(nodes=4, talkers=1) as room,
+        patch.object(stubs._ScriptedHead, "_audio", lambda *_: stubs._constant(0)),
+    ):
+        listening_from_boot(room)
+        room.run(12)
+        reference, opened = room.frames[-1][0].reference, OwedSound._open_nameless
+        with (
+            patch.object(second_look, "PlaceFinder", Finder),
+            patch.object(OwedSound, "_open_nameless", autospec=True, side_effect=opened) as spy,
+        ):
+            restart(room, 3)
+            room.run(25)
+        assert heard and not any(it.args[1] for it in spy.mock_calls)

@@ -1,7 +1,10 @@
 """Which microphones' sound the published streams have, and let through the gate, slot by slot."""
 
 from collections import defaultdict
+from collections.abc import Callable
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from micmesh.events import is_nameless, plan_id_of
 from micmesh.gate import HANGOVER, LEAST_ACTIVE, LOOK_AHEAD
@@ -30,6 +33,10 @@ class Carried:
         lasts = (journal.get(stream, seq) for stream, seqs in journal.held().items() for seq in sorted(seqs)[-2:][:1])
         self._journal, self._lasts = journal, [*filter(None, lasts)]
 
+    def rebase(self, slot_at: Callable[[float], int]) -> None:
+        """The journal's slots are of an earlier time base."""
+        self._lasts = [replace(it, slot=slot_at(it.captured_at)) for it in self._lasts]
+
     def recall(self, slot: int) -> bool:
         """Notes what earlier gateways published around that slot. False if they did not write to this journal then."""
         for near in {*range(slot - 1 - HANGOVER, slot + LOOK_AHEAD + 1)} - self._recalled.keys():
@@ -37,7 +44,7 @@ class Carried:
             records = [it for place in places if self._journal and (it := self._journal.get(*place)) and it.nodes]
             self._recalled[near] = any(not is_nameless(it.stream) for it in records)
             for record in records:
-                self.note(plan_id_of(record.stream), record)
+                self.note(plan_id_of(record.stream), replace(record, slot=near))
         return self._recalled[slot]
 
     def note(self, plan_id: int, version: Version | FrameRecord) -> None:
