@@ -119,11 +119,12 @@ def test_that_look_repeats_nothing_that_the_journal_shows_to_have_been_carried()
     ):
         listening_from_boot(room)
         room.run(12)
+        room.cast.clear()  # or the gateway would guess by the new plan
         reference, opened = room.frames[-1][0].reference, OwedSound._open_nameless
         with (
             patch.object(second_look, "PlaceFinder", Finder),
             patch.object(OwedSound, "_open_nameless", autospec=True, side_effect=opened) as spy,
         ):
             restart(room, 3)
-            room.run(25)
-        assert heard and not any(it.args[1] for it in spy.mock_calls)
+            room.run(60)
+        assert heard and room.gateway.owed_from > STARTED_AT + 30 and not any(it.args[1] for it in spy.mock_calls)
