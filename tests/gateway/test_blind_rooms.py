@@ -115,7 +115,7 @@ def copies_through_a_reboot_in_a_jam(seed: int, looks_again: bool = False) -> li
         def refresh(self, until_slot):
             speaks = room.gateway._context.time.local_s(until_slot * SLOT_S) - STARTED_AT < 18.5
             is_heard = speaks and self.marked.count(until_slot - 1) > 2
-            self.news = TrackNews(until_slot, speech=[Speech(0xFFFF, 0.99, (best,), None)] * is_heard)
+            self.news = TrackNews(until_slot, speech=[Speech(0xFF, 0.99, (best,), None)] * is_heard)
 
     best = int(np.argmax([place.random() for place in [Random(1000)] * 6]))  # as the scripted finder places him
     with (

@@ -115,7 +115,7 @@ def test_so_are_words_that_go_on_after_an_outage_though_only_a_second_look_detec
 def test_a_noise_is_speech_only_if_it_runs_into_a_newcomers_at_its_node(pause_slots, node, stream, is_theirs) -> None:
     undetected, found = Undetected(), []
     for slot in range(100, 120 + pause_slots, 4):
-        found += undetected.follow(slot, [], places.Loud(0xF000, 1, False) if slot < 120 else None)
-    found += undetected.follow(slot + 4, [Hearing(slot + 4, 0xF000, 99, (node,), stream)], None)
+        found += undetected.follow(slot, [], places.Loud(0xF0, 1, False) if slot < 120 else None)
+    found += undetected.follow(slot + 4, [Hearing(slot + 4, 0xF0, 99, (node,), stream)], None)
     assert [it.slot for it in found] == [*range(100, 120, 4)] * is_theirs
     assert undetected.undecided_from(slot + 4) == math.inf

@@ -110,7 +110,7 @@ def test_that_look_repeats_nothing_that_the_journal_shows_to_have_been_carried()
         def refresh(self, until_slot):
             is_heard = 6 < room.gateway._context.time.local_s(until_slot * SLOT_S) - STARTED_AT < 10
             heard.extend([until_slot] * is_heard)
-            self.news = TrackNews(until_slot, speech=[Speech(0xFFFF, 0.99, (reference,), None)] * is_heard)
+            self.news = TrackNews(until_slot, speech=[Speech(0xFF, 0.99, (reference,), None)] * is_heard)
 
     heard = list[int]()
     with (
