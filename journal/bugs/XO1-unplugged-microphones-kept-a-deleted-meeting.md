@@ -10,9 +10,9 @@ Found by: a tester of the operator's tools, on real processes
 
 **Cause.** Only a running member of the room hears of an erasure.
 
-**Fix.** The host empties the folder of a node that does not run, once that node is revoked or the archive has all that was said before it stopped. A node that learns that it is revoked or moved empties its own disk.
-Running the node with no microphone was weighed. It would hide the alarm for a missing microphone.
-A folder stays while its node is a member and the gateway cannot vouch for the archive, as when every microphone is unplugged, or on a machine with `--join`. That node is then shown as missing, and erases when it is back, as any node that is off does.
+**Fix.** A node that learns that it is revoked or moved empties its own disk, and the host does it for one that does not run.
+An unplugged microphone that is still a member is shown as missing, and erases when it is back, as any node that is off does. Emptying its folder too [lost frames](YP6-unplugged-keepers-were-emptied.md).
+Running it with no microphone was weighed, and would hide that alarm.
 
 **Cost.** What a revoked or moved node had not handed over is gone, even if it is approved again.
 

@@ -13,7 +13,6 @@ import msgspec
 from micmesh import vital
 from micmesh.children import child
 from micmesh.client import Client
-from micmesh.commands.host_leftovers import Leftovers
 from micmesh.commands.host_parts import RETRY_S, Parts, Work, say
 from micmesh.commands.host_phones import DEVICE_PORT, Phones
 from micmesh.common import InputError
@@ -47,7 +46,6 @@ class Nodes:
         self._gateway, self._owner, self._phones = gateway, owner, phones
         self._machine = socket.gethostname().partition(".")[0][:30]
         self._numbers = CardNumbers(disk)
-        self.leftovers = Leftovers(disk, self._numbers)
         self._running: dict[str, asyncio.Task[float]] = {}  # by place
         self._not_before_s: dict[str, float] = {}  # by place
         self._known: set[str] = set()  # the places of the last look
@@ -175,9 +173,8 @@ class Nodes:
         """One life of a node. Returns when to start it again: later each time that it refuses its card."""
         name = f"{self._machine}-{number}"
         source = {"-": ["--stdin"], "default": []}.get(device, [f"--device={device}"])
-        with self.leftovers.sparing(number):
-            while (end := await self._use(name, number, source)) is None:
-                say(f"{name} moves behind the bridge, to be in step with the phones.")
+        while (end := await self._use(name, number, source)) is None:
+            say(f"{name} moves behind the bridge, to be in step with the phones.")
         has_refused, why = end
         say(f"{name} has stopped, and will be started again when its sound is there: {why}")
         self._retry_s[number] = (
