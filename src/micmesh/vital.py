@@ -30,14 +30,20 @@ async def alongside(*work: Coroutine[None, None, object]) -> AsyncIterator[None]
     """Runs each of these as a task until the block ends. If one fails, the block is interrupted with its exception."""
     import asyncio  # here, since with the TLS library it would add 5 MB to every node
 
+    own = list[Exception]()
     try:
         async with asyncio.TaskGroup() as group:
             tasks = [group.create_task(each) for each in work]
-            yield
+            try:
+                yield
+            except Exception as failure:  # a group that ends with one drops a cancellation that comes meanwhile
+                own.append(failure)
             for task in tasks:
                 task.cancel()
     except BaseExceptionGroup as failures:
         raise failures.exceptions[0] from failures.exceptions[0].__cause__
+    if own:
+        raise own.pop()
 
 
 async def first_of(*work: Awaitable[T]) -> T:
