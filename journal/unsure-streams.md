@@ -131,3 +131,20 @@ Two storms (seeds 8511 and 8512) had the same figures with it and without, and n
 
 The wrong links are older. One is behind a roving microphone. In board 900807 a newcomer took the seat of somebody who had left, and 0.8 s of their speech got a stream that was linked to that person, by the place alone.
 The ghosts are [VN3](bugs/VN3-noises-get-nameless-streams.md).
+
+## Fifty fresh rooms
+
+`python -m benchmarks.paired_day` compared 7da82d50 and c1b953cb, from seed 901000, with the readers that nothing is trained on. A hundred rooms were planned, and processor time ran out at fifty.
+
+| Old, new | Rooms | Misses | Worst room | Rooms over 50 | `snr_checked` | Gain, dB | Degraded | Leak, dB | Ghosts | Wrong links | `der` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| keynote | 10 | 964, 413 | 838, 410 | 2, 1 | 16,249, 14,768 | 11.0, 10.1 | 1.0%, 2.3% | -41, -27 | 5, 12 | 2, 0 | 10.2%, 13.8% |
+| panel | 10 | 101, 137 | 24, 80 | 0, 1 | 15,943, 15,168 | 6.1, 4.2 | 1.4%, 3.1% | -27, -21 | 3, 21 | 0, 0 | 10.6%, 20.2% |
+| board | 10 | 438, 517 | 378, 502 | 1, 1 | 18,773, 18,544 | 9.2, 8.3 | 1.2%, 2.1% | -23, -24 | 2, 22 | 0, 0 | 7.6%, 10.6% |
+| workshop | 10 | 51, 24 | 23, 5 | 0, 0 | 38,468, 38,201 | 9.4, 9.0 | 0.9%, 1.5% | -30, -27 | 1, 6 | 0, 0 | 7.2%, 8.7% |
+| reception | 10 | 51, 23 | 17, 6 | 0, 0 | 86,378, 84,368 | 10.9, 9.9 | 0.9%, 2.8% | -28, -21 | 2, 16 | 0, 0 | 6.5%, 7.3% |
+| with loudspeakers | 13 | 917, 526 | 838, 410 | 1, 2 | 20,953, 19,647 | 7.3, 4.7 | 1.5%, 3.0% | -29, -26 | 5, 23 | 2, 0 | 11.1%, 19.5% |
+| all | 50 | 1,605, 1,114 | 838, 502 | 3, 3 | 175,811, 171,049 | 9.6, 8.8 | 1.1%, 2.4% | -27, -24 | 13, 77 | 2, 0 | 8.4%, 12.1% |
+
+Neither had any other breach, and the new code saved every frame. Misses fell from 1 frame in 110 to 1 in 154, where the aim was 1 in 1,000 and no room over 50. Board 901032 has 502, keynote 901010 has 410, and panel 901046 has 80; none was traced.
+The other 47 rooms have 122. The median gain fell by 0.8 dB, and by 2.6 under loudspeakers. Ghosts, leak and `der` are all worse, and the ghosts of [an earlier sample](#a-louder-neighbour) were nearly all nameless streams.
