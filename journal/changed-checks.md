@@ -676,7 +676,7 @@ The rest were found as strict or stricter.
 | `audit/` | It has `saved_late`, with the checker's limits and no excuse. A planted breach is caught. One room with 22 faults passed on virtual time (seed 61101); it has judged no run in real time. |
 | `test_fuzz.py`, the epoch rule | Drawn schedules find that bug again: seed 57 does, and passes if playout keeps its half of the rule. The sabotage had come to remove the lending of nodes too, which ended most runs early, so that is now overlooked. Only a fall within a stream counts. Seed 57 alone of the first 87 has a stale frame, also with a head for each group, so the injected frames stay as a second test. |
 | `proxy/test_named_streams.py` | Unchanged. Its failure was the product's: [TR17](bugs/TR17-a-clip-was-refused-for-no-erasure.md). |
-| P141 and P228 | `make audit-figures` reruns the commands behind three tables of times, and fails at twice the page's figure. The other tables of P228 still have no check. |
+| P141 and P228 | `make audit-figures` reruns the commands behind three tables of times, and fails at twice the page's figure. The other tables of P228 still have no check. **It has not passed, and has had no quiet machine.** On cores that other work shared, 100 rooms took 259 to 450 ms at 99% in four runs, against 2; a fifth took 87 ms, and 2.8 with the proxy bypassed. So P141's figure is unconfirmed. The times after a proxy's kill held in one of two runs; in the other a mute took 0.3 s, against 0.1. The hosted room's command was stopped before its end, and the other two were not run. |
 
 Somebody who wrote none of them read the changes since aa9e937b to two more files:
 
