@@ -707,3 +707,5 @@ These have had no second reading.
 |---|---|---|
 | `test_guard.py`, a doubt with no loudspeakers | Its voice, at 9 times the talker's energy, is a strict expected failure. Two quieter ones must pass, and `test_unsure_streams.py` asks that a loud one is heard or ends its stream. | To let it in for good cost [one room](unsure-streams.md#a-louder-neighbour) 1,010 misses. |
 | `test_unsure_streams.py`, a head's report | A loud voice with no loudspeakers must now be reported. A room that grows no louder must not. | The same |
+
+The explorer's test of the epoch rule now overlooks `labels_two_groups`, so that a run goes on to the fall that it looks for. It plants its own bug and must find it, so that is no easier.

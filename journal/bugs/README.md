@@ -5,16 +5,11 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 23
+## Open: 22
 
 | Id | What happened |
 |---|---|
 | [G10](G10-missed-card-delays.md) | The survey misses some late cards, and fits the rest only roughly |
-| [HO1](HO1-a-standing-close-of-a-muted-meeting.md) | A close that stands does not close a muted meeting |
-| [HO3](HO3-a-store-copied-from-a-living-one.md) | A store that is copied from a living server's hides that one's loss |
-| [HO4](HO4-a-standby-starts-nodes-beyond-a-split.md) | A standby starts nodes beyond a split, and the leader's side refuses a mute |
-| [HO5](HO5-an-older-unmute-after-a-confirmed-stop.md) | An older unmute switches nodes on after a confirmed stop |
-| [HS5](HS5-a-meeting-opened-in-an-outage.md) | A meeting that follows a close within one outage of the phones can lack its first 13 s |
 | [KN7, WK21](KN7-a-gateways-secrets-destroy-its-room.md) | A gateway's secrets can destroy its room's saved sound |
 | [KN14](KN14-what-an-erasure-cannot-do.md) | Limits of erasing and muting that were listed as faults |
 | [KN16](KN16-a-room-stays-ahead.md) | A room whose clock got ahead stays ahead |
@@ -26,14 +21,18 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [KN48](KN48-other-voices-and-wrong-words.md) | Other voices leak in, and one word in seven is wrong |
 | [O311](O311-more-talkers-than-nodes.md) | A talker for whom no node is left has no stream |
 | [O350](O350-withheld-early-by-every-clock.md) | Sound that every clock dated too early is withheld before the room's retention is over |
+| [OR15](OR15-a-close-misses-an-opening-of-just-before.md) | A close misses a meeting that another proxy opened milliseconds before |
 | [PH4](PH4-a-round-trip-gets-phones-left-out.md) | On uneven Wi-Fi, the wait for an answer costs phones half their gain |
 | [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
 | [SP5](SP5-a-remark-that-no-tracker-hears.md) | A remark that no tracker hears is still in no stream |
-| [ST6](ST6-an-erasure-waits-for-the-second-look.md) | After an outage, an erasure withholds everybody's speech for a minute or more |
+| [VN3](VN3-noises-get-nameless-streams.md) | Noises get nameless streams |
 | [WK40](WK40-phones-beside-other-nodes.md) | Phones are not kept in step with other machines' nodes |
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
+| [YP5](YP5-named-inputs-after-an-upgrade.md) | After an upgrade, a named input can still get a revoked node |
+| [YS1](YS1-a-backlog-is-put-in-doubt.md) | Sound that a restarted host fetches from before a confirmed stop is put in doubt |
+| [ZL1](ZL1-a-standing-close-closes-a-later-meeting.md) | A close that no gateway got can close a later meeting |
 
-## Partly fixed: 55
+## Partly fixed: 60
 
 | Id | What happened |
 |---|---|
@@ -55,7 +54,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [H103](H103-a-leavers-stream-waited-as-their-successors.md) | A leaver's stream took their successor's first turn, and then waited in silence |
 | [H106](H106-a-remark-under-the-loudspeakers.md) | The presenter outweighed a short remark, whose stream then stayed silent |
 | [H107](H107-a-presenter-had-two-streams.md) | A presenter had two streams, each silent at times |
-| [HS2](HS2-held-sound-dies-with-the-bridge.md) | Sound that waits for another phone is lost if the bridge dies |
+| [HO5](HO5-an-older-unmute-after-a-confirmed-stop.md) | An older unmute switched nodes on after a confirmed stop |
 | [KN18](KN18-sound-that-no-node-had-written.md) | Sound that no node had written goes when they all reboot |
 | [KN19](KN19-speech-missing-after-faults.md) | Some speech was in no stream after several faults |
 | [KN28](KN28-a-takeover-joined-two-people.md) | A takeover joined two people |
@@ -77,12 +76,13 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Q605](Q605-no-close-after-a-long-run-of-faults.md) | After a long run of faults, no client was told that the lab's room had closed |
 | [R202](R202-consecutive-files-were-laid-over-each-other.md) | `micmesh separate` laid short consecutive files over each other |
 | [S2](S2-a-flood-from-the-operators-address.md) | A mute waits behind TLS greetings from the operator's own address |
+| [ST6](ST6-an-erasure-waits-for-the-second-look.md) | After an outage, an erasure withholds everybody's speech for a minute or more |
 | [T10](T10-two-clocks-at-a-plain-link.md) | Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ |
 | [T11](T11-a-stream-goes-on-after-its-takeover.md) | In a split room, a stream goes on after its takeover |
 | [TK4](TK4-one-talkers-file-had-anothers-turn.md) | One talker's file had another's turn |
+| [TR16](TR16-a-second-captioner-repeated-unjudged-words.md) | A captioner that went on from a dead one repeated its unjudged words |
 | [U50](U50-a-suspended-machine.md) | A machine that was suspended took the room's time back |
 | [U52](U52-a-microphone-that-dies.md) | A microphone that dies in mid-speech takes two seconds of its talker with it |
-| [UC7](UC7-a-hosts-restart-lost-its-devices-speech.md) | A restart of `micmesh host` lost speech that its devices had |
 | [V70](V70-a-stream-waited-for-its-best-microphone.md) | A stream waited for its best microphone without end |
 | [W70](W70-alike-voices-became-one-person.md) | Two people whose voices are alike were taken for one |
 | [WK47](WK47-outputs-leave-out-late-speech.md) | An output leaves out speech that is over 300 ms old |
@@ -91,12 +91,17 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [X5](X5-too-many-streams-in-an-echoing-room.md) | Three talkers got up to eight streams, and their heads were overloaded |
 | [X21](X21-nobody-is-found-in-a-jam.md) | Speech is lost if every node reboots in a jam |
 | [X57](X57-live-frames-with-no-copy.md) | A gateway that dies takes along the live frames that have no copy yet |
+| [XK2](XK2-a-client-joined-under-a-wrong-date.md) | A client that joined while the room's date was ahead got no frame once that was mended |
+| [XK4](XK4-a-standby-added-speech-to-a-saved-meeting.md) | A standby added repeated speech to a meeting that was closed and saved |
 | [Y10](Y10-erased-sound-was-fetched.md) | Sound that was erased while the gateway was away reached live clients |
+| [YS2](YS2-phones-sent-what-followed-a-close.md) | After a slow restart of a host, phones sent what followed a close |
+| [YS3](YS3-a-restart-lost-a-waiting-remark.md) | A restart of `micmesh host` lost what a talker with no stream had just said |
 
-## Closed, not reproduced: 10
+## Closed, not reproduced: 11
 
 | Id | What happened |
 |---|---|
+| [HS5](HS5-a-meeting-opened-in-an-outage.md) | A meeting that follows a close within one outage of the phones can lack its first 13 s |
 | [KN13](KN13-expired-sound-with-no-term.md) | Keepers were said to keep expired sound of a stream whose id has no term |
 | [KN17](KN17-no-copy-was-left.md) | Sound is gone if the archive is away and nearly every disk is lost |
 | [KN36](KN36-jumps-behind-noise-gates.md) | Streams seemed to jump with a gate on every microphone |
@@ -108,7 +113,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 745
+## Fixed: 785
 
 | Id | What happened |
 |---|---|
@@ -177,6 +182,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [CL9](CL9-a-paused-proxy-undid-a-correction.md) | A paused proxy undid a later correction |
 | [CL10](CL10-four-leads-on-words.md) | Four smaller faults of names, searches and repeats |
 | [CO1](CO1-unmarked-late-frames.md) | Frames that had waited between gateway and proxy came unmarked |
+| [CV1](CV1-the-manuals-ffmpeg-trusted-any-server.md) | The manual's ffmpeg command gave its token to any server |
+| [CV2](CV2-a-client-outlived-its-cancellation.md) | A client could outlive its cancellation |
 | [D4](D4-expired-sound-stayed-in-memory.md) | An expired meeting's last minute was served without end |
 | [D5](D5-guard-the-gateways-port.md) | With no token, anyone could block a mute or crash a gateway |
 | [D6, K2, K3, L15](D6-K2-K3-L15-a-missed-mute-was-replayed.md) | A missed mute was replayed and exported |
@@ -274,7 +281,11 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [H102](H102-a-stand-in-head-made-a-stranger.md) | A head that stood in made a stranger of its talker |
 | [H104](H104-a-talker-recalled-twice-crashed-the-coordinator.md) | A talker who was recalled twice crashed the coordinator |
 | [H105](H105-a-moments-stranger-waited-for-good.md) | A presenter sounded like a stranger for 3 s, and that stream then waited in silence |
+| [HO1](HO1-a-standing-close-of-a-muted-meeting.md) | A close that stood did not close a muted meeting |
+| [HO3](HO3-a-store-copied-from-a-living-one.md) | A store that is copied from a living server's hides that one's loss |
+| [HO4](HO4-a-standby-starts-nodes-beyond-a-split.md) | A standby started nodes beyond a split, and the leader's side refused a mute |
 | [HS1](HS1-the-last-phone-is-blanked-for-good.md) | If only one phone came back from an outage, the room stayed deaf |
+| [HS2](HS2-held-sound-dies-with-the-bridge.md) | Sound that waits for another phone is lost if the bridge dies |
 | [HS3](HS3-the-mix-repeated-words.md) | The mix repeated scraps of a talker's words, 5 s later and 10 dB too loud |
 | [HS4](HS4-a-new-bridge-waited-for-phones-that-had-left.md) | After a restart of the bridge, the room was 105 s late if half of its phones had left |
 | [I1](I1-silence-after-a-split.md) | After a split, clients fell silent and history hid saved frames |
@@ -691,6 +702,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [ST3](ST3-a-plan-with-two-dates.md) | A plan that had two dates came again after the next one |
 | [ST4](ST4-a-remark-fell-between-two-connections.md) | A resumed client never got a nameless stream |
 | [ST5](ST5-kept-sound-was-listed-as-erased.md) | A meeting listed moments as erased whose sound was kept and served |
+| [ST7](ST7-a-virtual-run-recorded-saved-out-of-order.md) | A run on virtual time recorded `saved` out of order |
 | [T1](T1-an-older-plan-after-the-greeting.md) | A fresh client that resumed at once was taken back to an older plan |
 | [T2](T2-owed-sound-from-before-a-client-joined.md) | A resumed client missed owed sound from before it had joined |
 | [T3](T3-saves-of-owed-sound.md) | A client that named only frames missed the `saved` events of owed sound |
@@ -744,6 +756,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [TR13](TR13-a-draft-became-a-second-line.md) | A leftover draft became a second line |
 | [TR14](TR14-an-undone-correction-stayed-on-screens.md) | A correction that was undone stayed on the screens |
 | [TR15](TR15-an-unconfirmed-correction-missed-the-feeds.md) | A correction that was stored, and not confirmed, reached no feed |
+| [TR17](TR17-a-clip-was-refused-for-no-erasure.md) | A clip or an export was refused as erased, though nothing had been |
 | [U1](U1-a-private-stretch-on-the-poster.md) | What was said in private appeared on the room's links |
 | [U2](U2-a-correction-missed-its-readers.md) | A correction did not reach an open meeting's readers |
 | [U3](U3-a-phone-kept-a-corrected-line.md) | A phone that came back kept a line that had been corrected |
@@ -769,6 +782,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [UC4](UC4-a-correction-wiped-the-poster.md) | After any correction, a poster's readers lost their lines at the close |
 | [UC5](UC5-the-poster-wiped-other-readers.md) | Putting a public meeting on the poster wiped every screen and phone |
 | [UC6](UC6-outputs-were-too-loud-after-a-quiet-minute.md) | After a quiet minute, outputs were 11 to 15 dB too loud |
+| [UC7](UC7-a-hosts-restart-lost-its-devices-speech.md) | A restart of `micmesh host` lost speech that its devices had |
 | [UK1](UK1-a-cut-off-gateway-confirmed-a-mute.md) | A gateway that was cut off confirmed a mute while every node listened |
 | [UK2](UK2-a-mute-was-refused-in-a-split.md) | A mute was refused with 404 while the room listened |
 | [UK3](UK3-a-held-unmute-undid-a-mute.md) | An unmute that waited at a paused proxy undid a later mute |
@@ -845,6 +859,26 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [X83](X83-erased-frames-called-damaged.md) | Erased frames from before a takeover are called damaged |
 | [X84](X84-captions-before-a-mute-leave-the-screens.md) | The last captions before a mute leave the screens when the gateway is replaced |
 | [X85](X85-captions-shown-twice.md) | Screens show a phrase twice after every proxy and archive server has died |
+| [XC1, XC2](XC1-XC2-pages-stayed-at-a-useless-proxy.md) | Pages stayed at a proxy that was cut off, or that hung |
+| [XC3](XC3-a-moved-phone-had-a-line-twice.md) | A phone that moved to the other proxy had its last line twice |
+| [XC4](XC4-the-overlay-brought-old-lines-back.md) | The overlay showed its old lines again |
+| [XC5, XC6](XC5-XC6-captions-skipped-what-no-line-had.md) | The next recogniser skipped sound that no line had |
+| [XC7](XC7-an-output-opened-in-a-quiet-was-too-loud.md) | An output that was opened in a long quiet was 11 to 15 dB too loud |
+| [XC8](XC8-the-mix-played-pauses-again.md) | The mix played talkers' pauses again, 5 s late and 30 dB too loud |
+| [XC9](XC9-a-pages-export-never-ended.md) | A page's export hung for good if its proxy froze |
+| [XC10](XC10-listen-quit-in-a-mute.md) | `micmesh listen` ended in a mute, on the word of a proxy that knew nothing |
+| [XK1](XK1-a-change-of-rooms-dropped-an-erasure.md) | A change of the rooms file dropped an erasure that was waiting |
+| [XK3](XK3-a-revoked-node-kept-meetings-unsaved.md) | A revoked node kept every later meeting unsaved |
+| [XK5](XK5-a-mended-date-left-a-stale-summary.md) | After a date that was ahead had been mended, the room's summary stayed that of the future |
+| [XK7](XK7-a-standby-published-a-closed-meeting-again.md) | A standby published a closed meeting's talkers again |
+| [XO1](XO1-unplugged-microphones-kept-a-deleted-meeting.md) | An unplugged microphone's folder kept a deleted meeting |
+| [XO2](XO2-a-named-microphone-got-a-revoked-node.md) | With `--microphone`, a working microphone got a revoked node |
+| [XO3](XO3-a-restore-forgot-a-removed-room.md) | A restore forgot a room that had been removed |
+| [XO4](XO4-commands-on-a-host-with-a-certificate.md) | On a host with a certificate, commands failed with a wrong explanation |
+| [XO5](XO5-archive-server-examples-were-refused.md) | Two examples of `archive-server --help` were refused |
+| [XO6](XO6-a-removed-room-kept-an-expired-meeting.md) | A removed room's gateway and nodes kept its expired meeting |
+| [XO7](XO7-a-used-disk-joined-no-room.md) | A machine's microphones stayed in the room that its disk knew |
+| [XO8](XO8-a-closed-meeting-went-on-across-an-upgrade.md) | Across an upgrade, a closed meeting still got 11 s twice |
 | [Y1](Y1-a-useless-leader-kept-the-room.md) | A leader that could serve nobody kept the room from its standby |
 | [Y2](Y2-an-end-after-a-takeover.md) | After a split, a stream that had been taken over also got an `end` |
 | [Y3](Y3-every-talker-from-node-0.md) | A stream that no node remembered was fetched from node 0 |
@@ -855,5 +889,16 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Y50](Y50-the-lease-outlasts-the-archive.md) | Frames that are published as the archive fails may have one copy |
 | [Y70](Y70-a-takeover-trusts-a-rolled-back-archive.md) | A takeover trusted servers that had lost the last announcement |
 | [Y71](Y71-hours-of-rescued-frames-stall-a-gateway.md) | Hours of rescued frames stall a gateway that has no keepers |
+| [YO1](YO1-an-idle-close-closed-a-later-meeting.md) | A close in an idle room closed a later meeting |
+| [YO2](YO2-an-earlier-stop-muted-a-later-meeting.md) | An earlier stop, learnt from the nodes, muted a later meeting |
+| [YO3](YO3-a-close-ended-a-meeting-unmuted-since.md) | A close that stood ended a meeting that had been unmuted since |
+| [YO4](YO4-a-mended-date-skipped-a-gateway.md) | A client that had joined under a wrong date still missed an earlier gateway's meeting |
+| [YO5](YO5-a-removed-rooms-gateway-could-not-restart.md) | A removed room's gateway could not restart, so its nodes kept an expired meeting |
+| [YP1](YP1-a-store-took-other-folders-for-rooms.md) | A server took other folders in its store for rooms |
+| [YP2](YP2-a-join-passed-on-another-nodes-move.md) | A machine's join passed because some other node had been moved |
+| [YP3](YP3-a-soft-answer-was-played-faint.md) | The mix played a soft answer 10 to 24 dB too faint |
+| [YP4](YP4-a-screen-on-a-slow-line-kept-moving.md) | A screen on a slow line moved every 3 s, and showed no captions |
+| [YP6](YP6-unplugged-keepers-were-emptied.md) | The host emptied unplugged keepers that had the only copy |
 | [Z1](Z1-a-drop-while-a-node-starts.md) | A drop in a node's first seconds misdated up to 38 s of its sound |
 | [Z40](Z40-speech-twice-after-a-reboot-and-a-cut.md) | Speech comes twice if the gateway is cut off just after every node has rebooted |
+| [ZL2](ZL2-a-machine-in-two-rooms-did-not-start.md) | A machine whose microphones were in two rooms did not start |

@@ -1,6 +1,6 @@
 # YS2: After a slow restart of a host, phones sent what followed a close
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of speech, on a real host
 
@@ -13,6 +13,6 @@ Found by: a tester of speech, on a real host
 **Cost.** A gateway that starts over 60 s after its nodes, or later than the last one had run, still has the bug.
 The last condition can mislead, if every node restarted in the minute before an order, the gateway's clock was behind by more than that, and a successor that is not in step then takes over. Nodes would erase unsaved sound of that minute.
 
-**Test.** `tests/orders/test_restarted_host.py`
+**Test.** `tests/orders/test_restarted_host.py`, in which both of those are strict expected failures. The fix stays, since the old bug came with load alone, and the new one needs three faults at once.
 
 **Rerun.** Once, with a close. The export had nothing from after it. The meeting's last 5 s were still in doubt, by [YS1](YS1-a-backlog-is-put-in-doubt.md).

@@ -6,6 +6,8 @@ from micmesh.orders.facts import Extent
 from micmesh.orders.takes import take_for
 from tests.orders.holders import World
 
+_YS2 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="YS2: only dates place an order before a time base")
+
 
 def restarted(late_s, date_error_s=0.0, mutes=0):
     """The new gateway leads `late_s` after its nodes began their time base. Returns it, and the first one's spans."""
@@ -44,16 +46,19 @@ def fetched(gateway, span, *places):
 
 
 @pytest.mark.parametrize("mutes", [0, 2])
-@pytest.mark.parametrize("late_s", [0, 4, 8, 20])
+@pytest.mark.parametrize("late_s", [0, 4, 8, 20, pytest.param(70, marks=_YS2)])
 def test_nodes_are_told_the_meetings_own_span_though_the_gateway_starts_after_them(late_s, mutes):
     second, spans = restarted(late_s, mutes=mutes)
     assert second.recorder.spans == spans
 
 
-@pytest.mark.parametrize("behind_s", [20, 3600])
-def test_a_successor_in_the_same_time_base_does_not_cut_where_a_clock_that_was_behind_did(behind_s):
+@pytest.mark.parametrize(("behind_s", "had_run_s"), [(20, 0), (3600, 0), pytest.param(20, 100, marks=_YS2)])
+def test_a_successor_in_the_same_time_base_does_not_cut_where_a_clock_that_was_behind_did(behind_s, had_run_s):
+    """If the first gateway `had_run_s`, the nodes have restarted since it began."""
     world = World()
-    proxy, first, second = world.holder(), world.gateway(1, -behind_s), world.gateway(2)
+    proxy, first = world.holder(), world.gateway(1, -behind_s)
+    world.now += had_run_s
+    second = world.gateway(2)
     world.now += 5
     proxy.giver.open(None, None)
     proxy.meet(first)
