@@ -41,3 +41,38 @@ A firewall that rejects the proxy's connections, and does not drop them, passes 
 | Old | 8.9 | 0.8 | 21 |
 
 The newer code had more late frames in both pairs. Neither that nor the 486 misses were traced.
+
+## What all the fixes cost one room
+`lively` was played as real processes with the default heads, in turn at 7da82d50 and at 008a974c, three times each, on 32 quiet cores of an AMD EPYC. The voices are those of the reported figures.
+Each turn was `micmesh run` and `micmesh check` of 60 s without faults, and then of 30 s with `standby_gateway = true` and the gateway killed at 20 s.
+Times to `saved` and takeovers are from `python -m benchmarks.saving_times`, and the rest from each commit's own checker. Cells have every run, in order.
+
+| 60 s without faults | 7da82d50 | 008a974c |
+|---|---|---|
+| Gain, dB | 12.2, 12.4, 12.2 | 12.6, 11.8, 11.7 |
+| Median delay, ms | 170, 169, 170 | 170, 170, 171 |
+| Delay at 99%, ms | 236, 224, 238 | 222, 230, 238 |
+| Median from a frame to its `saved`, ms | 431, 438, 428 | 480, 487, 476 |
+| The same at 99%, ms | 784, 761, 759 | 828, 854, 807 |
+| Degraded, % | 1.9, 1.6, 1.9 | 1.2, 1.8, 2.7 |
+| Late, % | 0.27, 0.04, 0 | 0.16, 0.08, 0.04 |
+| Misses of 1 dB, in about 2,160 frames | 0, 1, 0 | 0, 1, 1 |
+| Cores | 2.7, 2.5, 2.4 | 2.5, 2.4, 2.6 |
+
+| 30 s with a takeover | 7da82d50 | 008a974c |
+|---|---|---|
+| From the kill to a frame on time, s | 1.83, 1.83, 1.68 | 1.83, 2.07, 1.87 |
+| Gain, dB | -0.3, 1.4, -0.9 | 1.4, 0.4, -1.7 |
+| Median delay, ms | 178, 181, 178 | 183, 184, 178 |
+| Delay at 99%, ms | 1985, 2007, 1817 | 2081, 2089, 2250 |
+| Median from a frame to its `saved`, ms | 443, 404, 429 | 471, 523, 531 |
+| The same at 99%, ms | 6820, 4407, 4031 | 6451, 3936, 6107 |
+| Degraded, % | 15.4, 15.4, 16.0 | 20.1, 29.2, 16.4 |
+| Late, % | 8.5, 8.3, 10.2 | 10.5, 9.9, 12.6 |
+| Misses of 1 dB, in 690 to 857 frames | 0, 0, 2 | 0, 5, 0 |
+| Cores | 2.9, 2.5, 2.6 | 2.6, 2.9, 2.4 |
+
+Every run saved every frame, and the checkers found no breach but those misses. Gain counts late audio as silence, and a takeover fills much of so short a run.
+
+The clear cost is that `saved` comes about 50 ms later. Without faults, the ranges of delay, gain and cores overlap, though two new runs gained about 0.5 dB less than the old ones.
+With a takeover, every new run had more degraded frames and a longer delay at 99% than any old one. That was not traced, and three runs are few. `venue-1020` was not played again, for lack of time.
