@@ -31,6 +31,8 @@ Each seed is written down beforehand and played once, and every run is on this p
 | f3ed8c02 | [930001](#seed-930001-at-f3ed8c02) | 10 | 11 | 45 | 100,698 | 0 |
 | d0f3e5cf | [950001](#seed-950001-at-d0f3e5cf) | 10 | 12 | 44 | 111,057 | 0 |
 | 4a9b6ce4 | [960101](#seed-960101-at-4a9b6ce4) | 10 | 11 | 45 | 103,506 | 0 |
+| 0daaa5f5 | [592001](#seed-592001-at-0daaa5f5) | 10 | 8 | 48 | 103,604 | 0 |
+| 0daaa5f5 | [592002](#seed-592002-at-0daaa5f5-cut-short), cut short | 4 | 9 | 43 | 32,833 | 0 |
 
 Ten rooms show less than 55 do. A promise that broke in one or two of the 55 could well hold in ten by chance.
 
@@ -831,3 +833,50 @@ Tests and scripts shared those cores at times. **None was clean. No process cras
 An earlier run's client that lacked 8.8 s at a takeover could not be traced, since its record is gone. In 581003 one lacked 10 s there, and ST6 was the cause.
 
 **The scripts of SA3, SA4, SA5 and CO1** each ran three times at f83683ec, and none showed its bug. Their rig needed `--trust` for the nodes and `--no-tls` for the servers, and nothing else.
+
+## Seeds 592001 and 592002
+
+Both were played once at 0daaa5f5, with the check unchanged, on 8 of a machine's 32 cores. 592002 was cut short for lack of time, and 592003 was not played. The causes are read from the records, and none was replayed.
+Three changes to the source came while they ran: 6fb94758, 001d58a1 and 17fbd36c. No run here has those.
+
+### Seed 592001, at 0daaa5f5
+
+**48 promises held and 8 were broken. None of 103,604 saved frames was lost or changed, every live frame is in the archive, nothing was heard or kept from a mute, and no process crashed.** There were 270 faults and 209 takeovers. The large room had the storm.
+The load average was 14 to 54. A test suite shared the cores during the audit, whose four rooms each lacked processor time for 100 s or more of 180. The five aimed rooms lacked it for 43 s or more, and the large room never. Heads rested twice.
+
+| Promise | Rooms | Count | Cause |
+|---|--:|---|---|
+| P62: an erased talker's sound leaves the archive | 2 of 2 | 3,162 frames were still there when the sound ended, 61 to 108 s after three erasures were answered 503 | Each search waited for a gateway and for saving ([ST6](bugs/ST6-an-erasure-waits-for-the-second-look.md)), and then for a server that stayed dead ([KN14](bugs/KN14-what-an-erasure-cannot-do.md)). |
+| P50, P20: resuming misses nothing | 2 of 9 | In those rooms the steady clients lacked 487 and 217 frames, and the readers of history 4,916 and 1,940. Streams had no `end`, and no client was told of the close. | ST6 and KN14: every such stream began before its room's last erasure, and was withheld for it. |
+| P7, P45: no gap at a plain link | 2 of 10 | 3 gaps of 3.3 to 6.0 s, for live clients of those rooms. The archive has none. | The same. Each gap spans an erasure's order. |
+| P13: never 1 dB below the best microphone | 5 of 10 | 11 of 16,703 frames in the audits, and 134 of 1,629 in the storm, where 125 are in two streams | [A7](bugs/A7-the-1-db-promise-is-missed.md) |
+| P12: a fallback is the best microphone | 1 of 9 | 1 of 522 seconds, by 7.8 dB, in a jam | Of [X4](bugs/X4-the-best-microphone-coordinates.md)'s kind |
+| P10: no frame is withheld | 10 of 10 | 11,775 frames in 462 spells, up to 110 s old. 240 frames had no fault. | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) and [KN31](bugs/KN31-frames-wait-with-no-fault.md). All 29 spells of over 25 s are of nameless streams. |
+
+No client got a frame of an erased talker's past after the 503. The run's export has those frames, since the lab copies what is withheld too ([R91](bugs/R91-sound-that-awaited-a-search-was-called-deleted.md)). No erasure ended, so this run does not show that one destroys the right sound.
+
+| Part | Gain | Degraded frames | Late frames | Availability |
+|---|--:|--:|--:|--:|
+| The audit | -7.1 dB | 45% | 40% | 73% |
+| The aimed rooms | -6.2 dB | 43% | 40% | 69% |
+| The storm | -8.1 dB | 63% | 44% | 77% |
+
+Gain counts only frames that came on time. *Availability* is the share of a room's seconds, after its first 10 and outside mutes, of which the steady client got some frame within 250 ms. The storm's client is its recorder.
+With so many frames degraded, P13 had less to judge than in a calm room.
+The storm's worst second offered 4,230 kbps.
+
+### Seed 592002, at 0daaa5f5, cut short
+
+Only the audit's four rooms were played. The script was stopped once the audit had its verdict, and the third checker was then run by itself on the same record.
+**43 promises held, 9 were broken, and 4 were not covered. None of 32,833 saved frames was lost or changed outside an erasure, nothing was heard or kept from a mute, and no process crashed.** There were 126 faults and 76 takeovers.
+The load average was 6 to 29, and the judges of 592001 shared the cores for two minutes. Three rooms lacked processor time for 29 s or more. The gain was -5.8 dB, 36% of frames were degraded and 35% late, and availability was 75%.
+
+| Promise | Rooms | Count | Cause |
+|---|--:|---|---|
+| P62: an erased talker's sound leaves the archive | 1 of 2 | 3,352 frames were still there 46 s after a 503, when the sound ended. No client got the talker's past meanwhile. The other room's erasure did take its sound. | ST6 and KN14, as in 592001 |
+| P50, P20: resuming misses nothing | 1 of 4 | In that room the steady client lacked 873 frames, and the reader of history 4,540. None was told of the close. | The same |
+| P42: a stream has an `end`, or is taken over | 1 of 4 | 6 times, in that room | Probably the same; not traced |
+| P7, P45: no gap | 2 of 4 | 2 gaps of 0.26 s at that room's erasures. In a room with no orders, the client that joins late lacked 26.7 and 23.6 s across two takeovers (P7 only). | The first two are probably ST6. **The others were not traced.** |
+| P13: never 1 dB below the best microphone | 3 of 4 | 77 of 9,215 frames | A7 |
+| P12: a fallback is the best microphone | 2 of 4 | 3 of 176 seconds, the worst by 17.7 dB, all in faults of the radio | Of X4's kind |
+| P10: no frame is withheld | 4 of 4 | 103 spells, up to 80 s old | C7 and KN31 |
