@@ -876,7 +876,7 @@ The load average was 6 to 29, and the judges of 592001 shared the cores for two 
 | P62: an erased talker's sound leaves the archive | 1 of 2 | 3,352 frames were still there 46 s after a 503, when the sound ended. No client got the talker's past meanwhile. The other room's erasure did take its sound. | ST6 and KN14, as in 592001 |
 | P50, P20: resuming misses nothing | 1 of 4 | In that room the steady client lacked 873 frames, and the reader of history 4,540. None was told of the close. | The same |
 | P42: a stream has an `end`, or is taken over | 1 of 4 | 6 times, in that room | Probably the same; not traced |
-| P7, P45: no gap | 2 of 4 | 2 gaps of 0.26 s at that room's erasures. In a room with no orders, the client that joins late lacked 26.7 and 23.6 s across two takeovers (P7 only). | The first two are probably ST6. **The others were not traced.** |
+| P7, P45: no gap | 2 of 4 | 2 gaps of 0.26 s at that room's erasures. In a room with no orders, the client that joins late lacked 26.7 and 23.6 s across two takeovers (P7 only). | The first two are probably ST6. The others lie before that client joined, at 69 s: on resuming at 140 s it was sent streams of 38 to 43 s, but not the start of their successors. **Why was not traced.** |
 | P13: never 1 dB below the best microphone | 3 of 4 | 77 of 9,215 frames | A7 |
 | P12: a fallback is the best microphone | 2 of 4 | 3 of 176 seconds, the worst by 17.7 dB, all in faults of the radio | Of X4's kind |
 | P10: no frame is withheld | 4 of 4 | 103 spells, up to 80 s old | C7 and KN31 |
