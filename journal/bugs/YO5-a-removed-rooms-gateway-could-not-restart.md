@@ -1,6 +1,6 @@
 # YO5: A removed room's gateway could not restart, so its nodes kept an expired meeting
 
-State: fixed
+State: open
 
 Found by: a tester of the last fixes of orders, on real processes
 
@@ -8,8 +8,8 @@ Found by: a tester of the last fixes of orders, on real processes
 
 **Cause.** [XO6](XO6-a-removed-room-kept-an-expired-meeting.md)'s fix tells the gateway, and only that can tell the nodes.
 
-**Fix.** A gateway that has a ledger on its disk logs the refusal, and starts without the archive.
+**An attempt, which was undone.** A gateway that had a ledger on its disk logged the refusal, and started without the archive. That mended the find.
+But the servers refuse a wrong token in the same words, so a mistyped one no longer gave an error, and that room saved nothing. `tests/field/test_venue.py` demands that error, and hung.
+The servers could keep a login with no rights for a removed room, which would tell the two apart. There was no time for that.
 
-**Cost.** Such a gateway no longer exits on a wrong archive token. It runs as in an outage of the archive.
-
-**Test.** `tests/gateway/test_refused_start.py`
+**Test.** `tests/gateway/test_refused_start.py`, a strict expected failure.

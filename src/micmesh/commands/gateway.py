@@ -31,7 +31,7 @@ from micmesh.devices.multicast import LOBBY
 from micmesh.devices.protocols import Devices
 from micmesh.devices.unix_clock import UnixClock
 from micmesh.gateway.api.fleet import Lobby
-from micmesh.gateway.process import ledger_path, serve
+from micmesh.gateway.process import serve
 from micmesh.protocol.security.keyring import Keyring
 from micmesh.protocol.security.lobby import TO_GATEWAYS, TO_NODES
 from micmesh.protocol.security.roster import Roster, verified
@@ -66,7 +66,7 @@ def run(arguments: argparse.Namespace) -> int:
     radio = stations.open_radio(arguments, keys.roster.gateway, clock.local_s)
     log_as_json(stations.log_level(arguments))
     stations.keep_wifi_awake(arguments)
-    uvloop.run(_try_archive(urls, room, token, _journal_of(key)))
+    uvloop.run(_try_archive(urls, room, token))
     devices = Devices(clock, radio, FolderDisk(_journal_of(key)), stations.log_note)
     lobby = Lobby(lobby_radio, roster_file)
     serving = partial(
@@ -93,20 +93,15 @@ def _read_keys(key: Path, room: str) -> tuple[Keyring, RosterFile]:
     return Keyring(identity, roster), file
 
 
-async def _try_archive(urls: Sequence[str], room: str, token: str | None, journal: Path) -> None:
-    """A refusal will not mend itself. Silence may: after a power cut, the servers start when the gateways do.
-
-    One that has served before starts all the same. Its room may have been removed, and only it can have nodes erase.
-    """
+async def _try_archive(urls: Sequence[str], room: str, token: str | None) -> None:
+    """A refusal will not mend itself. Silence may: after a power cut, the servers start when the gateways do."""
     try:
         await vital.within(Servers(urls, token).summary(room), _REFUSAL_WITHIN_S)
     except OtherFormatError:
         raise
     except (InputError, TimeoutError) as error:
         if "authorization" in str(error).lower():
-            error = InputError(
+            raise InputError(
                 f"the archive refuses the token; check MICMESH_ARCHIVE_TOKEN, and that its --rooms has {room}"
-            )
-            if not ledger_path(journal).exists():
-                raise error from None
+            ) from None
         _log.warning("starting without the archive", extra={"problem": str(error)})
