@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 22
+## Open: 23
 
 | Id | What happened |
 |---|---|
@@ -28,6 +28,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [VN3](VN3-noises-get-nameless-streams.md) | Noises get nameless streams |
 | [WK40](WK40-phones-beside-other-nodes.md) | Phones are not kept in step with other machines' nodes |
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
+| [YO5](YO5-a-removed-rooms-gateway-could-not-restart.md) | A removed room's gateway could not restart, so its nodes kept an expired meeting |
 | [YP5](YP5-named-inputs-after-an-upgrade.md) | After an upgrade, a named input can still get a revoked node |
 | [YS1](YS1-a-backlog-is-put-in-doubt.md) | Sound that a restarted host fetches from before a confirmed stop is put in doubt |
 | [ZL1](ZL1-a-standing-close-closes-a-later-meeting.md) | A close that no gateway got can close a later meeting |
@@ -113,7 +114,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 785
+## Fixed: 784
 
 | Id | What happened |
 |---|---|
@@ -893,7 +894,6 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [YO2](YO2-an-earlier-stop-muted-a-later-meeting.md) | An earlier stop, learnt from the nodes, muted a later meeting |
 | [YO3](YO3-a-close-ended-a-meeting-unmuted-since.md) | A close that stood ended a meeting that had been unmuted since |
 | [YO4](YO4-a-mended-date-skipped-a-gateway.md) | A client that had joined under a wrong date still missed an earlier gateway's meeting |
-| [YO5](YO5-a-removed-rooms-gateway-could-not-restart.md) | A removed room's gateway could not restart, so its nodes kept an expired meeting |
 | [YP1](YP1-a-store-took-other-folders-for-rooms.md) | A server took other folders in its store for rooms |
 | [YP2](YP2-a-join-passed-on-another-nodes-move.md) | A machine's join passed because some other node had been moved |
 | [YP3](YP3-a-soft-answer-was-played-faint.md) | The mix played a soft answer 10 to 24 dB too faint |
