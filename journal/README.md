@@ -5,6 +5,19 @@ rival was built and lost, the file names the commit that still holds it. Figures
 they were measured on; the current ones are in [docs/figures.md](../docs/figures.md). Each page's first line says whether it is
 current, or names the page that replaced it.
 
+## Ten pages to read first
+
+1. [tracker.md](tracker.md): how talkers are found, and why one textbook method beat 163 conditions.
+2. [learned-filter.md](learned-filter.md): the filter that makes the gain.
+3. [filtered-signals.md](filtered-signals.md): what nodes send each other, and how far that is DANSE.
+4. [spent-streams.md](spent-streams.md): what the promise of 1 dB costs, and why it is still missed.
+5. [one-reconciler.md](one-reconciler.md): how the record is made whole.
+6. [stops.md](stops.md): why a mute holds through crashes and splits.
+7. [mirror.md](mirror.md): how a standby takes over within a frame.
+8. [one-ladder.md](one-ladder.md): what a room gives up when it lacks processor time.
+9. [where-the-time-goes.md](where-the-time-goes.md): the whole venue beside its limits.
+10. [peers.md](peers.md): where other methods win.
+
 ## The sound, in the order of its way
 
 | File | What was decided |
@@ -19,7 +32,6 @@ current, or names the page that replaced it.
 | [wide-rooms.md](wide-rooms.md) | One wide sampler draws every training room, and the association net learns by playing the real tracker. |
 | [loudspeakers.md](loudspeakers.md) | Loudspeakers are one source, and their holder is the mouth that is heard before them. The filter needs no source for them. |
 | [holders.md](holders.md) | A rest weighs what would leak in, a mouth is found over its turn, far talkers are told apart by their paths, and a desk goes round the filter. |
-| [purity.md](purity.md) | A guard counts the other sound that its stream has sent, and prices the next leak by it. Backfill, rests and lost frames keep out a voice from loudspeakers. |
 | [first-words.md](first-words.md) | A stream opens with backfill, fetched before it is published; captions show each phrase once. |
 | [codec.md](codec.md) | One DCT and one step a block: the filter needs the waveform, and many coarse signals beat a few fine ones. |
 | [air.md](air.md) | Nodes send in turns, heads ask again for little, and a narrow channel is met with rations. |
@@ -33,9 +45,16 @@ current, or names the page that replaced it.
 | [lone-talker.md](lone-talker.md) | A lone talker loses 4.5 dB to the guard, under 3 to the filter and 0.1 to the codec. No cheap change to the filter helps. |
 | [danse.md](danse.md) | Nodes with several microphones fuse them by relaxed, simultaneous DANSE steps. It converges, and gains little. |
 | [danse-between-groups.md](danse-between-groups.md) | One fused signal from each other group is a setting, with its own weights. It converges, and is 1.4 dB behind using every sender. |
+| [filtered-signals.md](filtered-signals.md) | Members send their signals through the heads' Wiener weights. It saves air, and adds no gain. |
 | [seams.md](seams.md) | A frame with no margin waits for its microphone's next, and room time runs at the mean of the crystals. |
 | [silent-doubles.md](silent-doubles.md) | A stream that may pass for another person's ends, so that it is not silent through their turns. |
 | [bridge.md](bridge.md) | Phones are kept in step and levelled from their sound alone. Chirps would gain nothing. |
+| [one-learned-choice.md](one-learned-choice.md) | One small model foretells each frame's risks, and the cheapest form goes out. It replaces doubts, rests and purity. |
+| [spent-streams.md](spent-streams.md) | A stream that can neither cover a risk nor safely be silent ends. The trials of the learned choice against the hand rules. |
+| [breaking-the-learned-choice.md](breaking-the-learned-choice.md) | A new head took an old stream for spent, and a new coordinator linked a spent one to a stranger. What held, and what was not tried. |
+| [noisy-microphones.md](noisy-microphones.md) | A microphone is noisy only if its own floor drowns its own speech. |
+| [small-rooms.md](small-rooms.md) | With two to four microphones, `separate` decides anew who spoke when. |
+| [changing-rates.md](changing-rates.md) | A file's true rate is followed when it changes partway. |
 
 ## Faults
 
@@ -49,6 +68,7 @@ current, or names the page that replaced it.
 | [tiers.md](tiers.md) | NATS holds the last day, and each server moves older sound to a store of encrypted objects. |
 | [storing-less.md](storing-less.md) | Frames are stored as they were coded, which takes far less room than FLAC. |
 | [exact-decoder.md](exact-decoder.md) | A coded frame gives the same samples on every processor. |
+| [full-servers.md](full-servers.md) | A full server is offered one segment at a time, so that erasing and repair no longer read all that it lacks again and again. |
 | [breaking-the-archive.md](breaking-the-archive.md) | An attempt to make the store and the proxies lose or leak sound. |
 | [holes.md](holes.md) | A stream steps over a moment that only a silent node can have, and a takeover in doubt has no frames. The explorer's latest runs. |
 | [resuming.md](resuming.md) | A client's place in each stream is held against all that is known of it, and plans are paced so that frames show which it has had. |
@@ -57,12 +77,21 @@ current, or names the page that replaced it.
 | [crossed-orders.md](crossed-orders.md) | An order is given again only if it has overruled one that it missed. |
 | [cost-of-orders.md](cost-of-orders.md) | What orders cost in time and in lines, and why they are not half the size. |
 | [proxies.md](proxies.md) | Clients move on between proxies, and a retried order acts once. |
+| [two-paths.md](two-paths.md) | A client reads two proxies at once, and takes the first copy of each event. |
+| [splice.md](splice.md) | The proxy resumes each client at the next gateway, and keeps its connections to gateways open. |
 | [breaking-the-orders.md](breaking-the-orders.md) | An hour's attempt to make those destroy or leak a meeting, and what it found. |
 | [plan-log.md](plan-log.md) | Nodes log the plans and heads who spoke, so a gateway fetches what an outage owes, with its names. |
 | [explorer.md](explorer.md) | Faults that last, a liveness check, and every run of them. |
 | [life.md](life.md) | Seeded stories of whole meetings among wrong dates and restores, what their oracle excuses, and every run of them. |
 | [security.md](security.md) | Every datagram is sealed and bound to room time, which a station takes only from a fresh challenge. |
 | [trust.md](trust.md) | A MAC for each listener on frequent messages and a signature on rare ones, for 6% of airtime and of CPU; and the gateway's signed roster as the only register of nodes. |
+| [room-track.md](room-track.md) | Every moment of listening is saved, as one bare microphone. |
+| [one-reconciler.md](one-reconciler.md) | The settled spans are stored, and one pure function says what the record lacks. |
+| [remarks-under-a-voice.md](remarks-under-a-voice.md) | A remark is linked only if its microphone has mostly its own voice. |
+| [stops.md](stops.md) | A stop stays on each node's disk until a start has lifted it. |
+| [only-a-seal-destroys.md](only-a-seal-destroys.md) | A gateway only adds, reads and withholds. |
+| [positions.md](positions.md) | Every query of the live API is translated into one position. |
+| [unproved-sound.md](unproved-sound.md) | A phone's sound of unproved place or time is saved, and withheld. |
 
 ## Running it
 
@@ -74,9 +103,14 @@ current, or names the page that replaced it.
 | [fused-filter.md](fused-filter.md) | The filter runs on native kernels, with covariances in 16 bits. |
 | [two-heads.md](two-heads.md) | Two nodes filter for the whole room, and cover for each other. |
 | [coordinator-cost.md](coordinator-cost.md) | The tracker's and identity's arithmetic is native. |
+| [crowded-machines.md](crowded-machines.md) | With hundreds of nodes on a machine, the lab gives each the priority of its role. What still makes a venue collapse. |
+| [one-ladder.md](one-ladder.md) | One controller picks how much a starved room does. Priorities by role helped, but were unsafe. |
 | [roles.md](roles.md) | Roles follow each node's speed, link and power, and shedding follows the load. |
 | [native-routine.md](native-routine.md) | A calm node takes its steps in C, and wakes Python for news. |
 | [node-cost.md](node-cost.md) | A node steps only what is due, and opens routine datagrams natively. |
+| [cost-of-a-room.md](cost-of-a-room.md) | A room has no hot spot. A napping partner loses 0.9 dB, and huge pages save little. |
+| [delay.md](delay.md) | A frame's delay by stage. An earlier look by the gateway wins 10 ms, and waits as a patch. |
+| [calm-nodes.md](calm-nodes.md) | Calm nodes skip a little work. Sleeping through others' plans saved too little for its risk, and compiling a node's Python costs a fifth more. |
 | [gateway-cost.md](gateway-cost.md) | A steady gateway wakes seldom, and the lab's relay is in C. |
 | [copier.md](copier.md) | A child of the proxy copies live sound, and decides nothing. |
 | [separate-speed.md](separate-speed.md) | `separate` does less work, on several cores. |
@@ -91,7 +125,12 @@ current, or names the page that replaced it.
 | [erasing-remarks.md](erasing-remarks.md) | An erasure doubts only the nameless remarks that its voice and place do not clear. |
 | [speech-once.md](speech-once.md) | Speech that no head gave to a talker is exported once. |
 | [one-leader.md](one-leader.md) | Only the side of a split with most of the nodes goes on. |
-| [paused-streams.md](paused-streams.md) | Ending a stream between turns was tried, and taken back. |
+| [mirror.md](mirror.md) | A standby mirrors its leader by wire, and takes over within a frame. |
+| [false-takeovers.md](false-takeovers.md) | A twin calls the roll before it takes over, and a leader's beats need no interpreter. |
+| [two-versions.md](two-versions.md) | A station hears the protocol's versions next to its own, and negotiates nothing. |
+| [breaking-the-mirror.md](breaking-the-mirror.md) | What a tester did to the mirror, the splice and the two paths on real processes, and what that found. |
+| [breaking-the-roll-call.md](breaking-the-roll-call.md) | What a tester did to the roll call, the native beats, an old node and the priorities for a crowd. |
+| [breaking-the-ladder.md](breaking-the-ladder.md) | What a tester did to the ladder and the filtered signals on real processes, and why priorities by role were taken back. |
 | [phones-backlog.md](phones-backlog.md) | A device keeps minutes, and sends only what has been answered. |
 | [following.md](following.md) | A recording that slips every few seconds is followed frame by frame, and short files are joined where the sound agrees. |
 | [folders.md](folders.md) | Every track of a folder is read by its content, and the pieces are laid on one timeline. |
@@ -112,6 +151,7 @@ current, or names the page that replaced it.
 | [phones.md](phones.md) | How phones join and send their sound, and every run with real browsers. |
 | [venues-without-root.md](venues-without-root.md) | No program raises its priority. A room's profile is flat, so it stays just over one core. |
 | [the-whole-venue.md](the-whole-venue.md) | All 30 rooms on several machines, with the power of a proxy and of an archive server cut. |
+| [where-the-time-goes.md](where-the-time-goes.md) | The whole venue beside its limits: what machines and roles do and wait for, and why the last rooms are last. |
 
 ## Measuring it
 
@@ -143,6 +183,8 @@ current, or names the page that replaced it.
 | [feature-times.md](feature-times.md) | Each feature is timed through each interface, and the process that cuts clips is kept. |
 | [quick-tests.md](quick-tests.md) | Which tests `make test` runs, and how the slow ones share the cores. |
 | [old-words.md](old-words.md) | The words of the pages up to version 0.2. |
+| [ci-lanes.md](ci-lanes.md) | CI's lanes, and how its workers are kept apart. |
+| [stalls.md](stalls.md) | Tests on the real clock have the machine in turn, and are tried on one that stalls. |
 
 ## Replaced
 
@@ -162,18 +204,20 @@ These designs are gone. Their pages still say what was tried, and why.
 | [protection.md](replaced/protection.md) | The keepers acknowledge a fallback ahead of need, and repairs go only to speech. The gateway's own deafness sets the floor. |
 | [saving.md](replaced/saving.md) | Four keepers overhear and sync every frame, ahead of an archive on JetStream. |
 | [peers.md](replaced/peers.md) | The peers of version 0.2 got perfect clocks, no loss and the truth's help, and were tuned in tidy rooms. |
+| [purity.md](replaced/purity.md) | A guard counts the other sound that its stream has sent, and prices the next leak by it. Backfill, rests and lost frames keep out a voice from loudspeakers. |
+| [sure-streams.md](replaced/sure-streams.md) | A stream is silent only while it is sure of its talker. |
+| [paused-streams.md](replaced/paused-streams.md) | Ending a stream between turns was tried, and taken back. |
+| [unsure-streams.md](replaced/unsure-streams.md) | A stream that has to mute a doubt ends. |
 
 ## Rules that came of the bugs of 0.4
 
 | File | What was decided |
 |---|---|
-| [catalogued-texts.md](catalogued-texts.md) | urrent.*. |
-| [checked-dates.md](checked-dates.md) | urrent.*. |
+| [catalogued-texts.md](catalogued-texts.md) | A server catalogues its corrections. |
+| [checked-dates.md](checked-dates.md) | What checks a new leader's date after a power cut. |
 | [corrections.md](corrections.md) | Corrections belong to the sound. |
-| [libraries.md](libraries.md) | urrent.*. |
-| [owed-speech.md](owed-speech.md) | urrent.*. |
-| [second-copy.md](second-copy.md) | urrent.*. |
-| [slow-servers.md](slow-servers.md) | urrent.*. |
-| [sure-streams.md](sure-streams.md) | urrent.* It follows [purity.md](purity.md).. |
-| [unsure-streams.md](unsure-streams.md) | A stream that has to mute a doubt ends. |
+| [libraries.md](libraries.md) | What the archive assumes of obstore, S3 and NATS. |
+| [owed-speech.md](owed-speech.md) | Speech that no stream has carried is owed. |
+| [second-copy.md](second-copy.md) | Which frames wait for a second copy. |
+| [slow-servers.md](slow-servers.md) | Only upkeep waits for a slow server. |
 | [who-may-take-an-order.md](who-may-take-an-order.md) | Who may take an order. |

@@ -1,4 +1,4 @@
-*Current. Commit ba10867 has its scripts, in `benchmarks/clearer_members`.*
+*Current, but for its prices: [spent-streams.md](spent-streams.md) has newer ones. Commit ba10867 has its scripts, in `benchmarks/clearer_members`.*
 
 # A knock at the reference is left to a clearer member
 

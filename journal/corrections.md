@@ -51,3 +51,15 @@ These are all of its runs since TR15's fix, on three cores that other tests shar
 | 61009 | only kills | 703f34fe | Clean |
 | 61010 | one store | the same, and two small changes elsewhere | Clean |
 | 61011 | | the same | TR16 again, which stays partly open |
+
+Five more fresh seeds ran once each, on two cores, with TR16's postponing but before its fix for two runs at once. Two were clean. The causes are read from the records, and none was replayed.
+
+| Seed | Result |
+|---|---|
+| 671001 | 686 reads and 5 searches were flagged, of which only the first 60 were printed. Those reads name two lines. For one, another run had read the same moment, and editors went on correcting both ids. A correction belongs to the sound, so the later one holds, while the script judges each id alone. The other line and the searches look the same, and were not traced. |
+| 671002, 671005 | Clean |
+| 671003 | One moment has two lines, both of one run. A newcomer's first sentence is on a nameless stream, and its last 0.8 s on another talker's, whose head took it for theirs. That is a wrong estimate, and not TR16. |
+| 671004 | It stopped before its report. After an erasure's first doubt was settled, nine more covered another talker's speech, and the transcript was refused until those were settled too. |
+
+Seed 671001 ran again, with every read kept. The script flagged 324 reads and 4 searches. Judged by sound, so that a correction of any reading of a line's moments counts, all of them were right. So the script is wrong to judge each id alone.
+After the erasure that run's transcript was called lacking, while one archive server did not answer. That was not traced.

@@ -64,7 +64,7 @@ makes some 2,000 steps a second, each on cold caches. Not built, since each woul
 sending a member's sketches with its signal, announcing audible frames together, and a coarser grid of wake-ups.
 
 ## Past the limit: fewer heads
-The order in which a room sheds work is in [docs/internals/overload.md](../docs/internals/overload.md#slow-heads).
+The order in which a room sheds work is in [docs/internals/overload.md](../docs/internals/overload.md#the-ladder).
 It comes from these runs on virtual time, one of each, with the limits forced. A few late frames can move one run's gain
 by 2 dB, so only the order is to be trusted.
 

@@ -1,4 +1,4 @@
-*Current, but [clearer-member.md](clearer-member.md) has newer prices and a fourth option.*
+*Current for the risk head.* [one-learned-choice.md](one-learned-choice.md) replaces its rests and prices, and [clearer-member.md](clearer-member.md) adds a fourth option.
 
 # A guard that is calibrated on the mesh
 

@@ -263,3 +263,6 @@ Time allowed 595 of them, on 4c7634eb, with all 30 real ones. **Three broke.**
 | 600030, episodes and redundant | 20 frames were kept after their expiry. | As 500535 |
 | 600333, episodes and redundant | 5 frames were destroyed on a keeper. | By its steps, as 501627 |
 | 600288, redundant | 146 frames were kept after a close that was answered with 200. | [O366](bugs/O366-a-close-whose-giver-lost-its-folder.md), since fixed for this story |
+
+After [SB1](bugs/SB1-what-a-stolen-gateway-can-still-destroy.md)'s and [ZL1](bugs/ZL1-a-standing-close-closes-a-later-meeting.md)'s fixes, 140 fresh stories were played: plain ones from seed 972000, and with two proxies from 973000, 974000 (episodes) and 975000 (answers).
+One broke a promise, as it does without those fixes: [DS1](bugs/DS1-a-deletion-shrinks.md).

@@ -1,4 +1,4 @@
-*Current.*
+*[One reconciler](one-reconciler.md) has replaced its marks, time limits and thresholds. The rule for what is carried stands.*
 
 # Speech that no stream has carried is owed
 

@@ -1,4 +1,4 @@
-*Current.*
+*Current,* but for live connections: see [two-paths.md](two-paths.md).
 
 # Several proxies
 

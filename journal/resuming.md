@@ -1,4 +1,4 @@
-*Current.*
+*Current. [Positions](positions.md) have since replaced `bookmark.py`.*
 
 # What a resumed client is owed, and how the gateway finds out
 

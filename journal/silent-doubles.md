@@ -1,4 +1,4 @@
-*Current.* It follows [purity.md](purity.md) and [shared-places.md](shared-places.md).
+*Current.* It follows [purity.md](replaced/purity.md) and [shared-places.md](shared-places.md).
 
 # Streams that pass for somebody else's
 

@@ -34,24 +34,26 @@ Seed 880001's storm was judged by `micmesh check`, and none of its three worst s
 To escape that, a rest would have to stay shut at every doubtful onset, or stay open once it had opened. The first misses real onsets, and the second makes the stream the neighbour's in earnest. The checks are as they were, and these misses count.
 Panel 6136's 45 are alike: a new stream's backfill has the amplified presenter, and is 57% of its sound.
 
-**A better guard** was then built for the longest runs, in which another voice had outweighed a stream's own talker. [purity.md](../purity.md) has it. In 19 fresh rooms it lowered the leak and not the misses: 617 against 603, of which 539 were in two panels ([P60](P60-a-talker-who-broke-in-was-muted.md), [P61](P61-neighbours-behind-a-roving-microphone.md)).
+**A better guard** was then built for the longest runs, in which another voice had outweighed a stream's own talker. [purity.md](../replaced/purity.md) has it. In 19 fresh rooms it lowered the leak and not the misses: 617 against 603, of which 539 were in two panels ([P60](P60-a-talker-who-broke-in-was-muted.md), [P61](P61-neighbours-behind-a-roving-microphone.md)).
 It does not help a talker who has two streams, of which the filter feeds one, nor a stream whose backfill is mostly a neighbour with no loudspeakers.
 
-**Open:** those two; the first half second after a change of seats; doubles behind loudspeakers, for which no doubt is listed; an onset in a head's spell of loss; a head that has just taken over under overload, and loses its talker for a second (13 misses in seed 880001, not reproduced); and the risks that the guard takes.
+**Open, under the hand rules:** those two; the first half second after a change of seats; doubles behind loudspeakers, for which no doubt is listed; an onset in a head's spell of loss; a head that has just taken over under overload, and loses its talker for a second (13 misses in seed 880001, not reproduced); and the risks that the guard takes.
 Two attempts on the doubles failed ([the figures](../fixes.md#the-fifth-batch)). The association net was trained further on rooms with loudspeakers or few nodes: in 11 others it had 31 doubles for 37, but lost 0.3 dB.
 That was with 21 rooms, where its first training had some 400. And the worst run in a replay of 21 rooms, 51 of their 109 misses, was a double that was born of half a second behind a roving microphone, and so had too short a voiceprint to doubt anything.
 Letting such a voiceprint doubt saved no miss. At shorter odds it saved 22, all in that stream, for 15% more intrusion over all rooms. The risks have a price: in a replay of 19 rooms, `--caution 2.25` saved 9 misses of 89 for 0.3 dB.
 
-**Test.** `tests/node/test_head.py::test_a_stream_that_is_about_to_change_seats_carries_its_microphone_and_not_its_old_seats_voice`, `tests/dsp/test_guard.py::test_a_head_that_has_not_heard_its_talker_takes_no_more_risk_for_a_loud_sound`
-and the one after it, and `tests/dsp/test_tracker.py::test_a_track_leaps_to_another_place_only_once_that_has_been_heard_twice`.
+**Test.** `tests/node/test_guessing_head.py::test_a_stream_carries_its_microphone_while_its_person_speaks_at_another_track`, `tests/dsp/test_choice.py`, `tests/node/test_spent_streams.py`,
+and `tests/dsp/test_tracker.py::test_a_track_leaps_to_another_place_only_once_that_has_been_heard_twice`.
 `tests/audit/test_changed_seats.py::test_the_same_recording_keeps_the_1_db_promise_as_twins_and_as_one_person_who_changes_seats` (an expected failure): one recording has 0 misses as twins, and 27 as one person, where it had 85.
 
 **Cost.** [The paired rooms](../fixes.md#the-second-batch) have the figures.
 
-**Later,** streams were made to [mute only while they are sure of their talkers](../sure-streams.md), which also traces KN29. In 60 fresh rooms misses went only from 594 to 568. That page lists the kinds that are left.
+**Later,** streams were made to [mute only while they are sure of their talkers](../replaced/sure-streams.md), which also traces KN29. In 60 fresh rooms misses went only from 594 to 568. That page lists the kinds that are left.
 
-**Later still,** a stream that can be neither silent nor open [ends until its talker speaks](../paused-streams.md). That holds under loudspeakers. In 60 fresh rooms misses went from 696 to 348, which is about 1 frame in 500. That page has the kinds that are left, with what was tried for each.
-The pauses were [taken back](../paused-streams.md#taken-back), and the changes to the guard stay.
+**Later still,** a stream that can be neither silent nor open [ends until its talker speaks](../replaced/paused-streams.md). That holds under loudspeakers. In 60 fresh rooms misses went from 696 to 348, which is about 1 frame in 500. That page has the kinds that are left, with what was tried for each.
+The pauses were [taken back](../replaced/paused-streams.md#taken-back), and the changes to the guard stay.
 
-**Now** [a stream that has to mute a doubt ends](../unsure-streams.md). The tests are in `tests/node/test_unsure_streams.py`. So does one that [a louder neighbour would outweigh](../unsure-streams.md#a-louder-neighbour), which took one room from 1,019 misses to 149, at no cost in gain.
-What is left is the first second from a new place, a backfill that is largely a neighbour's, and the muted frames before such an end (an expected failure in `tests/dsp/test_guard.py`).
+**Then** [a stream that had to mute a doubt ended](../replaced/unsure-streams.md). So did one that [a louder neighbour would outweigh](../replaced/unsure-streams.md#a-louder-neighbour), which took one room from 1,019 misses to 149, at no cost in gain.
+
+**Now** [one learned choice](../one-learned-choice.md) replaces all those rules, and [a stream that is spent ends](../spent-streams.md). In 27 fresh rooms it missed 132 times against 1,101, which is 1 frame in 600.
+By the checker, 87 of those are of identity, 28 the filter's and 17 silenced. In replays most are the first words from another track, or from none. The long runs that are left come of a jam under loudspeakers, whose fallbacks no head counts, and of first words that were another's.

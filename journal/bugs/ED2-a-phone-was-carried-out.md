@@ -19,8 +19,11 @@ Two guesses at why a test's other room matched were wrong. Its echoes are short,
 
 **Cost.** A phone that rustles in a silent room is out until the next common sound.
 
-**What is left.** Up to about 2 s pass before the bridge can know, and for a party, until somebody speaks in the room. A room of two phones cannot tell which has left.
-No bridge can mend those. A phone that alone hears speech gives the same samples whether that is a remark beside it on the table or a voice in the corridor, and a frame is due in 250 ms. With two phones, either history fits both.
+**Withholding.** What a phone gave before the bridge could know is now withheld afterwards if it may be speech, and for a party all since the phones were last together. Two phones that hear different talk are both saved and withheld. [The decision](../unproved-sound.md) has the rules.
+
+**What is left.** Live clients have had that sound. Up to about 2 s pass before the bridge can know, and for a party, until somebody speaks in the room. A room of two phones cannot tell which has left.
+Sound alone cannot settle those with certainty. A phone that alone hears speech gives the same samples whether that is a remark beside it on the table or a voice in the corridor, and a frame is due in 250 ms. With two phones, either history fits both.
+But 2 s is no bound: it comes from comparing whole seconds. Shorter segments would decide sooner and err more often, and a phone's motion sensor would show it lifted before it reached the door. Neither was tried.
 
 **Test.** `tests/bridge/test_mishaps.py`, with a strict expected failure for the first seconds, and `test_absent_phones.py`.
 

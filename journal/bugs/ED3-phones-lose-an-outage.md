@@ -15,8 +15,10 @@ Found by: a tester of phones and files, at 7da82d50
 **Stalls.** A device gave up its backlog at any stall of 0.3 s. It now does so only if its count has not made the stall up by its next report, to within 0.2 s. A stall with no lost sample is no different from an outage.
 A first version reported as soon as it was within 0.1 s, and the property test caught 30 ms of a mute being sent.
 
-**What is left.** A device gives up its backlog if it loses samples in a stall, since the bridge would misdate all that came before, or if it reloads. A phone that was joining has none. The export then [says so](UC7-a-hosts-restart-lost-its-devices-speech.md).
-To keep that sound, a report would have to name each stall and its length. That was not tried. `test_nor_does_that_lose_what_came_before_it` is a strict expected failure.
+**Stalls that lose samples.** A device gave up its backlog, since the bridge would have misdated all that came before. Its count now skips the lost time, so every sample keeps its date. A backlog that no other phone bears out is saved and withheld, where it was dropped. [The decision](../unproved-sound.md) has the options.
+
+**What is left.** A page that reloads loses its backlog, as does a phone that never comes back: that sound was only in its memory. To store it on the phone would leave a meeting's sound where no erasure reaches, unless it were sealed with a key that only the host keeps. That is possible, and not built. A phone that was joining has none. The export then [says so](UC7-a-hosts-restart-lost-its-devices-speech.md).
+`test_nor_does_a_reload` is a strict expected failure.
 About 0.4 s are left out on either side of a mute that a device missed.
 
 **Test.** `tests/phones/test_outage.py`, `test_backlogs.py`, `test_twins.py`, and `tests/node/test_owed_by_a_bridge.py`.

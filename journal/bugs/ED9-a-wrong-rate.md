@@ -17,3 +17,4 @@ Found by: a tester of phones and files, at 7da82d50
 **Rerun.** The tester's script no longer showed it.
 
 It was later amended: see [FW1](FW1-good-files-are-sped-up.md).
+A rate that changes partway was missed until [RI3](RI3-a-rate-that-changes-partway.md).

@@ -13,6 +13,6 @@ between words, and a head with few microphones ignored its own `active`.
 A first form stopped the bound for every head, and held a doubt for 1 s. That filled resting streams with a hall's loudspeakers.
 A head that has forgotten its talker's level, as with a new reference, counts as new again. No other head's bound rises over 15%.
 
-**Test.** `tests/dsp/test_guard.py::test_a_new_head_does_not_mute_a_frame_whose_risk_it_puts_over_the_documented_bound`, and those after it.
+**Test.** The rule that mended it went with [the learned choice](../one-learned-choice.md). `tests/dsp/test_choice.py::test_a_new_head_does_not_take_an_old_stream_for_one_that_has_said_nothing`, and the one after it, now cover a new head.
 
 **Cost.** More of other voices leaks in between turns. [The paired rooms](../fixes.md) have the figures.

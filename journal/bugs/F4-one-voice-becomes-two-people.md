@@ -24,4 +24,4 @@ The expected failure is `tests/dsp/test_talkers.py::test_one_voice_that_sounds_a
 **Cost.** Twins who never speak at once come to share a stream, and may be linked; in a script that happened from a match of e^3. People who only sound alike leak into each other's streams. [The paired rooms](../fixes.md#the-second-batch) have the figures.
 
 **No rule can pass that test with today's embeddings.** It has the very inputs of `::test_two_alike_voices_that_take_turns_in_their_own_seats_keep_their_streams[2--9]`, and the opposite answer. Two streams for one person are the lesser wrong.
-Asking only e^5 once both had said 10 s broke that other test, and changed none of 15 replayed rooms ([the figures](../unsure-streams.md#identity)). A better speaker net is what is left to try.
+Asking only e^5 once both had said 10 s broke that other test, and changed none of 15 replayed rooms ([the figures](../replaced/unsure-streams.md#identity)). A better speaker net is what is left to try.

@@ -15,12 +15,12 @@ It names every node, so it is held to the best of them all. The guard foretold 2
 
 Marking them was then tried in the whole mesh (dc5cd724), in seven pairs of real-day rooms. No room had such a miss on either side. In the four without loudspeakers, degraded frames
 went from 173 to 228, leak rose by 0 to 6.7 dB and gain fell by 0.3 to 4.1 dB, which is within what chance does to a room. The frame after a marked end is one more of the bare microphone. In the three with them, rests seldom open, and degraded frames went from 115 to 116.
-In 28 rooms with [the present guard](../purity.md) or an early form of it, 3 passthroughs missed in 67,208 checked frames, two of them at rest, and up to 312 ends would have been marked. So it was taken back.
+In 28 rooms with [the present guard](../replaced/purity.md) or an early form of it, 3 passthroughs missed in 67,208 checked frames, two of them at rest, and up to 312 ends would have been marked. So it was taken back.
 
-**Test.** `tests/dsp/test_guard.py::test_a_loud_passthrough_has_fragile_ends_though_the_head_takes_its_talker_for_another`. The rest is
-`tests/dsp/test_guard.py::test_a_loud_rest_that_opens_on_its_risk_alone_has_fragile_ends`.
+**Test.** `tests/dsp/test_guard.py::test_a_loud_passthrough_has_fragile_ends_though_the_filter_takes_its_talker_for_another`. A rest that opens on its risk alone
+is now marked degraded: `tests/dsp/test_choice.py::test_a_microphone_that_probably_carries_somebody_else_is_marked_and_the_persons_own_is_not`.
 
 **Cost.** By that replay, up to three more degraded frames in a room's two minutes.
 
 **Later,** the marking was put back, except where the loud sound is taken for another's amplified voice. The second test now passes.
-With it and [other changes](../sure-streams.md#fresh-rooms), 20 board rooms leaked -22.0 dB for -26.6, and degraded 1.3% for 1.1%. That is probably this fix's cost, but it was not measured alone.
+With it and [other changes](../replaced/sure-streams.md#fresh-rooms), 20 board rooms leaked -22.0 dB for -26.6, and degraded 1.3% for 1.1%. That is probably this fix's cost, but it was not measured alone.

@@ -10,6 +10,6 @@ Found by: a tester of the fixes of dates and saving, with real processes.
 
 **Fix.** Only the readings of a leader that has published sound count.
 
-**Cost.** None.
+**Cost.** None. A room that listens is not idle, even if nobody speaks: its sound is recorded under that date.
 
 **Test.** `tests/gateway/test_power_cuts.py::test_a_date_that_was_ahead_while_nothing_was_recorded_is_mended_by_a_power_cycle`.

@@ -23,11 +23,15 @@ Every node gets the same samples at the same times, and nodes make no sound of t
 *One card's delay:* while one talker has spoken, or two, a microphone can be moved 1.7 m further from both, along a hyperbola, with a card that is 5 ms prompter and more gain. Where echoes are weak its speech is the same, and its right dates
 differ by 5 ms. Talkers at more places would narrow that, but only after frames have gone out, and each correction would make a stream jump. An attempt to fit again failed before it reached the mesh. In 15 rooms of a real day, 24 seconds of sound left errors of 6.4 ms, against 6.9 after three.
 Of the pairs among a talker's four nearest nodes, 2.9% would still jump by more than the promise allows, against 7.6%. So it would not keep the promise, and every stream would jump or end for it once.
+*What that does not prove.* The first argument needs nodes that only listen. A phone has a loudspeaker, and a chirp's round trip would bound its delay from above. That is not built.
+The second covers errors of some milliseconds. A card that is 34 ms late would have to lie 12 m further off, so to miss it in a small room is a wrong estimate, which a better one could mend.
 An operator who knows the delays gives them as `--card-delay-ms`, and then nothing is guessed. [clocks.md](../clocks.md) has what is left in ten rooms.
+
+**Frames say so.** A survey is a guess even when it finds no delay, so every frame has `date_unproved` unless its reference's delay was given (`tests/phones/test_unproved.py`).
 
 **Test.** The expected failures `tests/lab/test_sound.py::test_frames_of_late_sound_cards_say_when_they_were_captured[aspen-34]` and
 `tests/node/test_card_survey.py::test_late_cards_are_found_closely_enough_for_a_stream_to_change_its_reference`
 
 **Cost.** One option of `micmesh node`. It is the only remedy for a delay that all cards share.
 
-**Splicing only at a measured lag was built, and failed** ([the figures](../unsure-streams.md#splices-at-a-measured-lag)). In six rooms it took jumps from 19 to 5, but wrong links from 0 to 8, and misses of 1 dB from 2 to 95.
+**Splicing only at a measured lag was built, and failed** ([the figures](../replaced/unsure-streams.md#splices-at-a-measured-lag)). In six rooms it took jumps from 19 to 5, but wrong links from 0 to 8, and misses of 1 dB from 2 to 95.

@@ -23,4 +23,4 @@ The expected failure is `::test_prompt_microphones_that_all_stand_seven_metres_a
 
 **Cost.** Late cards that join a larger room of prompt ones are taken to be prompt. Of 90 small rooms with a desk and late cards, 29 are found, where 43 were.
 
-Splicing only at a measured lag would have kept such a room's streams from jumping. [That attempt failed](../unsure-streams.md#splices-at-a-measured-lag), in rooms whose cards were late.
+Splicing only at a measured lag would have kept such a room's streams from jumping. [That attempt failed](../replaced/unsure-streams.md#splices-at-a-measured-lag), in rooms whose cards were late.

@@ -35,4 +35,4 @@ The expected failure is `tests/dsp/test_talkers.py::test_a_leavers_stream_gives_
 
 **Cost.** If that stream's talker comes back, they get a new stream. It is linked only if 70% of the old one was theirs. Halls in which two people share a place were not played again.
 
-**Believing a stranger sooner was then tried, and failed** ([the figures](../unsure-streams.md#identity)). With a new stream once the holder has under 30%, the expected failure passes. But a leak then takes a talker's seat, and six crowded rooms had 11 ghosts for 4, and no fewer misses. At 10% the leak still does, and the test still fails.
+**Believing a stranger sooner was then tried, and failed** ([the figures](../replaced/unsure-streams.md#identity)). With a new stream once the holder has under 30%, the expected failure passes. But a leak then takes a talker's seat, and six crowded rooms had 11 ghosts for 4, and no fewer misses. At 10% the leak still does, and the test still fails.

@@ -20,8 +20,8 @@ The expected failure is `tests/dsp/test_guard.py::test_a_presenter_whom_the_filt
 
 **Cost.** That person's next words open another stream, under another name. If they are spoken over the loudspeakers again, their first second or two are not in it, as with any newcomer.
 
-**Later,** such a stream was made to [carry its microphone until it ends](../sure-streams.md#what-is-left), since it may be the presenter's double. That makes this bug worse for a real remark of under 2 s: about 2 s of the presenter follow it, with a low `active`.
+**Later,** such a stream was made to [carry its microphone until it ends](../replaced/sure-streams.md#what-is-left), since it may be the presenter's double. That makes this bug worse for a real remark of under 2 s: about 2 s of the presenter follow it, with a low `active`.
 
-**That was undone.** Such a stream mutes the presenter again, and 0.4 s after its talker's last word it [ends until its talker speaks](../paused-streams.md). A presenter whom the filter gives to a questioner can still open a short stream under the questioner's name.
+**That was undone.** Such a stream mutes the presenter again, and 0.4 s after its talker's last word it [ends until its talker speaks](../replaced/paused-streams.md). A presenter whom the filter gives to a questioner can still open a short stream under the questioner's name.
 
-**Since then,** streams [no longer pause](../paused-streams.md#taken-back), and the tests of pauses have gone with them.
+**Since then,** streams [no longer pause](../replaced/paused-streams.md#taken-back), and the tests of pauses have gone with them.

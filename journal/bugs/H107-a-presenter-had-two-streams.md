@@ -18,6 +18,6 @@ The expected failure is `tests/dsp/test_talkers.py::test_a_presenter_who_sounds_
 
 **Cost.** Somebody who sounds like a holder, and has never spoken at once with them, gets a new, linked stream at each turn.
 
-**Later,** a double [ends until its talker speaks](../paused-streams.md), 0.4 s after the voice has left it. Keynote 7103 had 78 misses in one, and now has none there.
+**Later,** a double [ends until its talker speaks](../replaced/paused-streams.md), 0.4 s after the voice has left it. Keynote 7103 had 78 misses in one, and now has none there.
 
-**Since then,** streams [no longer pause](../paused-streams.md#taken-back), and the tests of pauses have gone with them.
+**Since then,** streams [no longer pause](../replaced/paused-streams.md#taken-back), and the tests of pauses have gone with them.

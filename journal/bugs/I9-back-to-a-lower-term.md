@@ -16,13 +16,13 @@ A proxy that restarted forgot the highest term, and followed the older leader: s
 It now writes the term and its gateway to `leaders.json` before it follows them. If that file is lost too, the older leader still gives way once it reaches
 the archive, where its successor has left its term.
 
-**Open:** with neither the file nor the archive, the proxy follows the older leader, so epochs can fall. No fix is possible that serves the room: nothing that knew of the
+**What this first fix left:** with neither the file nor the archive, the proxy follows the older leader, so epochs can fall. No fix is possible that serves the room: nothing that knew of the
 successor is within reach, so the proxy sees what it would at its first start beside a dead standby.
 
 **Test.** `tests/proxy/test_leaders.py::test_a_gateway_that_goes_on_behind_a_lost_successor_is_told_to_give_way_and_is_followed_only_afterwards` and
 `tests/field/test_site_splits.py::test_epochs_do_not_fall_when_the_proxy_loses_the_newer_leader`.
 `tests/proxy/test_leaders.py::test_a_proxy_that_restarts_does_not_follow_a_gateway_that_goes_on_behind_a_lost_successor` shows whom the proxy follows, and has no client.
-The expected failure is `tests/proxy/test_leaders.py::test_a_proxy_that_has_lost_its_file_does_not_follow_a_gateway_behind_a_lost_successor`.
+`tests/proxy/test_leaders.py::test_a_proxy_that_has_lost_its_file_does_not_follow_a_gateway_behind_a_lost_successor` is an expected failure, which now counts under [T11](T11-a-stream-goes-on-after-its-takeover.md).
 
 **Cost.** One more takeover, which made clients wait 10 s in one play, and one new request from the proxy to a gateway. Each takeover waits for one synced file, and for at most 0.5 s.
 
@@ -33,5 +33,5 @@ A resuming client's stream ids do show the newer term. A gateway with a lower on
 
 ## Leading on evidence
 
-The older leader is on the smaller side, and [now publishes nothing there](../one-leader.md). Once its successor has died, it starts again with a higher term. So whom the proxy follows no longer matters, and the test of that has given way to
+The older leader is on the smaller side, and [now publishes nothing there](../one-leader.md). Once its successor has died, it starts again with a higher term. So whom the proxy follows matters only after ten minutes. That is shown by
 `tests/gateway/test_split_rooms.py::test_a_leader_in_a_minority_does_not_go_on_behind_a_successor_that_has_died`. A split of over ten minutes is [T11](T11-a-stream-goes-on-after-its-takeover.md).

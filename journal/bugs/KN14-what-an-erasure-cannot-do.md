@@ -6,7 +6,7 @@ Also: WK12, WK17, WK18, WK38, WK42
 
 Found by: a reader of the journal and the documents
 
-None is fixed. Where the last column gives no proof, a fix may exist, and none was written.
+These are left. Where the last column gives no proof, a fix may exist, and none was written.
 
 | Id | The limit | Test | Why it stays |
 |---|---|---|---|
@@ -17,9 +17,15 @@ None is fixed. Where the last column gives no proof, a fix may exist, and none w
 | WK12 | A deleted meeting leaves its streams' ids and ends. | Not run | They have no sound and no text. |
 | WK17 | Up to two frames between a stop's floor and its ceiling are withheld, with no doubt. | `tests/orders/test_limits.py`; expected failure with a delay of 0.11 s, and none without | They cannot be served: a mute at the floor with a slow request, and one at the ceiling with a slow reply, give the same messages. A doubt at every such mute would ask a person what nobody can know. |
 | WK18 | A node erases its own sound only where the leader can place the moments. | The same file; expected failure | Elsewhere it might erase unsaved sound of another time. The node drops all of it 10 s after a leader has caught up. |
-| WK38 | A stream that every server has lost can pass for erased (X83). | The same file; expected failure | It needs all copies and summaries gone. The ledger's `Voice` has the stream's start, and could tell; that was not tried. |
 | WK38 | An outage's speech can be filed under an earlier meeting (O351). | Not run | It is withheld and in doubt, so nothing is lost or shown. The third part was [KN15](KN15-a-close-as-the-clocks-go-back.md). |
 | WK42 | An erased talker's voiceprint stays in the room until the close. | `tests/node/test_muting.py`; expected failure | By that voiceprint an earlier stream of theirs, which is recognised only later, is put in doubt. Forgetting it would serve that stream. |
 
-An erasure also waits until saving has caught up. In another run of the promise check, seed 581003, that was why two did not end: 111 of 144 logged waits, and none for a silent server.
-In a replay on virtual time, each new gateway searched an outage again from its start, at about 0.8 s a second, and was replaced before it had finished. That is not fixed either.
+An erasure also destroys only once saving has caught up. In another run of the promise check, seed 581003, that was why two did not end: 111 of 144 logged waits, and none for a silent server.
+Since [ST6](ST6-an-erasure-waits-for-the-second-look.md), the other talkers' earlier speech is served meanwhile.
+
+## Fixed: lost sound passed for erased (WK38)
+
+A stream of which every server had lost every segment was called `deleted` if it would have fitted into any erasure of the 45 minutes before its takeover ([X83](X83-erased-frames-called-damaged.md)).
+It is now dated by its `Voice` in the ledger, which has its start, or by its successor's first frame. A deleted meeting lists no streams, and its own count as deleted. With no such evidence the stream is `damaged`.
+So an erased stream that no meeting lists, and of which no gap was kept, can be called damaged: that is the cautious answer.
+`tests/archive/test_erased_before_a_takeover.py` has both sides.

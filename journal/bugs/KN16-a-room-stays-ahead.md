@@ -21,3 +21,11 @@ So any date that is true in one column is false in the other. Refusing is the on
 Only a word from outside can settle it. An order to begin a new calendar would be one; it needs a number in every page and id, and was not built. Today that word is to leave the gateways off, as the alarm's guide says.
 
 **Test.** `tests/gateway/test_calendar.py::test_a_room_whose_clock_was_ahead_dates_sound_truly_once_that_is_mended` is an expected failure.
+
+**Since the room track,** a silent room that listens records too, so it also keeps the error. That was mended by a power cycle at f19b7a90 ([FS2](FS2-an-idle-rooms-wrong-date-stayed.md)). FS2's test in its old form is an expected failure.
+
+**A second reader** found one gap in the proof. The two columns can differ: the kernel knows whether NTP has set its clock, and a clock that boots behind has not been set. That is a word from outside, which needs no person.
+It would tell a gateway that the room's dates are wrong, but not let it go back, since pages, terms and epochs are ordered by date. So it needs the new calendar too.
+
+The silent room is no easier. By reading, what holds its date is the sound on the nodes' disks, which is dated ahead and which no tracker has settled (`ClockWitnesses.least_behind_s`).
+To ignore that would also ignore a first remark that a power cut left only there, and date new speech over it. So neither was changed.

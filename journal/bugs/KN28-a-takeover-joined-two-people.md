@@ -25,9 +25,9 @@ A room of one microphone is excepted, since no head can judge it. A plain link i
 
 **Cost.** More degraded frames in a stream's first second, and in the rests after a takeover.
 
-**Later,** three fresh storms had 46 takeovers, none of which changed its talker by the checker, and no jump ([the figures](../paused-streams.md#under-faults)). A fourth, with a roving microphone, had one that did, as it had at 92963b18. The expected failure is `tests/gateway/test_resting_takeover.py`.
+**Later,** three fresh storms had 46 takeovers, none of which changed its talker by the checker, and no jump ([the figures](../replaced/paused-streams.md#under-faults)). A fourth, with a roving microphone, had one that did, as it had at 92963b18. The expected failure is `tests/gateway/test_resting_takeover.py`.
 
-**Since [unsure streams end](../unsure-streams.md#under-faults)** and [VN1](VN1-a-new-coordinator-heard-every-track.md) is fixed, that fourth storm has no such takeover, where a3792274 had three. Three fresh ones had none in 49, though one had a wrong link.
+**Since [unsure streams end](../replaced/unsure-streams.md#under-faults)** and [VN1](VN1-a-new-coordinator-heard-every-track.md) is fixed, that fourth storm has no such takeover, where a3792274 had three. Three fresh ones had none in 49, though one had a wrong link.
 
 **Two attempts on the expected failure failed.** Each used the head's logged `active`, below 10%, to know a rest. The room had 12 nodes and 4 talkers, and its gateway was killed for 3 s every 11 s (seed 8701, 45 s, 8 takeovers).
 
@@ -39,3 +39,5 @@ A room of one microphone is excepted, since no head can judge it. A plain link i
 
 By chain, none had a wrong link. Neither was kept, since each breaks the third promise: a successor may have no gap, and a late frame must be its microphone, which has whoever spoke.
 So no fix is possible while a resting stream is taken over. To end it instead, and link its talker's next turn, was not built.
+
+**It is still seen** under a presenter, [with the hand rules and with the learned choice](../breaking-the-learned-choice.md): once each in five faults of the gateways. Those two were not traced, so they may have another cause.

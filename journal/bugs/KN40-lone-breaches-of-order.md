@@ -11,6 +11,6 @@ Also: WK19
 **Cause.** Not known. The only lone jumps that have been traced were [the checker's](KN36-jumps-behind-noise-gates.md).
 
 **Fix.** None. None of 132 runs of fresh rooms had such a breach, at 7da82d50 or later. Rooms 5113, 7821 and 8602 were not played again, since any change of the code sends a room down another path.
-[Splicing only at a measured lag](../paused-streams.md#splices-at-a-measured-lag) would not find jumps of this size. Closed does not mean mended.
+[Splicing only at a measured lag](../replaced/paused-streams.md#splices-at-a-measured-lag) would not find jumps of this size. Closed does not mean mended.
 
 **Test.** None. `micmesh day` keeps any run that has such a breach.

@@ -8,8 +8,8 @@ Found by: the project's own [figures](../../docs/figures.md).
 
 **Cause.** These are the limits of a blind filter and of a recogniser. A frame that the guard cannot vouch for is a bare microphone, as the 1 dB promise demands, and has whoever else is speaking.
 
-**Fix.** None ends them. [purity.md](../purity.md) and [clear.md](../clear.md) have what lowered them. Under loudspeakers, a stream now [ends between turns](../paused-streams.md).
+**Fix.** None ends them. [purity.md](../replaced/purity.md) and [clear.md](../clear.md) have what lowered them. Under loudspeakers, a stream now [ends between turns](../replaced/paused-streams.md).
 
 **Test.** `tests/lab/test_sound.py::test_other_sound_is_15_db_under_a_talker_in_every_frame_of_their_speech`, an expected failure.
 
-**Since then,** streams [no longer pause](../paused-streams.md#taken-back), and the tests of pauses have gone with them.
+**Since then,** streams [no longer pause](../replaced/paused-streams.md#taken-back), and the tests of pauses have gone with them.

@@ -28,5 +28,5 @@ The expected failure is `tests/dsp/test_talkers.py::test_nor_is_one_who_speaks_m
 
 **Cost.** The stream of somebody who has left stays open, and silent, if another walks to their very place, and for 5 minutes if a stranger takes their seat.
 
-**Later,** whoever shares a place was doubted until a segment is unlike *their* voice, and not merely more like the other's. `tests/dsp/test_talkers.py::test_one_who_shares_a_place_is_not_muted_while_both_speak` now passes.
-Six replayed rooms had 19 misses for 30, and 9% more intrusion ([the figures](../unsure-streams.md#identity)). A much softer voice is still muted. Doubting always would pass it, but lets in every turn of the other's, and saved no more misses.
+**Later,** whoever shares a place was doubted until a segment is unlike *their* voice, and not merely more like the other's. `tests/dsp/test_talkers.py::test_one_who_shares_a_place_is_not_ruled_out_while_both_speak` now passes.
+Six replayed rooms had 19 misses for 30, and 9% more intrusion ([the figures](../replaced/unsure-streams.md#identity)). A much softer voice is still muted. Doubting always would pass it, but lets in every turn of the other's, and saved no more misses.

@@ -11,6 +11,6 @@ A head that takes over in a rest stays new until its talker's next turn, which m
 
 **Fix.** A new head takes the least risk until its rest has opened for 1 s with no turn, and then 4.8%.
 
-**Test.** `tests/dsp/test_guard.py::test_a_head_that_has_not_heard_its_talker_lets_in_only_a_second_of_other_peoples_amplified_speech`.
+**Test.** The rule that mended it went with [the learned choice](../one-learned-choice.md). `tests/dsp/test_choice.py::test_it_is_spent_before_other_sound_outweighs_its_own` now bounds what a stream lets in.
 
 **Cost.** A turn that the filter misses after such a second is muted at up to 4.8% risk. [The figures](../fixes.md#the-fourth-batch) have what that cost in replays.

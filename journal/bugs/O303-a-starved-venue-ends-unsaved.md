@@ -50,3 +50,10 @@ Marking frames in the Python client was not tried: the recorder would then pass 
 **Test.** `tests/node/test_starvation.py`, `tests/gateway/test_late_keepers.py` and `tests/lab/test_starved_runs.py`. `tests/gateway/test_unheard_speech.py` has the skipped slots. The expected failure is `test_a_stall_makes_no_frame_late`. The unmarked frames have no test.
 
 **Cost.** A starved room finds talkers later, and replaces a dead coordinator up to 6 s later. Three messages have new fields.
+
+**Other troubles of starved rooms.** Erasures and resumes that stalled after a takeover are [SV1](SV1-an-erasure-waited-for-a-shortage-to-end.md), and the phones that lost 4.4 s are [SV2](SV2-a-starved-bridge-dropped-its-queue.md).
+[One room on a single core](../breaking-the-ladder.md) ended with 76 frames that had no `saved`. That was not traced.
+
+**Sound from before a close's answer.** [A tester](../breaking-the-mirror.md) found up to 0.3 s kept from after their client had sent a close, and before its answer. That breaks no promise.
+Nothing is heard after the answer, and nothing stays from after the order, which is given when a proxy reads the request. By reading, a stop waits for nothing before it is dated, and `tests/proxy/test_pauses.py` holds it to that date however long it waits afterwards.
+So those 0.3 s were probably the request's way through a starved client and socket, which no proxy can know. The manual now says so. It was not played again.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by: tracing panel 910026 of the real day in [purity.md](../purity.md#fresh-rooms).
+Found by: tracing panel 910026 of the real day in [purity.md](../replaced/purity.md#fresh-rooms).
 
 **How it showed.** At b0bde145 that room misses the 1 dB promise 12 times, with made-up noises and with recorded ones. Eleven are one run: 0.7 s of a talker who speaks over the presenter, muted at an SNR of up to 19 dB.
 Its 423 misses at 731cd3bd did not come back in four runs, so their cause is not known.
@@ -12,7 +12,7 @@ The filter gave them a chance of 10 to 42%, and silence a risk of 23 to 46%. The
 
 **Fix.** The 60% holds only while the filter gives the stream's own talker no more than 10%. Otherwise a rest's bound holds.
 
-**Test.** `tests/dsp/test_guard.py::test_a_talker_who_breaks_in_on_the_loudspeakers_is_not_muted_for_being_loud`.
+**Test.** The rule that mended it went with [the learned choice](../one-learned-choice.md). `tests/dsp/test_choice.py::test_a_frame_at_a_high_risk_is_never_silence_however_loud_and_however_much_has_leaked` now covers it.
 
 **Cost.** In the whole mesh, before and after. The rule was chosen on replays of these rooms, so they flatter it.
 

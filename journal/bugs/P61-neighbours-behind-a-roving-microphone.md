@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Found by: tracing panel 910006 of the real day in [purity.md](../purity.md#fresh-rooms).
+Found by: tracing panel 910006 of the real day in [purity.md](../replaced/purity.md#fresh-rooms).
 
 **How it showed.** At b0bde145 that room misses the 1 dB promise 33 times with made-up noises, and 50 times with recorded ones. Of those, 24 and 31 are in one stream.
 
@@ -26,13 +26,13 @@ A stream that passes 0 dB is the presenter's, with hundreds of misses. Muting on
 
 **Open:** all three. They need a tracker that tells such neighbours apart, or a speaker net that knows a voice through loudspeakers. [A7](A7-the-1-db-promise-is-missed.md) and F4 have the failed attempts at both.
 
-**Test.** `tests/dsp/test_guard.py::test_a_double_under_loudspeakers_carries_its_talker_who_speaks_through_the_other_track` is the second. The other two have none.
+**Test.** `tests/node/test_guessing_head.py::test_a_stream_carries_its_microphone_while_its_person_speaks_at_another_track` is the second, though with no loudspeakers. The other two have none.
 
-**Later,** the attempt was put back [with a bound](../sure-streams.md): a doubt is muted only to keep a stream its talker's, and no stream waits under loudspeakers. That ends the third cause, and most of the second.
-The first is open, and so is a talker at a new track whom nothing doubts: `tests/dsp/test_talkers.py::test_a_talker_who_takes_the_microphone_at_a_new_place_is_doubted_there`, an expected failure.
+**Later,** the attempt was put back [with a bound](../replaced/sure-streams.md): a doubt is muted only to keep a stream its talker's, and no stream waits under loudspeakers. That ends the third cause, and most of the second.
+The first is open, and so is a talker at a new track whom nothing doubts: `tests/dsp/test_talkers.py::test_a_talker_who_takes_the_microphone_at_a_new_place_is_suspected_there`, an expected failure.
 
-Under loudspeakers a stream now also [ends until its talker speaks](../paused-streams.md), so one that has gone to a neighbour is not silent through their later turns. The neighbours are still mixed up, and that now shows as a wrong link.
+Under loudspeakers a stream now also [ends until its talker speaks](../replaced/paused-streams.md), so one that has gone to a neighbour is not silent through their later turns. The neighbours are still mixed up, and that now shows as a wrong link.
 
-**Since then,** streams [no longer pause](../paused-streams.md#taken-back), and the tests of pauses have gone with them.
+**Since then,** streams [no longer pause](../replaced/paused-streams.md#taken-back), and the tests of pauses have gone with them.
 
-**Later,** [a stream that has to mute a doubt was made to end](../unsure-streams.md). Its last few frames are still muted, which is the expected failure of `tests/dsp/test_guard.py::test_an_own_voice_that_the_filter_misses_under_loudspeakers_is_still_heard`.
+**Later,** [a stream that has to mute a doubt was made to end](../replaced/unsure-streams.md). [The learned choice](../spent-streams.md) has since replaced doubts.

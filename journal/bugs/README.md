@@ -5,35 +5,28 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 23
+## Open: 16
 
 | Id | What happened |
 |---|---|
 | [G10](G10-missed-card-delays.md) | The survey misses some late cards, and fits the rest only roughly |
-| [KN7, WK21](KN7-a-gateways-secrets-destroy-its-room.md) | A gateway's secrets can destroy its room's saved sound |
+| [JD1](JD1-a-long-jams-sound-stays-on-the-nodes.md) | After a long jam, its sound stays on the nodes' disks for longer than it did |
 | [KN14](KN14-what-an-erasure-cannot-do.md) | Limits of erasing and muting that were listed as faults |
 | [KN16](KN16-a-room-stays-ahead.md) | A room whose clock got ahead stays ahead |
 | [KN21](KN21-a-saved-came-two-minutes-late.md) | A few `saved` came over two minutes late |
-| [KN26](KN26-a-client-waited-while-others-were-served.md) | A client got nothing for 17 to 29 s while others were served |
 | [KN31](KN31-frames-wait-with-no-fault.md) | Frames come up to 9 s late with no fault |
-| [KN42](KN42-separate-finds-a-talker-too-many.md) | `separate` can find one talker too many |
 | [KN46](KN46-a-mute-after-hundreds.md) | A mute costs more with each earlier one of its meeting |
 | [KN48](KN48-other-voices-and-wrong-words.md) | Other voices leak in, and one word in seven is wrong |
+| [LJ1](LJ1-a-late-joiner-got-an-earlier-stream.md) | A client that joined late was sent an earlier stream, and so had a hole |
 | [O311](O311-more-talkers-than-nodes.md) | A talker for whom no node is left has no stream |
 | [O350](O350-withheld-early-by-every-clock.md) | Sound that every clock dated too early is withheld before the room's retention is over |
-| [OR15](OR15-a-close-misses-an-opening-of-just-before.md) | A close misses a meeting that another proxy opened milliseconds before |
 | [PH4](PH4-a-round-trip-gets-phones-left-out.md) | On uneven Wi-Fi, the wait for an answer costs phones half their gain |
 | [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
-| [SP5](SP5-a-remark-that-no-tracker-hears.md) | A remark that no tracker hears is still in no stream |
-| [VN3](VN3-noises-get-nameless-streams.md) | Noises get nameless streams |
-| [WK40](WK40-phones-beside-other-nodes.md) | Phones are not kept in step with other machines' nodes |
+| [VO1](VO1-a-like-voice-is-taken-for-a-leak.md) | A newcomer who sounds like somebody who is speaking is taken for a leak |
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
-| [YO5](YO5-a-removed-rooms-gateway-could-not-restart.md) | A removed room's gateway could not restart, so its nodes kept an expired meeting |
 | [YP5](YP5-named-inputs-after-an-upgrade.md) | After an upgrade, a named input can still get a revoked node |
-| [YS1](YS1-a-backlog-is-put-in-doubt.md) | Sound that a restarted host fetches from before a confirmed stop is put in doubt |
-| [ZL1](ZL1-a-standing-close-closes-a-later-meeting.md) | A close that no gateway got can close a later meeting |
 
-## Partly fixed: 60
+## Partly fixed: 57
 
 | Id | What happened |
 |---|---|
@@ -50,17 +43,15 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [G2](G2-dropped-samples.md) | After a card dropped samples, 1.6 s of sound were given as another moment's |
 | [G3, A13](G3-A13-clocks-kept-their-errors.md) | A clock kept its error for ever |
 | [G8](G8-the-survey-misfires.md) | The survey took prompt cards for late ones |
-| [GP1](GP1-a-backlog-from-another-room.md) | A phone that is carried out during an outage brings the other room's sound |
 | [H2, A12](H2-A12-a-link-was-never-told.md) | A talker was recognised, and nobody was told |
 | [H103](H103-a-leavers-stream-waited-as-their-successors.md) | A leaver's stream took their successor's first turn, and then waited in silence |
 | [H106](H106-a-remark-under-the-loudspeakers.md) | The presenter outweighed a short remark, whose stream then stayed silent |
 | [H107](H107-a-presenter-had-two-streams.md) | A presenter had two streams, each silent at times |
-| [HO5](HO5-an-older-unmute-after-a-confirmed-stop.md) | An older unmute switched nodes on after a confirmed stop |
 | [KN18](KN18-sound-that-no-node-had-written.md) | Sound that no node had written goes when they all reboot |
-| [KN19](KN19-speech-missing-after-faults.md) | Some speech was in no stream after several faults |
 | [KN28](KN28-a-takeover-joined-two-people.md) | A takeover joined two people |
 | [KN35](KN35-a-dozing-client-parts-the-clocks.md) | A dozing Wi-Fi client stops all filtering, and can part the clocks |
 | [KN37](KN37-phones-out-of-step.md) | Phones can be out of step, and one early phone got all the others left out |
+| [KN45](KN45-a-missed-write-is-called-rot.md) | A write that missed a server was called damage |
 | [L1](L1-neighbours-lose-their-streams.md) | In an echoing hall, people who sit still lose their streams |
 | [L6](L6-strangers-at-enrolment-and-ports.md) | A stranger could be approved, take new nodes, or race for a port |
 | [L12](L12-over-4-mbps-for-a-second.md) | A room can offer over 4,000 kbps in its worst second |
@@ -68,6 +59,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [N161](N161-withdrawn-in-an-outage-and-restored.md) | A code that was replaced while the archive was away came back with a restore |
 | [O142](O142-a-noise-gate-degraded-most-frames.md) | Behind noise gates most frames were degraded |
 | [O143](O143-one-of-two-talkers-lost-in-an-outage.md) | Of two people who spoke at once in an outage, one was often not captioned |
+| [O221](O221-a-run-that-ends-just-after-a-long-outage.md) | A run of the lab that ends just after a long outage lacks that outage's sound |
 | [O240](O240-a-click-between-plain-frames.md) | A faint click between two plain frames cost a very clean microphone its 1 dB |
 | [O303](O303-a-starved-venue-ends-unsaved.md) | A starved venue of 1,020 nodes ended with frames unsaved |
 | [O312](O312-a-talker-found-again-after-a-jam.md) | A talker who is found anew after a jam may have the jam's speech twice |
@@ -76,27 +68,25 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Q604](Q604-islands-found-the-same-talkers.md) | After every node reboots in a jam, some speech comes more than once |
 | [Q605](Q605-no-close-after-a-long-run-of-faults.md) | After a long run of faults, no client was told that the lab's room had closed |
 | [R202](R202-consecutive-files-were-laid-over-each-other.md) | `micmesh separate` laid short consecutive files over each other |
+| [RL1](RL1-a-remark-carries-a-louder-voice.md) | A remark that is made under a louder voice puts that voice under its person's name |
 | [S2](S2-a-flood-from-the-operators-address.md) | A mute waits behind TLS greetings from the operator's own address |
-| [ST6](ST6-an-erasure-waits-for-the-second-look.md) | After an outage, an erasure withholds everybody's speech for a minute or more |
-| [T10](T10-two-clocks-at-a-plain-link.md) | Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ |
+| [SB1](SB1-what-a-stolen-gateway-can-still-destroy.md) | What a stolen gateway can still destroy |
+| [SP5](SP5-a-remark-that-no-tracker-hears.md) | A remark that no tracker hears is still in no stream |
 | [T11](T11-a-stream-goes-on-after-its-takeover.md) | In a split room, a stream goes on after its takeover |
 | [TK4](TK4-one-talkers-file-had-anothers-turn.md) | One talker's file had another's turn |
-| [TR16](TR16-a-second-captioner-repeated-unjudged-words.md) | A captioner that went on from a dead one repeated its unjudged words |
+| [TW2](TW2-takeovers-on-a-busy-host.md) | On a busy host a twin replaces a leader that has only stalled |
 | [U50](U50-a-suspended-machine.md) | A machine that was suspended took the room's time back |
 | [U52](U52-a-microphone-that-dies.md) | A microphone that dies in mid-speech takes two seconds of its talker with it |
 | [V70](V70-a-stream-waited-for-its-best-microphone.md) | A stream waited for its best microphone without end |
+| [VN3](VN3-noises-get-nameless-streams.md) | Noises get nameless streams |
 | [W70](W70-alike-voices-became-one-person.md) | Two people whose voices are alike were taken for one |
+| [WK40](WK40-phones-beside-other-nodes.md) | Phones are not kept in step with other machines' nodes |
 | [WK47](WK47-outputs-leave-out-late-speech.md) | An output leaves out speech that is over 300 ms old |
 | [WO2](WO2-a-rare-word-becomes-a-name.md) | A rare word can still become a listed name |
 | [X4](X4-the-best-microphone-coordinates.md) | A fallback is far below the best microphone |
 | [X5](X5-too-many-streams-in-an-echoing-room.md) | Three talkers got up to eight streams, and their heads were overloaded |
-| [X21](X21-nobody-is-found-in-a-jam.md) | Speech is lost if every node reboots in a jam |
 | [X57](X57-live-frames-with-no-copy.md) | A gateway that dies takes along the live frames that have no copy yet |
-| [XK2](XK2-a-client-joined-under-a-wrong-date.md) | A client that joined while the room's date was ahead got no frame once that was mended |
-| [XK4](XK4-a-standby-added-speech-to-a-saved-meeting.md) | A standby added repeated speech to a meeting that was closed and saved |
-| [Y10](Y10-erased-sound-was-fetched.md) | Sound that was erased while the gateway was away reached live clients |
-| [YS2](YS2-phones-sent-what-followed-a-close.md) | After a slow restart of a host, phones sent what followed a close |
-| [YS3](YS3-a-restart-lost-a-waiting-remark.md) | A restart of `micmesh host` lost what a talker with no stream had just said |
+| [YS4](YS4-a-wrong-date-shifts-a-backlog.md) | A wrong date after a restart shifts phones' backlog, and the export says `whole` |
 
 ## Closed, not reproduced: 11
 
@@ -114,7 +104,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 784
+## Fixed: 841
 
 | Id | What happened |
 |---|---|
@@ -172,6 +162,9 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [C15](C15-epoch-0-read-the-whole-archive.md) | `epoch=0` read the whole archive before any live frame |
 | [C16](C16-a-break-before-the-first-frame.md) | A client that reconnected before its first frame missed speech |
 | [C17](C17-sound-that-waits-for-room-time.md) | A node drops sound that has waited over 30 s for room time |
+| [CI1](CI1-a-close-that-waited-kept-that-wait.md) | A close kept what was said while it waited for a slow gateway |
+| [CI2](CI2-a-reload-looked-like-a-dead-server.md) | A server that reloaded its accounts looked dead, or as if the token were wrong |
+| [CI3](CI3-a-gateway-vouched-for-new-servers.md) | After a restore, an old token worked on the word of a gateway |
 | [CL1](CL1-a-refused-correction-was-made.md) | A correction that was refused as not saved was made |
 | [CL2](CL2-the-rooms-page-kept-words.md) | The room's page kept words that were taken out |
 | [CL3](CL3-german-was-read-as-english.md) | `archive export` read a German meeting as English |
@@ -185,6 +178,9 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [CO1](CO1-unmarked-late-frames.md) | Frames that had waited between gateway and proxy came unmarked |
 | [CV1](CV1-the-manuals-ffmpeg-trusted-any-server.md) | The manual's ffmpeg command gave its token to any server |
 | [CV2](CV2-a-client-outlived-its-cancellation.md) | A client could outlive its cancellation |
+| [CV3](CV3-a-story-hung-after-its-end.md) | A test of a real site hung after its story had ended |
+| [CV4](CV4-a-timeout-or-a-failure-swallowed-a-cancellation.md) | A timeout or a failing task could swallow a cancellation |
+| [CV5](CV5-a-second-search-forgot-a-doubt.md) | A second search for an erased talker forgot the first one's doubt, and served their speech |
 | [D4](D4-expired-sound-stayed-in-memory.md) | An expired meeting's last minute was served without end |
 | [D5](D5-guard-the-gateways-port.md) | With no token, anyone could block a mute or crash a gateway |
 | [D6, K2, K3, L15](D6-K2-K3-L15-a-missed-mute-was-replayed.md) | A missed mute was replayed and exported |
@@ -196,6 +192,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [D13](D13-no-meeting-no-history.md) | An `audio` token heard past meetings once the proxy had lost its folder |
 | [D14](D14-nodes-kept-a-deleted-meeting.md) | Nodes kept two minutes of a deleted meeting |
 | [D15](D15-strangers-work-in-turns.md) | With no token, anyone could make every room 2 s late |
+| [DQ1](DQ1-many-doubts-stall-a-proxy.md) | A meeting with many doubts kept its proxy busy |
+| [DS1](DS1-a-deletion-shrinks.md) | A deletion can shrink, and leave half a second on a keeper |
 | [E1](E1-a-tone-is-not-clipping.md) | A tone of 3 s turned the room's filtering off for five minutes |
 | [E3, E4](E3-E4-a-network-that-goes-away.md) | A network that went away ended every node, and a new interface left a station deaf |
 | [E6](E6-a-folder-that-is-not-ascii.md) | The archive could not start under a folder named Büro |
@@ -247,13 +245,16 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [GA4](GA4-a-store-under-another-token-passes-for-read.md) | A backup that is restored under another archive token brings revoked tokens back |
 | [GA5](GA5-lost-sound-is-served-as-silence.md) | A clip of lost sound is silence, and transcribing it again gives up its lines |
 | [GA6](GA6-a-backup-across-a-close-is-called-whole.md) | A backup that runs across a close restores the meeting without its sound, and nothing says so |
+| [GF1](GF1-two-groups-events-with-no-frame-between.md) | Two `groups` events could go out with no frame between them |
 | [GO1](GO1-a-doubt-plays-an-erased-talker.md) | A doubt's clip played an erased talker |
 | [GO2](GO2-a-paused-proxy-serves-a-revoked-token.md) | A paused proxy went on giving a revoked token live sound |
 | [GO3](GO3-another-room-vouches-for-a-code.md) | Another room's gateway vouched for an old code |
 | [GO4](GO4-no-such-meeting-by-the-archive.md) | A proxy that reached only the archive said that an open meeting did not exist |
 | [GO5](GO5-a-room-that-was-not-given.md) | A proxy confirmed `--private` in a room whose gateway it had not been given |
+| [GP1](GP1-a-backlog-from-another-room.md) | A phone that is carried out during an outage brings the other room's sound |
 | [GP2](GP2-most-phones-leave-and-the-meeting-is-lost.md) | When most phones are carried out, the rest of the meeting is lost |
 | [GP3](GP3-drops-in-an-outage-leak-a-mute.md) | A phone that drops samples in an outage sends the start of a mute |
+| [GQ1](GQ1-two-groups-with-no-frame-between.md) | Two `groups` could go out with no frame between them |
 | [GS1, GS2](GS1-GS2-two-needless-waits.md) | With most nodes off, a room waited ten minutes for nothing |
 | [GS3](GS3-a-restart-forgot-the-split.md) | A gateway that started again during a split forgot that it was on the smaller side |
 | [GS5](GS5-an-unmute-that-started-nothing.md) | An unmute was confirmed while no gateway could start the nodes |
@@ -285,6 +286,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [HO1](HO1-a-standing-close-of-a-muted-meeting.md) | A close that stood did not close a muted meeting |
 | [HO3](HO3-a-store-copied-from-a-living-one.md) | A store that is copied from a living server's hides that one's loss |
 | [HO4](HO4-a-standby-starts-nodes-beyond-a-split.md) | A standby started nodes beyond a split, and the leader's side refused a mute |
+| [HO5](HO5-an-older-unmute-after-a-confirmed-stop.md) | An older unmute switched nodes on after a confirmed stop |
 | [HS1](HS1-the-last-phone-is-blanked-for-good.md) | If only one phone came back from an outage, the room stayed deaf |
 | [HS2](HS2-held-sound-dies-with-the-bridge.md) | Sound that waits for another phone is lost if the bridge dies |
 | [HS3](HS3-the-mix-repeated-words.md) | The mix repeated scraps of a talker's words, 5 s later and 10 dB too loud |
@@ -316,23 +318,26 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [KN2](KN2-a-new-code-was-refused.md) | A captions link was refused in a meeting's first half second |
 | [KN3](KN3-a-phone-sends-a-second-of-a-mute.md) | A phone that misses a mute sends a second of it |
 | [KN4, KN5, WK2](KN4-a-meeting-that-only-one-proxy-knew.md) | An opening that only a cut-off proxy had |
+| [KN7, WK21](KN7-a-gateways-secrets-destroy-its-room.md) | A gateway's secrets can destroy its room's saved sound |
 | [KN9](KN9-no-live-sound-during-a-search.md) | A client that resumes while an erasure waits gets no live sound |
 | [KN10, WK34](KN10-a-search-waits-for-a-dead-server.md) | An erased talker stayed on the disks while one server stayed dead |
 | [KN11](KN11-a-saved-after-a-gap.md) | A client got `saved` for frames that it had had a gap for |
 | [KN15](KN15-a-close-as-the-clocks-go-back.md) | A close in the moment after the clocks were put back was dated ahead |
+| [KN19](KN19-speech-missing-after-faults.md) | Some speech was in no stream after several faults |
 | [KN20](KN20-frames-with-no-copy-for-seconds.md) | Frames that left in a jam had no copy seconds later |
 | [KN22](KN22-a-narrow-link-gave-no-large-answer.md) | A narrow link never gave a large answer |
 | [KN23](KN23-a-bare-from-missed-saved.md) | A client that resumed with `from=` alone missed a dead gateway's `saved` |
 | [KN24](KN24-a-plan-that-was-told-late.md) | A resume skipped a plan that the archive had been slow to confirm |
 | [KN25](KN25-unmarked-frames-after-a-resume.md) | Frames reached a client that had just resumed late and unmarked |
+| [KN26](KN26-a-client-waited-while-others-were-served.md) | A client got nothing for 17 to 29 s while others were served |
 | [KN27](KN27-a-booted-node-leads-too-soon.md) | A node that has just booted can lead with an old epoch |
 | [KN30](KN30-a-short-remark-escaped-an-erasure.md) | A remark of under 2 s over the loudspeakers escaped its talker's erasure |
 | [KN34](KN34-followers-told-of-a-halt-too-late.md) | Followers told a halted time master too late |
 | [KN38](KN38-the-browsers-benchmark-misjudged-its-frames.md) | The benchmark with browsers misjudged its frames |
 | [KN41](KN41-a-pause-before-the-pipe-was-open.md) | A node that was paused before it had opened its pipe exited |
+| [KN42](KN42-separate-finds-a-talker-too-many.md) | `separate` can find one talker too many |
 | [KN43](KN43-an-offset-clicked.md) | A recorder's offset clicked at the ends of `separate`'s sound |
 | [KN44](KN44-a-closed-demo-reported-losses.md) | After a close, the demo's report counted the rest as lost |
-| [KN45](KN45-a-missed-write-is-called-rot.md) | A write that missed a server was called damage |
 | [KN49](KN49-an-archive-of-0-2-seemed-empty.md) | An archive of 0.2 passed for an empty one |
 | [KN51](KN51-an-old-journal-was-taken-over-again.md) | A gateway with an old journal took a closed meeting's streams over again |
 | [KN54](KN54-fresh-stories-failed.md) | One fresh story in 200 to 700 failed, so any change could turn a pinned one |
@@ -346,6 +351,14 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [L9](L9-a-new-meeting-got-the-last-ones-talkers.md) | A meeting that opened while the gateway was away got the last meeting's talkers |
 | [L10](L10-a-frozen-recogniser.md) | A frozen recogniser was not noticed, and captions waited for a dead archive |
 | [L13](L13-what-the-checkers-did-not-see.md) | The checkers were blind to lost speech and to splits |
+| [LM2](LM2-shedding-raised-no-alarm.md) | A room that shed senders raised no alarm |
+| [LM3](LM3-transcribed-twice-at-once.md) | An export and a page each transcribed the same meeting |
+| [LM4](LM4-a-plain-run-kept-no-captions.md) | A plain run of the lab kept no captions |
+| [LM5](LM5-the-venues-manual-failed.md) | The manual for a venue failed if followed in order |
+| [LM6](LM6-a-closed-pipe-gave-a-traceback.md) | A command whose reader had gone ended in a traceback |
+| [LM7](LM7-tls-errors-on-busy-cores.md) | Busy proxies logged fatal errors of TLS that were none |
+| [LM8](LM8-speakers-with-no-line.md) | An export listed speakers who had said nothing |
+| [LS1](LS1-sound-beside-a-deleted-stream-stayed-withheld.md) | Sound that was withheld beside a deleted stream could never be settled |
 | [M1](M1-an-erasure-after-an-outage-took-everyone.md) | Erasing a talker just after an outage took everyone's unsaved speech |
 | [M10](M10-a-verdict-took-another-meeting.md) | `settle --erase` destroyed more than the person had decided |
 | [M11](M11-only-a-hundred-were-withheld.md) | Of over 100 spans to withhold, the oldest were served |
@@ -486,6 +499,10 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [N501](N501-the-survey-crowds-out-saving.md) | On a narrow link, a new gateway's survey crowds out saving |
 | [N510](N510-a-clip-outlived-its-erasure.md) | A clip that was being downloaded arrived whole after its talker's erasure |
 | [N520](N520-a-plan-went-back-at-a-second-resume.md) | A client without `epoch=` got an older plan at its second resume |
+| [NS1](NS1-a-full-disk-undid-a-stop.md) | On a full disk, a restart of the host undid a mute or a close |
+| [NS2](NS2-the-host-did-not-start-on-a-full-disk.md) | The host did not start on a full disk |
+| [NS3](NS3-a-close-after-a-boot-put-earlier-sound-in-doubt.md) | A close just after a boot put earlier sound in doubt |
+| [NS5](NS5-a-host-that-is-stopped-just-after-a-close.md) | A host that is stopped just after a close leaves a gap in that meeting |
 | [O1](O1-an-empty-signal-ended-a-head.md) | An empty signal ended a head |
 | [O2](O2-a-stop-that-was-dated-anew.md) | A restored proxy erased the last frames of a meeting that it stopped by itself |
 | [O40](O40-an-expiry-takes-new-sound-by-its-date.md) | The room's retention erased new sound that had an old date |
@@ -536,7 +553,6 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [O207](O207-nodes-erase-a-blind-span.md) | Nodes erased another meeting's unfetched speech for a tombstone that named a stream |
 | [O208](O208-a-backup-with-two-blind-spans.md) | A backup switched the microphones on after a confirmed close |
 | [O220](O220-a-talker-in-another-time-base.md) | A talker was lost while the gateway followed a lone node's time base |
-| [O221](O221-a-run-that-ends-just-after-a-long-outage.md) | A run of the lab that ends just after a long outage lacks that outage's sound |
 | [O222](O222-a-talker-who-left-after-a-blind-spell.md) | A talker who was found as a blind spell ended, and left at once, was in no stream |
 | [O223](O223-frames-waited-for-the-lease-in-a-jam.md) | In a jam, frames waited up to 0.4 s for the lease though the archive answered |
 | [O224](O224-a-birth-dated-to-before-an-outage.md) | A talker who came and went in an outage was in no stream if their birth was dated to before it |
@@ -590,7 +606,16 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [OR12](OR12-erased-lists-other-meetings.md) | A meeting's `erased` had other meetings' times |
 | [OR13](OR13-a-late-approval.md) | A repeated change of nodes was made again after the gateway had restarted |
 | [OR14](OR14-a-carried-stop-had-an-old-floor.md) | A stop that a second proxy carried over withheld 21 s from before it |
+| [OR15](OR15-a-close-misses-an-opening-of-just-before.md) | A close misses a meeting that another proxy opened milliseconds before |
 | [P60](P60-a-talker-who-broke-in-was-muted.md) | A talker who broke in on the loudspeakers was muted |
+| [PF1](PF1-an-erasure-broke-the-page.md) | An erasure in an open meeting broke its page for good |
+| [PF2](PF2-a-named-remark-stayed-someone.md) | A named remark stayed Someone, and could not be heard |
+| [PF3](PF3-the-nodes-page-with-a-token.md) | The Nodes page failed if the gateway had the venue's own secret |
+| [PF4](PF4-a-cards-date-found-nothing.md) | The date on a meeting's card did not find it |
+| [PF5](PF5-a-doubt-was-no-question-for-staff.md) | A doubt was put in terms that staff could not answer |
+| [PF6](PF6-the-poster-was-not-shown.md) | Nothing showed that a meeting was on the poster |
+| [PF7](PF7-a-posters-false-notice.md) | A poster called a meeting private that was not |
+| [PF8](PF8-three-stale-pages.md) | A deleted meeting stayed listed, a revoked screen flickered, and namesakes looked alike |
 | [PG1](PG1-a-line-that-was-given-away.md) | Erasing a talker destroyed a line that staff had given to another |
 | [PG3](PG3-the-poster-stuck-on-private.md) | A poster's page stuck on a private meeting |
 | [PG4](PG4-a-private-meeting-looked-public.md) | Nothing showed that a meeting was private |
@@ -667,6 +692,13 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [R92](R92-no-saved-for-frames-that-were-searched.md) | A client that resumes during an erasure's search misses some `saved` |
 | [R93](R93-a-takeover-in-a-page-that-was-never-stored.md) | A successor's frames were stored, and its takeover was not |
 | [R201](R201-sealed-names-in-the-servers-files.md) | An erased name stays, sealed, in the archive servers' files |
+| [RI1](RI1-a-suppressor-condemned-its-neighbours.md) | A microphone that suppressed its noise got the others set aside |
+| [RI2](RI2-small-rooms-lost-to-the-louder-microphone.md) | With few microphones, `separate` did worse than opening the louder one |
+| [RI3](RI3-a-rate-that-changes-partway.md) | A file whose true rate changed partway gave a talker several files |
+| [RX1](RX1-rtp-left-by-the-wrong-network.md) | RTP multicast left by the wrong network |
+| [RX2](RX2-right-to-left-text-ran-the-wrong-way.md) | Hebrew and Arabic had no direction in an export |
+| [RX3](RX3-word-lists-with-no-spaces.md) | A word list did nothing in Chinese, Japanese or Korean |
+| [RX4](RX4-language-tags-were-refused.md) | Tags such as zh-TW were refused, and Chinese changed its script |
 | [S1](S1-reports-in-small-parts.md) | One gateway's report of thousands of streams stalled every room |
 | [S10](S10-a-whep-offer-probes-and-stalls.md) | A WHEP offer could make the host probe any address, or hold up all of a room's outputs |
 | [S11](S11-a-recorded-announcement-sets-the-clock-back.md) | A stolen node's recording of an announcement set the room's clock back |
@@ -703,10 +735,14 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [ST3](ST3-a-plan-with-two-dates.md) | A plan that had two dates came again after the next one |
 | [ST4](ST4-a-remark-fell-between-two-connections.md) | A resumed client never got a nameless stream |
 | [ST5](ST5-kept-sound-was-listed-as-erased.md) | A meeting listed moments as erased whose sound was kept and served |
+| [ST6](ST6-an-erasure-waits-for-the-second-look.md) | After an outage, an erasure withholds everybody's speech for a minute or more |
 | [ST7](ST7-a-virtual-run-recorded-saved-out-of-order.md) | A run on virtual time recorded `saved` out of order |
+| [SV1](SV1-an-erasure-waited-for-a-shortage-to-end.md) | In a starved room, an erasure after a takeover waited for the shortage to end |
+| [SV2](SV2-a-starved-bridge-dropped-its-queue.md) | A bridge that fell over 2 s behind dropped the sound of all its phones |
 | [T1](T1-an-older-plan-after-the-greeting.md) | A fresh client that resumed at once was taken back to an older plan |
 | [T2](T2-owed-sound-from-before-a-client-joined.md) | A resumed client missed owed sound from before it had joined |
 | [T3](T3-saves-of-owed-sound.md) | A client that named only frames missed the `saved` events of owed sound |
+| [T10](T10-two-clocks-at-a-plain-link.md) | Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ |
 | [T12](T12-a-plan-that-no-summary-has.md) | A client with `epoch=` missed a plan that was stored as the archive went away |
 | [T13](T13-an-older-plan-when-the-archive-returns.md) | A client without `epoch=` was taken back to an older plan when the archive returned |
 | [T50](T50-what-a-power-cut-took-back.md) | A power cut could take back an export, a revocation or an erasure |
@@ -757,7 +793,9 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [TR13](TR13-a-draft-became-a-second-line.md) | A leftover draft became a second line |
 | [TR14](TR14-an-undone-correction-stayed-on-screens.md) | A correction that was undone stayed on the screens |
 | [TR15](TR15-an-unconfirmed-correction-missed-the-feeds.md) | A correction that was stored, and not confirmed, reached no feed |
+| [TR16](TR16-a-second-captioner-repeated-unjudged-words.md) | A captioner that went on from a dead one repeated its unjudged words |
 | [TR17](TR17-a-clip-was-refused-for-no-erasure.md) | A clip or an export was refused as erased, though nothing had been |
+| [TW1](TW1-the-small-side-of-a-split-takes-over.md) | A twin on the small side of a split can take over |
 | [U1](U1-a-private-stretch-on-the-poster.md) | What was said in private appeared on the room's links |
 | [U2](U2-a-correction-missed-its-readers.md) | A correction did not reach an open meeting's readers |
 | [U3](U3-a-phone-kept-a-corrected-line.md) | A phone that came back kept a line that had been corrected |
@@ -846,6 +884,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [X11](X11-no-end-for-a-successor-without-frames.md) | A resumed client gets the link of a successor that has no frames, and never its `end` |
 | [X12](X12-a-successor-dated-by-a-fresh-clock.md) | A successor's first frames are misdated if the announcement has gone |
 | [X20](X20-a-link-into-the-next-meeting.md) | A gateway that was away at a close links a talker into the next meeting |
+| [X21](X21-nobody-is-found-in-a-jam.md) | Speech is lost if every node reboots in a jam |
 | [X50](X50-a-revocation-on-a-full-disk.md) | A revocation on a full disk is undone by any later restart |
 | [X51, N130, N131](X51-a-restore-revives-tokens.md) | Restoring the proxy's folder brings back revoked tokens and replaced codes |
 | [X52](X52-the-access-log-on-a-full-disk.md) | The access log lacks what was done while the disk was full |
@@ -869,7 +908,9 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [XC9](XC9-a-pages-export-never-ended.md) | A page's export hung for good if its proxy froze |
 | [XC10](XC10-listen-quit-in-a-mute.md) | `micmesh listen` ended in a mute, on the word of a proxy that knew nothing |
 | [XK1](XK1-a-change-of-rooms-dropped-an-erasure.md) | A change of the rooms file dropped an erasure that was waiting |
+| [XK2](XK2-a-client-joined-under-a-wrong-date.md) | A client that joined while the room's date was ahead got no frame once that was mended |
 | [XK3](XK3-a-revoked-node-kept-meetings-unsaved.md) | A revoked node kept every later meeting unsaved |
+| [XK4](XK4-a-standby-added-speech-to-a-saved-meeting.md) | A standby added repeated speech to a meeting that was closed and saved |
 | [XK5](XK5-a-mended-date-left-a-stale-summary.md) | After a date that was ahead had been mended, the room's summary stayed that of the future |
 | [XK7](XK7-a-standby-published-a-closed-meeting-again.md) | A standby published a closed meeting's talkers again |
 | [XO1](XO1-unplugged-microphones-kept-a-deleted-meeting.md) | An unplugged microphone's folder kept a deleted meeting |
@@ -883,6 +924,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Y1](Y1-a-useless-leader-kept-the-room.md) | A leader that could serve nobody kept the room from its standby |
 | [Y2](Y2-an-end-after-a-takeover.md) | After a split, a stream that had been taken over also got an `end` |
 | [Y3](Y3-every-talker-from-node-0.md) | A stream that no node remembered was fetched from node 0 |
+| [Y10](Y10-erased-sound-was-fetched.md) | Sound that was erased while the gateway was away reached live clients |
 | [Y11](Y11-a-leader-that-no-node-heard.md) | A leader that its standby heard, and no node did, kept the room |
 | [Y12](Y12-a-second-takeover-in-a-split.md) | A split made a second takeover while the archive was away |
 | [Y13](Y13-three-faults-of-the-explorer.md) | The explorer hid a wrong `end`, and raised two false alarms |
@@ -894,11 +936,16 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [YO2](YO2-an-earlier-stop-muted-a-later-meeting.md) | An earlier stop, learnt from the nodes, muted a later meeting |
 | [YO3](YO3-a-close-ended-a-meeting-unmuted-since.md) | A close that stood ended a meeting that had been unmuted since |
 | [YO4](YO4-a-mended-date-skipped-a-gateway.md) | A client that had joined under a wrong date still missed an earlier gateway's meeting |
+| [YO5](YO5-a-removed-rooms-gateway-could-not-restart.md) | A removed room's gateway could not restart, so its nodes kept an expired meeting |
 | [YP1](YP1-a-store-took-other-folders-for-rooms.md) | A server took other folders in its store for rooms |
 | [YP2](YP2-a-join-passed-on-another-nodes-move.md) | A machine's join passed because some other node had been moved |
 | [YP3](YP3-a-soft-answer-was-played-faint.md) | The mix played a soft answer 10 to 24 dB too faint |
 | [YP4](YP4-a-screen-on-a-slow-line-kept-moving.md) | A screen on a slow line moved every 3 s, and showed no captions |
 | [YP6](YP6-unplugged-keepers-were-emptied.md) | The host emptied unplugged keepers that had the only copy |
+| [YS1](YS1-a-backlog-is-put-in-doubt.md) | Sound that a restarted host fetches from before a confirmed stop is put in doubt |
+| [YS2](YS2-phones-sent-what-followed-a-close.md) | After a slow restart of a host, phones sent what followed a close |
+| [YS3](YS3-a-restart-lost-a-waiting-remark.md) | A restart of `micmesh host` lost what a talker with no stream had just said |
 | [Z1](Z1-a-drop-while-a-node-starts.md) | A drop in a node's first seconds misdated up to 38 s of its sound |
 | [Z40](Z40-speech-twice-after-a-reboot-and-a-cut.md) | Speech comes twice if the gateway is cut off just after every node has rebooted |
+| [ZL1](ZL1-a-standing-close-closes-a-later-meeting.md) | A close that no gateway got can close a later meeting |
 | [ZL2](ZL2-a-machine-in-two-rooms-did-not-start.md) | A machine whose microphones were in two rooms did not start |

@@ -1,6 +1,6 @@
 # ST6: After an outage, an erasure withholds everybody's speech for a minute or more
 
-State: partly fixed
+State: fixed
 
 Found by: [the independent check of the promises](../promise-checks.md#seeds-581003-to-581005), in four of six rooms with an erasure.
 
@@ -11,11 +11,11 @@ Found by: [the independent check of the promises](../promise-checks.md#seeds-581
 1. A hole that only a silent node could fill. With one node dead and the others rebooted, that lasted for as long as nodes keep sound, and held every later meeting too.
 2. The second look, which goes through blind time at about a second each second, since it doubles the sketches' air.
 
-**Fix.** The first is fixed. The gateway reports such *stranded* holes apart. The search goes through all the rest, and only those moments wait, with a second or two around them. A meeting that has none of them is called saved.
+**Fix of the first.** The gateway reports such *stranded* holes apart. The search goes through all the rest, and only those moments wait, with a second or two around them. A meeting that has none of them is called saved.
 A talker who has no frame outside those holes is put in doubt, since the voice to compare them with is gone by the time their frames come.
 On real processes this did not work at first in a later meeting: each review after a stop cleared the mark of an earlier hole. That also kept every later remark from being judged. The hole is now cut to its span, and stays marked.
 
-**The attempt at the second failed.** The same search was run on all before the blind time, and the rest later. Four cases were played each way, with a voice in the blind time:
+**The first attempt at the second failed.** The same search was run on all before the blind time, and the rest later. Four cases were played each way, with a voice in the blind time:
 
 | | Waiting, as now | Searching ahead |
 |---|--:|--:|
@@ -26,6 +26,11 @@ On real processes this did not work at first in a later meeting: each review aft
 The first pass destroys the speech from which the talker's voiceprint is made, and a second look exists to find just such remarks. Keeping the voiceprint for the second pass would store what an erasure must destroy.
 Nor would it give clients the outage's frames sooner: any of those may have overheard the talker, and only the second look can tell.
 
-**Cost.** A gateway's report has a new field, `stranded`. Exports and transcripts of a meeting with such a hole still wait for it while it is being erased from. A nameless remark that comes from a hole is always in doubt.
+**Fix of the second: release first, and destroy last.** The wrong guess was that a search must destroy as it goes. An early search now goes through all that precedes the gateway's first pending moment, and releases what it clears.
+The talker's speech stays on the disks, withheld, so the last search still has their voice, and only that one destroys it. While none of their speech is saved, nothing is released, since no remark could be compared with it.
+The early search is repeated whenever saving has gained 10 s. The four cases above now all come out right.
 
-**Test.** `tests/proxy/test_stranded_sound.py`, whose last test is the expected failure.
+**Cost.** A gateway's report has a new field, `stranded`. Exports and transcripts of a meeting with such a hole still wait for it while it is being erased from. A nameless remark that comes from a hole is always in doubt.
+After an outage a meeting is searched several times. The outage's own frames still wait for the second look, and so does sound of a gateway whose clock is not in step with the leader's.
+
+**Test.** `tests/proxy/test_stranded_sound.py`, and the last test of `tests/proxy/test_erasing_remarks.py`.

@@ -1,6 +1,6 @@
 # T10: Stitched readers lose up to 0.2 s at a plain link between gateways whose clocks differ
 
-State: partly fixed
+State: fixed
 
 Found by: [an attack on the fixes](../attacks.md#resuming-stitching-and-exports) of resuming, stitching and exports.
 
@@ -37,4 +37,15 @@ The proof above shows that no gateway can know the error. But it does know that 
 A field in the link would have changed the keepers' signed records, and such a stream may have no link. The id reaches every reader.
 
 It costs up to 0.25 s that comes twice, where such a stream overlaps an earlier gateway's. The expected failure now passes with such an id, and `tests/gateway/test_power_cuts.py::test_a_streams_id_says_whether_its_gateways_clock_was_compared_with_the_last_ones` shows that gateways give it.
-Streams that 0.4 stored have no such mark, so a reader can still lose 0.2 s of them. That is an expected failure in `tests/test_stitching.py`.
+Streams that 0.4 stored have no such mark, so a reader could still lose 0.2 s of them.
+
+## The last fix
+
+The mark now names the good case. A count that begins with 90000 says that the clock was checked, and the stitcher doubts every other stream. An earlier gateway made such an id only after 90,000 streams beside its planned ones.
+A letter would have read better, but older proxies would not have found the take in that id. An unchecked clock keeps its single 0, so that older clients still doubt it.
+
+**Test.** `tests/test_stitching.py::test_nothing_is_lost_to_a_stored_successor_of_version_0_4_that_began_by_its_own_slower_clock`, unchanged.
+
+**Cost.** Recordings of 0.4 and 0.4.1 can repeat 0.25 s where two gateways' streams overlap.
+
+The mark was at first 00, which a client of 0.4.1 took for the old one. In a real room with restarts and a split, it gave 12 frames twice.

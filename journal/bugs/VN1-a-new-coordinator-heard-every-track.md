@@ -2,7 +2,7 @@
 
 State: fixed
 
-Found by: tracing a storm with a roving microphone ([the figures](../unsure-streams.md#under-faults)).
+Found by: tracing a storm with a roving microphone ([the figures](../replaced/unsure-streams.md#under-faults)).
 
 **How it showed.** Just after a change of coordinator, up to four streams began at once. Each had a bare microphone of whoever was speaking, and some were linked to other people.
 

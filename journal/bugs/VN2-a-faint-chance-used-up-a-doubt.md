@@ -10,6 +10,6 @@ Found by: its test, which failed at a3792274 on one machine.
 
 **Fix.** Only frames of speech count.
 
-**Test.** `tests/node/test_head.py::test_a_waiting_stream_is_silent_unless_it_is_doubted_and_then_is_its_microphone`, unchanged.
+**Test.** The rule that mended it went with [the learned choice](../one-learned-choice.md). `tests/node/test_guessing_head.py::test_a_waiting_stream_is_its_microphone_while_its_person_speaks_and_only_just_passes_the_gate` now covers it.
 
 **Cost.** None is known.

@@ -1,10 +1,10 @@
 # VN3: Noises get nameless streams
 
-State: open
+State: partly fixed
 
 Found by: a paired day of 18 rooms, which had 34 ghosts against 6 at 7da82d50.
 
-**How it showed.** The rise is the [nameless streams](../owed-speech.md), which 7da82d50 lacks. Sixteen fresh rooms ([their seeds](../unsure-streams.md#a-louder-neighbour)) had 101 of those, and 23 ghosts.
+**How it showed.** The rise is the [nameless streams](../owed-speech.md), which 7da82d50 lacks. Sixteen fresh rooms ([their seeds](../replaced/unsure-streams.md#a-louder-neighbour)) had 101 of those, and 23 ghosts.
 Each nameless one was held against the true voices at its node. Speech is *owed* here if a talker near that node has 0.3 s that their own streams do not pass.
 
 | Ghosts | What they are | A true ghost? |
@@ -28,4 +28,8 @@ Each nameless one was held against the true voices at its node. Speech is *owed*
 
 Each loses speech for good, which is worse than a second of clatter, so none was kept. [SP5](SP5-a-remark-that-no-tracker-hears.md) is the same detector's other error.
 
-**Test.** `tests/gateway/test_nameless_ghosts.py` is an expected failure.
+**Fix.** The room track now has what a threshold loses. So a remark is fetched [by its log odds](../one-reconciler.md#a-remark-goes-to-its-person), to which a long run of faint detections adds nothing.
+
+**Open.** A noise that the tracker takes surely for speech still gets a stream, and so does one in the last second before a mute or a close.
+
+**Test.** `tests/gateway/test_nameless_ghosts.py`, whose first test failed before. The second is an expected failure.

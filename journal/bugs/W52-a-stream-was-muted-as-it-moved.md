@@ -10,6 +10,6 @@ Found by: not recorded; it showed while A7's misses were traced.
 
 **Fix.** A head also doubts the track that the newest plan gives its stream.
 
-**Test.** `tests/node/test_head.py::test_a_resting_stream_carries_its_microphone_while_a_place_sounds_where_its_talker_may_be`, its last case.
+**Test.** The rule that mended it went with [the learned choice](../one-learned-choice.md). `tests/node/test_guessing_head.py::test_a_stream_carries_its_microphone_while_its_person_speaks_at_another_track` now covers it.
 
 **Cost.** None.

@@ -23,4 +23,4 @@ The whole net was then [trained on filtered and coded sound](../speaker-net.md),
 
 **Cost.** A double at a far place that matches by under e^8 keeps two streams, which doubt each other. In a replay of 34 recorded rooms, no room's count of streams, links or stream-seconds changed. The paired rooms were played before this change.
 
-**Always asking e^8 was tried again, and failed** ([the figures](../unsure-streams.md#identity)). It changed none of 15 replayed rooms, and the expected failure still fails, so that bar is not what joins these two.
+**Always asking e^8 was tried again, and failed** ([the figures](../replaced/unsure-streams.md#identity)). It changed none of 15 replayed rooms, and the expected failure still fails, so that bar is not what joins these two.

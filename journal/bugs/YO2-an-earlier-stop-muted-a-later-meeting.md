@@ -12,4 +12,6 @@ Found by: a tester of the last fixes of orders, on real processes
 
 **Cost.** HO5 is open again for openings. Lost speech is the worse of the two.
 
-**Test.** `tests/gateway/test_overruled_starts.py::test_an_earlier_stop_that_only_the_node_has_does_not_mute_the_next_meeting`
+**Since then.** [A stop holds for the whole room again](../stops.md). Such an opening is now refused, since its gateway hears no nodes. One that is taken all the same goes ahead if the ages show it to be the later. Otherwise it is shown as muted, with the reason.
+
+**Test.** `tests/proxy/test_split_orders.py::test_a_leader_that_hears_most_nodes_lets_no_wrong_id_mute_its_meeting`, and in `tests/gateway/test_overruled_starts.py`, `test_an_opening_goes_ahead_if_the_ages_show_that_the_nodes_stop_came_first`

@@ -1,6 +1,6 @@
 # YS1: Sound that a restarted host fetches from before a confirmed stop is put in doubt
 
-State: open
+State: fixed
 
 Found by: a tester of speech, on a real host
 
@@ -9,6 +9,11 @@ Found by: a tester of speech, on a real host
 **Cause.** Only a stop's giver can write its floor on a new gateway's clock, and it forgets its orders when it restarts. A stop with no floor withholds the whole take.
 
 **An attempt.** The new gateway copied its predecessor's floor whenever it took that one's place for the stop. The backlog was then served. But with a date that had stood still for the 10 s of the restart, as on a board with no clock of its own, so was sound from 8 s after the close.
-A leak is worse than a doubt, so that was not kept. A fix needs a witness of how long the host was off, such as its boot's steady clock.
+A leak is worse than a doubt, so that was not kept.
 
-**Test.** In `tests/orders/test_restarted_host.py`, `test_sound_that_is_fetched_from_before_a_confirmed_close_is_served` is a strict expected failure. The test after it is the one that the attempt broke.
+**Fix.** A proxy that restarts on the same boot knows its stops' exact ages, and places them on the new clock (`Giver.recall`). After a reboot, a stop that every node had confirmed keeps its floor (`orders/confirmed_floors.py`).
+That is now safe whatever the date, since no phone sends beyond a confirmed stop ([YS2](YS2-phones-sent-what-followed-a-close.md)).
+
+**Cost.** After a reboot the doubt stays if the stop was not confirmed, its gateway learnt of it late, or another meeting followed. It is then a true doubt.
+
+**Test.** `tests/orders/test_recalled_stops.py`, `tests/orders/test_restarted_host.py`, and `tests/phones/test_restarted_host.py` on a real host.

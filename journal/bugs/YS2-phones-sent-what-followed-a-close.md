@@ -1,6 +1,6 @@
 # YS2: After a slow restart of a host, phones sent what followed a close
 
-State: partly fixed
+State: fixed
 
 Found by: a tester of speech, on a real host
 
@@ -8,11 +8,10 @@ Found by: a tester of speech, on a real host
 
 **Cause.** No age counts the time in which every holder is off. So the new gateway took the close for as young as it had been at the shutdown, which put it after the start of the nodes' time base. It then ignored where its predecessor had placed it.
 
-**Fix.** It also takes the predecessor's place if three things hold. By the dates the order precedes the time base. That time base is under 60 s older than the order seems. And the predecessor had by then run for longer than that, so the order cannot be of this time base.
+**A fix that fell short.** It took the predecessor's place if the dates said so and the gateway had started within 60 s. A later gateway still had the bug, and a clock that was behind could have nodes erase unsaved sound.
 
-**Cost.** A gateway that starts over 60 s after its nodes, or later than the last one had run, still has the bug.
-The last condition can mislead, if every node restarted in the minute before an order, the gateway's clock was behind by more than that, and a successor that is not in step then takes over. Nodes would erase unsaved sound of that minute.
+**Fix.** The bridge stores each stop in each device's own sample numbers before its node confirms it, and no later bridge asks beyond that. A gateway also notes the time base in which it places a meeting, and a successor in another one takes those places. [The decision](../unproved-sound.md) has the options.
 
-**Test.** `tests/orders/test_restarted_host.py`, in which both of those are strict expected failures. The fix stays, since the old bug came with load alone, and the new one needs three faults at once.
+**Cost.** One sync for each order. A mute with phones is confirmed about 30 ms later. A date that was ahead after the restart cut the backlog short, until [YS4](YS4-a-wrong-date-shifts-a-backlog.md) was fixed.
 
-**Rerun.** Once, with a close. The export had nothing from after it. The meeting's last 5 s were still in doubt, by [YS1](YS1-a-backlog-is-put-in-doubt.md).
+**Test.** `tests/phones/test_written_stops.py`, with a real sender, for any delay and date; `tests/orders/test_restarted_host.py`; and `tests/phones/test_restarted_host.py`, on a real host.

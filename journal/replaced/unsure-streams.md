@@ -1,4 +1,4 @@
-*Current.* It follows [paused-streams.md](paused-streams.md).
+*Replaced by [spent-streams.md](../spent-streams.md),* but for its changes to identity. f19b7a90 has its code. It follows [paused-streams.md](paused-streams.md).
 
 # A stream that has to mute a doubt ends
 
@@ -56,7 +56,7 @@ Ending a resting stream above 1, if its head has seen it from its birth, was pla
 - **A cap on the risk of a filtered frame.** Computed, 2% saves 1 of 10 such misses for 0.6 dB in the median room, and 1% saves 4 for 1.8 dB.
 
 ## Under faults
-The rule first made a storm with a roving microphone worse: 27 ghosts for 15, and 15 wrong links for 9. That showed [an older bug](bugs/VN1-a-new-coordinator-heard-every-track.md), which ended streams expose.
+The rule first made a storm with a roving microphone worse: 27 ghosts for 15, and 15 wrong links for 9. That showed [an older bug](../bugs/VN1-a-new-coordinator-heard-every-track.md), which ended streams expose.
 `storm.toml` was played with 24 nodes and 6 talkers, for 90 s on virtual time. Each cell has a3792274, and then this page's changes. **No stream jumped in any run.**
 
 | Seed | Takeovers | `order_takeover` | Wrong links, by chain | Misses | Degraded, % | Gain, dB |
@@ -130,7 +130,7 @@ None of them had an outweighed stream, so they show the rule's cost, and not its
 Two storms (seeds 8511 and 8512) had the same figures with it and without, and no breach.
 
 The wrong links are older. One is behind a roving microphone. In board 900807 a newcomer took the seat of somebody who had left, and 0.8 s of their speech got a stream that was linked to that person, by the place alone.
-The ghosts are [VN3](bugs/VN3-noises-get-nameless-streams.md).
+The ghosts are [VN3](../bugs/VN3-noises-get-nameless-streams.md).
 
 ## Fifty fresh rooms
 

@@ -1,4 +1,4 @@
-*The pauses were [taken back](#taken-back), and 2a28449d has their code. The rest is current.* It follows [sure-streams.md](sure-streams.md), and replaces part of its rule.
+*Replaced by [spent-streams.md](../spent-streams.md).* The pauses were [taken back](#taken-back), and 2a28449d has their code. It follows [sure-streams.md](sure-streams.md).
 
 # A stream that can be neither silent nor open ends, until its talker speaks
 
@@ -18,7 +18,7 @@ Seven rooms were played at 92963b18 with the training readers (seeds 7101 and 71
 | Filtered | 18 | 2 |
 | A bare microphone | 4 | 0 |
 
-Of the 18, 16 were the last rule's doing: it let the presenter into a real remark ([H106](bugs/H106-a-remark-under-the-loudspeakers.md)).
+Of the 18, 16 were the last rule's doing: it let the presenter into a real remark ([H106](../bugs/H106-a-remark-under-the-loudspeakers.md)).
 
 ## What did not help
 These were computed from the same frames, and not played.
@@ -65,7 +65,7 @@ A talker now has about one stream a turn under loudspeakers, so a lost link cost
 
 ## Fresh rooms
 `micmesh day --real --first-seed 900500 --no-words`, with the readers that nothing is trained on, and recorded noises. **Time ran out after 62 of the 100 rooms at 7da82d50, and 70 at fa24c039,** so the columns are not of quite the same rooms.
-Each cell has those two. The second also has [nameless streams](owed-speech.md), which count among its ghosts and in its leak.
+Each cell has those two. The second also has [nameless streams](../owed-speech.md), which count among its ghosts and in its leak.
 
 | | Rooms | Misses | Worst room | `snr_checked` | Gain, dB | Degraded, % | Leak, dB | Ghosts | `der`, % | Wrong links |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -75,7 +75,7 @@ Each cell has those two. The second also has [nameless streams](owed-speech.md),
 
 That is 1 frame in 262, and 1 in 516. Rooms with over 50 misses went from four to one. In the 60 rooms that both finished, the median gain fell by 0.45 dB, and the mean by 0.95.
 Under loudspeakers, speech in another talker's streams rose from 3.9% to 6.8%, though `intrusion_s` fell from 10.6 to 7.0. The six rooms that chose the rule had mostly shown the first to fall.
-Neither commit broke another promise. But fa24c039 had 15 crashes, whose logs were not kept. Their number fits [SP7](bugs/SP7-a-joined-track-crashed-the-coordinator.md), which was mended later.
+Neither commit broke another promise. But fa24c039 had 15 crashes, whose logs were not kept. Their number fits [SP7](../bugs/SP7-a-joined-track-crashed-the-coordinator.md), which was mended later.
 
 ## Under faults
 At first a stream also paused with no loudspeakers, once 29% of it was other sound. **That was a mistake under faults.** A paused talker is not handed to the next coordinator,
@@ -99,10 +99,10 @@ That room then had 5 wrong links, but 151 misses and one `order_takeover`. So a 
 |---|---|---|
 | Two sources claim one amplified voice, and a young stream filters or mutes it in the 9 frames before its pause | Computed for 205 misses: a pause at its first quiet frame saves 44, and cuts 76 turns that go on. | End the stream at the head's frame, and not two later: that saves about 27. |
 | A quiet interjection under a louder neighbour, at a risk of under 1% | With no loudspeakers, opening at 0.3% saves 14 of 16, and opens 6,065 frames to other voices. | Pause every stream between turns. |
-| Under faults, a resting talker's stream is mostly fallbacks, and so a neighbour's ([KN28](bugs/KN28-a-takeover-joined-two-people.md)) | Marking its bare frames | Let the gateway ask for the pause: a head does not know what it has sent. |
+| Under faults, a resting talker's stream is mostly fallbacks, and so a neighbour's ([KN28](../bugs/KN28-a-takeover-joined-two-people.md)) | Marking its bare frames | Let the gateway ask for the pause: a head does not know what it has sent. |
 | With no loudspeakers, a wrong doubt makes a rare talker's stream a neighbour's | [A pause](#under-faults) | Put it back, now that only a calm room pauses. |
 | Risks of about 1% in filtered frames | Above | A better filter |
-| The first half second from another seat | [No fix is possible](bugs/A7-the-1-db-promise-is-missed.md) for a stream that lasts. | |
+| The first half second from another seat | [No fix is possible](../bugs/A7-the-1-db-promise-is-missed.md) for a stream that lasts. | |
 
 ## Splices at a measured lag
 The proposal was to measure the lag between two microphones at a splice, and to begin a linked stream if it is more than travel allows. No station knows how far apart two nodes are, so the limit must be one number.
@@ -115,7 +115,7 @@ It was tried on the sound of seven rooms, six of them with loudspeakers: GCC-PHA
 | 8 | 15 | 15 | 18 | 95 |
 
 The jumps on record are of 2 to 6 ms. To find those, a healthy room would end a stream at one splice in four, and a fallback's other signal is often the one that was lost. So it was not built.
-It could serve where a clock is known to be in doubt, as with [late cards](bugs/G10-missed-card-delays.md) or [a dozing client](bugs/KN35-a-dozing-client-parts-the-clocks.md). That was not tried.
+It could serve where a clock is known to be in doubt, as with [late cards](../bugs/G10-missed-card-delays.md) or [a dozing client](../bugs/KN35-a-dozing-client-parts-the-clocks.md). That was not tried.
 
 ## Taken back
 Wrong links put two people under one name, which is worse than a miss. So three forms were played in eight new rooms with loudspeakers, with the voices for development:

@@ -1,4 +1,4 @@
-*Current,* but for its doubt of a stream's own track, and the doubts that it never mutes: [paused-streams.md](paused-streams.md) replaces those. It follows [purity.md](purity.md).
+*Replaced by [spent-streams.md](../spent-streams.md).* It follows [purity.md](purity.md).
 
 # A stream is silent only while it is sure of its talker
 
@@ -18,11 +18,11 @@ So only the first was reproduced in full. In 12 rooms with the training readers 
 ## The rule
 - A stream that began under another's amplified voice mutes nothing until it has carried its talker for 2 s, and for half of its time. If its turn ends first, so does it. The heartbeat says so by a doubt of its own track.
 - Under loudspeakers no stream waits. It ends, and its talker's next words open a linked one.
-- A doubt whose place has sounded for 2 s, in another stream, is never muted. A fresh one is muted only under loudspeakers, and only once other sound is a quarter of the stream ([P61](bugs/P61-neighbours-behind-a-roving-microphone.md)).
+- A doubt whose place has sounded for 2 s, in another stream, is never muted. A fresh one is muted only under loudspeakers, and only once other sound is a quarter of the stream ([P61](../bugs/P61-neighbours-behind-a-roving-microphone.md)).
 
 ## Fresh rooms
 `micmesh day --real --first-seed 900400 --kinds keynote,panel,board --no-words`, with the readers that nothing is trained on, once each. Each cell has 7da82d50, and then 3c66152e.
-The second also has [F6](bugs/F6-a-passthrough-can-miss.md)'s and [KN28](bugs/KN28-a-takeover-joined-two-people.md)'s fixes, and lets every fresh doubt pass the gate. No change was measured by itself. Workshops and receptions were not played.
+The second also has [F6](../bugs/F6-a-passthrough-can-miss.md)'s and [KN28](../bugs/KN28-a-takeover-joined-two-people.md)'s fixes, and lets every fresh doubt pass the gate. No change was measured by itself. Workshops and receptions were not played.
 
 | 20 each | Misses | Worst room | `snr_checked` | Degraded, % | Leak, dB | Ghosts | Gain, dB | `der`, % | Wrong links | Unlinked changes |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|

@@ -1,11 +1,11 @@
-*Current.* It follows [holders.md](holders.md) and [guard-on-the-mesh.md](guard-on-the-mesh.md).
+*Replaced by [spent-streams.md](../spent-streams.md),* but for what backfill and lost frames keep out. It follows [holders.md](../holders.md) and [guard-on-the-mesh.md](../guard-on-the-mesh.md).
 
 # Keeping a presenter out of a questioner's stream
 
 ## The problem
 Loudspeakers can make a presenter ten times as loud at a questioner's microphone as the questioner. A person who asks one question has
 about a hundred frames of speech, so a dozen frames of the presenter outweigh them. Such a stream is wrong for a listener, and the checker
-gives it to the presenter: every silent frame in the presenter's turns is then a miss ([N291](bugs/N291-two-judges-of-whose-a-stream-is.md)). Single rooms missed over 1,000 times.
+gives it to the presenter: every silent frame in the presenter's turns is then a miss ([N291](../bugs/N291-two-judges-of-whose-a-stream-is.md)). Single rooms missed over 1,000 times.
 
 The other voice came in five ways. Each was the largest in some stream:
 
@@ -82,7 +82,7 @@ micmesh day --first-seed 910000 --real --no-words --speech SPEECH --noises NOISE
 | 7 receptions | 23, 35 | 62,283, 62,093 | 8, 15 | 10.5, 10.3 | -29.2, -30.0 | 0.35, 0.47 | 1, 3 |
 | **All 19** | **603, 617** | 83,258, 83,172 | 408, 423 | 8.3, 8.7 (+0.4 ± 0.3) | -25.6, -30.3 | 0.81, 0.84 | 6, 9 |
 
-**In these rooms the leak fell, and the misses did not.** Two rooms have 539 of the 617: panels 910026 and 910006, which missed about as often before. [P60](bugs/P60-a-talker-who-broke-in-was-muted.md) and [P61](bugs/P61-neighbours-behind-a-roving-microphone.md) trace them.
+**In these rooms the leak fell, and the misses did not.** Two rooms have 539 of the 617: panels 910026 and 910006, which missed about as often before. [P60](../bugs/P60-a-talker-who-broke-in-was-muted.md) and [P61](../bugs/P61-neighbours-behind-a-roving-microphone.md) trace them.
 The 423 of the first are over the 50 that a room should have, and are by themselves most of what a whole day may have at 1 in 700. The other 17 rooms went from 54 misses to 78.
 
 The old code missed 2,526 of 259,365 frames in its 80 rooms, or 1 in 103. Seven rooms had over 50: 910000 (689), 910006 (141), 910026 (408), 910065 (738), 910066 (129), 910076 (168) and 910087 (64).

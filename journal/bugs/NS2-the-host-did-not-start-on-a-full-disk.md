@@ -1,0 +1,19 @@
+# NS2: The host did not start on a full disk
+
+State: fixed
+
+Found by: a tester of faults, on a real host whose disk was ext4 in a file
+
+**How it showed.** `micmesh host` exited with "No space left on device", in 3 of 3 runs. The manual's cure for a full disk is to delete a meeting, and that needs the host.
+
+**Cause.** Each start wrote five small files anew. The archive's servers give up their reserves as the disk fills, so whatever filled it had taken those too.
+
+**Fix.** A file whose content has not changed is left alone, and a server's settings are written over the old ones in place.
+That let the host start with no byte free, but NATS then took no order, so nothing could be exported or deleted. So the host also holds back 64 MB, which it gives up only when it starts on a full disk.
+
+**Cost.** 64 MB. A program that is still filling the disk takes that too; the host then starts, and lists its meetings, but deletes nothing. A long meeting's export needs more room than that.
+
+A restart on a full disk loses what was said since it filled, which no disk could take: 8 s in one run, which the export named as a gap. With room made and no restart, the same meeting was whole.
+So the manual now says to remove the reserve by hand. A deletion was then taken after 12 s, with no restart.
+
+**Test.** `tests/field/test_power_and_full_disks.py::test_on_a_full_disk_a_close_holds_and_the_host_starts_for_reading_and_deleting`

@@ -1,0 +1,171 @@
+*Current.*
+
+# Where the time goes
+
+## The questions
+Before choosing what to speed up, we wanted the whole venue measured: `venue-1800`, 30 rooms and 1,800 nodes, with its faults.
+The development machine cannot run that while anything else does, and cannot give it enough cores at all. So:
+
+1. On one machine of 32 cores with nothing else to do, what do the cores do, and what do the processes wait for?
+2. With cores to spare, on ten machines of 8, what is left of a frame's delay, and why are the last rooms last?
+
+## Method
+[The rig](../benchmarks/time_spent/__init__.py) reads the kernel's counters for the machine and for every process each 4 s, and takes each frame's times from the recording.
+Shares count from 15 s to the end of the sound. "In the kernel" stands for sending, though it also has scheduling and page faults. A stream's first 40 frames are left out, since they are fetched from before it was found.
+These tables count resting streams' frames too. The checker's `late_share` counts only those in turns, so it differs.
+
+All are AMD virtual machines, with LibriSpeech's voices and real processes. **Each column is one run.** The large machine is a Zen 4, and the small ones are Zen 3.
+Ten of those had three rooms each, and an eleventh had the proxy, the archive and the client. Their clocks make a delay read up to 11 ms too long.
+
+## The table, at e3442674
+
+| | The limit | Eleven machines | One machine, f19b7a90 | One machine | One machine, again |
+|---|--:|--:|--:|--:|--:|
+| **Gain, dB** | | **8.7** | **-0.7** | not checked | **-18.0** |
+| Late; degraded, by the checker | | 2.5%; 7.3% | 16%; 29% | | 100%; 100% |
+| Misses of 1 dB; ghosts | | 2 of 85,259; 9 | 675 of 64,829; 25 | | none could be checked; 14 |
+| Frames that got their `saved` | | all | all | all | 0.7% |
+| **Cores for a room** | 0.2 | **1.55** | 0.80, all shedding | 0.90, collapsed | 0.71, collapsed |
+| **A frame, ms: typical; slowest 1%** | | | | | |
+| From capture to the client | 130 | **186; 303** | 202; 6,163 | 106,198; 172,900 | 30,943; 77,942 |
+| Of that, until the gateway sends it | 126 | 180; 246 | 197; 305 | 11,263; 96,013 | 16,543; 77,244 |
+| Of that, through the proxy | 4 | 6; 49 | 5; 5,891 | 47,310; 170,972 | 2,908; 50,961 |
+| From the client to its `saved` | about 20 | 535; 907 | 571; 1,097 | 493; 74,353 | |
+| **A phase, s: half of the rooms; 90%; the last** | | | | | |
+| From the start to a first frame | about 1.5 | 3.0; 3.5; 4.4 | 13.1; 13.6; 14.5 | 128; 131; 133 | 90; 123; 156 |
+| From the end to the last frame | 0.13 | 0.0; 0.1; 1.2 | 0.1; 0.5; 2.0 | 50; 73; 82 | 36; 37; 37 |
+| From the end to the last `saved` | 0.15 | 0.4; 0.6; 1.9 | 0.5; 0.7; 2.4 | 50; 73; 82 | |
+| **The rooms' machines' time** | | | | | |
+| Computing | | 44 to 56% | 66% | 76% | 53% |
+| In the kernel | | 8 to 11% | 10% | 10% | 9% |
+| Waiting for a disk | | 1 to 2% | 2% | 4% | 2% |
+| Taken by the host | | 0 to 11% | 1% | 11% | 37% |
+| Idle, waiting for the next block of sound | | 27 to 45% | 20% | 0 | 0 |
+
+**How the limits were counted.** A frame's last block is recorded 96 ms after its first sample. A hop to the head and one to the gateway take 6 ms each, the filter 18 and the way to a client 4 (`protocol/timing.py`).
+A `saved` needs one round trip to two keepers and a sync. A talker is found after about 1.5 s of speech.
+The 0.2 cores are of a Zen 5: the sum of each role's floor, which is a process that only wakes, does its arithmetic, seals and sends (`benchmarks/floors.py`), and of [the filter's roofline](fused-filter.md). A Zen 3 is slower, by a factor that we did not measure.
+
+## What the cores do
+
+| For one room | Eleven machines: cores | Wakes a second, each | Work; wait for a core, ms a wake | Collapsed: cores | Wakes | Work; wait |
+|---|--:|--:|--:|--:|--:|--:|
+| Heads | 0.48 | 145 | 2.1; 0.5 | 0.02 | 30 | 0.6; 15 |
+| Members (21; collapsed, 3) | 0.28 | 30 | 0.4; 0.5 | 0.06 | 29 | 0.6; 16 |
+| Gateway | 0.21 | 345 | 0.6; 0.2 | 0.13 | 92 | 1.4; 9 |
+| Spares (32; collapsed, 52) | 0.19 | 10 | 0.6; 1.0 | **0.58** | 19 | 0.6; 17 |
+| Coordinator | 0.15 | 75 | 2.0; 0.5 | 0.07 | 53 | 1.2; 15 |
+| Keepers | 0.13 | 91 | 0.4; 0.4 | 0.03 | 19 | 0.6; 17 |
+| The lab's radio | 0.04 | 497 | 0.1; 0.1 | 0.02 | 347 | 0.1; 0.8 |
+| Its share of archive, proxy and client | 0.08 | | | 0.01 | | |
+
+No role was seen waiting for a disk in over 1% of the readings.
+
+## Why the last were last
+On eleven machines, the median room had 0.9% of its frames late, the 90th percentile 3.2%, and the worst 4.3%.
+
+- **A slower machine.** Of the twelve worst rooms, seven were on the three machines whose hosts took 4 to 11% of their time. The two machines that lost nothing had 0.1 to 1.3% late.
+- **More work.** Three of the other five were the rooms of six talkers at once, at 2.6 to 3.5%.
+- **The start.** The first 15 s have 5% of the frames and 34% of the late ones.
+- **Not the faults, and little waiting for others.** The 8 s after a fault had no more than their share. Two thirds of the late frames were late when they left the gateway.
+
+On one machine no room is last: all go down together.
+
+## What follows
+1. **The machines are busy, so each needs less to do.** A room wakes about 2,500 times a second. Outside the heads and the coordinator a wake takes 0.4 to 0.6 ms whatever it does, and those wakes are over half of the room. Sending and disks are not the limit.
+2. **One machine has two stable states.** In the bad one, nodes that do nothing for the sound take two thirds of the time, and heads 2%. They took 22 cores before any meeting was open.
+   The lab started the proxy after all the nodes, which starved its forks: the proxy came 10 s late in the first of these runs, and 67 and 81 s late in the others.
+3. **Shedding gives up too much.** At f19b7a90 every room ran one head with half of its members, while a fifth of the machine was idle.
+4. **The delay is within twice its limit, but has no slack.** The typical frame leaves 64 ms, and a busy host takes that.
+
+**What this does not show:** whether e3442674 collapses sooner than f19b7a90. Its two runs had hosts that took 11 and 37% of the time, against 1%.
+The first attempt to read these tables also blamed no fault at all, since one machine's folder knows only its own faults. Merge the folders first.
+
+## After the ladder, the mirror and filtered signals
+Each of those changes what a room does, and the development machine still cannot give 30 rooms enough cores. So question 2 is asked again, on as many machines.
+These were Zen 4, with far busier hosts. 866ca0e9 ran first and e3442674 right after it, once each. 866ca0e9 still had [an earlier look for frames](delay.patch), which was then taken back, and the first form of [the ladder](one-ladder.md), in which spares gave way. No room had a twin.
+
+| | e3442674 | 866ca0e9 |
+|---|--:|--:|
+| **Gain, dB** | 4.9 | 7.7 |
+| Late; degraded, by the checker | 8.0%; 15.7% | 2.5%; 6.1% |
+| Misses of 1 dB; ghosts; other breaches | 536 of 78,220; 7; none | 12 of 86,680; 1; `order_emitted_at` 5 times |
+| Frames that got their `saved` | all | all |
+| Cores for a room, against a limit of 0.2 | 1.35 | 1.22 |
+| A frame from capture to the client, ms, against 130: typical; slowest 1% | 189; 471 | 184; 270 |
+| Of that, until the gateway sends it | 182; 288 | 178; 246 |
+| From the client to its `saved` | 566; 1,383 | 562; 1,000 |
+| From the start to a first frame, s: half; 90%; the last | 2.7; 3.5; 4.6 | 2.5; 3.3; 4.2 |
+| From the end to the last `saved` | 0.4; 0.6; 0.9 | 0.5; 0.6; 0.9 |
+| Computing; in the kernel; waiting for a disk | 28 to 46%; 8 to 11%; 1 to 3% | 24 to 56%; 6 to 12%; 1 to 3% |
+| Idle | 19 to 46% | 27 to 52% |
+| Taken by the host: the rooms' machines; the proxy's | 3 to 40%; 20% | 1 to 37%; 8% |
+
+**The last rooms were last because of their hosts,** which differed between the runs. So the totals flatter the newer code, and this is the fairer reading:
+
+| The host took | e3442674: machines | Mean gain, dB | Late | 866ca0e9: machines | Mean gain, dB | Late |
+|---|--:|--:|--:|--:|--:|--:|
+| Under 7% | 3 | 10.4 | 0.5% | 5 | 10.4 | 0.5% |
+| 10 to 23% | 5 | 5.9 | 3.9% | 2 | 5.8 | 3.0% |
+| 29 to 40% | 2 | -6.5 | 25% | 3 | 4.4 | 4.1% |
+
+Only the worst machines are better: their rooms no longer collapse. The lower cost of a room is mostly shedding, and not cheaper code.
+
+## What stands in the way
+- **Cores: six times the limit.** A room still wakes about 2,000 times a second, at 0.4 to 0.7 ms for a wake that filters nothing. No role has a hot spot, so only fewer wakes will do. Resting streams are the largest lever that is left.
+- **Stalls.** Machines that were a quarter to a third idle still had 2 to 6% of their frames late when their hosts took over a tenth of the time. Shedding cannot mend that. Only slack in the delay can, and the typical frame leaves 65 ms.
+
+## The kept ladder on one machine
+Nobody had run the whole of `venue-1800` on 32 cores since the priorities were taken back, and three rooms on three cores cannot show what 1,900 processes do to one scheduler and its caches. So:
+
+3. At 62e13582, what do the 32 cores do, and when does the venue fall? Does a wake cost less if each room keeps to a few cores?
+4. With [priorities for a crowd](crowded-machines.md), what do the whole `venue-1800` and `venue-1020` gain with LibriSpeech's voices?
+5. On a machine where the venue does collapse, what do its spares spend their time on?
+6. On one more machine, in turn: what do the venues gain with those priorities and without?
+
+[crowded-machines.md](crowded-machines.md) answers 3 to 5, and has the runs that went worse. This is 6: the whole `venue-1800` on a Zen 5 of 32 cores, with LibriSpeech's voices.
+**Each column is one run.** *For a crowd* is 35955056 with the changes of that page, of which the priorities are the lab launcher's. All three still had 598064fb, which was then taken back.
+
+| | The limit | For a crowd | 35955056 | 35955056, again |
+|---|--:|--:|--:|--:|
+| **Gain, dB** | | **7.2** | not checked | **4.0** | |
+| Late; degraded, by the checker | | 2.3%; 7.7% | | 10.7%; 13.7% | |
+| Late; degraded, of all frames | | 1.6%; 6.3% | 8.7%; 11.4% | 7.1%; 10.8% | |
+| Misses of 1 dB; breaches of order | | 29 of 83,876; 19 | | 59 of 77,677; 626 | |
+| Frames that got their `saved` | | all | all | all | |
+| **Cores for a room,** mostly with 8 senders | 0.2, with 24 | **0.78** | 0.78 | 0.79 | |
+| **A frame, ms: typical; slowest 1%** | | | | |
+| From capture to the client | 130 | **200; 264** | 202; 521 | 202; 1,029 | |
+| Of that, until the gateway sends it | 126 | 197; 242 | 198; 358 | 198; 832 | |
+| Of that, through the proxy | 4 | 3; 26 | 4; 173 | 4; 170 | |
+| From the client to its `saved` | about 20 | 576; 964 | 579; 1,149 | 584; 4,113 | |
+| **A phase, s: half of the rooms; 90%; the last** | | | | |
+| From the start to a first frame | about 1.5 | 4.0; 5.0; 7.2 | 4.6; 6.1; 9.8 | 4.6; 6.4; 9.8 | |
+| From the end to the last frame | 0.13 | 0.0; 0.5; 9.1 | 0.0; 3.5; 6.5 | 0.1; 0.9; 4.4 | |
+| From the end to the last `saved` | 0.15 | 0.4; 0.7; 9.5 | 0.5; 3.9; 6.7 | 0.5; 1.1; 4.7 | |
+| **The machine's time** | | | | |
+| Computing; in the kernel | | 64%; 11% | 65%; 10% | 64%; 11% | |
+| Waiting for a disk; taken by the host | | 1.4%; 0.9% | 2.3%; 0.8% | 2.5%; 1.0% | |
+| Idle | | 22% | 22% | 21% | |
+
+| For one room, for a crowd | Cores | Wakes a second, each | Work; wait for a core, ms a wake |
+|---|--:|--:|--:|
+| Head | 0.16 | 125 | 1.3; 1.1 |
+| Spares (44) | 0.16 | 7 | 0.5; 3.0 |
+| Gateway | 0.13 | 287 | 0.4; 0.3 |
+| Keepers | 0.09 | 90 | 0.3; 0.4 |
+| Members (9) | 0.08 | 29 | 0.3; 0.8 |
+| Coordinator | 0.07 | 72 | 1.0; 1.5 |
+| The lab's radio | 0.02 | 481 | 0.05; 0.1 |
+| Its share of archive; proxy; client | 0.04; 0.015; 0.009 | | |
+
+So the shared programs carry 30 rooms: the proxy takes under half a core, the client 0.3, and the archive's three servers 1.3 together. They fell behind only when they had to queue among the nodes.
+
+**Why the last were last.** The median room had 1.6% of its frames late, and the worst 2.5%. The three worst were those with six talkers at once, so that is more work.
+But most late frames came in a few seconds, in all rooms together: at the start, and when a fault killed or rebooted a node in each of 30 rooms at once.
+The last frames, up to 9 s after the end, were fetched from the past: they were up to 122 s old.
+
+### What stands in the way now
+- **Bursts.** Between faults under 1% of frames are late. Thirty kills or reboots at once stall the whole machine for 1 to 3 s, and the rooms then go back to 8 senders. That is why a fifth of the machine is idle. What stalls was not traced.
+- **The start.** Spares then cost 0.3 to 0.4 cores a room, and 0.15 later. That work has no hot spot.
+- **Work that no step sheds.** Spares, gateway, keepers, coordinator, radio and the shared programs are 0.54 of the 0.78 cores. A Zen 3 whose host took 17% could not carry even the small step, and still collapsed.
