@@ -1,5 +1,6 @@
 """Builds the native hot loops. Everything else about the package is in pyproject.toml."""
 
+import os
 import sysconfig
 from copy import copy
 from pathlib import Path
@@ -30,7 +31,11 @@ def extensions(source: Path) -> list[Extension]:
 
 
 class BuildApart(build_ext):
-    """Keeps the object files of one source's variants from overwriting each other."""
+    """Builds side by side, and keeps the object files of one source's variants from overwriting each other."""
+
+    def finalize_options(self) -> None:
+        super().finalize_options()
+        self.parallel = self.parallel or max(3, (os.cpu_count() or 1) // 2)  # an editable install ignores `options`
 
     def build_extension(self, ext: Extension) -> None:
         apart = copy(self)
@@ -41,5 +46,4 @@ class BuildApart(build_ext):
 setup(
     ext_modules=[it for source in sorted(Path("src").rglob("_*.c")) for it in extensions(source)],
     cmdclass={"build_ext": BuildApart},
-    options={"build_ext": {"parallel": 3}},
 )

@@ -11,6 +11,7 @@ from typing import Any, TextIO
 import aiohttp
 
 from audit.clock import now
+from audit.doubts import OF_A_VOICE
 from audit.schedule import QUIET_END_S
 
 _PATIENCE_S = 90  # then an order counts as given, though it is still refused
@@ -39,11 +40,17 @@ def draw_orders(index: int, duration_s: float, seed: int) -> list[Order]:
     return sorted(orders, key=lambda order: order.at_s)
 
 
+def leaves_doubts(index: int, seed: int) -> bool:
+    """Returns whether that room's chair settles no doubt, as half of those who give orders do."""
+    return (index // 2 + seed) % 2 == 0
+
+
 class Chair:
     """Writes down each order with its answer, and the meeting whenever it changes."""
 
-    def __init__(self, url: str, session: aiohttp.ClientSession, log: TextIO) -> None:
+    def __init__(self, url: str, session: aiohttp.ClientSession, log: TextIO, settles: bool) -> None:
         self._url, self._session, self._log = url, session, log
+        self._settles = settles
         self._meeting: dict[str, Any] = {"talkers": {}}
 
     async def give(self, order: Order) -> None:
@@ -76,7 +83,7 @@ class Chair:
 
     async def settle(self) -> None:
         """Has the moments erased of which nobody can say whether the erased talker spoke in them."""
-        if ids := [id for id, text in self._meeting.get("doubts", {}).items() if "erased talker's voice" in text]:
+        if ids := [id for id, text in self._meeting.get("doubts", {}).items() if OF_A_VOICE in text]:
             with suppress(aiohttp.ClientError):
                 async with self._session.post(f"{self._by_its_id()}/settle", json={"erase": True, "doubts": ids}):
                     pass
@@ -90,7 +97,7 @@ class Chair:
             async with self._session.get(self._by_its_id()) as answer:
                 if answer.ok and (meeting := await answer.json()) != self._meeting:
                     self._meeting = meeting
-                    self._note({"type": "meeting", "answer": meeting})
+                    self._note({"type": "meeting", "answer": meeting, "settles": self._settles})
         except aiohttp.ClientError:
             pass  # the run is over
 
@@ -98,14 +105,16 @@ class Chair:
         self._log.write(json.dumps(line | {"received_at": now()}) + "\n")
 
 
-async def preside(port: int, room: str, orders: list[Order], folder: Path) -> None:
+async def preside(port: int, room: str, orders: list[Order], leaves_doubts: bool, folder: Path) -> None:
     began_at = now()
     async with aiohttp.ClientSession() as session:
         with (folder / "chair.jsonl").open("w", buffering=1) as log:
-            chair = Chair(f"http://127.0.0.1:{port}/v1/rooms/{room}/meetings/current", session, log)
+            url = f"http://127.0.0.1:{port}/v1/rooms/{room}/meetings/current"
+            chair = Chair(url, session, log, settles=not leaves_doubts)
             while True:
                 await chair.look()
-                await chair.settle()
+                if not leaves_doubts:
+                    await chair.settle()
                 if orders and now() - began_at > orders[0].at_s:
                     await chair.give(orders.pop(0))
                 await asyncio.sleep(_POLL_S)

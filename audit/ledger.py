@@ -23,13 +23,14 @@ def check_ledger(record: Record, orders: Orders, excused: Mapping[str, Frame]) -
     """`excused` has the live frames of which faults took every copy."""
     erasable = {str(frame) for reading in record.live for frame in reading.frames if orders.may_erase(frame)}
     may_lack = erasable | excused.keys()
+    withheld = {str(frame) for frame in record.archive.frames if orders.may_withhold(frame)}
     for frame in record.live[0].frames:
         yield from _labels(frame)
     for reading in record.live:
         yield from _order(reading, set())
         yield from _saved(reading, record, erasable)
-        yield from _notices_in_order(reading, may_lack)
-        yield from _nothing_missed(reading, record, may_lack)
+        yield from _notices_in_order(reading, may_lack | withheld)
+        yield from _nothing_missed(reading, record, may_lack | withheld)
         yield from _gaps(reading, record, orders, excused.keys())
         yield from _links(reading, record)
     yield from _order(record.archive, may_lack | _unheard(record, orders))
@@ -126,11 +127,11 @@ def _notices_in_order(reading: Reading, may_lack: set[str]) -> Iterator[Breach]:
 
 
 def _gaps(reading: Reading, record: Record, orders: Orders, excused: Set[str]) -> Iterator[Breach]:
-    """Nothing expires or rots in a run, so a `gap` may stand only for what the chair erased or the faults took."""
+    """Nothing expires or rots in a run, so a `gap` may stand only for what is erased or in doubt, or faults took."""
     for gap in reading.of("gap"):
         known = (frame for other in (*record.live, record.archive) for frame in other.frames)
         inside = [f for f in known if f.stream == gap["stream"] and gap["first"] <= f.seq <= gap["last"]]
-        deleted = gap["why"] == "deleted" and orders.any_erasure and all(map(orders.may_erase, inside))
+        deleted = gap["why"] == "deleted" and orders.any_erasure and all(map(orders.may_withhold, inside))
         is_orphan = bool(inside) or gap["stream"] in record.takeovers.values()
         if not (deleted or (gap["why"] == "damaged" and is_orphan and excused >= {*map(str, inside)})):
             yield Breach("order_gap", f"{reading.name} got {gap}, though nothing erased or destroyed that")

@@ -7,7 +7,8 @@ from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
-from audit.record import Breach, Frame, Json, Record
+from audit.doubts import ROOM_TRACK, standing_doubts
+from audit.record import Breach, Frame, Json, Reading, Record
 
 _STAMP_S = 0.010  # how wrong `captured_at` may be
 _FRAME_S = 0.128
@@ -38,6 +39,7 @@ class Orders:
         self.mutes = [self._mute(order) for order in self.given if order["type"] == "mute"]
         self.erased: dict[str, float] = {}  # stream: when the meeting first showed it as due to go
         self.moments: dict[tuple[float, float], float] = {}  # each that the meeting lists as erased, and since when
+        self.doubts = standing_doubts(record.minutes)
         self._erased_until = -math.inf
         self._erasures_at: list[float] = []
         for order in self.given:
@@ -74,6 +76,23 @@ class Orders:
             _touches(frame, *it) for it in self._suspect
         )
         return is_theirs or is_listed or any(_touches(frame, m.ordered_at, m.lifted_at) for m in self.mutes)
+
+    def may_withhold(self, frame: Frame) -> bool:
+        """Returns whether a client may be without this frame. A doubt may take only what an erasure could have."""
+        if self.may_erase(frame):
+            return True
+        return self.is_in_doubt(frame) and any(_touches(frame, *span) for span in self._suspect)
+
+    def is_in_doubt(self, frame: Frame) -> bool:
+        """Returns whether a standing doubt about an erased talker's voice has this frame."""
+        slack_s = _FRAME_S / 2 if frame.stream == ROOM_TRACK else _STAMP_S  # the audit cuts the track where it likes
+        of_voices = (doubt for doubt in self.doubts if doubt.is_of_a_voice)
+        return any(doubt.withholds(frame.stream, frame.captured_at, frame.ends_at, slack_s) for doubt in of_voices)
+
+    def doubted_at(self, frame: Frame) -> float:
+        """Returns when the meeting first listed a standing doubt of any kind that has this frame, or infinity."""
+        span = frame.stream, frame.captured_at, frame.ends_at
+        return min((doubt.listed_at for doubt in self.doubts if doubt.withholds(*span, _STAMP_S)), default=math.inf)
 
     def nodes_may_lack(self, frame: Frame) -> bool:
         """Nodes record nothing while muted. An erasure takes their sound so far, whichever stream it names."""
@@ -116,8 +135,9 @@ class Orders:
 
 
 def check_privacy(record: Record, orders: Orders) -> Iterator[Breach]:
-    for reading in (*record.live, record.archive):
-        kept = reading is record.archive
+    room_track = Reading("the room track", record.room_track)
+    for reading in (*record.live, record.archive, room_track):
+        kept = reading is record.archive or reading is room_track
         for frame in reading.frames:
             if not any(frame.pcm):
                 continue
@@ -128,9 +148,11 @@ def check_privacy(record: Record, orders: Orders) -> Iterator[Breach]:
                     span = f"{since - record.started_at:.2f} to {mute.lifted_at - record.started_at:.2f} s"
                     yield Breach("muted_but_kept" if kept else "muted_but_heard", f"{name}; muted from {span}")
             erased_at = orders.erased_at(frame)
-            if kept and (erased_at < math.inf or orders.overhears(frame)):
-                yield Breach("erased_but_kept", name)
-            elif erased_at < math.inf and frame.received_at > _reachable_at(erased_at, record) + _FORGETTING_S:
+            hidden_at = min(erased_at, orders.doubted_at(frame))
+            if kept:
+                if erased_at < math.inf or (orders.overhears(frame) and not orders.is_in_doubt(frame)):
+                    yield Breach("erased_but_kept", name)
+            elif hidden_at < math.inf and frame.received_at > _reachable_at(hidden_at, record) + _FORGETTING_S:
                 yield Breach("erased_but_served", f"{name}, at {frame.received_at - record.started_at:.2f} s")
     logged = [line["path"] for line in record.access_log]
     for path in {order["path"] for order in orders.given}:

@@ -6,16 +6,21 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from datetime import datetime
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
+import numpy as np
 import soundfile
 
 from audit.clients import HABITS, ROOM_CLOSED, Habit
 from audit.truth import RATE_HZ
 
 Json = dict[str, Any]
+
+_FRAME_SAMPLES = 1024
+_PLACED_WITHIN = RATE_HZ // 50  # samples
 
 
 class Breach(NamedTuple):
@@ -111,6 +116,7 @@ class Record:
     token_trials: list[Json] = field(default_factory=list)
     duration_s: float = 0.0
     crashes: list[object] = field(default_factory=list)
+    room_track: list[Frame] = field(default_factory=list)  # the export's, as far as it has sound
 
     @property
     def takeovers(self) -> dict[str, str]:
@@ -138,6 +144,7 @@ class Record:
             token_trials=[line for path in folder.glob("tokens.jsonl") for line in read_lines(path)],
             duration_s=about["scenario"]["duration_s"],
             crashes=[crash for crash in about["crashes"] if room in crash["who"] or " of " not in crash["who"]],
+            room_track=room_track_of(folder / "export"),
         )
 
 
@@ -166,6 +173,22 @@ def _recorder_reading(run: Path, room: str) -> Reading:
 
 def _archive_reading(export: Path) -> Reading:
     return Reading("archive", _with_audio(list(read_lines(export / "provenance.jsonl")), export))
+
+
+def room_track_of(export: Path) -> list[Frame]:
+    """Cuts the room's file into frames. It is placed to within 20 ms, so that much is left out beside each silence."""
+    summary = json.loads((export / "export.json").read_text())
+    if not summary.get("room_track"):
+        return []
+    sound = soundfile.read(export / summary["room_track"], dtype="int16")[0]
+    start, sounding = datetime.fromisoformat(summary["start"]).timestamp(), np.flatnonzero(sound)
+    frames: list[Frame] = []
+    for run in np.split(sounding, np.flatnonzero(np.diff(sounding) > _PLACED_WITHIN) + 1) if len(sounding) else ():
+        stop = int(run[-1]) - _PLACED_WITHIN
+        for first in range(int(run[0]) + _PLACED_WITHIN, stop, _FRAME_SAMPLES):
+            piece, at = sound[first : min(first + _FRAME_SAMPLES, stop)], start + first / RATE_HZ
+            frames.append(Frame("room", len(frames), 0, (), 0, True, len(piece), "", at, at, audio=piece.tobytes()))
+    return frames
 
 
 def _with_audio(lines: list[Json], folder: Path) -> list[Frame]:

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from audit import library_client
 from audit.aimed import PATTERNS, many_takeovers
-from audit.chair import draw_orders, preside
+from audit.chair import draw_orders, leaves_doubts, preside
 from audit.clients import HABITS, HOPPER, listen
 from audit.clock import set_clock
 from audit.schedule import QUIET_END_S
@@ -52,7 +52,8 @@ def run_and_listen(
         time.sleep(0.1)
     clients = [_start(listen, port, room, habit, duration_s, out / room) for room in rooms for habit in HABITS]
     for index, room in enumerate(rooms if chaired else ()):
-        clients.append(_start(preside, port, room, draw_orders(index, duration_s, seed), out / room))
+        orders = draw_orders(index, duration_s, seed)
+        clients.append(_start(preside, port, room, orders, leaves_doubts(index, seed), out / room))
     if aimed:
         clients += [_start(listen, port, room, HOPPER, duration_s, out / room) for room in rooms]
         clients += [_start(library_client.read, port, room, False, out / room) for room in rooms]

@@ -53,6 +53,8 @@ def check_joins(record: Record, orders: Orders, excused: Mapping[str, Frame], no
     def is_owed(moment: Frame, reading: Reading) -> bool:
         if orders.may_erase(moment) or orders.nodes_may_lack(moment):
             return False
+        if reading is not record.archive and orders.may_withhold(moment):
+            return False
         others = [it for it in reading.frames if it.stream in linked.get(moment.stream, ()) and not it.lost]
         is_made_good = sum(_shared_s([moment], others)) >= moment.ends_at - moment.captured_at - _SEAM_S
         is_had = bool(witnesses(record, nodes, moment.captured_at, math.inf))

@@ -13,6 +13,7 @@ from audit.ledger import check_ledger
 from audit.placing import Placed, place, talker_of
 from audit.privacy import Orders, check_privacy
 from audit.record import Breach, Frame, Record
+from audit.room_track import check_erased_turns
 from audit.takeovers import chains_of, check_joins, check_takeovers
 from audit.tokens import check_tokens
 from audit.truth import RATE_HZ, Truth
@@ -78,6 +79,7 @@ def judge(record: Record, truth: Truth) -> Verdict:
         breaches += hearing.check_never_worse(margins)
     breaches += dict.fromkeys([*check_takeovers(record, told), *check_takeovers(record, filtered_for)])
     breaches += check_joins(record, orders, taken, len(truth.mics))
+    breaches += check_erased_turns(record, orders, truth, {told[name] for name in told.keys() & orders.erased.keys()})
     if not snr_checked:
         breaches.append(Breach("nothing_checked", "no talker got a frame that was not degraded"))
 

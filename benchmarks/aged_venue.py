@@ -40,6 +40,7 @@ class Venue:
     rooms = ROOMS
 
     def __init__(self, folder: Path, recorded: list[Segment]) -> None:
+        recorded = [segment for segment in recorded if not segment.label.is_of_the_room_track]
         self.folder, self._recorded = folder, [it.contents() for it in recorded if it.label.frames]
         self._began_at = min(it.label.earliest for it in recorded if it.label.frames)
         self._lap_s = math.ceil(max(it.label.latest for it in recorded) - self._began_at)

@@ -19,7 +19,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from micmesh.dsp import codec
-from micmesh.dsp.guard import Guard
 from micmesh.dsp.mwf import filter as wiener
 from micmesh.dsp.mwf.frame import power_of
 from micmesh.dsp.mwf.grid import BINS, analyse, smooth, synthesise
@@ -35,6 +34,7 @@ from micmesh.lab.scene import Scene
 from micmesh.lab.training.filter.dataset import write_example
 from micmesh.lab.training.filter.episode import CHECKED, WARM_UP_FRAMES, Conditions, play
 from micmesh.lab.training.filter.example import Example
+from micmesh.lab.training.filter.solo import SoloGuard
 
 _DURATION_S = 60
 _LONG_KEEP, _SHORT_KEEP = 0.997, 0.85
@@ -72,7 +72,7 @@ class Alone:
 
 
 def shipped(alone: Alone) -> dict[str, float]:
-    example, guards = alone.example, defaultdict[int, Guard](lambda: Guard(1.0))
+    example, guards = alone.example, defaultdict[int, SoloGuard](lambda: SoloGuard(1.0))
     voices, slots = defaultdict[str, dict[int, Samples]](dict), range(min(example.tracks), example.slots - 1)
     for estimates, labels in play(example, Separator(), Conditions(loss=0), slots, np.random.default_rng(0)):
         for row, track in enumerate(labels.tracks):

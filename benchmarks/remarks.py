@@ -1,6 +1,6 @@
 """Is every short remark in history and in the export, once, and under no wrong name? See journal/owed-speech.md.
 
-    python -m benchmarks.remarks FIRST_SEED --rooms 20 --speech DIR --noises DIR [--faults] [--silence-s 910]
+    python -m benchmarks.remarks FIRST_SEED --rooms 20 --speech DIR --noises DIR [--faults] [--deaf] [--silence-s 910]
 
 Each room has 12 to 60 nodes, and a meeting with 25 remarks of 0.3 to 2 s. Every other room has clatter.
 """
@@ -9,6 +9,7 @@ import argparse
 import tempfile
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -18,7 +19,15 @@ from threadpoolctl import threadpool_limits
 
 from micmesh.common import RATE_HZ
 from micmesh.events import SameTalker, Talkers, is_nameless
-from tests.gateway.spoken_meeting import Script, by_stream, fates, play
+from tests.gateway.spoken_meeting import (
+    Script,
+    by_stream,
+    deaf_tracker,
+    fates,
+    pages_of,
+    perform,
+    shares_in_the_room_file,
+)
 
 _CHAIR, _MEMBER, _MOVER, _EMPTY_SEAT = range(4)
 _TALKERS = 16
@@ -80,29 +89,35 @@ def room_keys(seed: int) -> dict[str, Any]:
 
 def measure(options: argparse.Namespace, seed: int) -> Counter[tuple[str, str]]:
     script, counts = meeting(Random(seed), options.faults, options.silence_s), Counter[tuple[str, str]]()
-    with tempfile.TemporaryDirectory() as cache, threadpool_limits(1):
+    tracker = deaf_tracker() if options.deaf else nullcontext()
+    with tempfile.TemporaryDirectory() as cache, threadpool_limits(1), tracker:
         keys = room_keys(seed)
-        scene, history = play(script, options.cache or Path(cache), seed, options.speech, options.noises, **keys)
-        found = fates(script, scene, history)
+        scene, rig = perform(script, options.cache or Path(cache), seed, options.speech, options.noises, **keys)
+        pages = pages_of(rig)
+        history = [event for page in pages for event in page.events]
+        found, in_the_room_file = fates(script, scene, history), shares_in_the_room_file(scene, pages)
     spoken = defaultdict[str, Counter[int]](Counter)
     for fate in found:
         for file, share in fate.files.items():
             spoken[file][fate.turn.talker] += round(share * (fate.turn.stop - fate.turn.start))
-    for fate in found:
+    for fate, in_room in zip(found, in_the_room_file, strict=True):
         ms = 1000 * (fate.turn.stop - fate.turn.start) / RATE_HZ
         named = [it for it, share in fate.files.items() if share >= 0.5 and not is_nameless(it)]
         row = {
             "said": 1,
             "not in history": fate.in_history < 0.5,
             "not exported": fate.in_export < 0.5,
+            "not in the room's file": in_room < 0.5,
+            "unrecorded": max(fate.in_export, in_room) < 0.5,
             "wrong name": any(spoken[it].most_common(1)[0][0] != fate.turn.talker for it in named),
             "ms": ms,
             "ms lacking": ms * (1 - fate.in_export),
             "ms twice": ms * fate.twice,
         }
         counts.update({(fate.kind, name): round(it) for name, it in row.items()})
-        if fate.in_history > 0 if fate.kind == "private" else fate.in_export < 0.5:
-            print(f"seed {seed}, {fate.turn.start / RATE_HZ:.1f} s, {ms:.0f} ms: {fate.kind}, {fate.in_export:.0%}")
+        if max(fate.in_history, in_room) > 0 if fate.kind == "private" else max(fate.in_export, in_room) < 0.5:
+            shares = f"{fate.in_export:.0%} in streams, {in_room:.0%} in the room's file"
+            print(f"seed {seed}, {fate.turn.start / RATE_HZ:.1f} s, {ms:.0f} ms: {fate.kind}, {shares}", flush=True)
     talkers = Talkers(it for it in history if isinstance(it, SameTalker))
     for talker in {*map(talkers.of, by_stream(history))}:
         kind = "nameless streams" if is_nameless(talker) else "talkers"
@@ -117,6 +132,7 @@ def main() -> None:
     parser.add_argument("--rooms", type=int, default=20)
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--faults", action="store_true", help="adds eight remarks, each in a fault")
+    parser.add_argument("--deaf", action="store_true", help="the tracker hears nothing, so only the room track can")
     parser.add_argument("--silence-s", type=float, default=0, help="before the last remarks")
     for folder in ("--speech", "--noises", "--cache"):
         parser.add_argument(folder, type=Path)

@@ -30,7 +30,6 @@ import numpy as np
 
 from benchmarks.air import draw_scenario
 from micmesh.dsp import codec
-from micmesh.dsp.guard import Guard
 from micmesh.dsp.mwf import filter as wiener
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.resample import read_at
@@ -40,6 +39,7 @@ from micmesh.lab.rooms import render
 from micmesh.lab.training.filter import real_tracks
 from micmesh.lab.training.filter.dataset import write_example
 from micmesh.lab.training.filter.example import Example, Track, _in_band
+from micmesh.lab.training.filter.solo import SoloGuard
 
 _REGROUP_SLOTS, _MARGIN_DB, _WARM_UP_FRAMES = 94, 3.0, 78
 
@@ -121,7 +121,7 @@ def replay(folder: Path, way: set[str]) -> dict[str, float]:
     woken = next((int(it[1:]) for it in way if it[0] == "w"), 99)
     patch.multiple(wiener, LOW_MICS=count + 2, HIGH_MICS=high or 12, _WOKEN=woken).start()
     separator, began_s = Separator(), time.process_time()
-    floors, guards = defaultdict(codec.NoiseFloor), defaultdict(lambda: Guard(1.0))
+    floors, guards = defaultdict(codec.NoiseFloor), defaultdict(lambda: SoloGuard(1.0))
     tracks, nodes, regrouped_slot, talk = list[Track](), list[int](), 0, defaultdict(float)
     sounds = np.zeros((len(truth.image), 2, example.slots, BLOCK), np.float32)  # by talker: the stream, and the image
     best_snrs, references = np.zeros((2, len(truth.image), example.slots))

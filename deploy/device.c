@@ -17,6 +17,7 @@
 enum { ID_BYTES = 8, KEY_BYTES = 32, NONCE_BYTES = 12, HEAD_BYTES = ID_BYTES + NONCE_BYTES, MOST_BYTES = 1400 };
 enum { MOST_SAMPLES = 640, REPORT_EVERY_MS = 200, PROMPTLY_EVERY_MS = 15, STALL_MS = 300, CAUGHT_UP_MS = 200 };
 enum { SPEED = 4, MOST_SAMPLES_A_SECOND = 128000, BURST_S = 2, AN_ORDER_MS = 250 }; /* for a backlog */
+enum { LOST = INT16_MIN }; /* in the ring, a sample that was never captured. None that was has this value. */
 enum { LISTENING, STOPPED, STARTING, REFUSED, DISMISSED };
 
 typedef struct {
@@ -34,11 +35,13 @@ typedef struct {
     uint64_t run, challenge;
     uint64_t position, sent; /* the next sample to be captured, and the next to be sent */
     uint64_t start, stop;    /* the samples that may be sent */
-    bool is_adrift;          /* it has not been answered since it began or stalled */
+    bool is_adrift;          /* it has not been answered since it began */
     bool is_open;            /* its window may grow */
     uint64_t floor;          /* while it is shut, the least start of the next */
     bool has_stalled;        /* since its last report */
     uint64_t stalled_at, stalled_at_ms;
+    uint64_t resumed_at_ms, resumed_with; /* the end of the first block after that, and its size */
+    uint64_t turn;                        /* by which the ring's places are behind the samples' numbers */
     uint64_t allowance, reported, busy_until;
     uint64_t captured_at_ms, report_at_ms;
 } Device;
@@ -74,14 +77,23 @@ static uint8_t *begin_message(const Device *device, uint8_t *datagram, uint8_t k
 
 static uint64_t oldest(const Device *device) { return device->position - least(device->position, device->ring_samples); }
 
+static int16_t *sample(const Device *device, uint64_t number) {
+    return &device->ring[(number - device->turn) % device->ring_samples];
+}
+
+static uint64_t first_captured(const Device *device, uint64_t first, uint64_t stop) {
+    while (first < stop && *sample(device, first) == LOST) first++;
+    return first;
+}
+
 /* The only way out for sound. It sends what of these samples has been ordered, and is still in the ring. */
 static void send_sound(const Device *device, uint64_t first, uint64_t stop) {
     first = most(most(first, device->start), oldest(device));
     stop = least(stop, device->stop);
-    while (first < stop) {
+    while ((first = first_captured(device, first, stop)) < stop) {
         uint8_t datagram[MOST_BYTES], *end = put(begin_message(device, datagram, 'S'), first, 8);
-        for (const uint64_t last = least(first + MOST_SAMPLES, stop); first < last; first++)
-            end = put(end, (uint16_t)device->ring[first % device->ring_samples], 2);
+        const uint64_t last = least(first + MOST_SAMPLES, stop);
+        for (; first < last && *sample(device, first) != LOST; first++) end = put(end, (uint16_t)*sample(device, first), 2);
         seal_and_send(device, datagram, end);
     }
 }
@@ -91,19 +103,27 @@ static void send_report(const Device *device) {
     seal_and_send(device, datagram, put(put(end, device->position, 8), device->challenge, 8));
 }
 
-/* Nothing that was captured before that position will ever be sent. */
-static void stop_sending(Device *device, uint64_t position) {
-    device->is_open = false;
-    device->floor = most(device->floor, position);
-    device->is_adrift = true;
-    device->stop = device->reported = device->busy_until = 0;
+/* The count skips the samples that a stall has `lost`, so that all the others keep their dates. Of those `counted`
+ * since the stall, only the last `fresh` ones are surely from after it. They move up in the ring. */
+static void skip(Device *device, uint64_t lost, uint64_t counted, uint64_t fresh) {
+    fresh = least(fresh, device->ring_samples);
+    const uint64_t moved = least(lost, device->ring_samples - fresh); /* no further, or they would land on each other */
+    for (uint64_t back = 1; back <= fresh; back++)
+        *sample(device, device->position + moved - back) = *sample(device, device->position - back);
+    device->position += lost;
+    device->turn += lost - moved;
+    const uint64_t unknown = least(lost + counted, device->ring_samples);
+    for (uint64_t back = fresh + 1; back <= unknown; back++) *sample(device, device->position - back) = LOST;
 }
 
 /* Begins a run. Call it again if the microphone has lost an unknown number of samples. */
 bool device_begin(Device *device) {
     if (sodium_init() < 0) return false;
     randombytes_buf(&device->run, sizeof device->run);
-    stop_sending(device, device->position);
+    device->is_open = false; /* nothing that it has captured so far will ever be sent */
+    device->floor = device->position;
+    device->is_adrift = true;
+    device->stop = device->reported = device->busy_until = 0;
     device->state = STARTING;
     return true;
 }
@@ -113,17 +133,22 @@ void device_capture(Device *device, const int16_t *samples, size_t count, uint64
     if (now_ms > device->captured_at_ms + STALL_MS) { /* the count is behind the present, until the backlog has passed */
         if (!device->has_stalled) device->stalled_at = device->position, device->stalled_at_ms = device->captured_at_ms;
         device->has_stalled = true;
+        device->resumed_at_ms = now_ms;
+        device->resumed_with = count;
         device->report_at_ms = now_ms + STALL_MS;
     }
     device->captured_at_ms = now_ms;
-    for (size_t i = 0; i < count; i++) device->ring[device->position++ % device->ring_samples] = samples[i];
+    for (size_t i = 0; i < count; i++) *sample(device, device->position++) = samples[i] == LOST ? LOST + 1 : samples[i];
     const uint64_t rate_hz = device->rate_hz, earned = count * least(SPEED * rate_hz, MOST_SAMPLES_A_SECOND) / rate_hz;
     device->allowance = least(device->allowance + earned, BURST_S * rate_hz);
     if (device->has_stalled) {
         if (now_ms < device->report_at_ms) return;
-        const uint64_t counted_ms = (device->position - device->stalled_at) * 1000 / rate_hz;
-        if (now_ms > device->stalled_at_ms + counted_ms + CAUGHT_UP_MS)
-            stop_sending(device, device->stalled_at); /* samples are lost, so nobody could date those that are kept */
+        const uint64_t counted = device->position - device->stalled_at;
+        const bool is_at_boot = device->stalled_at == 0;
+        if (!is_at_boot && now_ms > device->stalled_at_ms + counted * 1000 / rate_hz + CAUGHT_UP_MS) {
+            const uint64_t fresh = (now_ms - device->resumed_at_ms) * rate_hz / 1000 + device->resumed_with;
+            skip(device, (now_ms - device->stalled_at_ms) * rate_hz / 1000 - counted, counted, least(fresh, counted));
+        }
         device->has_stalled = false;
     }
     const bool is_answered = device->position < device->busy_until;
@@ -136,7 +161,7 @@ void device_capture(Device *device, const int16_t *samples, size_t count, uint64
 }
 
 static void send_next_sound(Device *device) {
-    const uint64_t first = most(most(device->sent, device->start), oldest(device));
+    const uint64_t first = first_captured(device, most(most(device->sent, device->start), oldest(device)), device->stop);
     const uint64_t allowed = least(device->allowance, (uint64_t)device->rate_hz * AN_ORDER_MS / 1000);
     const uint64_t count = least(most(device->stop, first) - first, allowed);
     device->sent = first + count;

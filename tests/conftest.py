@@ -4,8 +4,10 @@ import asyncio
 import gc
 import logging
 import os
+import signal
 import tempfile
 from collections.abc import Iterator
+from contextlib import ExitStack
 from itertools import chain, zip_longest
 from pathlib import Path
 
@@ -13,12 +15,46 @@ import pytest
 
 import micmesh.commands  # noqa: F401  # before any test imports numpy, which would spin a BLAS thread on every core
 from tests.archive.servers import Servers
+from tests.isolation import isolated
+
+_WAIT_FOR_EACH_SECOND = 5
+_LONGEST = tuple(filter(None, (Path(__file__).parents[1] / ".ci/longest.txt").read_text().splitlines()))
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    if hasattr(config, "workerinput"):
+        config.add_cleanup((stack := ExitStack()).close)
+        stack.enter_context(isolated())
 
 
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_auto_num_workers() -> int | None:
     """The cores that this process may use. xdist by itself counts the machine's, even under `taskset`."""
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else None
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_timeout_set_timer(item, settings):
+    """A test on virtual time may wait long for a core, so its time limit counts processor time.
+
+    One that waits for ever takes none, and is ended by the clock, later.
+    """
+    if not item.get_closest_marker("virtual") or hasattr(item, "has_a_processor_limit"):
+        return None
+
+    def fail(*_):
+        pytest.fail(f"it has taken over {settings.timeout} s of processor time")
+
+    signal.signal(signal.SIGPROF, fail)
+    signal.setitimer(signal.ITIMER_PROF, settings.timeout)
+    item.has_a_processor_limit = True
+    by_the_clock = settings._replace(timeout=_WAIT_FOR_EACH_SECOND * settings.timeout)
+    return item.config.hook.pytest_timeout_set_timer(item=item, settings=by_the_clock)
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_timeout_cancel_timer():
+    signal.setitimer(signal.ITIMER_PROF, 0)
 
 
 def pytest_collection_finish() -> None:
@@ -29,11 +65,11 @@ def pytest_collection_finish() -> None:
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """Tests with a time limit of their own are the longest. They go first, so that no run ends on one busy core.
+    """The longest tests go first: those with a time limit of their own, and those that .ci/longest.txt names.
 
     xdist deals each worker two tests at the start, so each long one is followed by another kind.
     """
-    long = [it for it in items if it.get_closest_marker("timeout")]
+    long = [it for it in items if it.get_closest_marker("timeout") or it.name.startswith(_LONGEST)]
     others = [it for it in items if it not in long]
     items[:] = filter(None, chain(*zip_longest(long, others)))
 

@@ -18,7 +18,7 @@ NODE = "node 1 --key room.key --disk disk --interface lo"
 GATEWAY = "gateway aspen --key room.key --interface lo --archive"
 REFUSALS = {
     "sepparate": "there is no command",
-    "train": "filter or tracker or speaker",
+    "train": "filter or guard or tracker or speaker",
     "door aspen=http://127.0.0.1:1 --state new --archive nats://127.0.0.1:1 --recogniser no:such": "cannot load the",
     "key precious": "exists",
     "run room.toml --out precious": "not an empty folder",
@@ -138,7 +138,7 @@ def test_gateways_whose_keys_differ_only_after_a_dot_have_a_journal_each(
 ) -> None:
     monkeypatch.setattr("micmesh.commands.gateway.log_as_json", lambda level: None)
     monkeypatch.setattr("micmesh.commands.gateway.stations.open_radio", Mock())
-    monkeypatch.setattr("micmesh.commands.gateway.serve", AsyncMock(return_value=0))
+    monkeypatch.setattr("micmesh.commands.gateway.serve", AsyncMock(return_value=None))
     for room, key in {"aspen": "venue.aspen", "birch": "venue.birch", "cedar": "venue.key", "fir": "venue"}.items():
         assert main(["gateway", room, "--key", str(tmp_path / key), "--archive", "nats://127.0.0.1:1"]) == 0
     assert sum(it.is_dir() for it in tmp_path.iterdir()) == 4 and (tmp_path / "venue.journal").is_dir()

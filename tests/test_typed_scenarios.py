@@ -30,7 +30,7 @@ def test_another_encoding_is_named_as_the_cause(tmp_path, encoding):
         ("# to do\n", "it is empty"),
         ('[[room]]\nname = "Main Hall"', "room[0].name: give up to 48 English letters"),
         ('[[room]]\nlayout = "Boardroom"', '"boardroom", "classroom", "rounds"'),
-        ('[[fault]]\ntarget = "boss"', '"keepers", a number'),
+        ('[[fault]]\ntarget = "boss"', '"time_master", a number'),
         ("[[room]]\nlayout = boardroom\n", "put text in quotes"),
         ("[[room]]\nlayout = \u201cboardroom\u201d", "use plain quotes"),
         ("[[room]]\nrt60_s = 0,5", "decimal point"),

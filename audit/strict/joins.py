@@ -39,6 +39,8 @@ def _check_hole(
 ) -> Iterator[Breach]:
     start, stop = ends_at(before), after["captured_at"]
     moments = [at for at in np.arange(start, stop - SEAM_S, FRAME_S) if not room.minutes.may_lack(at, at + FRAME_S)]
+    for stream in (before["stream"], after["stream"]) if reader != "archive" else ():
+        moments = [at for at in moments if not room.minutes.is_in_doubt(stream, at, at + FRAME_S)]
     had = [at for at in moments if room.faults.witnesses(at, was_live=reader == "archive" and room.was_live(at))]
     said = f"{reader} lacks {stop - start:.2f} s from {room.when(start)}, between {name(before)} and {name(after)}"
     said += f"; living nodes had {len(had) * FRAME_S:.2f} s of it ({room.faults.around(start, stop)})"

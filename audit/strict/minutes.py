@@ -3,8 +3,9 @@
 import math
 from typing import NamedTuple
 
+from audit.doubts import standing_doubts
 from audit.record import Json
-from audit.strict.events import ends_at, of, track_of
+from audit.strict.events import SEAM_S, ends_at, of, track_of
 from audit.strict.faults import FETCH_S, Faults
 
 _MARGIN_S = 0.2
@@ -21,6 +22,7 @@ class Minutes:
     def __init__(self, lines: list[Json], live: list[Json], family: dict[str, frozenset[str]], faults: Faults) -> None:
         self.mutes: list[Mute] = []
         self.erasures = of(lines, "erase")
+        self.doubts = standing_doubts(lines)
         self._moments = {(start, stop) for line in lines for start, stop in line["answer"].get("erased") or ()}
         self._erased_until: dict[str, float] = {}  # by track
         for index, order in enumerate(lines):
@@ -35,6 +37,14 @@ class Minutes:
     def may_lack(self, start: float, stop: float) -> bool:
         """Whether an erasure, a mute or the waking from one touches this span."""
         return self._touches(start, stop, [(it.order["sent_at"], it.awake_at + _WAKING_S) for it in self.mutes])
+
+    def may_withhold(self, frame: Json) -> bool:
+        """Returns whether a client may be without this frame. Only `may_erase` excuses the archive."""
+        return self.may_erase(frame) or self.is_in_doubt(frame["stream"], frame["captured_at"], ends_at(frame))
+
+    def is_in_doubt(self, stream: str, start: float, stop: float) -> bool:
+        """Returns whether a standing doubt about an erased talker's voice has that span of the stream."""
+        return any(doubt.is_of_a_voice and doubt.withholds(stream, start, stop, SEAM_S) for doubt in self.doubts)
 
     def may_erase(self, frame: Json) -> bool:
         if frame["captured_at"] < self._erased_until.get(track_of(frame["stream"]), -math.inf) + _MARGIN_S:

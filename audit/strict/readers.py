@@ -50,7 +50,8 @@ def _check_gap(room: Evidence, reader: str, gap: Json, due: int, connected_at: f
 def check_resuming(room: Evidence) -> Iterator[Breach]:
     """A reader may lack the frames that a successor repeats."""
     repeated_from = {earlier: link.get("from_seq") for (_, earlier), link in room.takeovers.items()}
-    archived = [it for it in room.archive if not room.minutes.may_erase(it) and repeated_from.get(it["stream"]) != 0]
+    served = (frame for frame in room.archive if not room.minutes.may_withhold(frame))
+    archived = [frame for frame in served if repeated_from.get(frame["stream"]) != 0]
     for reader, events in room.readers.items():
         if reader in ("latecomer", "recorder"):
             continue

@@ -57,6 +57,10 @@ def _may_be_erased(room: Evidence, frame: Key) -> bool:
     return frame in room.live and room.minutes.may_erase(room.live[frame])
 
 
+def _may_be_withheld(room: Evidence, frame: Key) -> bool:
+    return frame in room.live and room.minutes.may_withhold(room.live[frame])
+
+
 def check_saved_order(room: Evidence) -> Iterator[Breach]:
     for reader, events in room.readers.items():
         is_fresh, skipped = reader == "latecomer", defaultdict[str, set[int]](set)
@@ -69,7 +73,7 @@ def check_saved_order(room: Evidence) -> Iterator[Breach]:
                 before = (seq for seq in range(due.get(stream, 0), event["seq"]) if seq not in skipped[stream])
                 told = range(event["seq"] - event.get("skips", 0), event["seq"])
                 untold = (seq for seq in before if seq not in told or (stream, seq) in room.kept)
-                if passed := sum(not _may_be_erased(room, (stream, seq)) for seq in untold):
+                if passed := sum(not _may_be_withheld(room, (stream, seq)) for seq in untold):
                     yield Breach("saved_order", f"{reader} got `saved` of {name(event)}, but not of {passed} before it")
                 due[stream] = max(due.get(stream, 0), event["seq"] + 1)
 
@@ -88,7 +92,8 @@ def check_all_is_saved(room: Evidence) -> Iterator[Breach]:
         faults = room.faults.around(spell[0]["emitted_at"], spell[-1]["emitted_at"] + 2)
         yield Breach("live_not_archived", f"{which}; no stream has the moments of {nowhere} ({faults})")
     told = {key(it) for it in room.told("saved")}
-    for spell in spells((it for it in owed if key(it) in room.kept and key(it) not in told), follows):
+    untold = (it for it in owed if key(it) in room.kept and key(it) not in told)
+    for spell in spells((frame for frame in untold if not room.minutes.may_withhold(frame)), follows):
         yield Breach("saved_never_said", f"the archive has {len(spell)} from {name(spell[0])}")
 
 

@@ -3,12 +3,12 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import pairwise, product
 
 import numpy as np
 
-from audit.record import Breach
-from audit.strict.events import FRAME_S, by_stream, ends_at, key, name, of, spells
+from audit.record import Breach, Json
+from audit.strict.events import FRAME_S, SEAM_S, by_stream, ends_at, key, name, of, spells
 from audit.strict.evidence import Evidence
 from audit.strict.faults import BOOT_S
 from audit.strict.voices import BLOCK, Voices
@@ -36,6 +36,18 @@ def check_privacy(room: Evidence, voices: Voices) -> Iterator[Breach]:
             audible = (it for it in theirs if it["digest"] in voices.gains and ends_at(it) < order["sent_at"])
             if served := [it for it in audible if it.get("received_at", math.inf) > order["received_at"] + 0.5]:
                 yield Breach("erased_served", f"{reader} got {len(served)} from {name(served[0])} after their erasure")
+
+
+def check_doubts(room: Evidence) -> Iterator[Breach]:
+    """No client gets a frame of a doubt that the meeting lists."""
+    for doubt, (reader, events) in product(room.minutes.doubts, room.readers.items()):
+        late = (frame for frame in of(events, "frame") if frame["received_at"] > doubt.listed_at + 0.5)
+        if served := [frame for frame in late if doubt.withholds(frame["stream"], *_span_of(frame), SEAM_S)]:
+            yield Breach("doubt_served", f"{reader} got {len(served)} from {name(served[0])}, which are in doubt")
+
+
+def _span_of(frame: Json) -> tuple[float, float]:
+    return frame["captured_at"], ends_at(frame)
 
 
 def check_speech_is_kept(room: Evidence, voices: Voices) -> Iterator[Breach]:

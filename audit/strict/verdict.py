@@ -11,6 +11,7 @@ _CHECKS = (
     *(labels.check_contents, saving.check_saved_is_true, saving.check_saved_order, saving.check_all_is_saved),
     *(readers.check_order, readers.check_resuming, readers.check_stitched, readers.check_clear, joins.check_joins),
     *(lateness.check_marks, lateness.check_withholding, lateness.check_recovery, refusals.check_refusals),
+    speech.check_doubts,
 )
 _BY_THE_TRUTH = (
     *(speech.check_privacy, speech.check_speech_is_kept, speech.check_fallbacks),

@@ -53,7 +53,7 @@ class History:
         venue = read_identity(disk / "venue.key")
         self.archive_token, self.texts = venue.derive(b"archive").hex(), list[Text]()
         self._disk, self._room = disk, Room(ROOM, path, Seals(key_from(venue.derive(b"proxy").hex())))
-        self._recorded = [it.contents() for it in recorded if it.label.frames]
+        self._recorded = [it.contents() for it in recorded if it.label.frames and not it.label.is_of_the_room_track]
         frames = [it for contents in self._recorded for _, it in contents.records if isinstance(it, Frame)]
         self._plans = sorted({plan_id_of(it.stream) for it in frames})
         # A lap is the time in which every stream runs, so that laps join with no gap.

@@ -10,7 +10,6 @@ from unittest.mock import patch
 
 import numpy as np
 
-from micmesh.dsp.guard import Guard
 from micmesh.dsp.identity.segments import Segment
 from micmesh.dsp.mwf.estimate import Estimate
 from micmesh.dsp.mwf.network import FILTERED, PASSTHROUGH, SILENCE
@@ -21,6 +20,7 @@ from micmesh.lab.check.signals import in_band
 from micmesh.lab.day import draw
 from micmesh.lab.rooms import render
 from micmesh.lab.scene import Scene
+from micmesh.lab.training.filter.solo import SoloGuard
 from micmesh.offline.stages import Stages
 
 _KINDS = [
@@ -67,7 +67,7 @@ def record(seed: int, speech: Path | None, noises: Path | None) -> Recording:
     (folder,) = render(scenario_of(seed), speech, noises=noises).values()
     scene, stages, told = Scene.load(folder), Stages(caution=1), []
     frames = defaultdict[int, dict[int, tuple[int, int, Estimate]]](dict)  # by track and frame
-    guards, talkers = defaultdict[int, Guard](lambda: Guard(1, silent_rests=True)), stages._talkers
+    guards, talkers = defaultdict[int, SoloGuard](lambda: SoloGuard(1)), stages._talkers
 
     def tap(name: str) -> Any:
         method = getattr(talkers, name)
@@ -77,7 +77,8 @@ def record(seed: int, speech: Path | None, noises: Path | None) -> Recording:
         for group in stages._groups:
             if (estimate := estimates[group.track]).reference is not None:
                 decision = guards[group.track].decide(estimate)
-                option = SILENCE if decision.samples is None else FILTERED if decision.filtered else PASSTHROUGH
+                is_muted = decision.samples is None or decision.is_degraded
+                option = SILENCE if is_muted else FILTERED if decision.filtered else PASSTHROUGH
                 frames[group.track][stages._slot - 2] = group.reference, option, estimate
 
     microphones = [scene.recorded(node, 0, scene.samples) for node in range(scene.room.nodes)]

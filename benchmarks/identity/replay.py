@@ -1,4 +1,7 @@
-"""Plays a recording to `Talkers`, and scores its answers much as the checker would. Backfill is left out."""
+"""Plays a recording to `Talkers`, and scores its answers much as the checker would.
+
+Backfill is left out, and so is all that the guard makes of other tracks.
+"""
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
@@ -9,7 +12,6 @@ import numpy as np
 from scipy.optimize import linear_sum_assignment
 
 from benchmarks.identity.recording import Recording
-from micmesh.dsp.identity.doubts import NO_TRACK
 from micmesh.dsp.identity.talkers import Talkers
 from micmesh.dsp.mwf.network import FILTERED, PASSTHROUGH, SILENCE
 from micmesh.dsp.primitives.units import SLOT_S, Floats
@@ -18,7 +20,6 @@ from micmesh.dsp.tracking.places import TrackNews
 _ONE_DB = 10**0.1
 _PIECE_FRAMES, _DOUBLE_FRAMES, _FOUND_FRAMES = 4, round(2 / SLOT_S), round(5 / SLOT_S)
 _NO_ROW = -1
-_DOUBT_FRAMES = 6  # as the guard's
 _LATE_FRAMES = 5  # by which a mesh acts later than the offline stages, as sketches come in batches
 
 
@@ -38,13 +39,11 @@ class Score(NamedTuple):
 class _Stream:
     """Arrays are (talker, frame)."""
 
-    def __init__(self, recording: Recording, rows: np.ndarray, is_doubted: np.ndarray, is_waiting: np.ndarray) -> None:
+    def __init__(self, recording: Recording, rows: np.ndarray, is_waiting: np.ndarray) -> None:
         frames = np.arange(len(rows))
         self.rows, self.is_live = rows, (rows != _NO_ROW) & np.isfinite(recording.active[rows, frames])
         self.is_waiting = is_waiting
-        options = np.where(self.is_live & ~is_waiting, recording.options[rows, frames], SILENCE)
-        is_opened = is_doubted & self.is_live & ((options == SILENCE) | (recording.active[rows, frames] < 0.5))
-        self.options = options = np.where(is_opened, PASSTHROUGH, options)
+        self.options = options = np.where(self.is_live & ~is_waiting, recording.options[rows, frames], SILENCE)
         self.energies, self.products = (
             recording.energies[options, rows, frames],
             recording.products[options, rows, :, frames].T,
@@ -58,7 +57,7 @@ def play(recording: Recording, talkers: Talkers) -> tuple[dict[int, _Stream], se
     """The streams and the links."""
     frames, links = recording.in_turn.shape[1], set[tuple[int, int]]()
     rows = defaultdict[int, np.ndarray](lambda: np.full(frames, _NO_ROW))
-    is_doubted, is_waiting = (defaultdict[int, np.ndarray](lambda: np.zeros(frames, bool)) for _ in range(2))
+    is_waiting = defaultdict[int, np.ndarray](lambda: np.zeros(frames, bool))
     stops = [frame for frame, _ in recording.told[1:]] + [frames]
     for (frame, told), stop in zip(recording.told, stops, strict=True):
         if isinstance(told, TrackNews):  # the tracker forgets the tracks that this replay forgets
@@ -70,13 +69,7 @@ def play(recording: Recording, talkers: Talkers) -> tuple[dict[int, _Stream], se
             rows[talker.last_stream][span] = recording.rows.get(track, _NO_ROW)
         for stream, track in talkers.waiting.items():
             rows[stream][span], is_waiting[stream][span] = recording.rows.get(track, _NO_ROW), True
-        for stream, track in talkers.doubts:
-            if track == NO_TRACK or talkers.streams.get(track) == stream:
-                is_doubted[stream][span] = True
-            elif track in recording.rows:
-                is_doubted[stream][span] |= recording.active[recording.rows[track], span] > 0.1
-    held = {stream: np.convolve(is_doubted[stream], np.ones(_DOUBT_FRAMES))[:frames] > 0 for stream in rows}
-    return {stream: _Stream(recording, its, held[stream], is_waiting[stream]) for stream, its in rows.items()}, links
+    return {stream: _Stream(recording, its, is_waiting[stream]) for stream, its in rows.items()}, links
 
 
 def replay(recording: Recording, settings: Mapping[str, float]) -> Score:

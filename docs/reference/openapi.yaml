@@ -487,6 +487,7 @@ components:
               node: { type: integer }
               alive: { type: boolean }
               faulty: { type: boolean }
+              fault: { enum: [dead, noisy, clipping, null], description: Why a faulty microphone is set aside. }
               drift_ppm: { type: integer }
               x: { type: integer }
               y: { type: integer }
@@ -498,6 +499,7 @@ components:
         degraded_share: *number_or_null
         unsaved_s: { type: number }
         one_machine: { type: boolean }
+        twin: { enum: [ready, none, null], description: "Whether a standby could take over within a frame. Null if the room has none." }
         clients: { type: integer }
         totals: { type: object, additionalProperties: { type: integer } }
     Fleet:
@@ -545,10 +547,12 @@ components:
               name: { type: string }
               erased_at: { type: number }
               is_guessed: { type: boolean, description: The mesh has joined some of the streams by their voice alone. }
+              remark_at: { type: number, description: When a nameless remark began. }
         confirmed: { type: boolean }
         nodes: { type: [integer, "null"] }
         unmuted_nodes: { type: object, additionalProperties: { type: string } }
         erasing: { type: boolean }
         unswept_servers: { type: integer, description: "Only in the answer to an erasure: the archive servers that were silent." }
         doubt: { type: [string, "null"] }
+        doubt_details: { type: object, description: "By the same ids: each doubt's `start`, `stop`, `reason` and `talkers`.", additionalProperties: { type: object } }
         doubts: { type: object, description: Each doubt about a span or a stream by its id., additionalProperties: { type: string } }

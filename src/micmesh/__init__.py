@@ -8,7 +8,12 @@ import importlib
 __version__ = "0.4.1"
 
 # Each is imported when it is first used, so that a node loads none of them. Type checkers read __init__.pyi.
-_HOMES = {"Client": "client", "Pipeline": "offline.pipeline", "separate": "offline.separation"}
+_HOMES = {
+    "Client": "client",
+    "MicrophoneWarning": "offline.set_aside",
+    "Pipeline": "offline.pipeline",
+    "separate": "offline.separation",
+}
 
 
 def __getattr__(name: str) -> object:

@@ -16,17 +16,17 @@ from micmesh.orphans import PARENT_PID
 _MOST_LOG_BYTES = 2**24
 _SCHED_SETATTR = {"x86_64-linux-gnu": 314, "aarch64-linux-gnu": 274}  # neither Python nor an older glibc wraps it
 _SCHED_ATTR, _KEEP_POLICY = struct.Struct("IIQiIQQQ"), 0x08
-_LONG_SLICE_NS = 4_000_000  # the kernel's own are 3 ms at most
+LONG_SLICE_NS = 4_000_000  # the kernel's own are 3 ms at most
 
 
-def give_way(pid: int, niceness: int) -> None:
-    """Lowers a process's priority to that niceness, which needs no privilege.
+def give_way(pid: int, niceness: int, slice_ns: int = LONG_SLICE_NS) -> None:
+    """Lowers the priority of a process, or of a thread by its native id, to that niceness. That needs no privilege.
 
     It also gets a long time slice: from Linux 6.12 on, whatever wakes with a shorter one can preempt it.
     """
     os.setpriority(os.PRIO_PROCESS, pid, lowered := max(niceness, os.getpriority(os.PRIO_PROCESS, 0)))
     if niceness > 0 and (call := _SCHED_SETATTR.get(sysconfig.get_config_var("MULTIARCH"))):
-        wish = _SCHED_ATTR.pack(_SCHED_ATTR.size, 0, _KEEP_POLICY, lowered, 0, _LONG_SLICE_NS, 0, 0)
+        wish = _SCHED_ATTR.pack(_SCHED_ATTR.size, 0, _KEEP_POLICY, lowered, 0, slice_ns, 0, 0)
         ctypes.CDLL(None).syscall(call, pid, wish, 0)
 
 

@@ -51,9 +51,17 @@ class JsonLines(logging.Formatter):
         return json.dumps(line, default=str)
 
 
+def _is_news(record: logging.LogRecord) -> bool:
+    """Returns False for uvloop's report that TLS read on after a request was given up, and its socket closed."""
+    error = record.exc_info[1] if record.exc_info else None
+    is_of_a_closed_socket = isinstance(error, RuntimeError) and str(error).endswith("the handler is closed")
+    return not (is_of_a_closed_socket and record.getMessage().startswith("Fatal error on SSL protocol"))
+
+
 def log_as_json(level: int = logging.INFO) -> None:
     handler = logging.StreamHandler()
     handler.setFormatter(JsonLines())
+    handler.addFilter(_is_news)
     logging.basicConfig(level=level, handlers=[handler], force=True)
 
 

@@ -4,7 +4,9 @@ from functools import lru_cache
 
 TICKS_PER_S = 1024
 TICK = 1 << 10  # the rest is random
-OWN_CLOCK = "0"  # begins the count in a stream's id; see `has_its_own_clock`
+# One of these begins the count in a stream's id. A count has no leading zero of its own.
+OWN_CLOCK = "0"
+CHECKED_CLOCK = "90000"  # too high to be a count of version 0.4, and without the 0 that its clients doubt
 _LAST_BELIEVED = 3 * 2**51  # in the year 2174, which leaves room for later ones below 2**53
 
 
@@ -16,8 +18,12 @@ def term_of(stream: str) -> int:
 
 
 def has_its_own_clock(stream: str) -> bool:
-    """Nothing showed its gateway's clock to agree with the last one's, so the two may date one moment differently."""
-    return [*stream.split("-"), "", "", ""][3].startswith(OWN_CLOCK)
+    """Returns whether the stream's gateway may date a moment differently from the gateway before it.
+
+    It may unless the id says that the two clocks were compared. The ids of version 0.4 say nothing either way.
+    """
+    count = [*stream.split("-"), "", "", ""][3]
+    return not count.startswith(CHECKED_CLOCK)
 
 
 def began_at(term: int) -> float:

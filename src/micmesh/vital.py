@@ -3,9 +3,12 @@
 import logging
 import os
 import threading
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
-from contextlib import asynccontextmanager
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from contextlib import AbstractAsyncContextManager
+from typing import TYPE_CHECKING, TypeVar, cast
+
+if TYPE_CHECKING:
+    import asyncio
 
 T = TypeVar("T")
 
@@ -25,25 +28,69 @@ def start_thread(name: str, work: Callable[[], object]) -> threading.Thread:
     return thread
 
 
-@asynccontextmanager
-async def alongside(*work: Coroutine[None, None, object]) -> AsyncIterator[None]:
-    """Runs each of these as a task until the block ends. If one fails, the block is interrupted with its exception."""
-    import asyncio  # here, since with the TLS library it would add 5 MB to every node
+def alongside(*work: Coroutine[None, None, object]) -> "AbstractAsyncContextManager[None, None]":
+    """Runs each of these as a task until the block ends. If one fails, the block is interrupted with its exception.
 
-    own = list[Exception]()
-    try:
-        async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(each) for each in work]
+    A cancellation comes before any failure. `asyncio.TaskGroup` raises the failure in its place, and a caller that
+    tries again after failures then never ends.
+    """
+    return _Alongside(work)
+
+
+class _Alongside:
+    def __init__(self, work: Sequence[Coroutine[None, None, object]]) -> None:
+        self._work = work
+        self._failures = list[BaseException]()
+        self._is_in_the_block, self._has_interrupted = True, False
+
+    async def __aenter__(self) -> None:
+        import asyncio  # here, since with the TLS library it would add 5 MB to every node
+
+        self._owner = cast("asyncio.Task[object]", asyncio.current_task())
+        self._earlier_cancellations = self._owner.cancelling()
+        self._running = [asyncio.create_task(each) for each in self._work]
+        for task in self._running:
+            task.add_done_callback(self._note_the_end)
+
+    async def __aexit__(self, _: object, ending: BaseException | None, traceback: object) -> None:
+        import asyncio
+
+        self._is_in_the_block = False
+        is_cancelled = isinstance(ending, asyncio.CancelledError)
+        if self._has_interrupted:
+            is_cancelled &= self._owner.uncancel() > self._earlier_cancellations  # by somebody else as well
+        else:
+            self._cancel_the_tasks()
+        while self._running:
             try:
-                yield
-            except Exception as failure:  # a group that ends with one drops a cancellation that comes meanwhile
-                own.append(failure)
-            for task in tasks:
-                task.cancel()
-    except BaseExceptionGroup as failures:
-        raise failures.exceptions[0] from failures.exceptions[0].__cause__
-    if own:
-        raise own.pop()
+                await asyncio.wait(self._running)
+            except asyncio.CancelledError:
+                if not (is_cancelled or self._has_interrupted):
+                    self._cancel_the_tasks()
+                is_cancelled = True
+        if isinstance(ending, KeyboardInterrupt | SystemExit):
+            return
+        if is_cancelled:
+            for failure in self._failures:
+                _log.warning("a task failed as its work was cancelled", extra={"error": repr(failure)})
+            if not isinstance(ending, asyncio.CancelledError):
+                raise asyncio.CancelledError
+        elif self._failures:
+            raise self._failures[0] from self._failures[0].__cause__
+
+    def _note_the_end(self, task: "asyncio.Task[object]") -> None:
+        self._running.remove(task)
+        if task.cancelled() or (failure := task.exception()) is None:
+            return
+        self._failures.append(failure)
+        if self._is_in_the_block and not self._has_interrupted:
+            self._has_interrupted = True
+            self._cancel_the_tasks()
+            self._owner.cancel()
+
+    def _cancel_the_tasks(self) -> None:
+        for task in self._running:
+            task.cancel()
 
 
 async def first_of(*work: Awaitable[T]) -> T:

@@ -249,7 +249,7 @@ def test_verifying_tells_a_segment_on_its_way_from_one_that_stays_away(
 ) -> None:
     passes = [Findings(servers=3, segments=9, lacking={("b", name)}) for name in (b"newest", later)]
     monkeypatch.setattr(Servers, "scrub", AsyncMock(side_effect=passes))
-    monkeypatch.setattr("micmesh.commands.archive._ON_ITS_WAY_S", 0)
+    monkeypatch.setattr("micmesh.commands.archive.checking._ON_ITS_WAY_S", 0)
     store(server, room := f"live-{status}", meeting(room).requests)
     assert archive("verify", server, room) == status
 

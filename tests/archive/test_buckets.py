@@ -91,5 +91,5 @@ def test_no_sweep_of_such_a_bucket_is_called_done(service, fault, tmp_path):
     room = _Room(Mock(settings=Mock(token=None, folder=tmp_path, store=Mock(unchecked=service.bucket))), "fir")
     asyncio.run(service.bucket.put("fir/1/a", b"sound"))  # so it has just passed a trial
     service.fault, room._mover.answer = fault, AsyncMock(return_value=Reply())
-    problem = asyncio.run(room._work("1", Sweep([], []))).problem
+    problem = asyncio.run(room._work("1", Sweep([], []), is_trusted=True)).problem
     assert fault in problem and bool(problem) == bool(fault)

@@ -22,6 +22,8 @@ from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.protocol.messages import ClearFrame, FrameRecord, Topic
 from tests.gateway.staff import erase_in, listening_from_boot
 
+pytestmark = pytest.mark.virtual
+
 HISS, CLEAR = (codec.encode(np.random.default_rng(seed).normal(0, 0.01, 1024).astype("f4"), 0.02) for seed in (1, 2))
 
 

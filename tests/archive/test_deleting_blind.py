@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from micmesh.commands.archive import _time
+from micmesh.commands.archive.times import _time
 from micmesh.common import InputError
 from micmesh.orders.facts import Listen
 from tests.archive.erasures import publish

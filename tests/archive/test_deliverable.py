@@ -184,3 +184,12 @@ def test_cues_follow_the_words_and_name_each_change_one_at_a_time() -> None:
     assert [it.rows[0].split()[0] for it in cues[:4]] == ["Ada:", "Bob:", "Ada:", "word20"]
     assert cues[3].start_s == pytest.approx(20)
     assert all(earlier.end_s <= later.start_s for earlier, later in pairwise(cues))
+
+
+def test_a_numbered_talker_who_said_no_word_is_not_given_to_the_client_as_a_speaker(tmp_path):
+    lines = [Caption(STARTED_AT, STARTED_AT + 2, "1", "Good morning.", True, "1")]
+    names = {"1": "Talker 1", "2": "Talker 2", "3": "Ada"}
+    folder = delivered(tmp_path / "out", [voice(2), voice(3), voice(4)], names, lines=lines)
+    assert {path.stem for path in folder.glob("*.wav")} == {"Mix", "Talker 1", "Ada", "Someone"}
+    assert soundfile.read(folder / "Someone.wav")[0].any()
+    assert "Speakers: Talker 1, Ada." in [it.text for it in docx.Document(folder / "Transcript.docx").paragraphs]

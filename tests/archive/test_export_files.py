@@ -35,8 +35,8 @@ def exported(frames: Iterable[Frame], out: Path, names: Mapping[str, str], *link
 def test_an_export_neither_hops_between_two_gateways_that_both_went_on_nor_adds_them(
     from_seq: int | None, tmp_path: Path
 ) -> None:
-    random, link = Random(1), SameTalker("aspen", "1-b", "1-a", from_seq is not None, from_seq)
-    both = [*steady("1-a", 100, range(500)), *steady("1-b", 200, range(50, 450))]
+    random, link = Random(1), SameTalker("aspen", "1-b-x-90000", "1-a", from_seq is not None, from_seq)
+    both = [*steady("1-a", 100, range(500)), *steady("1-b-x-90000", 200, range(50, 450))]
     exported(sorted(both, key=lambda it: it.captured_at + random.uniform(0, 0.01)), tmp_path / "out", {}, link)
     for file in ("talker-1-a", "mixdown"):
         sound = soundfile.read(tmp_path / f"out/{file}.flac", dtype="int16")[0]

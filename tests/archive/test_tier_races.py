@@ -8,6 +8,8 @@ from micmesh.archive.tiers.mover import Mover
 from micmesh.archive.tiers.room_store import Day
 from tests.archive.tier_races import breach_in
 
+pytestmark = pytest.mark.virtual
+
 
 @pytest.mark.parametrize("seed", [*range(6), *(pytest.param(it, marks=pytest.mark.slow) for it in range(6, 50))])
 def test_no_race_loses_or_brings_back_a_frame(seed):
@@ -20,7 +22,7 @@ def test_no_race_loses_or_brings_back_a_frame(seed):
     [
         (patch.object(Mover, "_enter", AsyncMock()), "confirmed, and not read"),
         (patch.object(Day, "is_unswept", lambda *_: False), "erased, and"),
-        (patch("micmesh.archive.tiers.room_store._has_all", lambda *_: True), "confirmed, and not read"),
+        (patch("micmesh.archive.tiers.room_store._includes_all", lambda *_: True), "confirmed, and not read"),
     ],
     ids=["no catalogue", "no sweep of the store", "late frames are taken for stored"],
 )

@@ -26,6 +26,8 @@ from tests.archive.adversary import attack
 from tests.archive.erasures import delete, erasure, publish, retention
 from tests.gateway.scripted_room import ScriptedRoom, meeting
 
+pytestmark = pytest.mark.virtual
+
 MEETING = meeting("fir")
 REQUESTS = MEETING.requests
 EVENTS = [event for page in MEETING.pages for event in page.events]
@@ -356,6 +358,17 @@ def test_a_copy_that_a_server_has_dropped_by_itself_is_taken_for_rot() -> None:
     (handle,) = at_once(replica.labels(old.label.page)) or ()
     at_once(replica.remove(handle))
     rig.scrub_for(700)  # until the next pass
+    assert rig.scrubber.rot_found_at > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN45: it looks like a write that missed the server")
+@patch("micmesh.archive.writer.RECENT_PAGES", 2)
+def test_a_copy_that_a_server_drops_before_any_scrub_has_seen_it_is_taken_for_rot_within_100_s() -> None:
+    rig = _scrubbed_room()
+    old = cut(meeting("fir", rig.now - 3600).requests[9].records, None, 0)[0]
+    for replica in rig.union.replicas[:2]:
+        at_once(replica.put(old))
+    rig.scrub_for(100)
     assert rig.scrubber.rot_found_at > 0
 
 

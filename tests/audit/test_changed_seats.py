@@ -15,6 +15,8 @@ from audit.truth import RATE_HZ, Truth
 from micmesh.commands.cli import main
 from tests.speech import voice
 
+pytestmark = pytest.mark.virtual
+
 SECONDS = 24
 
 

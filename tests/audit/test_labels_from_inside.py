@@ -75,7 +75,8 @@ class Wiretap:
         self._judged.add(message)
         named = {*message.nodes, *message.borrowed}
         self.tried["borrowing"] += bool(message.borrowed)
-        if unheard := named - {link.me} - self._received[link.me, message.slot]:
+        is_silence = len(named) == 1 and not message.coded  # which names its reference, and has nothing of it
+        if not is_silence and (unheard := named - {link.me} - self._received[link.me, message.slot]):
             self.wrong.append(f"head {link.me} names {unheard} in slot {message.slot}, but never heard them")
         made = link.me, message.slot
         if len(named) > 1 and named != (used := self._used[*made, self._tracks[message.epoch, message.stream]]):

@@ -103,6 +103,13 @@ def order(kind: str, status: int) -> Plant:
     return lambda room: room.chair.append(line)
 
 
+def doubt(listed_at: float) -> Plant:
+    """It stands, and has the frame that most plants spoil."""
+    words = "sound from then may have an erased talker's voice (in 1-b)"
+    answer = {"doubts": {"d": words}, "doubt_details": {"d": {"start": AT, "stop": AT + FRAME_S}}}
+    return lambda room: room.chair.append({"type": "meeting", "received_at": listed_at, "answer": answer})
+
+
 def begin_early(room: Evidence) -> None:
     for frame in pick(room.steady, seqs=range(FRAMES)):
         frame["captured_at"] -= 1.5
@@ -152,6 +159,7 @@ PLANTS: dict[str, Plant] = {
     "muted_heard": order("mute", 503),
     "muted_kept": order("mute", 200),
     "erased_served": order("erase", 200),
+    "doubt_served": doubt(AT - 1),
     "refused_needlessly": order("unmute", 503),
     "speech_missing": drop(seqs=range(SEQ, SEQ + 33)),
     "fallback_not_best": change(seqs=_LAST_S, degraded=True, reference=3),
@@ -195,6 +203,22 @@ def test_a_refusal_is_needless_unless_that_order_lacks_a_holder(
         room.struck[-1].update(target=target, servers=servers, nodes=[])
         room.chair[-1]["refused_at"] = [AT - 1]
         assert ("refused_needlessly" in judge(room)) == (kind not in explained)
+
+
+@pytest.mark.parametrize(
+    ("plants", "found"),
+    [
+        ([doubt(AT + 9)], set()),
+        ([], {"resume_lacks"}),
+        ([doubt(AT + 9), drop("archive")], {"saved_lost", "live_not_archived"}),
+    ],
+    ids=["in doubt", "with no doubt", "destroyed"],
+)
+def test_a_doubt_excuses_a_client_and_not_the_archive(plants: list[Plant], found: set[str]) -> None:
+    withhold = change("hopper", type="gap", first=SEQ, last=SEQ, why="deleted")
+    both(withhold, drop("hopper", "saved"), *plants)(room := honest_room())
+    room.readers["hopper"].insert(0, {"type": "connected", "received_at": AT + 10})
+    assert judge(room).keys() == found
 
 
 def test_every_kind_of_breach_is_planted() -> None:

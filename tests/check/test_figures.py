@@ -23,6 +23,8 @@ from micmesh.lab.runs.run_writer import RunWriter
 from micmesh.lab.scene import Scene
 from tests.check.made_up import STARTED_AT, Draft, MadeUpRun, drafts, drifting, fault, small_room
 
+pytestmark = pytest.mark.virtual
+
 
 def room() -> Scene:
     return small_room(40, talkers=2, at_once=1.4)
@@ -267,6 +269,18 @@ def test_recovery_runs_to_the_first_good_second(tmp_path: Path) -> None:
     assert report["gain_after_fault_db"] is None  # it has under 5 s behind it
 
 
+def test_each_fault_is_charged_with_the_frames_of_the_next_eight_seconds(tmp_path: Path) -> None:
+    frames = cleaned(0)
+    after = [draft for draft in frames if 5 <= draft.true_s < 13]
+    before, later = frames[frames.index(after[0]) - 1], frames[frames.index(after[-1]) + 1]
+    for draft in before, *after[:2], after[-1], later:
+        vars(draft).update(degraded=True, emitted_after_s=0.255, received_after_s=0.256)
+    after[10].degraded = True
+    report = MadeUpRun(room(), frames, faults=[fault(5, 1, "kill", "standby")]).report(tmp_path)
+    assert (report["late_per_fault_max"], report["degraded_per_fault_max"]) == (3, 4)
+    assert report["rooms"]["aspen"]["recoveries"][0]["late_under_way"] == 1
+
+
 @pytest.mark.slow
 def test_gain_after_a_fault_is_over_only_the_seconds_that_follow_it(tmp_path: Path) -> None:
     strikes_s = [6, 14, 22, 30]
@@ -317,7 +331,10 @@ def test_convergence_follows_a_stream_that_gets_cleaner_and_what_the_nodes_noted
     curve_db = learning_curve_db(evidence.sounds, evidence.best_mics[0], evidence.truth, 0, step_s=2)
     assert curve_db[[0, -1]] == pytest.approx([3, 10], abs=0.3)
     assert fusion_residuals(run, "aspen") == {"group": {1: [0.4, 0.3], 2: [0.2]}}
-    assert plots.convergence(evidence).startswith(b"RIFF")
+    assert (without_bands := plots.convergence(evidence)).startswith(b"RIFF")
+    with (tmp_path / "notes.jsonl").open("a") as notes:
+        notes.write((note % (2, 3.0) + note % (3, 1.5)).replace("group", "bands"))
+    assert plots.convergence(evidence) != without_bands
 
 
 def test_a_run_with_no_streams_is_reported(tmp_path: Path) -> None:

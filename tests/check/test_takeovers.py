@@ -238,3 +238,13 @@ def test_a_resting_talkers_successor_may_fall_back_only_to_their_own_microphone(
     assert report["snr_violations_by_all_sound"] > 0
     assert (report["wrong_same_talker"], report["wrong_same_talker_by_chain"]) == (1, 0 if is_their_own else 1)
     assert report["snr_violations"] == (0 if is_their_own else report["snr_violations_by_all_sound"])
+
+
+@pytest.mark.parametrize(
+    ("change", "is_a_cause"),
+    [({"do": "restart"}, True), ({"target": "standby"}, False), ({"target": "proxy", "room": None}, False)],
+)
+def test_only_the_leaders_fault_explains_a_takeover(change: dict[str, Any], is_a_cause: bool, tmp_path: Path) -> None:
+    frames = named("0", stream()[:SEAM]) + named("1", stream(0)[SEAM:], epoch=2)
+    run = MadeUpRun(room(), frames, [KILL | change], other_events=[link("1", "0")], ends=False)
+    assert ("order_takeover" not in run.report(tmp_path)["broken"]) == is_a_cause

@@ -21,6 +21,7 @@ from micmesh.client.asr.engine import Request, before_a_loop, evenly_timed, spli
 from micmesh.client.asr.models import fetch
 from micmesh.client.asr.spelling import respelt
 from micmesh.common import RATE_HZ, InputError
+from tests.isolation import online
 from tests.speech import voice
 
 TINY = "openai/whisper-tiny"
@@ -69,7 +70,8 @@ def service():
 def test_whisper_from_a_folder_or_the_hub_reads_and_times_real_speech(tmp_path, monkeypatch):
     """It is one test, so that the smallest model is fetched once."""
     try:
-        fetch(TINY, published := tmp_path / "my modèl")
+        with online():
+            fetch(TINY, published := tmp_path / "my modèl")
     except (OSError, httpx.HTTPError) as error:
         pytest.skip(f"the hub is out of reach: {error}")
     speech = np.pad(voice(5), (2 * RATE_HZ, 0))

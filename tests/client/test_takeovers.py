@@ -189,8 +189,10 @@ def test_a_clip_is_no_louder_where_a_takeover_repeats_it() -> None:
 
 
 def test_listen_goes_on_after_a_takeover_whose_frontier_was_in_doubt() -> None:
-    in_doubt = takeover("7-b-1", 18), End("aspen", "7-b-1", -1), SameTalker("aspen", "7-b", "7-a")
-    assert listened(Replay([*said("7-a", range(30)), *in_doubt, *said("7-b", range(18, 60), 18)])) == [*range(60)]
+    in_doubt = takeover("7-b-x-900001", 18), End("aspen", "7-b-x-900001", -1), SameTalker("aspen", "7-b-x-90000", "7-a")
+    assert listened(Replay([*said("7-a", range(30)), *in_doubt, *said("7-b-x-90000", range(18, 60), 18)])) == [
+        *range(60)
+    ]
 
 
 def test_listen_keeps_the_order_of_time_where_a_stream_is_finished_behind_the_next() -> None:
@@ -200,7 +202,11 @@ def test_listen_keeps_the_order_of_time_where_a_stream_is_finished_behind_the_ne
 
 
 def test_listen_waits_for_the_frames_from_before_a_takeover() -> None:
-    events: list[Event] = [*said("7-a", range(20)), takeover("7-b", 90), *said("7-b", range(90, 300), 90)]
+    events: list[Event] = [
+        *said("7-a", range(20)),
+        takeover("7-b-x-90000", 90),
+        *said("7-b-x-90000", range(90, 300), 90),
+    ]
     assert listened(Replay([*events, *said("7-a", range(20, 95))])) == [*range(300)]
 
 

@@ -33,13 +33,16 @@ for _ in range(20):
     waiting.add(stream.read_available + 1)
     stream.read(stream.read_available)
 print(json.dumps([rate_hz, min(waiting) / rate_hz, stream.latency]))"""
-COUNT_OVERRUNS = """import select, sys
+COUNT_OVERRUNS = """import json, select, sys, time
 from micmesh.devices.sound import sound_card
 read, overruns = sound_card("USB", 1), 0
+times_s, more = [time.monotonic()], 5
 print("open", flush=True)
-while not select.select([sys.stdin], (), (), 0)[0]:
+while more:
     overruns += type(read()) is not bytes
-print(overruns + sum(type(read()) is not bytes for _ in range(5)))"""
+    times_s.append(time.monotonic())
+    more -= bool(select.select([sys.stdin], (), (), 0)[0])
+print(json.dumps([overruns, times_s]))"""
 MODELS = {
     "48 kHz": CHEAP,
     "44.1 kHz": Model(44_100),
@@ -106,9 +109,10 @@ def test_the_buffer_is_as_deep_as_the_shortest_periods_allow(cards: Cards, name:
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("stall_s", "overruns"), [(0.06, 0), (0.7, 3)])
-def test_a_short_stall_loses_no_sound_and_a_long_one_is_reported(cards: Cards, stall_s: float, overruns: int) -> None:
-    cards.plug_in(0, "2")
+@pytest.mark.parametrize(("stall_s", "name"), [(0.06, "48 kHz"), (0.7, "48 kHz"), (0.7, "32 kHz, 32 bits")])
+def test_a_short_stall_loses_no_sound_and_a_long_one_is_reported(cards: Cards, stall_s: float, name: str) -> None:
+    """The card's buffer lasts half a second. The machine may add stalls of its own, so the recorder times them all."""
+    cards.plug_in(0, "2", model=MODELS[name])
     with start(cards, "-c", COUNT_OVERRUNS) as recorder:
         recorder.stdout.readline()
         for _ in range(3):
@@ -116,7 +120,9 @@ def test_a_short_stall_loses_no_sound_and_a_long_one_is_reported(cards: Cards, s
             recorder.send_signal(signal.SIGSTOP)
             time.sleep(stall_s)
             recorder.send_signal(signal.SIGCONT)
-        assert int(recorder.communicate()[0]) == overruns
+        overruns, times_s = json.loads(recorder.communicate()[0])
+    stalls_s = np.diff(times_s)
+    assert stalls_s.max() > stall_s / 2 and sum(stalls_s > 0.6) <= overruns <= sum(stalls_s > 0.4)
 
 
 @pytest.mark.slow

@@ -17,6 +17,8 @@ from micmesh.dsp.mwf.spatial import Band, images
 from micmesh.dsp.speaker.embedding import trained_net
 from tests.dsp.toy_room import room
 
+pytestmark = pytest.mark.virtual
+
 
 def play(mics):
     scene, separator, channels = room(3, mics), Separator(), [(node, 0) for node in range(mics)]

@@ -7,7 +7,6 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from micmesh.dsp.guard import Guard
 from micmesh.dsp.mwf.desk import DeskFeed
 from micmesh.dsp.mwf.estimate import Estimate
 from micmesh.dsp.mwf.separator import Separator
@@ -19,6 +18,7 @@ from micmesh.dsp.tracking.residual import Residual
 from micmesh.dsp.tracking.residual_reference import leads_of
 from micmesh.dsp.tracking.sketch import BINS
 from micmesh.dsp.tracking.tdoa import TdoaVector, aligned, overlap, steering
+from micmesh.lab.training.filter.solo import SoloGuard
 from tests.dsp.test_sketch import NOISE, far_above_the_noise, sketched
 
 NODES, DESK, HOLDER = 20, 7, 1
@@ -91,7 +91,7 @@ def test_the_desk_is_its_holders_stream_until_somebody_else_speaks(
     active: float, rivals: float, level: float, is_sent: bool
 ) -> None:
     separator = Mock(Separator, rivals_chance=lambda _: rivals)
-    feed, guard = DeskFeed(separator), Guard(1)
+    feed, guard = DeskFeed(separator), SoloGuard(1)
     feed.arrange(DESK, HOLDER)
     blocks = 0.1 * np.random.default_rng(0).standard_normal((12, BLOCK), np.float32)
     blocks[-2:] *= level
@@ -99,8 +99,8 @@ def test_the_desk_is_its_holders_stream_until_somebody_else_speaks(
     for block, chance in zip(blocks, [0.9] * 11 + [active], strict=True):
         separator.push.return_value = {HOLDER: replace(in_room, active=chance), 2: in_room}
         estimates = feed.push({(DESK, 0): block}, {})
+        sent = None if estimates[HOLDER].reference is None else guard.decide(estimates[HOLDER]).samples
     assert estimates[2] is in_room
-    sent = guard.decide(estimates[HOLDER]).samples
     assert (sent is not None) == is_sent
     *_, desks = map(highpass_middle, np.hstack([blocks[:-1], blocks[1:]]))
     assert desks is not None and (sent is None or np.array_equal(sent, desks))

@@ -7,14 +7,16 @@ import numpy as np
 import pytest
 from scipy.signal import butter, sosfiltfilt
 
-from micmesh.dsp.guard import Guard
 from micmesh.dsp.guard.decision import is_faint
 from micmesh.dsp.mwf.estimate import Channel, Estimate
 from micmesh.dsp.mwf.grid import analyse, synthesise
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.stft import OVERLAP
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, Samples
+from micmesh.lab.training.filter.solo import SoloGuard
 from tests.dsp.toy_room import LATE, SLOTS, Room, frames_of, room
+
+pytestmark = pytest.mark.virtual
 
 
 def channels(count: int) -> list[Channel]:
@@ -88,7 +90,7 @@ def test_a_very_clean_passthrough_is_marked_if_it_has_lost_a_plosives_thump(thum
     separator = Separator()
     separator.arrange(channels(1), references(1), [100])
     *_, estimate = (separator.push({(0, 0): block}, {})[100] for block in blocks.astype(np.float32))
-    assert is_faint(Guard(1).decide(estimate), floor_rms) == is_marked
+    assert is_faint(SoloGuard(1).decide(estimate), floor_rms) == is_marked
 
 
 def test_the_transform_gives_back_a_tone_exactly() -> None:

@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 from micmesh.dsp.identity.beliefs import Beliefs, Talker
-from micmesh.dsp.identity.doubts import NO_TRACK
 from micmesh.dsp.identity.evidence import Odds
+from micmesh.dsp.identity.guesses import PairField, scaled_chance
 from micmesh.dsp.identity.hypotheses import Hypotheses
 from micmesh.dsp.identity.seating import Thresholds, seat_everyone
 from micmesh.dsp.identity.seats import Seat
@@ -23,6 +23,7 @@ from micmesh.dsp.tracking.places import TrackNews
 
 ANN, BOB, CAT, NOISE = 0, 1, 2, -1
 FIRST, SECOND, THIRD = 1001, 1002, 1003  # streams
+RULED_OUT = np.arcsinh(-3 / 2)  # a log-likelihood ratio of -3, as the guesses scale it
 
 
 class Room:
@@ -40,6 +41,17 @@ class Room:
     @property
     def streams(self) -> dict[int, int]:
         return {track: stream for track, stream in self.talkers.streams.items() if stream}
+
+    def guess(self, stream: int, track: int, field: PairField) -> float:
+        return float(self.talkers.guesses.about([stream], [track])[2][0, 0, field])
+
+    @property
+    def suspects(self) -> tuple[tuple[int, int], ...]:
+        """Each stream, and each track that does not feed it, where the heads are told that its person may be."""
+        streams, tracks, _ = self.talkers.guesses
+        pairs = [(stream, track) for stream in streams for track in tracks if self.streams.get(track) != stream]
+        fields = PairField.IS_THERE, PairField.IS_SAME
+        return tuple(pair for pair in pairs if max(self.guess(*pair, field) for field in fields) > scaled_chance(0.1))
 
     def talk(self, voices: Mapping[int, int], seconds: float = 6, reported: bool = True, pauses: bool = True) -> None:
         """One turn of a voice at each track, after a pause or not."""
@@ -82,12 +94,12 @@ def test_a_talker_on_whom_no_head_reports_is_published_on_the_trackers_word(room
     assert room.streams[3] == THIRD
 
 
-def test_a_stream_follows_a_likely_talker_before_any_voice_is_heard_and_doubts_its_old_place(
+def test_a_stream_follows_a_likely_talker_before_any_voice_is_heard_and_is_still_suspected_at_its_old_place(
     room: Room,
 ) -> None:
     room.kin = {(3, 1): 1.5}
     room.talk({3: ANN}, 0.5, reported=False)
-    assert (room.streams, room.talkers.doubts) == ({3: FIRST, 2: SECOND}, ((FIRST, 1),))
+    assert (room.streams, room.suspects) == ({3: FIRST, 2: SECOND}, ((FIRST, 1),))
 
 
 def test_a_voice_finds_its_stream_against_the_trackers_odds_and_the_old_place_is_forgotten(room: Room) -> None:
@@ -113,7 +125,7 @@ def test_two_who_swap_seats_keep_their_streams(room: Room) -> None:
     room.talk({2: ANN}, 1)
     assert room.streams == {2: FIRST, 1: SECOND}
     room.talk({1: BOB, 2: ANN})
-    assert (room.streams, room.talkers.doubts, list(room.talkers.links)) == ({2: FIRST, 1: SECOND}, (), [])
+    assert (room.streams, room.suspects, list(room.talkers.links)) == ({2: FIRST, 1: SECOND}, (), [])
 
 
 def test_two_who_swap_seats_and_then_begin_together_keep_their_streams(room: Room) -> None:
@@ -138,7 +150,7 @@ def test_a_newcomer_in_a_leavers_seat_gets_another_stream_and_the_leavers_waits_
     room.slot += 300
     room.talk({1: CAT})
     room.talk({2: BOB})
-    assert (room.streams, room.talkers.waiting, room.talkers.doubts) == ({1: THIRD, 2: SECOND}, {FIRST: 1}, ())
+    assert (room.streams, room.talkers.waiting, room.suspects) == ({1: THIRD, 2: SECOND}, {FIRST: 1}, ())
     room.talk({3: ANN})
     assert (room.streams, room.talkers.waiting) == ({1: THIRD, 2: SECOND, 3: FIRST}, {})
     assert not room.talkers.links
@@ -264,9 +276,9 @@ def test_two_inherited_streams_are_not_linked_before_any_voice_is_known() -> Non
 
 
 def muted_doubles(room: Room) -> list[int]:
-    """Ann speaks at track 1. These are her other streams, which no doubt opens for it."""
+    """Ann speaks at track 1. These are her other streams, whose heads are not told so."""
     others = [stream for track, stream in room.streams.items() if track not in (1, 2)]
-    return [stream for stream in others if (stream, 1) not in room.talkers.doubts]
+    return [stream for stream in others if (stream, 1) not in room.suspects]
 
 
 def test_a_double_that_no_head_reported_on_does_not_stay_for_ever(room: Room) -> None:
@@ -318,22 +330,22 @@ def test_one_voice_that_sounds_a_little_different_at_a_far_place_keeps_one_strea
     assert len(take_turns(like_ann=2, kin=-9).streams) == 1
 
 
-def test_two_alike_voices_that_have_spoken_at_once_keep_their_streams_and_doubt_nothing(room: Room) -> None:
+def test_two_alike_voices_that_have_spoken_at_once_keep_their_streams_and_are_not_suspected(room: Room) -> None:
     room.talk({1: ANN, 3: CAT}, 3)
     for track in [3, 1] * 6:
         room.talk({track: ANN})
     room.talk({1: ANN, 3: ANN})
-    assert ({*room.streams}, room.talkers.doubts) == ({1, 2, 3}, ())
+    assert ({*room.streams}, room.suspects) == ({1, 2, 3}, ())
 
 
-def test_a_voice_that_matches_opens_a_stream_though_every_hypothesis_has_two_people() -> None:
+def test_the_heads_are_told_of_a_voice_that_matches_though_every_hypothesis_has_two_people() -> None:
     """As when two coordinators each gave her a stream."""
     room, ann = Room(), Voiceprint.of(np.eye(DIMENSIONS)[ANN], 2.5)
     for track, stream in {1: 901, 3: 903}.items():
         room.talkers.adopt(track, stream, 0)
         room.talkers.recall(Snapshot(stream, stream, track, ann))
     room.talk({}, 0.5)
-    assert room.talkers.doubts == ((901, 3), (903, 1))
+    assert min(room.guess(901, 3, PairField.SEAT_VOICE), room.guess(903, 1, PairField.SEAT_VOICE)) > -RULED_OUT
 
 
 def test_the_first_words_of_two_strangers_are_not_taken_for_one_voice() -> None:
@@ -367,20 +379,21 @@ def test_a_likely_double_waits_only_if_it_has_said_enough_to_be_linked_some_day(
     assert seating == ({1: other}, [double] * waits)
 
 
-def test_one_who_shares_a_place_is_doubted_there_between_turns_and_not_while_the_other_is_heard(room: Room) -> None:
+def test_the_heads_are_told_who_shares_a_place_and_that_the_voice_there_is_anothers(room: Room) -> None:
     for voice in CAT, ANN, CAT:
         room.talk({1: voice})
-    assert (room.talkers.waiting, room.talkers.doubts) == ({FIRST: 1}, ())
+    assert (room.talkers.waiting, room.suspects) == ({FIRST: 1}, ())
+    assert room.guess(FIRST, 1, PairField.LATEST_VOICE) < RULED_OUT
     room.talk({2: BOB}, 2)
-    assert room.talkers.doubts == ((FIRST, 1),)
+    assert room.guess(FIRST, 1, PairField.WAS_THERE) > scaled_chance(0.3)
 
 
-def test_one_who_shares_a_place_is_not_muted_while_both_speak(room: Room) -> None:
+def test_one_who_shares_a_place_is_not_ruled_out_while_both_speak(room: Room) -> None:
     for voice in CAT, ANN, CAT:
         room.talk({1: voice})
     room.like_ann = 0.4
     room.talk({1: CAT}, 3, pauses=False)
-    assert room.talkers.doubts == ((FIRST, 1),)
+    assert room.guess(FIRST, 1, PairField.LATEST_VOICE) > RULED_OUT
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="L1: a much fainter voice hardly shows in a segment")
@@ -389,7 +402,7 @@ def test_nor_is_one_who_speaks_much_more_softly_than_the_other(room: Room) -> No
         room.talk({1: voice})
     room.like_ann = 0.05
     room.talk({1: CAT}, 3, pauses=False)
-    assert room.talkers.doubts == ((FIRST, 1),)
+    assert room.guess(FIRST, 1, PairField.LATEST_VOICE) > RULED_OUT
 
 
 def test_a_turn_is_cut_where_another_voice_takes_over_without_a_pause(room: Room) -> None:
@@ -399,12 +412,10 @@ def test_a_turn_is_cut_where_another_voice_takes_over_without_a_pause(room: Room
     assert room.streams[1] == THIRD
 
 
-@pytest.mark.parametrize(("log_odds", "doubts"), [(-2, ((FIRST, NO_TRACK),)), (-6, ())])
-def test_a_talker_who_may_have_walked_is_doubted_before_their_new_place_is_confirmed(
-    room: Room, log_odds: float, doubts: tuple[tuple[int, int], ...]
-) -> None:
-    room.talkers.follow(TrackNews(room.slot + 40, frozenset({1, 2}), strays={1: log_odds, 2: -9}))
-    assert room.talkers.doubts == doubts
+def test_the_heads_are_told_who_may_have_walked_before_the_new_place_is_confirmed(room: Room) -> None:
+    room.talkers.follow(TrackNews(room.slot + 40, frozenset({1, 2}), strays={1: -2, 2: -9}))
+    (*_, has_strays, anns_kinship), (*_, bobs_kinship) = room.talkers.guesses.about([FIRST, SECOND], [])[0]
+    assert has_strays and anns_kinship > bobs_kinship + 1
 
 
 def test_a_successor_opens_no_stream_to_a_turn_that_is_a_little_like_its_talker_and_more_like_another() -> None:
@@ -415,7 +426,7 @@ def test_a_successor_opens_no_stream_to_a_turn_that_is_a_little_like_its_talker_
         room.talkers.recall(Snapshot(stream, stream, track, Voiceprint.of(np.eye(1, DIMENSIONS, voice)[0], 15)))
     room.like_ann = 0.85
     room.talk({2: BOB}, 3)
-    assert (room.streams, room.talkers.doubts) == ({1: 11, 2: 12}, ())
+    assert (room.streams, room.suspects) == ({1: 11, 2: 12}, ())
 
 
 def test_noise_that_is_taken_for_speech_in_a_long_silence_does_not_make_a_room_inseparable(room: Room) -> None:
@@ -536,14 +547,34 @@ def test_a_presenter_who_sounds_a_little_different_at_another_place_gets_no_seco
     assert [*room.streams.values()] == [FIRST]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P61: only a voice or the tracker raises a doubt")
-def test_a_talker_who_takes_the_microphone_at_a_new_place_is_doubted_there(room: Room) -> None:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="P61: only a voice or the tracker names them there")
+def test_a_talker_who_takes_the_microphone_at_a_new_place_is_suspected_there(room: Room) -> None:
     room.holders = frozenset({1, 3})
     room.talk({3: ANN}, 3, reported=False)
-    assert room.streams[3] == FIRST or (FIRST, 3) in room.talkers.doubts
+    assert room.streams[3] == FIRST or (FIRST, 3) in room.suspects
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="H103: one segment does not prove a stranger")
 def test_a_leavers_stream_gives_way_at_their_successors_first_segment(room: Room) -> None:
     room.talk({1: CAT}, 0.5)
     assert room.streams.get(1) != FIRST
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="VO1: the voice is taken for a leak of the other's")
+def test_a_newcomer_who_sounds_like_somebody_who_is_speaking_far_away_gets_a_stream(room: Room) -> None:
+    room.kin = {(3, 1): -13, (1, 3): -13}
+    room.talk({1: ANN, 3: ANN}, 4)
+    assert 3 in room.streams
+
+
+@pytest.mark.parametrize(("is_known", "streams"), [(True, {FIRST}), (False, {SECOND})])
+def test_a_stream_follows_its_talker_to_another_place_only_once_their_voice_has_been_heard_in_it(
+    is_known: bool, streams: set[int]
+) -> None:
+    """Until then it has only a bare microphone, of whoever was loudest there."""
+    room = Room()
+    room.kin[2, 1] = 6
+    room.talk({1: ANN}, 2.5, reported=is_known)
+    assert room.streams == {1: FIRST}
+    room.talk({2: ANN}, 2)
+    assert {*room.streams.values()} == streams

@@ -16,6 +16,7 @@ from unittest.mock import patch
 
 import aiohttp
 
+from micmesh import vital
 from micmesh.archive import spans
 from micmesh.archive.servers import gateway_token
 from micmesh.archive.stores import Servers
@@ -25,6 +26,7 @@ from micmesh.devices.keys import fingerprint_of, read_identity
 from micmesh.events import Event, Frame, from_message
 from tests.field.judge import Order, Record
 from tests.field.machines import MORTAL, Machines, address
+from tests.patience import PatientClient
 
 SECRET, ARCHIVE_SECRET, ROOM = "twenty characters or more", "for the archive", "aspen"
 ARCHIVE = ["a0", "a1", "a2"]
@@ -93,13 +95,17 @@ class Site(Machines):
     async def status(self) -> dict[str, Any]:
         return await self.ask("GET", "rooms", ROOM, "status")
 
-    async def order(self, action: str) -> dict[str, Any]:
-        """Opens, mutes, unmutes or closes a meeting. If that is refused, the answer has only an `error`."""
+    async def order(self, action: str, *, insists: bool = False) -> dict[str, Any]:
+        """Opens, mutes, unmutes or closes a meeting. If that is refused, the answer has only an `error`.
+
+        One that `insists` is repeated while a server does not answer.
+        """
+        client = PatientClient(self.door, SECRET) if insists else self.owner
         path = ["rooms", ROOM, "meetings", *([] if action == "open" else ["latest", action])]
         asked_at = self.record.now()
         body = {"title": "Board", "retention_days": 30} if action == "open" else None
         try:
-            answer = await self.owner.request("POST", *path, body=body)
+            answer = await client.request("POST", *path, body=body)
         except InputError as error:
             answer = {"error": str(error)}
         self.record.orders.append(Order(action, asked_at, self.record.now(), bool(answer.get("confirmed"))))
@@ -111,9 +117,9 @@ class Site(Machines):
     async def gateway_says(self, gateway: str, resource: str) -> Any:
         """None if it does not answer."""
         url = f"{self._web}://{address(gateway)}:8700/v1/rooms/{ROOM}/{resource}"
-        headers, timeout = {"Authorization": f"Bearer {room_secret(SECRET, ROOM)}"}, aiohttp.ClientTimeout(0.7)
+        headers = {"Authorization": f"Bearer {room_secret(SECRET, ROOM)}"}
         with suppress(aiohttp.ClientError, TimeoutError):
-            async with aiohttp.ClientSession(headers=headers, timeout=timeout) as session:
+            async with asyncio.timeout(0.7), aiohttp.ClientSession(headers=headers) as session:
                 return await (await session.get(url, ssl=False)).json()
         return None
 
@@ -133,13 +139,18 @@ class Site(Machines):
             await asyncio.sleep(0.5)
         clients = {"events": self.owner.events(ROOM), "frames": self.owner.frames(ROOM), "raw": self._raw_client()}
         self._tasks += [asyncio.create_task(self._follow(*it)) for it in clients.items()]
-        await self.order("open")
+        await self.order("open", insists=True)
         while (await self.status())["totals"]["saved_frames"] < saved:
             await asyncio.sleep(0.5)
-        return await self.roles()
+        while not await self.gateway_says((roles := await self.roles())[0], "term"):  # the leader answered too late
+            await asyncio.sleep(0.5)
+        return roles
 
-    async def finish(self, settle_s: float = 20) -> None:
-        """Closes the meeting once the room has had so long to mend. Then it reads history and the archive."""
+    async def finish(self, settle_s: float = 20, *, until_saved: bool = False) -> None:
+        """Closes the meeting once the room has had so long to mend. Then it reads history and the archive.
+
+        Those two can be compared only with `until_saved`, since the search of an outage may still add streams.
+        """
         await asyncio.sleep(settle_s)
         self.record.settled_at = self.record.now()
         await self.order("close")
@@ -148,6 +159,8 @@ class Site(Machines):
             if not (status := await self.status())["streams"] and not status["unsaved_s"] and turn > 8:
                 break
         self.say("at the end:", status["troubles"])
+        while until_saved and (await self.ask("GET", "rooms", ROOM, "meetings", "latest"))["saving"]:
+            await asyncio.sleep(0.5)
         reading = asyncio.create_task(self._follow("history", self.owner.events(ROOM, from_start=True)))
         for _ in range(12):  # history has no end, so it is read until no more comes
             frames = len(self.record.of("history", Frame))
@@ -191,9 +204,7 @@ class Site(Machines):
         async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {SECRET}"}) as session:
             while True:
                 with suppress(aiohttp.ClientError, OSError):
-                    async for message in await asyncio.wait_for(
-                        session.ws_connect(f"{self.door}/v1/rooms/{ROOM}/live"), 5
-                    ):
+                    async for message in await vital.within(session.ws_connect(f"{self.door}/v1/rooms/{ROOM}/live"), 5):
                         if isinstance(message.data, str | bytes):
                             yield from_message(message.data)
                 await asyncio.sleep(0.2)
@@ -214,7 +225,7 @@ class Site(Machines):
         while True:
             terms = {it: await self.gateway_says(it, "term") for it in self.gateways}
             try:
-                alarms = (await asyncio.wait_for(self.owner.status(ROOM), 1))["alarms"]
+                alarms = (await vital.within(self.owner.status(ROOM), 1))["alarms"]
             except (InputError, TimeoutError):
                 alarms = ["no answer"]
             if (terms, alarms) != last:
@@ -279,7 +290,7 @@ def play(story: Callable[[Site], Coroutine[Any, Any, None]], folder: Path, **opt
 def tell(story: Callable[[S], Coroutine[Any, Any, None]], site: S) -> Record:
     async def to_the_end() -> None:
         try:
-            await asyncio.wait_for(story(site), _LONGEST_STORY_S)
+            await vital.within(story(site), _LONGEST_STORY_S)
         finally:
             await site.stop()
 

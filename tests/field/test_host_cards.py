@@ -12,7 +12,6 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from micmesh.client import Client
 from micmesh.commands.cli import main
 from micmesh.common import InputError
 from micmesh.devices.card_numbers import CardNumbers
@@ -25,6 +24,7 @@ from micmesh.proxy.programs import MICMESH
 from tests.field import hosts
 from tests.field.cards import Cards, Model, needs_cards, place, tones
 from tests.lab.tiny_runs import wait_until
+from tests.patience import PatientClient
 
 needs_namespaces = pytest.mark.skipif(bool(hosts.why_no_namespaces()), reason=str(hosts.why_no_namespaces()))
 GIVE_UP_S = 120
@@ -34,7 +34,7 @@ class Host:
     def __init__(self, process: subprocess.Popen[str]) -> None:
         self._process, self.said = process, ""
         self.says("#token=")
-        self.owner = Client("http://127.0.0.1:8700", self.said.rpartition("#token=")[2].split()[0])
+        self.owner = PatientClient("http://127.0.0.1:8700", self.said.rpartition("#token=")[2].split()[0])
 
     def says(self, text: str) -> None:
         while text not in self.said:

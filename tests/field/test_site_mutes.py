@@ -46,13 +46,20 @@ def test_what_the_other_gateway_saves_of_a_mute_is_erased_though_it_never_answer
     assert not broken(play(story, tmp_path), "mute", "crash")
 
 
+async def start_on_the_larger_side(site: Site, action: str, old: list[str], new: list[str]) -> None:
+    """The old leader hears too few nodes to take a start. So the proxy reaches the other, while the split stays."""
+    site.heal()
+    site.cut(old, new)
+    assert "error" not in await site.order(action, insists=True)
+
+
 async def mute_and_unmute_in_a_split(site: Site) -> None:
     old, new = site.sides(await site.begin(), servers=1)
     site.cut([*old, "door"], new)
     await sleep(8)
     await site.order("mute")
     await sleep(10)
-    await site.order("unmute")
+    await start_on_the_larger_side(site, "unmute", old, new)
     await sleep(8)
     site.heal()
     await site.finish(25)
@@ -69,7 +76,7 @@ def test_the_time_between_two_meetings_that_half_of_a_split_room_missed_is_not_r
         await sleep(12)
         await site.order("close")
         await sleep(8)
-        await site.order("open")
+        await start_on_the_larger_side(site, "open", old, new)
         await sleep(10)
         site.heal()
         await site.finish(25)
@@ -101,10 +108,10 @@ def test_a_room_whose_leader_has_lost_the_wired_network_is_muted_through_its_sta
         leader, _ = await site.begin()
         site.cut([leader], ["door", *ARCHIVE], "tcp")
         await sleep(1)
-        assert "error" not in await site.order("mute")
+        assert "error" not in await site.order("mute", insists=True)
         await sleep(10)
         assert not listening_nodes(site)
-        await site.order("unmute")
+        await site.order("unmute", insists=True)
         await sleep(5)
         site.heal()
         await site.finish()

@@ -22,7 +22,7 @@ async def cut_the_power_of_the_side_that_took_over(site: Site) -> None:
     await sleep(20)
     site.heal()
     site.start(*new)
-    await site.finish(25)
+    await site.finish(25, until_saved=True)
 
 
 def test_a_room_is_heard_after_the_side_that_took_it_over_has_lost_power(tmp_path: Path) -> None:
@@ -39,6 +39,6 @@ def test_epochs_do_not_fall_when_the_proxy_loses_the_newer_leader(tmp_path: Path
         site.cut(["door"], new)
         await sleep(20)
         site.heal()
-        await site.finish(25)
+        await site.finish(25, until_saved=True)
 
     assert not broken(play(story, tmp_path), "epoch falls", "after its stream was taken over", *_HIDDEN, "crash")

@@ -16,7 +16,6 @@ from micmesh.lab.rooms import render
 from micmesh.lab.scenario import parse
 from micmesh.lab.scene import Scene
 from tests.field.venue import TOKEN, Venue
-from tests.ports import reserved_port
 
 ROOM = {"nodes": 5, "talkers": 1, "size_m": [6, 5, 3], "rt60_s": 0.3}
 
@@ -53,7 +52,7 @@ def test_piped_sound_becomes_saved_frames(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
 ) -> None:
     scenario = parse({"duration_s": 20, "room": [ROOM]})
-    with Venue(tmp_path, ports=[reserved_port() for _ in range(4)]) as venue:
+    with Venue(tmp_path) as venue:
         venue.start(scenario, Scene.load(render(scenario)["aspen"]), "--caution", "0")
         venue.lend_a_processor()
         for frames in asyncio.run(listen_until_saved(venue, 10)).values():

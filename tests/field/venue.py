@@ -25,6 +25,7 @@ from micmesh.lab.scene import Scene
 from micmesh.web.status import ListeningReport
 from tests.field import hosts
 from tests.gateway.staff import Staff
+from tests.ports import reserved_port
 
 TOKEN = "for the clients"
 
@@ -54,9 +55,11 @@ class _RemoteStaff(Staff):
 
 
 class Venue(ExitStack):
-    def __init__(self, folder: Path, ports: list[int]) -> None:
-        """`ports` are the gateway's and then the three archive servers'."""
+    def __init__(self, folder: Path, ports: list[int] | None = None) -> None:
+        """`ports` are the gateway's and then the three archive servers'. By default it reserves its own."""
         super().__init__()
+        self.enter_context(hosts.loopback())
+        ports = ports or [reserved_port() for _ in range(4)]
         self._folder = folder
         self._gateway = ["--key", folder / "key", "--port", ports[0]]
         self._servers = [f"127.0.0.1:{port}" for port in ports[1:]]
@@ -66,7 +69,6 @@ class Venue(ExitStack):
         self.archive = ",".join(f"nats://{server}" for server in self._servers)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.started_at = 0.0
-        self.enter_context(hosts.loopback())
 
     def start(self, scenario: Scenario, scene: Scene, *node_options: str, delivery: Delivery = _EVEN) -> None:
         """The scene plays over and over."""

@@ -11,6 +11,7 @@ from tempfile import TemporaryDirectory
 from typing import Any
 
 import numpy as np
+from aiohttp.web import RouteDef
 from msgspec.structs import replace
 
 from micmesh.archive.exchange import Original, Record, Request
@@ -72,7 +73,8 @@ class _PromptNodes(Orders):
         if self._room.places_bare_streams:
             self._place_bare_streams()
         for node in self.announcer.unmuted_nodes().keys() - self._room.deaf_nodes:
-            self.announcer.receive(Heard(node, Muted(self.announcer.state.revision), now_s))
+            on_disk = tuple(stop.id for stop in self.announcer.held.to_hold)
+            self.announcer.receive(Heard(node, Muted(self.announcer.state.revision, on_disk), now_s))
 
     def _place_bare_streams(self) -> None:
         """As the upgrade places streams that have no label: each frame is of the meeting in whose time it lies."""
@@ -147,6 +149,7 @@ class ScriptedRoom:
         self.now += after_s
         self.orders.lead(self._term, self._term - 1 if is_in_step else 0, self.clock())
         self.recent.open(self.now, self._term - 1)
+        self.recent.term = self._term
         self._exchange([])
         untold = [event for _, event in self._unstored if isinstance(event, Groups)]
         self._unrecovered += [record for record in self._unstored if not isinstance(record[1], Groups)]
@@ -281,12 +284,12 @@ class ScriptedRoom:
         return await read_summary_at(self._union, at)
 
     @asynccontextmanager
-    async def serving(self, access: Access) -> AsyncIterator[None]:
+    async def serving(self, access: Access, *more: RouteDef) -> AsyncIterator[None]:
         api = LiveApi(self.name, self.recent, self.monitor, self, lambda: self.now, self.clear)
         routes = [*api.routes(), *listening_routes(self.name, self.orders, self.recent, lambda: self.clock())]
         routes += FleetApi(Registrar(self.keys, Random(0)), None, self.monitor, lambda: self.now).routes()
         async with (
-            http_protocol(routes, access, most_body_bytes=MOST_TELLING_BYTES) as protocol,
+            http_protocol([*routes, *more], access, most_body_bytes=MOST_TELLING_BYTES, may_keep_open=True) as protocol,
             listening(protocol, access),
         ):
             yield

@@ -8,8 +8,8 @@ from micmesh.archive.history import pages_for_a_gateway, read_summary_at
 from micmesh.client.progress import Progress
 from micmesh.events import Event, Frame, SameTalker
 from micmesh.gateway.api import feed
-from micmesh.gateway.api.cursor import Cursor
-from micmesh.gateway.api.recent import Recent
+from micmesh.gateway.api.mirrored import MirroredRecent
+from micmesh.gateway.api.query import Query
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.simulator import room as virtual_room
 from micmesh.lab.simulator.hosting import HostedGateway
@@ -23,7 +23,7 @@ class _ServingGateway(HostedGateway):
     def __init__(self, *arguments) -> None:
         super().__init__(*arguments)
         self.now_s = -math.inf
-        self.recent = Recent(self._room, self.core.orders.verdicts, self.core)
+        self.recent = MirroredRecent(self._room, self.core.orders.verdicts, self.core)
 
     def step(self, now_s, inputs):
         self.now_s = now_s
@@ -31,10 +31,13 @@ class _ServingGateway(HostedGateway):
             self.recent.learn(self._answer.known)
         return super().step(now_s, inputs)
 
+    def mirror(self, report, now_s) -> None:
+        self.recent.mirror(report, now_s)
+
     def dispatch(self, outbox, now_s) -> None:
         super().dispatch(outbox, now_s)
-        if self.core.leads and self.recent.opened_at is None:
-            self.recent.open(now_s, self.core.predecessors_term)
+        if self.core.leads and self.recent.led_at is None:
+            self.recent.lead(now_s, self.core.predecessors_term, has_succeeded=self.core.has_succeeded)
         if outbox.events:
             self.recent.extend(outbox.events, now_s)
 
@@ -60,7 +63,7 @@ class Reader:
         self._progress, self._gateway = Progress(from_start=True), None
 
     def follow(self, gateway: _ServingGateway) -> None:
-        if gateway is not self._gateway and gateway.now_s >= (gateway.recent.opened_at or math.inf) + self.away_s:
+        if gateway is not self._gateway and gateway.now_s >= (gateway.recent.led_at or math.inf) + self.away_s:
             self.leave()
             self._gateway, self.task = gateway, asyncio.create_task(self._read(gateway))
 
@@ -78,8 +81,8 @@ class Reader:
 
     async def _read(self, gateway: _ServingGateway) -> None:
         query = self._progress.query()
-        cursor = Cursor.resuming({"from": query["from"]} if self._only_from else query)
-        async for run in feed.Feed(gateway.recent, gateway, cursor, lambda: gateway.now_s).runs():
+        parsed = Query.parse({"from": query["from"]} if self._only_from else query)
+        async for run in feed.Feed(gateway.recent, gateway, parsed, lambda: gateway.now_s).runs():
             self.got += filter(self._progress.record, run)
 
 

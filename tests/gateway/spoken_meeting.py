@@ -1,22 +1,30 @@
 """A scripted meeting in a simulated room, with the real tracker and filters, and what became of each remark in it."""
 
 import asyncio
+import json
 import math
 import tempfile
+from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
+from itertools import product
 from pathlib import Path
 from unittest.mock import patch
 
 import numpy as np
+import soundfile
 from msgspec.structs import replace
 
 from micmesh.archive.export import export
+from micmesh.archive.history import Page
 from micmesh.archive.spans import Kept, Span
 from micmesh.archive.tracks import Track
 from micmesh.common import RATE_HZ
+from micmesh.dsp.primitives.units import BLOCK
+from micmesh.dsp.tracking.places import PlaceFinder
 from micmesh.events import Frame, SameTalker, Saved, Talkers, is_nameless
 from micmesh.lab.check.remarks import pieces_in, voiced_pieces
 from micmesh.lab.emulation.equipment import SoundCard
@@ -32,6 +40,7 @@ from micmesh.node.settings import NodeSettings
 from tests.gateway.staff import SimulatedStaff
 
 _HOP = 320
+_ROOM = "aspen"
 
 
 @dataclass
@@ -41,6 +50,7 @@ class Script:
     orders: list[tuple[float, str]] = field(default_factory=list)
     faults: list[dict] = field(default_factory=list)
     changes: list[dict] = field(default_factory=list)
+    watchers: list[Callable[[VirtualRoom], None]] = field(default_factory=list)  # each is called ten times a second
 
     def say(self, kind: str, talker: int, for_s: float, pause_s: float = 0.6) -> None:
         self.said.append((kind, talker, self.now_s, for_s))
@@ -71,7 +81,24 @@ def play(
     script: Script, cache: Path, seed: int = 1, speech: Path | None = None, noises: Path | None = None, **room_keys
 ) -> tuple[Scene, list]:
     """Returns the room, and its history."""
-    room = {"talkers": 1 + max(it[1] for it in script.said), "changes": script.changes, **room_keys}
+    scene, rig = perform(script, cache, seed, speech, noises, **room_keys)
+    return scene, history_of(rig)
+
+
+def deaf_tracker():
+    """While this is entered, no coordinator's tracker is given a sketch."""
+    return patch.object(PlaceFinder, "add", lambda *_: None)
+
+
+def pages_of(rig: VirtualRoom) -> list[Page]:
+    return rig.archive.memory.read_back(_ROOM)
+
+
+def perform(
+    script: Script, cache: Path, seed: int = 1, speech: Path | None = None, noises: Path | None = None, **room_keys
+) -> tuple[Scene, VirtualRoom]:
+    """Returns the room, and its machines once the meeting is over."""
+    room = {"name": _ROOM, "talkers": 1 + max(it[1] for it in script.said), "changes": script.changes, **room_keys}
     scenario = parse({"seed": seed, "duration_s": math.ceil(script.now_s), "room": [room], "fault": script.faults})
     with (
         patch.dict("os.environ", MICMESH_CACHE=str(cache)),
@@ -91,8 +118,36 @@ def play(
     staff = SimulatedStaff(rig.world)
     for at_s, order in script.orders:
         staff.at(at_s, getattr(staff, order))
+    for watch, tenth in product(script.watchers, range(1, round(10 * script.now_s))):
+        rig.world.at(tenth / 10, partial(watch, rig))
     rig.run()
-    return scene, [event for page in rig.archive.memory.history(scenario.rooms[0].name) for event in page.events]
+    return scene, rig
+
+
+def shares_in_the_room_file(scene: Scene, pages: list[Page]) -> list[float]:
+    """Returns, for each turn, the share of its voiced pieces that the real export's `room.flac` has."""
+
+    async def stored():
+        for page in pages:
+            for frame in page.track:
+                yield frame
+
+    with tempfile.TemporaryDirectory() as folder:
+        out = Path(folder, "out")
+        asyncio.run(export("room", Span(STARTED_AT, STARTED_AT + 1e4), stored(), out, {}, Talkers()))
+        sound, _ = soundfile.read(out / "room.flac", dtype="int16")
+        changes = [json.loads(line) for line in (out / "room-microphones.jsonl").read_text().splitlines()]
+    firsts, frames = [change["first_sample"] for change in changes], []
+    for seq, at in enumerate(range(0, len(sound) - BLOCK, BLOCK)):
+        node = changes[max(bisect_right(firsts, at + BLOCK // 2) - 1, 0)]["node"]
+        labels = "room", "room", seq, 0, (node,), (), node, True, False, BLOCK, ""
+        frames.append(Frame(*labels, STARTED_AT + at / RATE_HZ, 0, sound[at : at + BLOCK].tobytes()))
+    found = (pieces_in(frames, scene, turn, STARTED_AT)[voiced_pieces(scene, turn)] for turn in scene.turns)
+    return [float(pieces.mean()) for pieces in found]
+
+
+def history_of(rig: VirtualRoom) -> list:
+    return [event for page in rig.archive.memory.history(_ROOM) for event in page.events]
 
 
 def fates(script: Script, scene: Scene, history: list) -> list[Fate]:

@@ -10,6 +10,7 @@ from micmesh.lab.emulation.channel import Reception
 from micmesh.lab.fuzz.schedule import Moment, Schedule, ScheduledFault
 from micmesh.lab.fuzz.trial import Trial
 from micmesh.lab.scenario import Fault
+from micmesh.lab.simulator.wire import VirtualWire
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.protocol.plan import GATEWAY_ID
 
@@ -40,6 +41,11 @@ def gateway_missing(played: Trial, misses: Callable[[int, int, float], bool]) ->
         return [it for it in transmit(sender, topic, size, at_s) if not (lost and it[0] == GATEWAY_ID)]
 
     return patch.object(played.world.channel, "transmit", lossy)
+
+
+def without_a_twin() -> AbstractContextManager[object]:
+    """The two gateways cannot reach each other by wire, so a standby knows only what the radio tells it."""
+    return patch.object(VirtualWire, "plug_in")
 
 
 def keepers(played: Trial) -> list[int]:

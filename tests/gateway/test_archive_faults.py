@@ -17,9 +17,11 @@ from micmesh.lab.fuzz.stubs import ScriptedTalker
 from micmesh.lab.fuzz.trial import Trial
 from micmesh.lab.scenario import Fault
 from micmesh.lab.simulator.world import STARTED_AT
-from tests.gateway.stories import fault_at, frames_of, trial
+from tests.gateway.stories import fault_at, frames_of, trial, without_a_twin
 from tests.gateway.test_failover import assert_all_is_saved
 from tests.gateway.test_split_rooms import repeated_s
+
+pytestmark = pytest.mark.virtual
 
 STAYS, LEAVES = ScriptedTalker(-math.inf, math.inf, 1.5), ScriptedTalker(-math.inf, 2, math.inf)
 DEAD_FOR_GOOD = ScheduledFault(0.5, Fault(at_s=0.5, do="kill", target="archive"))
@@ -106,7 +108,8 @@ def test_a_gateway_whose_successor_died_before_reaching_the_archive_learns_from_
         ScheduledFault(frozen_at_s + 3, Fault(at_s=frozen_at_s + 3, do="kill", target="gateway")),
     )
     played = Trial(Schedule(1, faults, 6, standby_gateway=True))
-    frames_of(played)
+    with without_a_twin():
+        frames_of(played)
     # Two takeovers for each talker. If the leader froze before it missed the archive, the first are in doubt.
     assert [link.takeover for link in played.promises.links] == [True, True, *[False] * plain_links, True, True]
     for plan_id in {plan_id_of(stream) for stream in played.promises.heard}:

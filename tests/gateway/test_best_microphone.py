@@ -16,6 +16,8 @@ from micmesh.protocol.messages import BackfillFrame, Frame, Message, Signal
 from micmesh.protocol.retransmit import RttEstimator
 from micmesh.protocol.station import Arrival
 
+pytestmark = pytest.mark.virtual
+
 NODES, TALKERS = 10, 3
 SCORES_DB = [[place.uniform(0, 20) for _ in range(NODES)] for place in map(Random, range(0, 1000 * TALKERS, 1000))]
 

@@ -2,9 +2,8 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import ExitStack
 from functools import cache
 from itertools import count, pairwise
 from multiprocessing import get_context
@@ -29,13 +28,15 @@ from micmesh.node.coordinator.election import Election
 from micmesh.node.sender import sketcher
 from micmesh.protocol.messages.groups import NO_SOUND
 from micmesh.protocol.plan_follower import PlanFollower
+from tests.gateway.second_tracker import second_look_hears
 from tests.gateway.test_failover import assert_all_is_saved, leader_of
 from tests.gateway.test_outages import spooled
 from tests.gateway.test_owed_sound import heard_s, holes_s, times_by_talker
 from tests.protocol.bare_link import BareLink
 from tests.speech import voice
 
-_UNFOUND_SEED = 11
+pytestmark = pytest.mark.virtual
+
 _REFRESH = stubs._ScriptedFinder.refresh
 
 
@@ -74,19 +75,12 @@ def test_in_twenty_such_rooms_no_talker_is_lost_and_many_have_no_speech_twice() 
     """One room in five has some twice (Q604)."""
     with ProcessPoolExecutor(4, get_context("fork")) as pool:  # a fork keeps the fixture's patches
         rooms = list(pool.map(copies_through_a_reboot_in_a_jam, range(1, 21)))
-    others = [it for seed, it in enumerate(rooms, 1) if seed != _UNFOUND_SEED]
-    assert min(map(min, others)) >= 1 and rooms[_UNFOUND_SEED - 1][0] >= 1 and rooms.count([1, 1]) >= 13, rooms
+    assert min(map(min, rooms)) >= 1 and rooms.count([1, 1]) >= 13, rooms
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: no island has enough sketches to find him in time")
-def test_nor_is_the_second_talker_in_the_last_of_those() -> None:
-    assert copies_through_a_reboot_in_a_jam(_UNFOUND_SEED)[1] >= 1
-
-
-@pytest.mark.slow
-def test_but_his_best_microphone_is_in_a_stream() -> None:
-    assert min(copies_through_a_reboot_in_a_jam(_UNFOUND_SEED, looks_again=True)) >= 1
+def test_a_second_look_brings_the_second_talkers_best_microphone() -> None:
+    assert min(copies_through_a_reboot_in_a_jam(11, looks_again=True)) >= 1
 
 
 @pytest.mark.slow
@@ -159,16 +153,21 @@ def test_a_talker_who_had_only_far_nodes_in_a_jam_is_not_repeated_once_found_ane
         assert all(min(later) > max(earlier) - 1 for earlier, later in pairwise(times_s))
 
 
+_JD1 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="JD1: a second look takes as long as the jam did")
+
+
 @pytest.mark.slow
-@pytest.mark.parametrize("for_s", [12, pytest.param(140, marks=pytest.mark.slow)])
-def test_a_talker_who_begins_in_a_jam_is_fetched_whole(for_s: float) -> None:
+@pytest.mark.parametrize(("for_s", "looking_s"), [(12, 0), (140, 168), pytest.param(140, 0, marks=_JD1)])
+def test_a_talker_who_begins_in_a_jam_is_fetched_whole(for_s: float, looking_s: float) -> None:
     with StubbedRoom(talkers=1) as room:
         room.cast.append(ScriptedTalker(9, math.inf, math.inf))
         room.run(6)
         jam(room, for_s)
         room.run(for_s + 55)
         _, later = sorted(times_by_talker(room), key=min)
-        assert min(later) < 9 and not holes_s(later) and not spooled(room)
+        assert min(later) < 9 and not holes_s(later)
+        room.run(looking_s)
+        assert not spooled(room)
 
 
 @pytest.mark.slow
@@ -260,8 +259,8 @@ def speak_only_in_a_jam(room: StubbedRoom, is_served: bool) -> int:
     node = nodes[0] if is_served else next(it for it in range(6) if it not in nodes[:2])
     jam(room, 12)
     room.run(4)
-    with patch.object(room.node(node)._member.floor, "excess_db", return_value=25.0):
-        room.run(4)
+    second_look_hears(room, node, 10, 14)
+    room.run(4)
     return node
 
 
@@ -302,36 +301,6 @@ def test_a_known_talker_who_speaks_in_a_jam_gets_no_second_stream_though_the_gat
     with StubbedRoom(talkers=1) as room:
         speak_only_in_a_jam(room, is_served=True)
         room.strike(do="kill", target="gateway", for_s=10)
-        room.run(50)
-        assert len(times_by_talker(room)) == 1
-
-
-def speak_in_a_jam_beside_a_known_talker(room: StubbedRoom, levels_db: Mapping[int, float]) -> None:
-    """Node 0 hears the known talker best. Node 4 hears them 7 dB less well, and node 2 by 8.5 dB."""
-    room.run(6)
-    jam(room, 12)
-    room.run(4)
-    with ExitStack() as stack:
-        for node, level_db in {0: 25.0, **levels_db}.items():
-            stack.enter_context(patch.object(room.node(node)._member.floor, "excess_db", return_value=level_db))
-        room.run(4)
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("restarts", [False, True])
-def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud(restarts: bool) -> None:
-    with StubbedRoom(talkers=1) as room:
-        speak_in_a_jam_beside_a_known_talker(room, {2: 25})
-        if restarts:
-            room.strike(do="kill", target="gateway", for_s=1)
-        room.run(50)
-        assert len(times_by_talker(room)) == 2
-
-
-@pytest.mark.slow
-def test_a_known_talker_gets_no_second_stream_from_the_nodes_that_hear_them_less_well() -> None:
-    with StubbedRoom(talkers=1) as room:
-        speak_in_a_jam_beside_a_known_talker(room, {1: 25, 2: 19, 4: 21})
         room.run(50)
         assert len(times_by_talker(room)) == 1
 
@@ -377,7 +346,7 @@ class FinderOfSpeech(PlaceFinder):
         super().adopt(serial, live.snapshot(known), slot)
 
     def add(self, node, slot, mark):
-        super().add(node, slot, real_sketches(mark == b"stranger")[node][slot - self.first_slot])
+        super().add(node, slot, real_sketches(mark == b"stranger")[node][(slot - self.first_slot) % 400])
 
 
 @pytest.mark.slow
@@ -399,7 +368,9 @@ def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is
         patch.object(stubs._ScriptedHead, "_audio", never_muted),
     ):
         with patch.object(sketcher, "sketch", lambda blocks: [b"stranger" * (room.world.now_s > 10)] * len(blocks)):
-            speak_in_a_jam_beside_a_known_talker(room, {4: 25})
+            room.run(6)
+            jam(room, 12)
+            room.run(8)
             room.run(0.5)  # a node sketches a block up to a batch after it has recorded it
         if loses_coordinator:
             room.strike(do="kill", target="coordinator", for_s=5)

@@ -16,6 +16,8 @@ from tests.gateway.scripted_room import ScriptedRoom
 from tests.gateway.test_failover import assert_seamless, leader_of, links
 from tests.gateway.test_resuming import connected, live, no_waiting, saves, seqs
 
+pytestmark = pytest.mark.virtual
+
 __all__ = ["no_waiting"]
 
 

@@ -16,6 +16,8 @@ from micmesh.protocol.timesync.master import Claim, TimeMaster
 from micmesh.terms import began_at
 from tests.gateway.staff import SimulatedStaff, erase_in
 
+pytestmark = pytest.mark.virtual
+
 
 def set_the_machines_clocks(room: StubbedRoom, ahead_s: float) -> None:
     room.world.clocks_ahead_s.update(dict.fromkeys((GATEWAY_ID, STANDBY_SEAT), ahead_s))

@@ -43,4 +43,9 @@ def test_the_gateway_waits_after_a_burst_of_saved_too() -> None:
 
 def test_a_seconds_saved_of_sixteen_talkers_causes_no_wait() -> None:
     second: list[Event] = [*[Saved("aspen", "1", 0, "", (1, 2))] * 250, *[ON_TIME] * 250]
-    assert waits([*[ON_TIME] * 32, *second * 10]) == []
+    assert waits(second * 10) == []
+
+
+def test_a_client_that_has_just_resumed_is_waited_for_after_its_saved_and_one_late_frame() -> None:
+    missed: list[Event] = [Saved("aspen", "1", seq, "", (1, 2)) for seq in range(102)]
+    assert waits([*missed, LATE, ON_TIME, ON_TIME]) == [103]

@@ -6,8 +6,8 @@ import pytest
 
 from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.events import End, SameTalker
-from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
+from micmesh.gateway.api.query import Query
 from micmesh.lab.emulation.equipment import CLOSING_S
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from tests.gateway.scripted_room import ScriptedRoom
@@ -33,8 +33,8 @@ def test_only_a_client_that_lacks_frames_waits_for_the_archive_after_the_room_ha
         room.restart()
 
         async def follow():
-            cursor = Cursor.resuming({"from": f"1:{next_seq}", "saved": "1:40"})
-            return [[*run] async for run in Feed(room.recent, room, cursor, lambda: room.now).runs()]
+            parsed = Query.parse({"from": f"1:{next_seq}", "saved": "1:40"})
+            return [[*run] async for run in Feed(room.recent, room, parsed, lambda: room.now).runs()]
 
         following = asyncio.create_task(follow())
         await live(room, 8)

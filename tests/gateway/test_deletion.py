@@ -15,6 +15,8 @@ from tests.gateway.stories import fault_at, trial
 from tests.gateway.test_outages import spooled
 from tests.gateway.test_owed_sound import has_its_sound, heard_s, holes_s
 
+pytestmark = pytest.mark.virtual
+
 
 @pytest.mark.slow
 def test_keepers_erase_deleted_audio_even_those_that_were_off() -> None:

@@ -23,6 +23,8 @@ from micmesh.protocol.station import Append
 from tests.gateway.staff import SimulatedStaff
 from tests.speech import voice
 
+pytestmark = pytest.mark.virtual
+
 NODES = 9
 GOOD = {"unicast_up_to": 1, "driver_us": 100, "neighbour_mbps": 6, "wired_nodes": 3}
 

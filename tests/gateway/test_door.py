@@ -13,10 +13,10 @@ from msgspec.structs import replace
 from micmesh.archive.history import Page
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Event, Frame, Gap, Saved, from_message, to_message
-from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.door import Door, HistoryLimit
 from micmesh.gateway.api.feed import Feed
 from micmesh.gateway.api.live import LiveApi
+from micmesh.gateway.api.query import Query
 from micmesh.gateway.live_verdicts import LiveVerdicts
 from micmesh.orders.facts import FIRST, LAST, ROOM, Erase, Forget, Release, Retention
 from micmesh.orders.takes import take_of
@@ -260,7 +260,7 @@ def test_a_slow_reader_is_sent_no_more_of_a_page_that_is_erased_while_it_is_bein
     }
 
     async def story() -> None:
-        async for run in Feed(room.recent, room, Cursor.resuming({"from": ""}), lambda: room.now).runs():
+        async for run in Feed(room.recent, room, Query.parse({"from": ""}), lambda: room.now).runs():
             for event in run:
                 got.append(event)
                 if isinstance(event, Frame) and event.seq == 10:

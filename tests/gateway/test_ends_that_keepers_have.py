@@ -6,6 +6,8 @@ from micmesh.events import Frame
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from tests.gateway.staff import listening_from_boot
 
+pytestmark = pytest.mark.virtual
+
 
 @pytest.mark.slow
 @pytest.mark.parametrize("are_upgraded", [False, True])

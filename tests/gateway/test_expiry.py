@@ -11,6 +11,8 @@ from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.plan import GATEWAY_ID
 from tests.gateway.staff import SimulatedStaff, erase_in, listening_from_boot
 
+pytestmark = pytest.mark.virtual
+
 NODES, KEPT_S, YEAR_S = 4, 20, 365 * 86_400
 SEATS = GATEWAY_ID, STANDBY_SEAT
 
@@ -46,7 +48,11 @@ def record_with_last_years_date(
     room.strike(do="kill", target="archive", count=3, for_s=20)
     room.strike(do="kill", target="gateway", for_s=1, disk=gateways_disk)
     room.strike(do="kill", target="any", count=NODES, for_s=1, disk=nodes_disks)
-    SimulatedStaff(room.world, "spare").open()
+    staff = SimulatedStaff(room.world, "spare")
+    if nodes_disks == "kept":  # they hold the close, so the opening must wait until the gateway has had it from them
+        staff.at(room.world.now_s + 6, staff.open)
+    else:
+        staff.open()
     room.run(18)
     recorded = {(it.stream, it.seq) for it, _ in room.frames[before:] if not it.lost}
     room.run(1)

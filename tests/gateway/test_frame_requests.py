@@ -27,6 +27,8 @@ from micmesh.protocol.timesync.timekeeper import Timekeeper
 from tests.gateway.stories import delay_s, fault_at, frames_of, gateway_missing, trial
 from tests.protocol.bare_link import keys_of
 
+pytestmark = pytest.mark.virtual
+
 HEAD, FALLBACK = 1, 2
 
 

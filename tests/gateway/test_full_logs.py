@@ -7,6 +7,8 @@ from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol import wal
 from tests.gateway.test_failover import leader_of
 
+pytestmark = pytest.mark.virtual
+
 
 @pytest.mark.slow
 @pytest.mark.parametrize("restarts", [False, True])

@@ -6,6 +6,8 @@ from micmesh.events import Frame, Saved
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol import wal
 
+pytestmark = pytest.mark.virtual
+
 
 @pytest.mark.slow
 def test_keepers_hold_a_frame_for_three_minutes_after_it_is_saved_however_old_it_is_by_then(

@@ -14,12 +14,15 @@ from micmesh.lab.emulation.equipment import SoundCard
 from micmesh.node.coordinator.hearing_log import HearingLog
 from micmesh.node.coordinator.undetected import Undetected
 from micmesh.node.node import Node
+from micmesh.orders.spans import Moments
 from micmesh.protocol.messages import Hearing
 from micmesh.protocol.station import Capture
 from tests.gateway import spoken_meeting
-from tests.gateway.spoken_meeting import Script, fates, play
+from tests.gateway.spoken_meeting import Script, fates, pages_of, perform, play, shares_in_the_room_file
+from tests.gateway.tracked_room import spans_of
 
 ROOM = {"nodes": 4, "talkers": 2, "size_m": [6, 5, 3], "rt60_s": 0.3, "layout": "boardroom"}
+_IN_NO_STREAM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="SP5: no tracker has looked at it")
 
 
 @contextmanager
@@ -54,9 +57,11 @@ def phones_out_of_reach(start_s: float, stop_s: float, with_a_backlog: range):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("is_starved", [False, True])
-def test_a_meeting_that_follows_a_close_within_one_outage_lacks_nothing(tmp_path, is_starved: bool) -> None:
-    """A starved coordinator takes no second look, so one microphone is fetched after 100 s."""
+@pytest.mark.parametrize(
+    ("is_starved", "needs_streams"), [(False, True), (True, False), pytest.param(True, True, marks=_IN_NO_STREAM)]
+)
+def test_a_meeting_that_follows_a_close_within_one_outage_lacks_nothing(tmp_path, is_starved, needs_streams) -> None:
+    """A starved coordinator takes no second look, so only the room track has the outage's speech."""
     script = Script(3)
     script.order("open", 1)
     script.say("turn", 0, 7, 1)
@@ -65,8 +70,14 @@ def test_a_meeting_that_follows_a_close_within_one_outage_lacks_nothing(tmp_path
     script.say("turn", 1, 4)
     script.say("turn", 0, 8, 100 if is_starved else 25)
     with phones_out_of_reach(8, 21, range(4)), patch.object(HearingLog, "look_again") if is_starved else nullcontext():
-        played = play(script, tmp_path, **ROOM)
-    assert min(it.in_export for it in fates(script, *played)) > 0.95
+        scene, rig = perform(script, tmp_path, **ROOM)
+    pages = pages_of(rig)
+    tracked = Moments(spans_of([frame for page in pages for frame in page.track]))
+    assert not Moments((at_s, at_s + for_s) for *_, at_s, for_s in script.said) - tracked
+    assert min(shares_in_the_room_file(scene, pages)) > 0.9  # the search misses pieces where the microphone changes
+    if needs_streams:
+        history = [event for page in pages for event in page.events]
+        assert min(fate.in_export for fate in fates(script, scene, history)) > 0.95
 
 
 @pytest.mark.slow

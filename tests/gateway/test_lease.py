@@ -21,6 +21,8 @@ from tests.gateway.test_failover import assert_all_is_saved, assert_seamless, li
 from tests.gateway.test_owed_sound import heard_s, holes_s
 from tests.gateway.test_split_rooms import assert_takeovers_repeat_at_most_a_second, repeated_s, takeovers
 
+pytestmark = pytest.mark.virtual
+
 UNHEARD: dict[str, Any] = {"do": "partition", "target": "gateway", "one_way": True}
 ONE_NODE_LEFT: dict[str, Any] = {"target": "any", "count": 7}
 NO_ARCHIVE: dict[str, Any] = {"do": "partition", "target": "archive", "count": 3}
@@ -32,15 +34,25 @@ def worst_delay_s(room: StubbedRoom, since: float) -> float:
 
 @contextmanager
 def waits_for_the_lease(room: StubbedRoom) -> Iterator[list[float]]:
-    """For how long each frame waited to reach the client, once it had been chosen and the one before it had."""
+    """For how long each frame waited to reach the client, once it had been chosen and the one before it had.
+
+    A frame that becomes overdue is dropped, and chosen again once a fallback has come. The time between does not count.
+    """
     waits_s, chosen_at, first = list[float](), dict[tuple[str, int], float](), len(room.frames)
     push, got_at = StreamPlayout._push, {frame.stream: at for frame, at in room.frames}
+    step, dropped_at = StreamPlayout.step, dict[tuple[str, int], float]()
 
     def pushing(playout: StreamPlayout, version: Any) -> bool:
-        chosen_at.setdefault((playout.stream, playout._next.seq), room.now)
+        key = playout.stream, playout._next.seq
+        chosen_at[key] = chosen_at.get(key, room.now) + room.now - dropped_at.pop(key, room.now)
         return push(playout, version)
 
-    with patch.object(StreamPlayout, "_push", pushing):
+    def stepping(playout: StreamPlayout, now_s: float, sound_ends_s: float) -> float:
+        for seq in range(playout.published.seq, playout._next.seq) if playout._is_overdue(now_s) else ():
+            dropped_at[playout.stream, seq] = room.now
+        return step(playout, now_s, sound_ends_s)
+
+    with patch.object(StreamPlayout, "_push", pushing), patch.object(StreamPlayout, "step", stepping):
         yield waits_s
     for frame, at in room.frames[first:]:
         waits_s.append(at - max(got_at.get(frame.stream, 0), chosen_at.get((frame.stream, frame.seq), 0)))
@@ -146,7 +158,7 @@ def test_a_leader_that_is_heard_by_the_archive_alone_stops_before_its_successor_
 @pytest.mark.slow
 def test_a_stream_that_ends_while_no_node_hears_the_gateway_is_not_taken_over() -> None:
     """An announcement may have no room for a stream whose end has been told."""
-    with StubbedRoom(talkers=0, loss=0) as room, patch("micmesh.gateway.leader._filling", return_value=[]):
+    with StubbedRoom(talkers=0, loss=0) as room, patch("micmesh.gateway.announcing.progress._filling", return_value=[]):
         room.cast.extend([ScriptedTalker(-9, 99, 99), ScriptedTalker(-9, 3, 99)])
         room.run(2)
         room.strike(for_s=6, **UNHEARD)

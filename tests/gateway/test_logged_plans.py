@@ -19,6 +19,8 @@ from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.orders.spans import Moments
 from micmesh.protocol.messages import Activity, Frame, LogPage, LogRequest, Stay
 
+pytestmark = pytest.mark.virtual
+
 STAY = Stay(7, 100, 200, (5, 6), 5, 4, 10, has_ended=True)
 
 

@@ -11,6 +11,8 @@ from tests.gateway.test_blind_rooms import FinderOfMarks, jam, needs_sketches  #
 from tests.gateway.test_owed_sound import holes_s
 from tests.gateway.test_unheard_speech import nameless_s
 
+pytestmark = pytest.mark.virtual
+
 
 class FarFinder(FinderOfMarks):
     def refresh(self, until_slot):
@@ -18,11 +20,8 @@ class FarFinder(FinderOfMarks):
         self.news = self.news._replace(speech=[it._replace(nodes=(3,)) for it in self.news.speech])
 
 
-_ANEW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X21: no second look reaches back over 70 s")
-
-
 @pytest.mark.slow
-@pytest.mark.parametrize(("with_the_gateway", "for_s"), [(False, 1), (True, 1), pytest.param(True, 70, marks=_ANEW)])
+@pytest.mark.parametrize(("with_the_gateway", "for_s"), [(False, 1), (True, 1), (True, 70), (True, 150)])
 def test_a_second_look_finds_a_talker_in_a_jam_after_which_every_node_has_rebooted(with_the_gateway, for_s) -> None:
     with (
         StubbedRoom(talkers=1) as room,

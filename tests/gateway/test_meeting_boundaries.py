@@ -6,6 +6,8 @@ from micmesh.events import SameTalker
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from tests.gateway.staff import listening_from_boot
 
+pytestmark = pytest.mark.virtual
+
 
 @pytest.mark.slow
 @pytest.mark.parametrize("is_told_first", [True, False], ids=["before it leads", "once it leads"])

@@ -14,6 +14,8 @@ from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.sender import spool
 from micmesh.node.sender.capture_buffer import CaptureBuffer
 
+pytestmark = pytest.mark.virtual
+
 CAPTURED_AT_MS = 10  # audit/PROMISES.md
 
 

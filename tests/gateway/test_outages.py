@@ -25,6 +25,8 @@ from micmesh.protocol.station import Arrival, Effect, Note
 from tests.gateway.staff import erase_in
 from tests.gateway.test_failover import assert_all_is_saved, leader_of, links, streams
 
+pytestmark = pytest.mark.virtual
+
 
 def spooled(room: StubbedRoom) -> list[str]:
     return [name for disk in room.world.disks.values() for name in disk.files if name.startswith("audio-")]
@@ -101,7 +103,6 @@ def moments_missing(room: StubbedRoom) -> int:
 @pytest.mark.slow
 def test_audio_that_has_left_every_nodes_memory_comes_from_their_disks(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(capture_buffer, "KEPT_SLOTS", 60)
-    monkeypatch.setattr(spool, "_BEHIND_SLOTS", 20)
     monkeypatch.setattr(spool, "_RELEASE_AFTER_S", 1)
     with StubbedRoom(nodes=4) as room:
         room.run(2)
@@ -110,9 +111,10 @@ def test_audio_that_has_left_every_nodes_memory_comes_from_their_disks(monkeypat
         room.run(6)
         room.strike(do="kill", target="any", count=2, for_s=0.1)
         room.run(5)
-        monkeypatch.setattr(spool, "_BEHIND_SLOTS", 40)  # or two lost announcements in a row would start it anew
         room.run(3)
-        assert room.recovery_s(room.now - 2) < 1 and not spooled(room)
+        assert room.recovery_s(room.now - 2) < 1
+        room.run(20)  # the coordinator has rebooted too, so a second tracker must go through all that time
+        assert not spooled(room)
         assert not any(frame.lost for frame, _ in room.frames)
         assert_all_is_saved(room)
 
@@ -394,9 +396,9 @@ def test_a_gateway_with_too_few_nodes_tells_its_successor_to_look_back_to_when_i
         cut_slot = leader_of(room)._streams.now_slot
         room.strike(do="partition", target="any", count=2, with_gateway=True, for_s=10)
         room.run(9)
-        assert 0 < leader_of(room)._progress(room.now).needed_from_slot <= cut_slot
+        assert 0 < leader_of(room).progress.update(room.now).needed_from_slot <= cut_slot
         room.run(15)
-        assert leader_of(room)._progress(room.now).needed_from_slot > cut_slot + 20 / SLOT_S
+        assert leader_of(room).progress.update(room.now).needed_from_slot > cut_slot + 20 / SLOT_S
 
 
 @pytest.mark.slow

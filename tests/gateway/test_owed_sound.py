@@ -39,6 +39,8 @@ from tests.gateway.stories import fault_at, frames_of
 from tests.gateway.test_failover import assert_all_is_saved, leader_of, links, streams
 from tests.gateway.test_outages import spooled
 
+pytestmark = pytest.mark.virtual
+
 
 def await_a_leader(room: StubbedRoom) -> None:
     while not room.gateway.leads:
@@ -168,11 +170,15 @@ def test_a_long_outage_is_not_dated_by_a_stream_from_before_the_power_cut_that_b
         assert len(past) == pytest.approx(2 / SLOT_S, abs=2) and all(map(has_its_sound, past))
 
 
+_TOO_FAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O221: so long a past takes over 25 s to fetch")
+
+
 @pytest.mark.slow
-@pytest.mark.parametrize("for_s", [340, 450])
-def test_a_gateway_that_must_exit_just_after_a_long_outage_dates_and_fetches_it(for_s: float) -> None:
+@pytest.mark.parametrize(("for_s", "closing_s"), [(340, 25), (450, 450), pytest.param(540, 25, marks=_TOO_FAR)])
+def test_a_gateway_that_must_exit_just_after_a_long_outage_dates_and_fetches_it(for_s: float, closing_s: float) -> None:
     faults = fault_at(1, "kill", "any", 2, count=4), fault_at(1, "kill", "gateway", for_s)
-    frames_of(Trial(Schedule(1, faults, 4, cast=(ScriptedTalker(-math.inf, math.inf, math.inf),))))
+    schedule = Schedule(1, faults, 4, cast=(ScriptedTalker(-math.inf, math.inf, math.inf),))
+    frames_of(Trial(schedule, closing_s=closing_s))
 
 
 @pytest.mark.slow
@@ -400,9 +406,6 @@ def test_sound_that_may_have_been_erased_in_an_outage_is_fetched_once_the_archiv
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Y10: the last 5 s before a gateway's start count as live"
-)
 def test_sound_that_was_erased_just_before_a_gateway_starts_reaches_no_client_while_the_archive_is_away() -> None:
     with StubbedRoom(nodes=4, talkers=1) as room:
         room.run(4)
@@ -436,8 +439,10 @@ def test_a_talker_who_began_in_an_outage_is_not_forgotten_by_a_gateway_that_dies
         past_s = [it for it in heard_s(room) if it < 24]
         assert past_s and past_s[0] < 8 and past_s[-1] > min(leaves_s, 23) - 0.5 and not holes_s(past_s)
         assert all(later - earlier > SLOT_S / 2 for earlier, later in pairwise(past_s) if later < 19), "each comes once"
-        assert {it.earlier for it in links(room)} <= set(streams(room))
-        assert len({Talkers(links(room)).of(stream) for stream in streams(room)}) == 1
+        announced = {link.earlier for link in links(room) if link.takeover and link.from_seq == 0}  # just as it died
+        assert {link.earlier for link in links(room)} <= streams(room) | announced
+        assert len(announced - streams(room)) <= 1
+        assert len({Talkers(links(room)).of(stream) for stream in streams(room) | announced}) == 1
 
 
 def listen_and_lose_the_gateway(room: StubbedRoom, for_s: float, orders: dict[float, str]) -> SimulatedStaff:

@@ -14,6 +14,8 @@ from micmesh.protocol.plan import GATEWAY_ID
 from tests.gateway.stories import delay_s, fault_at, frames_of, trial
 from tests.gateway.test_failover import leader_of
 
+pytestmark = pytest.mark.virtual
+
 
 @pytest.mark.slow
 def test_lost_frames_are_asked_for_again_in_time() -> None:

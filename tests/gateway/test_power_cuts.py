@@ -11,7 +11,7 @@ from micmesh.gateway.failover.calendar import OrdersDate
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.terms import has_its_own_clock
-from tests.gateway.staff import SimulatedStaff
+from tests.gateway.staff import SimulatedStaff, listening_from_boot
 from tests.gateway.test_owed_sound import heard_s, holes_s
 
 
@@ -118,9 +118,18 @@ def test_a_clock_that_is_surely_wrong_gives_way_to_the_proxys_after_an_outage_th
     assert OrdersDate(read_at=1000, reached=1005, proxy_now=proxys, unknown_s=16).earliest(own) == taken
 
 
+_KN16 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN16: its room track has the wrong date")
+
+
 @pytest.mark.slow
-def test_a_date_that_was_ahead_while_nothing_was_recorded_is_mended_by_a_power_cycle() -> None:
+@pytest.mark.parametrize("listens", [False, pytest.param(True, marks=_KN16)])
+def test_a_date_that_was_ahead_while_nothing_was_recorded_is_mended_by_a_power_cycle(listens: bool) -> None:
     with StubbedRoom(nodes=4, talkers=0) as room:
+        if not listens:
+            staff = listening_from_boot(room)
+            room.run(2)
+            staff.close()
+            room.run(8)
         for ahead_s in (86_400, 0):
             room.world.clocks_ahead_s[GATEWAY_ID] = ahead_s
             room.strike(do="kill", target="gateway", for_s=1)

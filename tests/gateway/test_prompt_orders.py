@@ -6,7 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from micmesh.gateway.process import _Host
+from micmesh.gateway.host import Host
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.messages import Listening
 from micmesh.protocol.plan import GATEWAY_ID
@@ -21,7 +21,7 @@ def test_a_stop_is_sent_to_the_nodes_though_no_time_passes(order):
         devices.clock.now_s, devices.disk.finished = lambda: now_s, list
         devices.radio = Mock(fileno=idle.fileno, receive=list, rest=lambda until_s: until_s)
         archive = Mock(writer=Mock(exchange=lambda _: asyncio.Future()))
-        running = asyncio.create_task(_Host(room.gateway, devices, archive, Mock(), Mock()).run())
+        running = asyncio.create_task(Host(room.gateway, devices, archive, Mock(), Mock(), Mock()).run())
         for turn in range(20):
             await asyncio.sleep(0)
             if turn == 10:

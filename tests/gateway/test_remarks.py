@@ -20,8 +20,9 @@ from micmesh.web.alarms import Alarm
 from tests.gateway.spoken_meeting import Script, by_stream, fates, play
 from tests.gateway.staff import call_it_saved, listening_from_boot
 
+pytestmark = pytest.mark.virtual
+
 CHAIR, MEMBER, EMPTY_SEAT = range(3)
-_GUESSED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="XK4: it guesses by a plan that has ended")
 _UNWRITTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN18: a power cut takes the last write")
 
 
@@ -182,7 +183,7 @@ def test_a_remark_that_a_close_cuts_short_is_fetched_on_less_evidence() -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("is_saved", [True, pytest.param(False, marks=_GUESSED)])
+@pytest.mark.parametrize("is_saved", [True, False])
 def test_a_standby_does_not_repeat_the_last_words_of_a_meeting_that_has_just_closed(is_saved: bool) -> None:
     def hear(finder: stubs._ScriptedFinder, until_slot: int, *from_identity: object) -> None:
         refresh(finder, until_slot, *from_identity)
@@ -239,9 +240,9 @@ def test_a_time_that_no_tracker_could_look_at_raises_an_alarm(room: StubbedRoom)
     with patch.object(HearingLog, "look_again"):
         room.strike(do="radio", loss=1.0, for_s=2)
         room.run(95)
-        assert Alarm.FRAMES_LOST not in room.gateway.alarms.current(room.now)
+        assert Alarm.SAVING_BEHIND not in room.gateway.alarms.current(room.now)
         room.run(15)
-        assert Alarm.FRAMES_LOST in room.gateway.alarms.current(room.now)
+        assert Alarm.SAVING_BEHIND in room.gateway.alarms.current(room.now)
 
 
 @pytest.mark.slow

@@ -5,6 +5,8 @@ import pytest
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from tests.gateway.test_split_rooms import split, standby_seat
 
+pytestmark = pytest.mark.virtual
+
 
 @pytest.mark.slow
 def test_only_one_side_goes_on_after_the_larger_sides_gateway_was_down() -> None:

@@ -16,10 +16,12 @@ from micmesh.archive.writer import Writer
 from micmesh.client.progress import Progress
 from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
 from micmesh.gateway.api import feed
-from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
+from micmesh.gateway.api.query import Query
 from micmesh.lab.emulation.memory_archive import at_once
 from tests.gateway.scripted_room import ScriptedRoom
+
+pytestmark = pytest.mark.virtual
 
 
 @pytest.fixture(autouse=True)
@@ -32,8 +34,8 @@ async def connected(room: ScriptedRoom, query: dict[str, str] | None) -> AsyncIt
     received: list[Event] = []
 
     async def follow() -> None:
-        cursor = None if query is None else Cursor.resuming(query)
-        async for run in Feed(room.recent, room, cursor, lambda: room.now).runs():
+        parsed = None if query is None else Query.parse(query)
+        async for run in Feed(room.recent, room, parsed, lambda: room.now).runs():
             received.extend(run)
 
     task = asyncio.create_task(follow())

@@ -5,6 +5,8 @@ from msgspec.structs import replace
 
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 
+pytestmark = pytest.mark.virtual
+
 
 def revoke(room: StubbedRoom, node: int) -> None:
     keys = room.gateway.link.keys

@@ -5,7 +5,7 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 
@@ -14,8 +14,11 @@ from micmesh.archive.writer import Writer
 from micmesh.events import Frame, Gap, Saved, labels
 from micmesh.gateway.api import feed
 from micmesh.gateway.api.cursor import Cursor
+from micmesh.gateway.api.known_streams import KnownStreams
+from micmesh.gateway.api.query import Query
 from micmesh.gateway.api.receipts import Receipts
 from micmesh.gateway.api.recent import Recent
+from micmesh.gateway.api.translator import Translator
 from micmesh.gateway.core import Gateway, Outbox
 from micmesh.gateway.replication.replica_set import ReplicaSetManager
 from micmesh.gateway.replication.rescue import Rescue
@@ -25,6 +28,8 @@ from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from tests.gateway.scripted_room import ScriptedRoom
 from tests.gateway.staff import no_orders
 from tests.gateway.test_resuming import connected, live, of_kind, saves, seqs
+
+pytestmark = pytest.mark.virtual
 
 HAS_ALL_THE_FRAMES = {"from": "1:46", "saved": "1:40"}
 OLD_KEEPERS, NEW_KEEPERS = (1, 2), (3, 4)
@@ -156,7 +161,9 @@ def test_a_saved_that_has_waited_for_its_turn_names_no_keeper_that_was_wiped_mea
         room.strike(do="kill", target="archive", count=3, for_s=2)
         room.run(1.5)
         stream, late = room.frames[-10][0].stream, room.frames[-10][0].seq
-        (cursor := Cursor.resuming({"from": f"{stream}:{late + 2}", "saved": f"{stream}:{late}"})).open(recent)
+        known, query = KnownStreams(recent), Query(frames={stream: late + 2}, saves={stream: late})
+        position = asyncio.run((translator := Translator(query, known, Mock())).from_memory(room.now))
+        cursor = Cursor(position, translator.pace, known, [])
         room.strike(do="kill", target="gateway", for_s=1)
         with patch.object(Gateway, "collect", collect):
             with patch.object(Rescue, "_save_once", save_all_but_one):

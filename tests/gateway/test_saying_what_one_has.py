@@ -351,10 +351,7 @@ def test_a_client_of_the_clear_signal_resumes_after_a_takeover_without_reading_t
     uvloop.run(story())
 
 
-_WAITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="KN26: it may lack a plan too, and so it waits")
-
-
-@pytest.mark.parametrize("knows", [(), pytest.param(("from",), marks=_WAITS)])
+@pytest.mark.parametrize("knows", [(), ("from",)])
 def test_a_client_that_is_one_frame_behind_at_a_takeover_stays_live_while_the_archive_is_away(
     loop: asyncio.Runner, knows: tuple[str, ...]
 ) -> None:
@@ -966,14 +963,16 @@ def test_such_a_client_gets_them_though_their_term_has_a_true_date(
     assert not (has_a_plan and seqs(visitor.got, streams[0])), "its epoch shows that it came after that one"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="XK2: once that date has passed, it looks true")
 def test_such_a_client_gets_them_too_if_it_is_away_until_that_date_has_passed(loop: asyncio.Runner) -> None:
     room = ScriptedRoom()
     visitor = Visitor(room, from_start=False)
-    visitor.progress.record(Joined(room.name, room.now + 20))
-    room.begin("1")
+    room.now += 20
+    loop.run(visitor.visit(0))
+    room.restart(after_s=-20)  # a clock steps only between terms
+    room.begin("1-2")
     room.advance(20)
     room.end("1")
     room.advance(round(30 / SLOT_S))
     loop.run(visitor.visit(4))
-    assert seqs(visitor.got, "1") == [*range(20)]
+    assert seqs(visitor.got, "1-2") == [*range(20)]
+    assert of_kind(visitor.got, Groups) == of_kind(room.history, Groups)

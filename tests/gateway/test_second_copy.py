@@ -12,6 +12,8 @@ from micmesh.gateway.api.recent import Recent
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol.starvation import Starvation
 
+pytestmark = pytest.mark.virtual
+
 
 def wipe_as_a_frame_leaves(room: StubbedRoom, after_s: float = 0.0) -> set[str]:
     """Returns the digests of the frames that had left by then, and that the archive never gets."""

@@ -9,6 +9,8 @@ from micmesh.gateway.replication.replicator import Replicator
 from micmesh.gateway.versions import Unsaved
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 
+pytestmark = pytest.mark.virtual
+
 
 @pytest.mark.slow
 @pytest.mark.parametrize(("nodes", "sync_s"), [(5, 6), (10, 15)])

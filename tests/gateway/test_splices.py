@@ -22,6 +22,8 @@ from micmesh.protocol.messages import inbox_topic, signal_topic
 from micmesh.protocol.plan import GATEWAY_ID
 from tests.gateway.stories import delay_s, fault_at, frames_of, gateway_missing, trial
 
+pytestmark = pytest.mark.virtual
+
 
 @pytest.fixture(autouse=True)
 def all_that_sounds_is_fragile() -> Iterator[None]:

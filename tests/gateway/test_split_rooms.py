@@ -23,8 +23,12 @@ from tests.gateway.staff import SimulatedStaff
 from tests.gateway.test_failover import assert_seamless, links
 from tests.gateway.test_owed_sound import heard_s, holes_s
 
+pytestmark = pytest.mark.virtual
+
 
 def split(room: StubbedRoom, nodes_with_the_leader: int, for_s: float) -> None:
+    """It parts the gateways' wire too."""
+    room.world.wire.follows_the_radio = True
     room.strike(do="partition", target="any", count=nodes_with_the_leader, with_gateway=True, for_s=for_s)
 
 
@@ -103,7 +107,10 @@ def test_a_takeover_with_no_frames_outlives_its_gateway_and_its_announcements_wh
     disk: str,
 ) -> None:
     """Streams that end later push it out of the announcement."""
-    with StubbedRoom(nodes=8, talkers=1) as room, patch("micmesh.gateway.leader._filling", return_value=[]):
+    with (
+        StubbedRoom(nodes=8, talkers=1) as room,
+        patch("micmesh.gateway.announcing.progress._filling", return_value=[]),
+    ):
         room.run(4)
         room.strike(do="kill", target="archive", count=3, for_s=16)
         room.run(1)
@@ -137,7 +144,7 @@ def test_listeners_do_not_hear_twice_what_a_plain_link_repeats() -> None:
 
 def split_with_no_archive(standby_ahead_s: float) -> tuple[list[Frame], SameTalker]:
     """Both gateways go on, and the standby has kept its own clock. Returns all their frames, and the takeover."""
-    untrimmed = patch("micmesh.gateway.core.trim_s", return_value=0.0)
+    untrimmed = patch("micmesh.gateway.election.trim_s", return_value=0.0)
     with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, both_sides_going_on(), untrimmed:
         room.run(3)
         room.world.clocks_ahead_s[standby_seat(room)] = standby_ahead_s
@@ -251,7 +258,7 @@ def test_a_leader_that_has_lost_most_nodes_goes_on_if_its_standby_cannot_be_lead
 @pytest.mark.parametrize("who", ["leader", "standby"])
 def test_the_wait_ends_when_the_other_gateways_machine_and_most_nodes_stay_silent(who: str) -> None:
     with StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room, with_a_proxy_on_each_side():
-        for module in ("core", "leader"):
+        for module in ("election", "announcing.progress"):
             room.enter_context(patch(f"micmesh.gateway.{module}.NODES_COUNT_S", 8))
         room.run(3)
         room.world.kill(standby_seat(room) if who == "leader" else room.world.faults.observer.gateway, "kept")
@@ -267,7 +274,7 @@ def test_the_wait_ends_when_the_other_gateways_machine_and_most_nodes_stay_silen
 def test_only_one_side_goes_on_however_long_a_split_lasts() -> None:
     with (
         StubbedRoom(nodes=8, talkers=1, standby_gateway=True) as room,
-        patch("micmesh.gateway.leader.NODES_COUNT_S", 5),
+        patch("micmesh.gateway.announcing.progress.NODES_COUNT_S", 5),
     ):
         room.strike(do="kill", target="archive", count=3)
         room.run(3)

@@ -19,6 +19,8 @@ from micmesh.protocol.wal import WriteAheadLog
 from tests.gateway.staff import erase_in
 from tests.gateway.test_failover import assert_all_is_saved
 
+pytestmark = pytest.mark.virtual
+
 
 @contextmanager
 def no_keeper_takes_a_frame() -> Iterator[None]:

@@ -1,11 +1,13 @@
 """A request to the archive is stored a page at a time, so a gateway can die with only some of it there."""
 
 import asyncio
+from itertools import filterfalse
 from unittest.mock import patch
 
 from micmesh.archive.union import ArchiveUnreachableError, Union
 from micmesh.events import SameTalker
 from micmesh.gateway.api import feed
+from micmesh.orders.takes import is_room_track
 from tests.gateway.served_room import Reader, ServedRoom
 
 
@@ -21,13 +23,15 @@ def test_a_takeover_comes_before_its_frames_though_their_gateway_died_before_it_
             async def only_the_first_page(union, segment):
                 if segment.label.earliest > first.captured_at // 15 * 15 + 15:
                     raise ArchiveUnreachableError("the gateway is about to die")
-                stored.update(segment.label.audible)
+                stored.update(filterfalse(is_room_track, segment.label.audible))
                 await store(union, segment)
 
             reader.away_s = 99
             with patch.object(Union, "store", only_the_first_page):
                 room.strike(do="kill", target="gateway", for_s=2.5)
                 room.strike(do="pause", target="archive", count=3, for_s=5)
+                await room.serve(3)
+                room.gateway.listening.hear_the_proxy("", room.now)  # or it would withhold what came before its start
                 while not stored - {first.stream}:
                     await room.serve(0.1)
                     assert room.now < first.captured_at + 20

@@ -1,4 +1,4 @@
-"""Speech is fetched though no tracker can look at it, or its nodes reboot first (X21, SP5, KN18, TK4)."""
+"""Speech is fetched though no tracker can look at it for long, or its nodes reboot first (X21, SP5, KN18, TK4)."""
 
 import math
 from unittest.mock import patch
@@ -9,12 +9,14 @@ from micmesh.events import is_nameless
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.simulator.world import STARTED_AT
 from micmesh.node.coordinator.hearing_log import HearingLog
+from tests.gateway.second_tracker import second_look_hears
+from tests.gateway.staff import listening_from_boot
 from tests.gateway.test_blind_rooms import needs_sketches  # noqa: F401
 from tests.gateway.test_failover import assert_all_is_saved
 from tests.gateway.test_outages import spooled
 from tests.gateway.test_owed_sound import holes_s
 
-pytestmark = pytest.mark.slow
+pytestmark = [pytest.mark.slow, pytest.mark.virtual]
 
 
 def nameless_s(room: StubbedRoom, node: int | None = None) -> list[float]:
@@ -28,8 +30,8 @@ def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_their_nodes_reboo
         room.run(6)
         room.strike(do="radio", kbps=230, for_s=18)
         room.run(4)
-        with patch.object(room.node(3)._member.floor, "excess_db", return_value=25.0):
-            room.run(4)
+        second_look_hears(room, 3, 10, 14)
+        room.run(4)
         room.run(6)
         room.strike(do="kill", for_s=1, **({"target": 3} if rebooted == 1 else {"target": "any", "count": 6}))
         room.run(45)
@@ -40,31 +42,50 @@ def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_their_nodes_reboo
 
 
 @pytest.mark.parametrize("talkers", [0, 1])
-def test_a_time_that_no_tracker_could_look_at_is_fetched_unless_a_stream_was_a_bare_microphone(talkers: int) -> None:
-    with StubbedRoom(talkers=talkers) as room, patch.object(HearingLog, "look_again"):
-        room.run(8)
-        room.strike(do="radio", loss=1.0, for_s=3)
-        room.run(115)
-        times_s = nameless_s(room)
-        assert min(times_s, default=math.inf) < 7.9, "the sketches that were on their way were lost too"
-        assert max(times_s) < 8.3 if talkers else max(times_s) > 8.8
+def test_a_time_that_no_tracker_could_look_at_waits_for_one_on_the_nodes_disks(talkers: int) -> None:
+    """For longer than nodes keep it in memory. They write only that time, and the meeting is not saved meanwhile."""
+    with StubbedRoom(talkers=talkers) as room:
+        staff = listening_from_boot(room)
+        second_look_hears(room, 3, 8, 11)
+        with patch.object(HearingLog, "look_again"):
+            room.run(8)
+            with patch.object(HearingLog, "note_sketch"):
+                room.run(3)
+            room.run(127)
+            staff.close()
+            room.run(10)
+            assert room.gateway.owed_from < STARTED_AT + 8 and len({*spooled(room)}) <= 2
+        room.run(25)
+        times_s = nameless_s(room, 3)
+        assert min(times_s, default=math.inf) < 8 and max(times_s) > 10.5 and not holes_s(times_s)
+        assert room.gateway.owed_from > STARTED_AT + 138
+        room.run(12)
+        assert not spooled(room)
 
 
-def test_a_moment_that_a_starved_tracker_has_skipped_is_fetched_if_a_vote_would_fit_in_it() -> None:
-    with StubbedRoom(talkers=0) as room, patch.object(HearingLog, "look_again"):
-        room.run(8)
-        with patch.object(HearingLog, "note_sketch"):
-            room.run(0.7)
-        room.run(115)
+def test_so_does_a_moment_that_a_starved_tracker_has_skipped_if_a_vote_would_fit_in_it() -> None:
+    with StubbedRoom(talkers=0) as room:
+        second_look_hears(room, 3, 7.5, 8.5)
+        with patch.object(HearingLog, "look_again"):
+            room.run(8)
+            with patch.object(HearingLog, "note_sketch"):
+                room.run(0.7)
+            room.run(125)
+        room.run(10)
         assert len([it for it in nameless_s(room) if 8 < it < 8.5]) >= 7
 
 
-def test_a_gateway_that_must_exit_first_fetches_what_no_tracker_has_looked_at() -> None:
-    with StubbedRoom(talkers=0) as room, patch.object(HearingLog, "look_again"):
-        room.run(8)
-        with patch.object(HearingLog, "note_sketch"):
-            room.run(20)
-        room.gateway.close(room.now)
-        room.run(10)
+def test_a_gateway_that_must_exit_leaves_such_a_time_to_its_successor() -> None:
+    with StubbedRoom(talkers=0) as room:
+        second_look_hears(room, 3, 8, 28)
+        with patch.object(HearingLog, "look_again"):
+            room.run(8)
+            with patch.object(HearingLog, "note_sketch"):
+                room.run(20)
+            room.gateway.close(room.now)
+            room.run(10)
+            assert room.gateway.finished
+        room.strike(do="kill", target="gateway", for_s=1)
+        room.run(35)
         times_s = [it for it in nameless_s(room) if it > 8]
-        assert room.gateway.finished and times_s and times_s[0] < 8.1 and times_s[-1] > 27.5 and not holes_s(times_s)
+        assert times_s and times_s[0] < 8.1 and times_s[-1] > 27.5 and not holes_s(times_s)

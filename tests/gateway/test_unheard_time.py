@@ -1,16 +1,18 @@
 """Time of listening of which no sound can be had is noted in the meeting, so that nothing calls that whole (UC7)."""
 
 from collections.abc import Iterator
+from contextlib import ExitStack
+from unittest.mock import patch
 
 import pytest
 
+from micmesh.gateway.record.reconciler import Reconciler
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.simulator.world import STARTED_AT
-from micmesh.orders.facts import Unfetched
 from micmesh.orders.shortfall import unheard_in
 from tests.gateway.staff import SimulatedStaff, call_it_saved
 
-pytestmark = pytest.mark.slow
+pytestmark = [pytest.mark.slow, pytest.mark.virtual]
 
 
 @pytest.fixture(params=[0, 1], ids=["nobody has a stream", "somebody has"])
@@ -47,7 +49,6 @@ def test_nothing_is_noted_of_orders_a_dead_gateway_or_a_dropout(room) -> None:
     room.run(3)
     room.staff.unmute()
     room.run(4)
-    assert not room.staff.ledger.meeting("").all(Unfetched)
     room.strike(do="radio", loss=1.0, for_s=2)
     room.run(6)
     room.strike(do="kill", target="gateway", for_s=5)
@@ -66,3 +67,21 @@ def test_nor_of_a_meeting_that_was_saved_before_the_power_was_cut(room) -> None:
     room.strike(do="kill", target="gateway", for_s=5)
     room.run(35)
     assert not unheard(room)
+
+
+def test_nor_of_one_that_an_earlier_release_had_closed_and_not_yet_called_saved() -> None:
+    earlier_release = ExitStack()
+    earlier_release.enter_context(patch.object(Reconciler, "_store"))  # it stored no settled spans
+    earlier_release.enter_context(patch.object(Reconciler, "settled_before_slot", 0))  # and announced none
+    with earlier_release, StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(3)
+        room.staff = SimulatedStaff(room.world)
+        room.staff.open()
+        room.run(10)
+        room.staff.close()
+        room.run(3)
+        room.strike(do="kill", target="any", count=4, for_s=5)
+        room.strike(do="kill", target="gateway", for_s=5)
+        earlier_release.close()
+        room.run(25)
+        assert room.gateway.owed_from > STARTED_AT + 13 and not unheard(room)

@@ -1,4 +1,4 @@
-"""The proxy takes an unmute on the word of a standby and the archive, so the room must then be recorded."""
+"""An unmute may reach only a standby, if its leader dies just then. The room must be recorded all the same."""
 
 from random import Random
 
@@ -11,6 +11,8 @@ from micmesh.protocol.plan import GATEWAY_ID
 from tests.gateway.staff import listening_from_boot
 from tests.gateway.test_split_rooms import standby_seat, with_a_proxy_on_each_side
 from tests.life.nodes import Node
+
+pytestmark = pytest.mark.virtual
 
 
 @pytest.mark.slow

@@ -32,6 +32,8 @@ from tests.gateway.test_clear import published
 from tests.node.test_head import TrueTime
 from tests.protocol.bare_link import BareLink
 
+pytestmark = pytest.mark.virtual
+
 PRESENTER, QUESTIONER = 1, 5  # each is a stream, and its head and reference
 GROUPS = Group(1, 0, (1, 0, 2, 3), 1, track=101), Group(5, 0, (5, 4, 6, 7), 5, track=105)
 ANSWERED = codec.encode(np.sin(np.arange(BLOCK, dtype="f4")) / 10, 1e-3)

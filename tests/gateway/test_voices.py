@@ -14,6 +14,8 @@ from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.rooms.synthetic import synthetic_readers
 from tests.gateway.staff import listening_from_boot
 
+pytestmark = pytest.mark.virtual
+
 
 @pytest.mark.slow
 @pytest.mark.parametrize("meeting_ends", [False, True])

@@ -13,7 +13,7 @@ from micmesh.devices import driver
 from micmesh.devices.disk import FolderDisk
 from micmesh.devices.protocols import Devices
 from micmesh.events import Event, Frame
-from micmesh.gateway.process import _Host
+from micmesh.gateway.host import Host
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol import wal_records
 from micmesh.protocol.plan import GATEWAY_ID
@@ -43,7 +43,7 @@ def test_a_frame_is_written_before_it_is_published_though_no_sync_has_finished(
 
     async def host_it() -> None:
         core, devices = room.gateway, Devices(Mock(now_s=lambda: room.now), Mock(), FolderDisk(tmp_path), Mock())
-        host = _Host(core, devices, Mock(), Mock(extend=publish), Mock())
+        host = Host(core, devices, Mock(), Mock(extend=publish), Mock(), Mock())
         host._timer.cancel()
         for _ in range(5):
             with patch.object(core, "collect", return_value=Mock(events=[], request=None)):

@@ -10,6 +10,8 @@ from micmesh.dsp.codec.pcm import pcm_of
 from micmesh.gateway.clear import ClearFrames
 from micmesh.lab.emulation.memory_archive import MemoryArchive
 
+pytestmark = pytest.mark.virtual
+
 ROOM = "name = 'hall'\nnodes = 16\ntalkers = 1\nat_once = 1\nrt60_s = 0.6\nsize_m = [14, 10, 4]\n"
 
 

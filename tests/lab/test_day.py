@@ -14,7 +14,9 @@ from micmesh.lab.day.results import Conditions, RoomResult
 from micmesh.lab.day.running import Day, DrawnRoom
 from micmesh.node.settings import NodeSettings
 
-TIDY = Conditions(real=False, speech=None, noises=None, words=False, caution=1)
+pytestmark = pytest.mark.virtual
+
+TIDY = Conditions(real=False, speech=None, noises=None, words=False, caution=1, signals=NodeSettings.signals)
 TINY_ROOM = "duration_s = 14\n[[room]]\nsize_m = [8, 6, 3]\nrt60_s = 0.3\nnodes = 6\ntalkers = 1\n"
 
 

@@ -15,7 +15,7 @@ from micmesh.archive.union import Union
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Event, Frame, SameTalker, Saved
 from micmesh.gateway import terms
-from micmesh.gateway.core import Gateway
+from micmesh.gateway.election import Election
 from micmesh.gateway.failover import standby
 from micmesh.gateway.failover.closed_streams import ClosedStreams
 from micmesh.gateway.failover.lease import Lease
@@ -42,6 +42,8 @@ from micmesh.protocol.link import Link
 from micmesh.protocol.messages import Frontier
 from micmesh.protocol.offers import Offers
 from tests.gateway.stories import fault_at, trial
+
+pytestmark = pytest.mark.virtual
 
 SCHEDULES = 24
 
@@ -203,7 +205,7 @@ def test_the_explorer_catches_the_lack_of_the_epoch_rule() -> None:
     The publisher's part also lends nodes. Without that most runs would end early, or fail at a takeover, so only a
     fall within a stream counts.
     """
-    seeds = sorted(range(100), key=lambda seed: seed != 57)
+    seeds = sorted(range(100), key=lambda seed: seed != 62)
     with (
         patch.object(StreamPlayout, "_takes_it_back", lambda *_: False),
         patch.object(FrameEpochs, "of", lambda it, _, version, __: it._names.epoch(version.epoch)),
@@ -296,7 +298,7 @@ def test_the_explorer_also_plays_a_standby_that_no_proxy_tells_of_its_leader() -
         Fault(8, "partition", "archive", count=3, for_s=18),
     )
     split = Schedule(1, tuple(ScheduledFault(it.at_s, it) for it in faults), nodes=8, standby_gateway=True)
-    with patch.object(Gateway, "_has_a_witness", lambda *_: True):
+    with patch.object(Election, "_has_a_witness", lambda *_: True):
         verdict = play(split)
     assert verdict.trace[0].startswith("no proxy") and verdict.broken[0].startswith("order_takeover")
 

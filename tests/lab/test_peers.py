@@ -14,6 +14,8 @@ from micmesh.lab.peers.guided import fit_mixture
 from micmesh.lab.peers.textbook import cluster
 from micmesh.lab.peers.trial import PEERS
 
+pytestmark = pytest.mark.virtual
+
 SCENARIO = """duration_s = 20
 [[room]]
 nodes = 6

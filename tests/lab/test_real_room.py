@@ -26,6 +26,8 @@ from micmesh.lab.scene import Scene
 from micmesh.lab.scene.propagation import Emission, voice_span
 from micmesh.lab.scene.truth import Glide, Posture, Route
 
+pytestmark = pytest.mark.virtual
+
 SMALL = {"size_m": [8, 6, 3], "rt60_s": 0.25, "nodes": 4, "talkers": 2, "at_once": 1.9, "snr_db": 120}
 
 

@@ -10,6 +10,8 @@ import pytest
 from micmesh.commands.cli import main
 from micmesh.common import RATE_HZ
 
+pytestmark = pytest.mark.virtual
+
 ROOM = "[[room]]\nnodes = 14\ntalkers = 3\nat_once = 2\nsize_m = [9, 7, 3]\nrt60_s = 0.45\n"
 
 

@@ -3,7 +3,7 @@
 import numpy as np
 
 from micmesh.events import Frame, Saved, to_audio
-from micmesh.lab.emulation.faults import fault_schedule
+from micmesh.lab.emulation.faults import PROXIES, fault_schedule
 from micmesh.lab.emulation.targets import RoleObserver
 from micmesh.lab.scenario import Fault, parse
 
@@ -61,3 +61,25 @@ def test_a_timetable_covers_copies_and_repeats_and_keeps_the_archive_apart() -> 
     scenario = parse({"room": [{"name": "a", "copies": 2}, {"name": "b"}], "fault": faults})
     times_s = {room: [at_s for at_s, _ in fault_schedule(scenario, room)] for room in ("a-2", "b", None)}
     assert times_s == {"a-2": [30, 70, 110], "b": [], None: [5]}
+
+
+def test_a_proxys_fault_is_no_rooms_and_not_the_archives() -> None:
+    scenario = parse({"fault": [{"at_s": 5, "target": "proxy"}]})
+    assert [len(fault_schedule(scenario, place)) for place in ("aspen", None, PROXIES)] == [0, 0, 1]
+    assert aim(RoleObserver(), Fault(target="proxy"), range(1, 3)) == ([1], None)
+
+
+def test_the_standby_is_whichever_gateway_does_not_lead() -> None:
+    observer = RoleObserver()
+    first, second = observer.gateway, aim(observer, Fault(target="standby"))[0][0]
+    observer.gateway = second
+    assert first != second
+    assert aim(observer, Fault(target="standby")) == ([first], None)
+
+
+def test_the_time_master_is_the_running_one_that_most_nodes_follow() -> None:
+    observer = RoleObserver()
+    for node in EVERYONE:
+        observer.see_clock(node, {"master": 9 if node > 2 else 1})
+    assert aim(observer, Fault(target="time_master")) == ([9], None)
+    assert aim(observer, Fault(target="time_master"), range(9)) == ([1], None)

@@ -11,6 +11,8 @@ from micmesh.node.node import Node
 from micmesh.protocol.station import Effect, Input
 from tests.lab.tiny_runs import log, manifest, write_scenario
 
+pytestmark = pytest.mark.virtual
+
 FAULTS = 'fault = [{ at_s = 4, target = "any", for_s = 1 }, { at_s = 5, target = "gateway", for_s = 1 }]'
 
 

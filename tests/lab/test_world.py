@@ -134,3 +134,22 @@ def test_a_station_stays_down_until_the_last_fault_on_it_ends() -> None:
     assert chatter(world, 1).steps == []
     world.run_until(7.1)
     assert chatter(world, 1).steps
+
+
+def test_a_restart_lets_a_station_leave_by_itself_and_ends_one_that_stays() -> None:
+    class Stayer(Chatter):
+        was_told = False
+
+        def terminate(self) -> None:
+            self.was_told = True
+
+    scenario = Scenario(faults=(Fault(1, "restart", 0), Fault(1, "restart", 1)))
+    world = World(scenario, Room(nodes=3), lambda boot: (Stayer if boot.me else Chatter)(boot), gateway=False)
+    world.run_until(2.9)
+    stayer = chatter(world, 1)
+    assert 0 not in world.processes
+    assert isinstance(stayer, Stayer)
+    assert stayer.was_told
+    world.run_until(3.1)
+    assert 0 in world.processes
+    assert chatter(world, 1) is not stayer

@@ -68,8 +68,7 @@ class Network:
 
     @asynccontextmanager
     async def request(self, method, url, *, json, headers, timeout):
-        async with asyncio.timeout(timeout.total):
-            status, answer = await self.send(method, url, json, headers)
+        status, answer = await self.send(method, url, json, headers)
         self.confirmed += [(method, url, json, headers)] * (status < 300 and "Idempotency-Key" in headers)
         if self._loses_the_answer():
             raise aiohttp.ServerDisconnectedError

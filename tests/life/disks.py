@@ -13,6 +13,11 @@ import msgspec
 from micmesh.archive.nats_replica import NatsReplica
 from micmesh.archive.replica import Replica
 from micmesh.archive.segment import Segment
+from micmesh.archive.servers import is_a_gateways, notary_for
+from micmesh.archive.tiers.requests import Reply, Request
+from micmesh.archive.tiers.store import StoreError
+from micmesh.archive.tiers.warden import Warden
+from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.events import Frame
 from micmesh.lab.emulation.memory_archive import MemoryReplica, MemoryServer, at_once
 from micmesh.orders.ledger import Document
@@ -78,6 +83,21 @@ class Server:
         answer = self._answer(method, *arguments)
         return self._date() if method == "unix_s" and answer and answer > 0 else answer
 
+    def ask_warden(self, packed: bytes) -> bytes | None:
+        """What a gateway sends to the mover arrives here."""
+
+        async def ask_mover(_: Request) -> Reply:
+            return msgspec.msgpack.decode(self.call("ask_mover", packed) or b"\x80", type=Reply)
+
+        if self.is_silent or not self.is_on:
+            return None
+        _, request = msgspec.msgpack.decode(packed, type=tuple[str, Request])
+        try:
+            reply = at_once(Warden(_Beside(self), notary_for(TOKEN, ROOM), ask_mover).answer(request))
+        except (StoreError, ArchiveUnreachableError) as error:
+            reply = Reply(problem=str(error))
+        return msgspec.msgpack.encode(reply)
+
     def holdings(self) -> Holdings:
         self._holdings = self._holdings or self._run(_holdings(self._replica))
         return self._holdings
@@ -110,6 +130,19 @@ class Server:
 
     def _run(self, call: Coroutine[Any, Any, T]) -> T:
         return at_once(call)
+
+
+class _Beside:
+    """A replica for a program on the server's own machine."""
+
+    def __init__(self, server: Server) -> None:
+        self.name, self._server = server.name, server
+
+    def __getattr__(self, method: str) -> Any:
+        async def call(*arguments: object) -> Any:
+            return self._server.call(method, *arguments)
+
+        return call
 
 
 class _Processes(Servers):
@@ -198,10 +231,10 @@ def real_servers(folder: Path, machines: Machines) -> Iterator[list[Server]]:
 class Connection:
     """Stands where a `NatsReplica` would, on the machine that makes it."""
 
-    is_connected, has_other_format, problem = True, False, ""
+    is_connected, has_other_format, is_shut_out, problem = True, False, False, ""
 
-    def __init__(self, machines: Machines, servers: list[Server], url: str, *_: object, **__: object) -> None:
-        self.name = url
+    def __init__(self, machines: Machines, servers: list[Server], url: str, room: str, token: str, *_: object) -> None:
+        self.name, self._only_adds = url, is_a_gateways(token, room)
         self._machines, self._server, self._here = machines, servers[int(url[-1]) - 1], HERE.get()
 
     def dial(self) -> None:
@@ -216,4 +249,9 @@ class Connection:
     async def _call(self, method: str, *arguments: object) -> Any:
         if method in (*_WRITES, "remove"):
             await asyncio.sleep(_LATENCY_S)
-        return None if (self._here, "archive") in self._machines.cut else self._server.call(method, *arguments)
+        if (self._here, "archive") in self._machines.cut:
+            return None
+        assert not (self._only_adds and method == "remove"), "the servers let no gateway remove a copy"
+        if self._only_adds and method == "ask_mover":
+            return self._server.ask_warden(*arguments)
+        return self._server.call(method, *arguments)

@@ -1,7 +1,7 @@
 """A gateway with no signal processing.
 
-Its ledger and file, recorder, announcer, routes, memory, door, feed, archive writer, scrubber, expiry and orders to
-erase are the real ones.
+Its ledger and file, recorder, announcer, routes, memory, door, feed, archive writer, scrubber and orders to erase
+are the real ones. It has only a gateway's token for the archive.
 """
 
 import asyncio
@@ -17,14 +17,15 @@ from aiohttp import web
 from micmesh import vital
 from micmesh.archive.exchange import Known, Original, Request
 from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.servers import gateway_token
 from micmesh.archive.summary import FRAME_S, Record
 from micmesh.devices.ledger_file import LedgerFile
 from micmesh.dsp.primitives.units import BLOCK
 from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved, digest
 from micmesh.gateway import archive_care
-from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.feed import Feed
 from micmesh.gateway.api.listening import listening_routes
+from micmesh.gateway.api.query import Query
 from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.orders import Orders
 from micmesh.gateway.replication.erasure import ErasureBroadcast
@@ -34,6 +35,7 @@ from micmesh.orders.takes import take_for, take_of
 from micmesh.web.access import DropError
 from micmesh.web.alarms import Alarms
 from micmesh.web.server import json_response
+from tests.archive.servers import TOKEN
 from tests.life.disks import Key
 from tests.life.machines import ROOM, Api, Machines
 from tests.life.nodes import Nodes, Radio
@@ -107,7 +109,7 @@ class Gateway:
 
     async def look(self) -> None:
         """As a candidate does."""
-        self._archive = RoomArchive(self._site.urls, ROOM, None, self.now, self.orders.ledger)
+        self._archive = RoomArchive(self._site.urls, ROOM, gateway_token(TOKEN, ROOM), self.now, self.orders.ledger)
         await self._exchange(Request(0))
 
     def lead(self, last_term: int, in_step_with: int) -> None:
@@ -165,16 +167,16 @@ class Gateway:
     async def read_everything(self) -> set[Key]:
         """What two clients get. One asks for the whole history. The other resumes, and so may need no archive."""
         starts = ",".join(f"{it}:0" for it in list(self.recent.own_streams)[-_RESUMED:])
-        cursors = map(Cursor.resuming, [{"from": "", "since": "0"}, *[{"from": starts}] * bool(starts)])
-        return set[Key]().union(*await asyncio.gather(*(self._read(it, _READS_FOR_S) for it in cursors)))
+        queries = map(Query.parse, [{"from": "", "since": "0"}, *[{"from": starts}] * bool(starts)])
+        return set[Key]().union(*await asyncio.gather(*(self._read(it, _READS_FOR_S) for it in queries)))
 
     async def read_the_present(self, seconds: float) -> set[Key]:
         return await self._read(None, seconds)
 
-    async def _read(self, cursor: Cursor | None, seconds: float) -> set[Key]:
+    async def _read(self, query: Query | None, seconds: float) -> set[Key]:
         heard = set[Key]()
         with suppress(TimeoutError, DropError):
-            feed = Feed(self.recent, self._archive, cursor, self.now)
+            feed = Feed(self.recent, self._archive, query, self.now)
             async with asyncio.timeout(seconds), aclosing(feed.runs()) as runs:
                 async for run in runs:
                     heard.update((it.stream, it.seq) for it in run if isinstance(it, Frame))

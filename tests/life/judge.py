@@ -4,9 +4,11 @@ import asyncio
 import math
 from collections.abc import Collection, Iterable
 
+from micmesh.archive.servers import notary_for
 from micmesh.events import Frame
 from micmesh.orders.ledger import Ledger
 from micmesh.orders.verdict import Verdicts
+from tests.archive.servers import TOKEN
 from tests.life.disks import Key
 from tests.life.ledger import Order, Sound
 from tests.life.machines import ROOM
@@ -29,6 +31,7 @@ class Judge:
         self.gone: set[Key] = set()  # of the saved frames
         self._venue, self._ledger = venue, venue.ledger
         self._stored = Verdicts(Ledger(lambda: 0.0))  # by every fact that a server has had
+        self._stored.ledger.appoint(notary_for(TOKEN, ROOM))
         self._erased: set[Key] = set()  # from the keeper
 
     @property

@@ -25,7 +25,9 @@ from micmesh.proxy.meetings.api import MeetingApi
 from micmesh.proxy.meetings.rooms import Rooms
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.routing.gateways import Gateways
+from micmesh.proxy.routing.term_line import NoLineError
 from micmesh.web.access import RefusalError
+from tests.archive.servers import TOKEN
 from tests.life.disks import Key
 from tests.life.ledger import TOLD_WITHIN_S, Ledger, Order
 from tests.life.machines import HERE, ROOM, Api, Attempt, end, on
@@ -50,12 +52,15 @@ class _Gateways(Gateways):
         super().__init__({ROOM: ",".join(f"http://{it}" for it in room.machines.gateways)}, None, Mock())
         self._room = room
 
+    async def _poll_on_a_line(self, watch: object) -> None:
+        raise NoLineError
+
     async def _exchange(
-        self, method: str, room: str, url: URL, data: bytes | None, within: aiohttp.ClientTimeout, key: str = ""
+        self, method: str, room: str, url: URL, data: bytes | None, within_s: float, key: str = ""
     ) -> tuple[int, bytes]:
         await asyncio.sleep(_HOP_S)
         if (HERE.get(), url.host) in self._room.machines.cut:
-            await asyncio.sleep(within.total or 0)
+            await asyncio.sleep(within_s)
             raise TimeoutError
         if not (gateway := self._room.gateway_on(url.host)):
             raise aiohttp.ClientConnectionError
@@ -72,7 +77,7 @@ class _Reader(archive_reader.ArchiveReader):
         self._urls = urls
 
     async def speech(self, *arguments: Any) -> Speech:
-        return await archive_reader.find_speech(Servers(self._urls, None), *arguments)
+        return await archive_reader.find_speech(Servers(self._urls, TOKEN), *arguments)
 
 
 class Proxy:
@@ -113,7 +118,7 @@ class Proxy:
     async def start(self) -> None:
         async def start() -> None:
             rooms, self._gateways = Rooms(self._folder, [ROOM], None), _Gateways(self._room)
-            self.meetings = Meetings(rooms, self._gateways, Servers(self._urls, None), _Reader(self._urls), Mock())
+            self.meetings = Meetings(rooms, self._gateways, Servers(self._urls, TOKEN), _Reader(self._urls), Mock())
             self._meeting_api = MeetingApi(self.meetings, 0)
             self._api = Api(self._meeting_api.routes())
 
@@ -187,7 +192,7 @@ class Proxy:
 
 async def read_archive(urls: list[str], ledger: Ledger, span: spans.Span, meeting: str | None = None) -> set[Key]:
     """With the archive's own token."""
-    servers, read = Servers(urls, None, 0), list[Frame]()
+    servers, read = Servers(urls, TOKEN, 0), list[Frame]()
     servers.meeting = meeting
     with suppress(InputError):
         async for frame, _ in spans.frames_of(servers, ROOM, span, spans.Missing()):

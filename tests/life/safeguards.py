@@ -4,22 +4,23 @@ import math
 import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
-from functools import partialmethod
 from types import SimpleNamespace
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
-from micmesh.archive.expiry import Expiry
 from micmesh.archive.segment import Segment
+from micmesh.archive.servers import notary_for
 from micmesh.archive.union import Union
 from micmesh.gateway.api.door import Door
-from micmesh.orders.facts import Clock, Erase, Fact, Stop
+from micmesh.orders.facts import Clock, Erase, Fact, Horizon, Stop
 from micmesh.orders.giver import Giver
 from micmesh.orders.ledger import Ledger
 from micmesh.orders.recorder import Recorder, Span
 from micmesh.orders.takes import label_of
 from micmesh.orders.verdict import Cover, Piece, Verdict, Verdicts
 from micmesh.proxy.meetings.room import Room
+from tests.archive.servers import TOKEN
+from tests.life.machines import ROOM
 
 
 class Removal(NamedTuple):
@@ -99,15 +100,21 @@ def _vouch_at_once(liaison: Any, _: object) -> str:
 
 def _expire_anywhere(giver: Giver, follow: Any = Giver.follow_the_ages) -> Any:
     closes, expired = follow(giver)
-    for id in expired:
-        giver.delete(giver._ledger.meeting(id), "expired")
+    with patch.object(giver._ledger, "notary", notary_for(TOKEN, ROOM)):  # or a gateway's would only withhold
+        for id in expired:
+            giver.delete(giver._ledger.meeting(id), "expired")
     return closes, []
 
 
+def _expire_by_the_date(verdicts: Verdicts, date: float) -> None:
+    ledger = verdicts.ledger
+    ledger.add(*(Horizon(ledger.document_for(it), it, date - verdicts.retention_s) for it in ledger.takes))
+
+
 class _Briefed(Recorder):
-    def step(self, now: float, true_from: float) -> None:
+    def step(self, now: float, *others) -> None:
         self._briefed_at = now
-        super().step(now, true_from)
+        super().step(now, *others)
 
 
 async def _store_one_copy(union: Union, segment: Segment) -> None:
@@ -119,9 +126,7 @@ REMOVALS = {
     "two terms' clocks agree only if the nodes say so": Removal("orders.ledger.Ledger.family", _always(0)),
     "no date ages a meeting": Removal("orders.ledger.Ledger.age_s", _closes_age_by_the_date),
     "no date places an order": Removal("orders.ledger.Ledger.age_s", _clocks_age_by_the_date),
-    "no date alone expires a room": Removal(
-        "archive.expiry.Expiry.remove", partialmethod(Expiry.remove, is_ordered=True)
-    ),
+    "no date alone expires a room": Removal("orders.retention.expire", _expire_by_the_date),
     "dates withhold": Removal("orders.verdict.Verdicts.of", _with_no_date),
     "meetings close and expire": Removal("orders.giver.Giver.follow_the_ages", _always(([], []))),
     "a stop withholds from its floor": Removal("orders.verdict.Piece._withheld", _unless("stopped")),

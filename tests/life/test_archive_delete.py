@@ -1,6 +1,7 @@
 """`micmesh archive delete` takes what has been said, and nothing that is said after it."""
 
 from micmesh.archive.stores import Servers
+from tests.archive.servers import TOKEN
 from tests.life.ledger import Order
 from tests.life.machines import HOUR_S, ROOM
 from tests.life.script import Script, scripted, scripted_with_two_proxies
@@ -26,7 +27,7 @@ async def test_a_meeting_lists_only_its_own_part_of_a_deletion_as_erased(it):
     await it.wait(30)
     await it.hold()
     it.venue.ledger.note(Order("archive delete", 0, lambda _: True))
-    await Servers(it.venue.room.site.urls, None).delete(ROOM, 0, it.venue.machines.true_date)
+    await Servers(it.venue.room.site.urls, TOKEN).delete(ROOM, 0, it.venue.machines.true_date)
     await it.wait(15)
     _, shown = await it.venue.proxy.ask("GET", f"/v1/rooms/{ROOM}/meetings/{first}")
     ((_, stop),) = shown["erased"]

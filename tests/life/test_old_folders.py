@@ -10,6 +10,8 @@ from tests.life.script import ARCHIVE, GATEWAYS, Script, scripted
 from tests.life.staff import IN_DOUBT
 from tests.proxy.knowledge import blindly
 
+pytestmark = pytest.mark.virtual
+
 _MINUTE_DAYS = 60 / DAY_S
 
 
@@ -25,6 +27,17 @@ async def test_a_restored_meeting_is_deleted_whole_though_an_earlier_one_had_lat
     assert await it.order("delete", second) == 200 and it.is_gone(said)
 
 
+@scripted
+async def test_a_close_that_only_the_nodes_disks_have_holds_against_a_backup(it: Script) -> None:
+    id = await it.open()
+    while_open = await it.back_up()
+    await it.order("close")
+    async with it.archive_away():
+        await it.cut_the_power(folder=while_open, wipes=True)
+        await it.wait(40)
+        assert not it.listens and it.operator.listed[id]["state"] == "closed"
+
+
 @pytest.mark.parametrize("then", ["it restarts", "it is restored again", "the folder from after the close is back"])
 @scripted
 async def test_a_closed_meeting_that_went_on_from_a_backup_is_deleted_with_that_sound(it: Script, then: str) -> None:
@@ -35,6 +48,7 @@ async def test_a_closed_meeting_that_went_on_from_a_backup_is_deleted_with_that_
     await it.order("close")
     once_closed = await it.back_up()
     async with it.archive_away():
+        it.venue.room.nodes.lose_the_stops()
         await it.cut_the_power(folder=while_muted, wipes=True)
         assert await it.order("unmute") == 200
         said = await it.say()
@@ -68,6 +82,7 @@ async def test_a_backup_of_an_order_that_no_gateway_had_answered_does_not_undo_t
     if is_away := knows != "the archive":
         it.cut(ARCHIVE)
         it.cut(ARCHIVE, of=GATEWAYS)
+    it.venue.room.nodes.lose_the_stops()  # or their disks would know too
     await (it.restart(backup) if knows == "the gateway" else it.cut_the_power(10, backup, wipes="archive" in knows))
     assert not it.listens and not await it.say()
     await (it.faults.heal_all() if is_away else asyncio.sleep(0))

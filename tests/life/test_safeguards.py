@@ -9,6 +9,9 @@ from tests.life import test_rules as rules
 from tests.life import test_two_proxies as proxies
 from tests.life import test_wrong_dates as dates
 from tests.life.safeguards import REMOVALS
+from tests.proxy.knowledge import _blindness
+
+pytestmark = pytest.mark.virtual
 
 _RULES_BY_STORY = {
     partial(dates.test_new_sound_that_is_dated_under_an_old_erasure_is_kept, order="erase"): [
@@ -76,6 +79,7 @@ _RULES_BY_STORY = {
         folders.test_a_backup_of_an_order_that_no_gateway_had_answered_does_not_undo_the_close,
         order="unmute",
         knows="the archive, later",
+        proxys_knowledge=_blindness,
     ): ["an old folder switches no node on"],
     rules.test_nodes_tell_a_new_gateway_by_which_order_they_listen: ["nodes hand their orders on"],
     partial(rules.test_a_saved_frame_outlasts_any_one_disk, server=0): ["a frame is stored twice"],

@@ -17,6 +17,8 @@ from tests.life.disks import Server, _frames_in
 from tests.life.machines import ROOM, end, on
 from tests.life.story import Story, play
 
+pytestmark = pytest.mark.virtual
+
 _KEPT_PAGES = 2  # a story lasts only a few minutes
 
 

@@ -18,6 +18,7 @@ from micmesh.archive.stores import Servers
 from micmesh.commands import archive as archive_command
 from micmesh.common import InputError
 from micmesh.devices import ledger_file
+from tests.archive.servers import TOKEN
 from tests.life.disks import Connection, Key, Server
 from tests.life.ledger import TOLD_WITHIN_S, Ledger, Order
 from tests.life.machines import HERE, ROOM, SERVERS, Machines
@@ -89,7 +90,7 @@ class Venue:
         arguments = self._parser.parse_args([action, ",".join(self._urls), ROOM, *words])
         try:
             with redirect_stdout(io.StringIO()), redirect_stderr(io.StringIO()):
-                return int(await arguments.action(Servers(self._urls, None), arguments)), ""
+                return int(await arguments.action(Servers(self._urls, TOKEN), arguments)), ""
         except InputError as error:
             return 2, str(error)
 

@@ -10,11 +10,12 @@ from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.node.head.head import Head
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import ClearFrame, ClearWanted, Frame, Message, Signal
+from micmesh.protocol.messages import ClearFrame, ClearWanted, Frame, GuessReport, Message, Signal
 from micmesh.protocol.messages.groups import Shortage
 from micmesh.protocol.plan import GATEWAY_ID, Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
 from tests.dsp.toy_room import room
+from tests.node.test_guessing_head import three_people
 from tests.node.test_head import TrueTime
 from tests.protocol.bare_link import BareLink
 
@@ -28,6 +29,14 @@ def true_paths(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("micmesh.node.head.head.paths_in", lambda snapshot: room(TALKERS, NODES).paths[snapshot[0]])
 
 
+def guesses() -> GuessReport:
+    """The coordinator's, that each of three people sits at a track of their own."""
+    people = three_people()
+    streams, tracks, table = people.talkers.guesses
+    seats = {stream: track - 1 for track, stream in people.streams.items()}
+    return GuessReport(tuple(100 + seats[stream] for stream in streams), tuple(199 + track for track in tracks), table)
+
+
 def said(wanted_until: int, filtering_s: float = 0.01, congestion_level: int = 0, is_starved=False) -> list[Message]:
     """By the head of talker 0, who speaks first and then rests."""
     link, mics = BareLink(0), room(TALKERS, NODES).mics
@@ -39,6 +48,7 @@ def said(wanted_until: int, filtering_s: float = 0.01, congestion_level: int = 0
     plans.starvation.hear(Shortage(is_starved), 0, 0)
     snapshots = {200 + at: bytes([100 + at]) for at in range(TALKERS)}
     head = Head(link, plans, TrueTime(link, Random(0)), snapshots, NodeSettings(), codec.NoiseFloor())
+    head.receive(Heard(1, guesses(), 0))
     for slot in range(SLOTS):
         now_s = (slot + 1) * SLOT_S + 0.01
         if slot < wanted_until:

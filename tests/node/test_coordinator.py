@@ -166,7 +166,7 @@ def test_the_heartbeat_of_the_fullest_room_fits_a_datagram() -> None:
     groups = tuple(Group(serial + n, 2**35, (n,), n, n, 255, 255, serial) for n in range(MOST_FILTERED))
     groups = (*groups[MOST_WAITING:], *(replace(it, waits_at=serial) for it in groups[:MOST_WAITING]))
     plan = Plan(serial, 2**35, ME, groups, (serial,) * 12, ((serial, serial),) * 8)
-    link.send(Topic.NEWS, Heartbeat(plan, 1000, 5, ((serial, serial),) * 8))
+    link.send(Topic.NEWS, Heartbeat(plan, 1000, 5))
     assert link.sent_bytes
 
 

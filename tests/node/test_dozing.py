@@ -7,7 +7,11 @@ import pytest
 
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.node.node import Node
+from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Topic
+from micmesh.protocol.plan import GATEWAY_ID
+
+pytestmark = pytest.mark.virtual
 
 
 def calm_reviews(room, windows=4):
@@ -52,3 +56,16 @@ def test_a_calm_room_that_loses_no_datagram_has_no_news_and_dozes_in_every_windo
         for _ in range(4):
             reviews = calm_reviews(room, windows=1)
             assert reviews[0] >= 3 - room.node(1)._time.has_learned and reviews[8] <= 5 and reviews[33] <= 10
+
+
+@pytest.mark.slow
+def test_a_calm_node_lends_its_routine_right_after_an_announcement():
+    with StubbedRoom(nodes=10, talkers=1, loss=0) as room:
+        room.run(14)
+        calm = [it for it in range(10) if room.node(it)._is_calm and room.node(it)._time.only_follows]
+        assert calm
+        for number in calm:
+            node, now_s = room.node(number), room.world.processes[number].clock.local_s(room.world.now_s)
+            node._receive(Heard(GATEWAY_ID, node._keeper._witness.replica_set, now_s))
+            node.step(now_s, [])
+            assert node.lend_routine(now_s)

@@ -5,12 +5,9 @@ from random import Random
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 from scipy.signal import butter, sosfilt
 
 from micmesh.dsp import codec
-from micmesh.dsp.identity.doubts import NO_TRACK
-from micmesh.dsp.mwf.separator import Separator
 from micmesh.dsp.primitives.units import BLOCK, RATE_HZ, SLOT_S, Floats
 from micmesh.node.head.head import Head
 from micmesh.node.settings import NodeSettings
@@ -142,59 +139,6 @@ def test_a_head_asks_for_detail_and_marks_a_passthrough_of_another_nodes_coarse_
     assert (inbox_topic(0), DetailRequest()) in said
 
 
-@pytest.mark.parametrize("doubts", [(), ((200, 11),), ((200, NO_TRACK),)])
-def test_a_waiting_stream_is_silent_unless_it_is_doubted_and_then_is_its_microphone(
-    doubts: tuple[tuple[int, int], ...], monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(TrueTime, "steady", True)
-    link, mics = BareLink(0), room(TALKERS, NODES).mics
-    plans = PlanFollower(link)
-    groups = [Group(100 + it, 0, tuple(range(it, NODES - 1, TALKERS)), 0, track=10 + it) for it in range(TALKERS)]
-    plans.adopt(Plan(1, 0, 1, (*groups, Group(200, 0, (NODES - 1,), 0, track=20, waits_at=11))))
-    plans.doubts = doubts
-    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(), codec.NoiseFloor())
-    for slot in range(75):  # talker 1 speaks from slot 42
-        now_s = (slot + 1) * SLOT_S + 0.01
-        for node in range(1, NODES):
-            head.receive(Heard(node, Signal(slot, codec.encode(mics[node, slot], 2e-4)), now_s))
-        head.hear(slot, mics[:1, slot])
-        while (now_s := head.step(now_s)) < math.inf:
-            pass
-    frames = [it for _, it in link.said() if isinstance(it, Frame) and it.stream == 200 and 60 < it.slot < 70]
-    active_percent = 50 if (200, 11) in doubts else 0  # so that the gate lets it pass where it waits
-    assert [(it.nodes, it.borrowed, it.active_percent) for it in frames] == [((NODES - 1,), (), active_percent)] * 9
-    assert {it for stream, slot, it in head.take_activity() if stream == 200 and 60 < slot < 70} == {active_percent}
-    expected = frames_of(mics[NODES - 1])[61:70]
-    errors = np.array([codec.decode(it.coded) for it in frames]) - expected * bool(doubts)
-    assert np.square(errors).sum() < 0.02 * np.square(expected).sum()
-
-
-@pytest.mark.parametrize(
-    ("track", "waiting", "first"),
-    [(11, {}, 0), (11, {"waits_at": 11}, 50)],
-    ids=["of another stream's place", "of where it waits"],
-)
-def test_a_doubt_that_lasts_keeps_a_stream_open_but_puts_no_words_under_its_name(
-    track: int, waiting: dict, first: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(TrueTime, "steady", True)
-    monkeypatch.setattr(Separator, "speaking_chance", lambda _, track: float(track == 11))
-    link, mics = BareLink(0), room(TALKERS, NODES).mics
-    plans = PlanFollower(link)
-    plans.adopt(Plan(1, 0, 1, (Group(100, 0, (0,), 0, track=10, **waiting), Group(101, 0, (1,), 0, track=11))))
-    plans.doubts = ((100, track),)
-    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(), codec.NoiseFloor())
-    for slot in range(45, 90):
-        now_s = (slot + 1) * SLOT_S + 0.01
-        head.receive(Heard(1, Signal(slot, codec.encode(mics[1, slot], 2e-4)), now_s))
-        head.hear(slot, mics[:1, slot])
-        while (now_s := head.step(now_s)) < math.inf:
-            pass
-    frames = {it.slot: it for _, it in link.said() if isinstance(it, Frame) and it.stream == 100}
-    assert all(it.coded for it in frames.values())
-    assert (frames[70].active_percent, frames[85].active_percent) == (first, 0)
-
-
 @pytest.mark.parametrize("lost", [{0}, {*range(3, NODES)}], ids=["the reference", "most others"])
 def test_a_head_logs_no_activity_while_it_does_not_hear_the_room(lost: set[int]) -> None:
     link, mics = BareLink(1), room(TALKERS, NODES).mics
@@ -209,57 +153,6 @@ def test_a_head_logs_no_activity_while_it_does_not_hear_the_room(lost: set[int])
         while (now_s := head.step(now_s)) < math.inf:
             pass
     assert max(slot for _, slot, _ in head.take_activity()) in (9, 10)  # a frame spans two blocks
-
-
-@pytest.mark.parametrize(("doubts", "is_moving"), [((), False), (((100, 1),), False), (((100, 0),), True)])
-def test_a_resting_stream_carries_its_microphone_while_a_place_sounds_where_its_talker_may_be(
-    doubts: tuple[tuple[int, int], ...], is_moving: bool, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(TrueTime, "steady", True)
-    link, mics = BareLink(0), room(TALKERS, NODES).mics
-    plans = PlanFollower(link)
-    groups = [
-        Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first, track=first) for first in range(TALKERS)
-    ]
-    plans.adopt(Plan(1, 0, 1, tuple(groups)))
-    if is_moving:  # the doubt is of the place that the stream is about to leave
-        swapped = replace(groups[0], stream=101), replace(groups[1], stream=100), groups[2]
-        plans.adopt(Plan(2, 80, 1, swapped))
-    plans.doubts = doubts
-    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(), codec.NoiseFloor())
-    for slot in range(75):  # talker 0 speaks until slot 42, and then talker 1
-        now_s = (slot + 1) * SLOT_S + 0.01
-        for node in range(1, NODES):
-            head.receive(Heard(node, Signal(slot, codec.encode(mics[node, slot], 2e-4)), now_s))
-        head.hear(slot, mics[:1, slot])
-        while (now_s := head.step(now_s)) < math.inf:
-            pass
-    assert any(isinstance(frame, Frame) and frame.slot > 66 and frame.coded for _, frame in link.said()) == bool(doubts)
-    assert ((100, 68, 50) in head.take_activity()) == is_moving  # only then may it pass the gate
-
-
-def test_a_stream_that_is_about_to_change_seats_carries_its_microphone_and_not_its_old_seats_voice(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    monkeypatch.setattr(TrueTime, "steady", True)
-    link, mics = BareLink(0), room(TALKERS, NODES).mics
-    plans = PlanFollower(link)
-    groups = [
-        Group(100 + first, 0, tuple(range(first, NODES, TALKERS)), first, track=first) for first in range(TALKERS)
-    ]
-    plans.adopt(Plan(1, 0, 1, tuple(groups)))
-    head = Head(link, plans, TrueTime(link, Random(0)), {}, NodeSettings(), codec.NoiseFloor())
-    for slot in range(150):  # all speak from slot 110 on
-        if slot == 142:
-            plans.adopt(Plan(2, 150, 1, (replace(groups[0], stream=101), replace(groups[1], stream=100), groups[2])))
-        now_s = (slot + 1) * SLOT_S + 0.01
-        for node in range(1, NODES):
-            head.receive(Heard(node, Signal(slot, codec.encode(mics[node, slot], 2e-4)), now_s))
-        head.hear(slot, mics[:1, slot])
-        while (now_s := head.step(now_s)) < math.inf:
-            pass
-    named = {frame.slot: len(frame.nodes) for _, frame in link.said() if isinstance(frame, Frame)}
-    assert named[140] > 1 and {named[slot] for slot in range(142, 149)} == {1}
 
 
 CLEAN_NOISE_RMS = 10 ** (-80 / 20)

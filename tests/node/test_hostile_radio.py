@@ -144,7 +144,7 @@ class Insider:
             return like
         match kind:
             case kinds.StructType(cls=cls, fields=fields):
-                return cls(*(self._invent(field.type, field.name) for field in fields))
+                return cls(**{field.name: self._invent(field.type, field.name) for field in fields})
             case kinds.UnionType(types=types):
                 return self._invent(random.choice(types), "")
             case kinds.VarTupleType(item_type=item):

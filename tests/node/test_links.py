@@ -16,6 +16,8 @@ from micmesh.protocol.messages import TalkerSnapshot
 from micmesh.protocol.plan import GATEWAY_ID
 from tests.gateway.test_owed_sound import holes_s, reboot_every_node_in_an_outage
 
+pytestmark = pytest.mark.virtual
+
 
 def is_linked(room: StubbedRoom) -> bool:
     talkers = Talkers(event for event, _ in room.notices if isinstance(event, SameTalker))

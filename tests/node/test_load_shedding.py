@@ -6,11 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from micmesh.node.coordinator.head_choice import HeadChoice
+from micmesh.node.coordinator.lateness import Lateness
 from micmesh.node.coordinator.load_shedding import LoadShedder
 from micmesh.protocol.grouping import Limits, Situation, improve
 from micmesh.protocol.link import Heard
 from micmesh.protocol.messages import Overloaded, OverloadLevel
-from micmesh.protocol.messages.groups import Shortage
 from micmesh.protocol.pairing import serving
 from micmesh.protocol.plan import Group, Plan
 
@@ -62,7 +62,7 @@ def test_heads_are_cut_to_two_that_already_know_the_room_and_share_it_evenly() -
 def test_senders_go_only_when_frames_are_lost_and_every_talker_keeps_a_reference() -> None:
     room = Room()
     references = [group.reference for group in room.plan.groups]
-    room.play(12, most_heads=0, level=OverloadLevel.LOSING_FRAMES)
+    room.play(6, most_heads=0, level=OverloadLevel.LOSING_FRAMES)
     assert len(room.plan.senders) == 16
     room.play(2, most_heads=0)
     assert room.plan.senders == {*references}
@@ -200,26 +200,26 @@ def test_a_new_coordinator_does_not_unsettle_an_old_rooms_pair() -> None:
 
 def test_the_partner_goes_only_if_a_shortage_lasts_and_is_back_soon_after_it() -> None:
     room = Room("2")
-    room.staffing.shortage, room.staffing.strain = Shortage.STARVED, 1.5
+    room.staffing.lateness = Lateness(0.03, 0.03)
     room.play(4)
     assert room.loads == [4, 4]
     room.play(3)
     assert (room.loads, len(room.plan.filterers), len(room.plan.senders)) == ([8], 1, 24)
-    room.staffing.shortage, room.staffing.strain = Shortage.NONE, 0
+    room.staffing.lateness = Lateness()
     room.play(18)
     assert room.loads == [4, 4]
 
 
 def test_programs_that_fill_the_machine_but_yield_it_cost_nothing() -> None:
     room = Room("2")
-    room.staffing.shortage, room.staffing.load = Shortage.STARVED, 1.0
+    room.staffing.lateness, room.staffing.load = Lateness(0.03, 0.003, knows_the_senders=True), 1.0
     room.play(30)
-    assert room.staffing.limits == Limits(2)
+    assert room.staffing.shortage and room.staffing.limits == Limits(2)
 
 
 def test_late_spares_cost_no_head_while_the_machine_has_processors_left() -> None:
     room = Room("auto")
-    room.staffing.shortage, room.staffing.strain, room.staffing.load = Shortage.STARVED, 0.4, 0.75
+    room.staffing.lateness, room.staffing.load = Lateness(0.02, 0.008), 0.75
     room.play(60)
     assert room.loads == [4, 4] and len(room.plan.senders) == 24
     room.staffing.load = 1.0
@@ -229,7 +229,7 @@ def test_late_spares_cost_no_head_while_the_machine_has_processors_left() -> Non
 
 def test_a_room_that_is_starved_before_anyone_speaks_begins_small_and_grows_into_the_machine() -> None:
     room = Room("auto")
-    room.staffing.shortage, room.staffing.strain, room.staffing.load = Shortage.STARVED, 0.4, 0.65
+    room.staffing.lateness, room.staffing.load = Lateness(0.02, 0.008), 0.65
     room.staffing.update(Plan(1, 0, 0), room.now_s)
     assert room.staffing.limits == Limits(1, 8)
     room.play(18)

@@ -39,7 +39,7 @@ class Spooler:
     def follow(self, plan, slots):
         for _ in range(slots):
             self.slot += 1
-            self.spool.step(self.slot, lambda slots: dict.fromkeys(slots, b"sound"), is_busy=True)
+            self.spool.step(self.slot, self.slot, lambda slots: dict.fromkeys(slots, b"sound"), is_busy=True)
             if plan:
                 self.spool.log.note_plan(plan, self.slot)
             if plan and plan.groups:
@@ -47,7 +47,9 @@ class Spooler:
 
     def hear_a_leader(self, needed_from_slot=0):
         at_s = self.slot * SLOT_S
-        progress = Progress(DATE_S + at_s, self._time.time_base, (), needed_from_slot, room_s=at_s)
+        progress = Progress(
+            DATE_S + at_s, self._time.time_base, (), needed_from_slot, room_s=at_s, settled_before_slot=needed_from_slot
+        )
         self.spool.receive(Heard(GATEWAY_ID, ReplicaSet(1, 1, (), progress=progress), at_s))
 
     def told(self, date_s=DATE_S):

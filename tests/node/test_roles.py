@@ -18,6 +18,8 @@ from micmesh.node.settings import NodeSettings
 from micmesh.protocol.fitness import Hardware, Standing, tiers
 from tests.node.toy_room import ToyRoom
 
+pytestmark = pytest.mark.virtual
+
 WIRED = {0, 1, 2}
 
 

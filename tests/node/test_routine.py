@@ -7,6 +7,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
+from micmesh.dsp.codec.filtered import BANDS, is_filtered
 from micmesh.dsp.tracking.sketch import SKETCH_BYTES
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.node.coordinator.load_shedding import LoadShedder
@@ -14,19 +15,23 @@ from micmesh.node.node import Node
 from micmesh.node.sender import sketcher
 from micmesh.protocol.grouping import Limits
 from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import DetailRequest, Topic
+from micmesh.protocol.messages import DetailRequest, Topic, WienerWeights
 from micmesh.protocol.station import Capture, Overslept, Send
+
+pytestmark = pytest.mark.virtual
 
 STEP, LEND = Node.step, Node.lend_routine
 
 
 def roughened(inputs, random):
-    """Oversleeps, overruns of the card, and bangs."""
+    """Oversleeps, overruns of the card, bangs, and a hum in one second of three."""
     for happened in inputs:
         if isinstance(happened, Capture) and (count := happened.samples.shape[1]) > 1:
             lost, bang = random.random() < 0.005, np.float32(0.3 * (random.random() < 0.1))
             hiss = np.random.default_rng(random.getrandbits(32)).standard_normal(count, np.float32)
-            happened = Capture(happened.first_sample + lost, (happened.samples + bang * hiss)[:, lost:])
+            at = happened.first_sample + np.arange(count)
+            hum = (0.2 * np.sin(0.2 * at) * (at // 16000 % 3 == 0)).astype(np.float32)
+            happened = Capture(happened.first_sample + lost, (happened.samples + bang * hiss + hum)[:, lost:])
         yield happened
     if random.random() < 0.1:
         yield Overslept(random.expovariate(250))
@@ -38,13 +43,14 @@ def played(lends, card_delay_ms):
 
     def count_signals(node, uncut, cuts, sent):
         counts.update(flag for it, _ in sent for flag in ("coded", "fine", "smeared", "held_ms") if getattr(it, flag))
+        counts.update(("filtered", it.smeared) for it, _ in sent if is_filtered(it.coded))
         take_back(node, uncut, cuts, sent)
 
     def step(node, now_s, inputs):
         inputs = [it for it in roughened(inputs, random) if not (node._head and type(it) is Overslept)]
-        is_asked = random.random() < 0.02
+        is_asked, is_told = random.random() < 0.02, random.random() < 0.03 and len(effects) > 5000
         if routine := routines.pop(node, None) or (lends and LEND(node, now_s)):
-            if not is_asked and (sends := routine.step(now_s, inputs)) is not None:
+            if not (is_asked or is_told) and (sends := routine.step(now_s, inputs)) is not None:
                 routines[node] = routine
                 counts.update(it.topic for it in sends)
                 node.wake_at_s = routine.wake_at_s + 0.15 * random.random() ** 40
@@ -54,6 +60,10 @@ def played(lends, card_delay_ms):
             node._capture.allow_for(card_delay_ms)
         if is_asked:
             node._member.receive(Heard(0, DetailRequest(), now_s))
+        if node.plan and is_told:
+            report = WienerWeights(1, {node.link.me: bytes(random.choices(range(80, 115), k=BANDS))})
+            for head in node.plan.filterers:
+                node._member.receive(Heard(head, report, now_s))
         done = STEP(node, now_s, inputs)
         node.wake_at_s += 0.15 * random.random() ** 40
         return done
@@ -83,3 +93,4 @@ def test_a_routine_sends_what_its_node_would(card_delay_ms):
     (native, counts), (twin, _) = played(True, card_delay_ms), played(False, card_delay_ms)
     assert next((pair for pair in zip(native, twin, strict=True) if pair[0] != pair[1]), None) is None
     assert all(counts[it] for it in ("coded", "fine", "smeared", "held_ms", Topic.SKETCHES, Topic.TIME))
+    assert counts["filtered", False] > 20 and counts["filtered", True] > 20

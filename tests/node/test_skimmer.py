@@ -12,7 +12,7 @@ from tests.gateway.test_failover import leader_of
 
 
 def skimmers(room):
-    busy = {*leader_of(room)._announcement.keepers, room.node(0)._plans.newest.coordinator}
+    busy = {*leader_of(room).announcement.keepers, room.node(0)._plans.newest.coordinator}
     return [room.node(it) for it in range(8) if it not in busy]
 
 

@@ -19,15 +19,15 @@ from micmesh.lab.simulator.process import SimulatedProcess
 from micmesh.lab.simulator.room import VirtualRoom
 from micmesh.lab.simulator.world import STARTED_AT, World
 from micmesh.node.coordinator.coordinator import Coordinator
-from micmesh.node.coordinator.membership import Membership
+from micmesh.node.coordinator.lateness import Lateness
 from micmesh.node.coordinator.pace import Pace
 from micmesh.node.node import Node
 from micmesh.node.settings import NodeSettings
-from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Sketches
 from micmesh.protocol.starvation import Starvation
 from micmesh.protocol.station import Append, Note, Overslept
 from tests.node.toy_room import ToyRoom
+
+pytestmark = pytest.mark.virtual
 
 STALL_S = 12, 20
 DURATION_S = 34
@@ -44,16 +44,19 @@ class Sound:
         return self._sound[node : node + 1].take(np.arange(start, stop), axis=1, mode="wrap")
 
 
-def stall(patch, seed, span_s=STALL_S):
-    """Each node waits for a processor whenever it is due. As the driver does, the lab says when one has overslept."""
-    random, step, refresh, gather = Random(seed), World._step, Coordinator._refresh, SimulatedProcess.gather
+def stall(patch, seed, span_s=STALL_S, queue_s=QUEUE_S, refresh_s=REFRESH_S, slow=((Coordinator, "_refresh"),)):
+    """Each node waits for a processor whenever it is due. As the driver does, the lab says when one has overslept.
+
+    Each call of a `slow` method takes `refresh_s`.
+    """
+    random, step, gather = Random(seed), World._step, SimulatedProcess.gather
     due_s, refreshed = {}, []
 
     def queue_and_step(world, me):
         process, is_stalled = world.processes[me], span_s[0] <= world.now_s < span_s[1]
         if is_stalled and isinstance(process.station, Node) and process not in due_s:
             due_s[process] = world.now_s
-            process.busy_until_s = world.now_s + random.expovariate(1 / QUEUE_S) * (process not in running)
+            process.busy_until_s = world.now_s + random.expovariate(1 / queue_s) * (process not in running)
             process.wake(process.busy_until_s)
             return
         refreshed.clear()
@@ -62,7 +65,7 @@ def stall(patch, seed, span_s=STALL_S):
         if process._due_s < world.now_s + 0.001:  # it has not slept, so it still has its processor
             running.add(process)
         if is_stalled and refreshed:
-            process.busy_until_s, process._due_s = world.now_s + REFRESH_S, np.inf
+            process.busy_until_s, process._due_s = world.now_s + refresh_s * len(refreshed), np.inf
             process.wake(process.busy_until_s)
 
     def gather_late(process):
@@ -70,10 +73,14 @@ def stall(patch, seed, span_s=STALL_S):
         late_s = process._timeline.now_s - due_s.pop(process, np.inf)
         return now_s, [*inputs, *[Overslept(late_s)] * (late_s > 0.003)]
 
+    def counted(refresh):
+        return lambda *its: refreshed.append(refresh(*its))
+
     running = set()
     patch.setattr(World, "_step", queue_and_step)
     patch.setattr(SimulatedProcess, "gather", gather_late)
-    patch.setattr(Coordinator, "_refresh", lambda *its: refreshed.append(refresh(*its)))
+    for owner, name in slow:
+        patch.setattr(owner, name, counted(getattr(owner, name)))
 
 
 @cache
@@ -134,35 +141,14 @@ def test_a_stall_makes_no_frame_late():
     assert max(delay_s for at_s, delay_s, _ in stalled_room(1).frames if at_s > STALL_S[0]) <= 0.25
 
 
-def test_a_room_that_is_starved_again_whenever_it_stops_saving_work_tries_ever_less_often():
-    pace, members, tries_s = Pace(Starvation(), 0), Membership(0), []
-    for now_s in np.arange(0, 200, 0.25):
-        late_ms = 5 if pace.is_starved else 20
-        members.note(Heard(1, Sketches(0, (b"",), 0, 0, 0, late_ms=late_ms), now_s))
-        pace.review(members, now_s)
-        tries_s += [now_s] * (not pace.is_starved)
-    assert np.diff([0, *tries_s])[:5] == pytest.approx([5, 10, 20, 40, 40], abs=0.5)
-
-
-def test_a_room_filters_again_within_25_s_however_often_it_has_relapsed():
-    pace, members, tries_s = Pace(Starvation(), 0), Membership(0), []
-    for now_s in np.arange(0, 200, 0.25).tolist():
-        late_ms = 5 if pace.shortage.name == "SEVERE" else 50
-        members.note(Heard(1, Sketches(0, (b"",), 0, 0, 0, late_ms=late_ms), now_s))
-        pace.review(members, now_s, senders=[1])
-        tries_s += [now_s] * (pace.shortage.name != "SEVERE")
-    assert 19 < np.diff([*tries_s, 200]).max() < 21  # and a report tells of the last 3 s
-
-
-def test_late_spares_do_not_stop_punctual_senders_and_a_busy_machine_keeps_its_economies():
-    pace, members = Pace(Starvation(), 0), Membership(0)
-    for now_s in np.arange(0, 40, 0.25):
-        for node in range(9):
-            late_ms = 40 if node > 2 and now_s < 10 else 8
-            members.note(Heard(node, Sketches(0, (b"",), 0, 0, 0, late_ms=late_ms), now_s))
-        pace.must_economise = now_s < 30
-        pace.review(members, now_s, senders=range(3))
-        assert 30 <= now_s < 36 or pace.shortage.name == ("STARVED" if now_s < 30 else "NONE")
+@pytest.mark.parametrize(("load", "slack_s"), [(0.0, 0.0), (0.1, 0.0), (0.7, 1.5)])
+def test_followers_are_told_to_wait_out_the_first_survey_on_a_busy_machine(load, slack_s):
+    pace = Pace(Starvation())
+    pace.expect_a_survey(load, 0)
+    pace.review(Lateness(), 0)
+    assert pace.slack_s == slack_s
+    pace.review(Lateness(), 4)
+    assert pace.slack_s == 0
 
 
 @pytest.mark.parametrize("stride_slots", [4, 8, 12])

@@ -83,4 +83,4 @@ def test_a_head_learns_from_the_snapshots_whose_streams_must_keep_out_loudspeake
     now_s = 9 * SLOT_S
     while (now_s := head.step(now_s)) < math.inf:
         pass
-    assert [guard._policy.others_are_amplified for guard in head._emitter._guards.values()] == [False, is_amplified]
+    assert [place.is_holder for place in head._emitter.view.places] == [is_amplified, False]

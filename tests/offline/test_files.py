@@ -15,6 +15,8 @@ from micmesh.offline.files import decode
 from micmesh.offline.tape import Scratch
 from tests.offline.recorders import coded, cut, state_size, wav
 
+pytestmark = pytest.mark.virtual
+
 SOUND = soxr.resample(np.random.default_rng(0).normal(0, 0.1, 20 * 4000).astype(np.float32), 4000, RATE_HZ)
 
 

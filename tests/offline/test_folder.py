@@ -14,6 +14,8 @@ from micmesh.offline.folder import Folder
 from micmesh.offline.tape import Scratch
 from tests.offline.recorders import coded, cut, microphones, state_size, wav
 
+pytestmark = pytest.mark.virtual
+
 PANS = np.array([[0.9, 0.7, 0.4, 0.2], [0.2, 0.4, 0.7, 0.9]], np.float32)
 
 

@@ -27,6 +27,8 @@ from micmesh.offline import pipeline, programme, separation
 from micmesh.offline.stages import Filter, Stages
 from tests.documents import python_examples
 
+pytestmark = pytest.mark.virtual
+
 NODES = range(4)
 NOISE = np.random.default_rng(0).normal(0, 0.01, (3, 2 * RATE_HZ))
 EXTRAS = ("aiohttp", "av", "soundfile", "soxr", "tqdm", "micmesh.lab")
@@ -301,7 +303,6 @@ def test_nor_does_it_click_where_the_recordings_begin_and_end() -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(raises=AssertionError, reason="KN42: a second place of one talker passes for another talker")
 def test_four_microphones_give_no_more_talkers_than_there_are() -> None:
     def talkers_found(seed):
         keys = {"nodes": 4, "talkers": 3, "at_once": 1.2, "size_m": [7, 5, 3], "rt60_s": 0.35, "restless": seed % 3 / 2}

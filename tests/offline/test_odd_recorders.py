@@ -9,6 +9,8 @@ from tests.offline.recorders import coded, cut, wav
 from tests.offline.test_files import SOUND, channels
 from tests.offline.test_folder import edit, lag, mics
 
+pytestmark = pytest.mark.virtual
+
 __all__ = ["edit", "mics"]
 
 

@@ -23,6 +23,8 @@ from micmesh.offline.stages import Stages
 from tests.offline.recorders import coded, cut, microphones, wav
 from tests.offline.recorders import scene as meeting
 
+pytestmark = pytest.mark.virtual
+
 STARTS_S = [0.0, 1.5, 0.4, 6.0, 2.2]
 DRIFTS_PPM = [-90, 100, 20, -55, 25]
 FORMATS = [

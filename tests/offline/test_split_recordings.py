@@ -9,6 +9,8 @@ from micmesh.common import RATE_HZ
 from tests.offline.recorders import cut, microphones
 from tests.stored.sound import voices
 
+pytestmark = pytest.mark.virtual
+
 
 def separated_s(tmp_path, sound, split):
     for device, track in enumerate(sound):

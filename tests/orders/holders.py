@@ -19,6 +19,7 @@ _NAMES = count(1)
 class World:
     def __init__(self):
         self.now = 0.0
+        self.time_base = 0  # the nodes'; 0 if a test does not say
 
     def holder(self, date_error_s=0.0):
         return Holder(self, date_error_s)
@@ -78,7 +79,7 @@ class Gateway(Holder):
         self.recorder = Recorder(self.ledger, term, 0, 2700.0)
 
     def react(self):
-        self.recorder.step(self.date(), self._began_at)
+        self.recorder.step(self.date(), self._began_at, self.world.time_base)
 
     def record(self, seconds, plan=7):
         """By the last order that it knows. Returns each frame's stream and place."""

@@ -6,6 +6,8 @@ import pytest
 
 from tests.orders.holders import Holder, World
 
+pytestmark = pytest.mark.virtual
+
 _STEPS = 22
 _PAUSES_S = 0.2, 1, 1, 2, 5, 12
 

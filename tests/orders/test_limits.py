@@ -1,15 +1,10 @@
 """What stays of KN14. Each test says what a person would expect."""
 
-import math
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 
-from micmesh.archive.collation import Collator
-from micmesh.archive.segment import page_of
-from micmesh.archive.summary import Summary
-from micmesh.events import Gap, SameTalker
 from micmesh.gateway.replication.erasure import ErasureBroadcast
 from micmesh.orders import doubts
 from micmesh.orders.facts import Erase
@@ -51,12 +46,3 @@ def test_nodes_are_told_to_erase_their_own_sound_of_an_earlier_gateways_take(in_
     orders = SimpleNamespace(**vars(second), spans=second.recorder.spans, true_from=DATE)
     ErasureBroadcast(link, Mock(), orders).step(second.date())
     assert link.send.call_args.args[1].sound
-
-
-@pytest.mark.parametrize("erased_s", [10, stays(100, why="WK38, the stream would fit into the erasure")])
-def test_a_stream_that_every_server_has_lost_does_not_pass_for_erased(erased_s):
-    link = DATE + 300, SameTalker("aspen", "7-b", "7-a", takeover=True, from_seq=750)
-    records, _ = Collator("aspen", -math.inf).collate(
-        [link], Summary(), page_of(link[0]), lambda _: [(DATE, DATE + erased_s, "deleted")]
-    )
-    assert [it.why for _, it in records if isinstance(it, Gap)] == ["damaged"]

@@ -168,7 +168,7 @@ def test_a_rooms_retention_takes_only_what_is_older_by_counted_time():
     frames = []
     while world.now < 200:
         frames += gateway.record(5)
-        retention.expire(gateway.verdicts)
+        retention.expire(gateway.verdicts, 0.0)
     ages_s = {it: gateway.date() - it[1] for it in frames}
     assert gateway.kinds(it for it in frames if ages_s[it] < 100) == {"served"}
     assert gateway.kinds(it for it in frames if ages_s[it] > 140) == {"gone"}

@@ -43,6 +43,8 @@ async def eventually(condition):
 
 class _Node:
     pipe, is_revoked, needed_from_s = os.open(os.devnull, os.O_WRONLY), False, math.inf
+    gateway_ahead_s = None
+    label = ""
 
     def __init__(self, name, bench):
         self.name, self.folder, self._bench = name, Path(name), bench

@@ -10,10 +10,10 @@ import soundfile
 from playwright.async_api import async_playwright
 
 from micmesh import vital
-from micmesh.client import Client
 from micmesh.common import RATE_HZ, InputError
 from micmesh.proxy.programs import MICMESH
 from tests.field import hosts
+from tests.patience import PatientClient
 from tests.phones.bench import GIVE_UP_S, eventually
 from tests.proxy.chromium import CHROMIUM
 
@@ -68,7 +68,7 @@ async def host(disk, *options, **how):
         try:
             async with vital.alongside(it.read()):
                 it.token = (await it.link("token")).partition("=")[2]
-                it.owner = Client("http://127.0.0.1:8700", it.token)
+                it.owner = PatientClient("http://127.0.0.1:8700", it.token)
                 yield it
         finally:
             it.process.terminate()

@@ -45,7 +45,7 @@ class Room:
         for it in self.phones:
             it.device = self._table.add(it.name)
             node = SimpleNamespace(name=it.name, is_revoked=False, pipe=it.ends[1], needed_from_s=math.inf)
-            node.listening = lambda _: self.span
+            node.listening, node.label, node.gateway_ahead_s = lambda _: self.span, "", None
             it.device.seat(node)
 
     def close(self):
@@ -94,7 +94,20 @@ def room(tmp_path):
         yield it
 
 
+def served(phone, start_s, stop_s):
+    """Returns what its node has had of that time, less what the gateway is told to withhold."""
+    sound = phone.got.copy()
+    for span in phone.playout.notice.unproved:
+        sound[slice(*(max(round((at_s - BEGINS_S) * RATE_HZ), 0) for at_s in span))] = np.nan
+    return sound[round(start_s * RATE_HZ) : round(stop_s * RATE_HZ)]
+
+
 def assert_whole_and_in_time(phones, start_s, stop_s):
+    assert_saved_in_time(phones, start_s, stop_s)
+    assert not any(np.isnan(served(it, start_s, stop_s)).any() for it in phones)
+
+
+def assert_saved_in_time(phones, start_s, stop_s):
     for it in phones:
         assert not np.isnan(it.between(start_s, stop_s)).any()
         assert all(abs(it.lag(at_s) - it.lag(start_s)) < 0.01 * RATE_HZ for at_s in range(start_s, stop_s))
@@ -178,16 +191,52 @@ async def test_phones_whose_packets_take_40_ms_are_used(room):
     assert_whole_and_in_time(room.phones, 6, 9)
 
 
-@asynchronous
-async def test_talkers_who_take_turns_are_no_slips(room, monkeypatch):
+def let_two_take_turns(room):
     keys = {"nodes": 4, "talkers": 2, "size_m": [7, 5, 3], "rt60_s": 0.3, "at_once": 1.0}
     scene = Scene.load(render(parse({"seed": 3, "duration_s": 60, "room": [keys]}))["aspen"])
-    sounds, upsets = np.array([scene.mic(it, 0, 20 * RATE_HZ) for it in range(4)]), []
-    monkeypatch.setattr(Device, "upset", lambda it: upsets.append(it.number))
+    sounds = np.array([scene.mic(it, 0, 32 * RATE_HZ) for it in range(4)])
     for it in room.phones:
-        it.sound = 0.3 * sounds[it.seat] / np.abs(sounds).max()
+        it.sound = 0.3 * sounds[it.seat] / np.abs(sounds[:, : 20 * RATE_HZ]).max()
+        it.sound = it.sound.clip(-0.99, 0.99)
+
+
+@asynchronous
+async def test_talkers_who_take_turns_are_no_slips(room, monkeypatch):
+    upsets = []
+    monkeypatch.setattr(Device, "upset", lambda it: upsets.append(it.number))
+    let_two_take_turns(room)
     await room.run_until(20)
     assert not upsets
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@asynchronous
+async def test_nor_is_their_backlog_in_doubt_if_every_phone_brings_it(room, restarts):
+    let_two_take_turns(room)
+    await room.run_until(8)
+    await room.run_until(20, away=room.phones)
+    if restarts:
+        room.start_a_bridge()
+    await room.run_until(31)
+    assert not any(np.isnan(served(it, 7, 30)).any() for it in room.phones)
+
+
+@pytest.mark.parametrize("stallers", [1, 4])
+@asynchronous
+async def test_a_stall_that_loses_samples_in_an_outage_costs_only_those(room, stallers):
+    await room.run_until(5)
+    await room.run_until(10, away=room.phones)
+    senders = [it.sender for it in room.phones]
+    for it in room.phones[:stallers]:
+        it.sender = SimpleNamespace(capture=lambda *_: [], receive=lambda _: [])
+    await room.run_until(12, away=room.phones)
+    for it, sender in zip(room.phones, senders, strict=True):
+        it.sender = sender
+    await room.run_until(18, away=room.phones)
+    await room.run_until(30)
+    assert_saved_in_time(room.phones, 2, 9)
+    assert_saved_in_time(room.phones, 13, 29)
+    assert all(abs(it.lag(14) - it.lag(3)) < 0.01 * RATE_HZ for it in room.phones)
 
 
 @pytest.mark.parametrize(("sooner_s", "restarts"), [(0, False), (3, False), (0, True), (3, True)])
@@ -200,8 +249,23 @@ async def test_a_phone_that_was_carried_out_in_an_outage_gives_nothing_of_that(r
         room.start_a_bridge()
     await room.run_until(19, away=room.phones[1:])
     await room.run_until(28)
-    assert_whole_and_in_time(room.phones[1:], 2, 27)
-    assert np.isnan(absent.between(7, 28)).all()
+    assert_saved_in_time(room.phones[1:], 2, 27)
+    assert_whole_and_in_time(room.phones[1:], 2, 3)
+    assert_whole_and_in_time(room.phones[1:], 22, 27)
+    assert np.isnan(served(absent, 7, 28)).all()
+
+
+@pytest.mark.parametrize("leavers", [1, 3])
+@asynchronous
+async def test_echoes_that_the_bridge_has_had_time_to_learn_show_who_stayed(room, leavers):
+    outside = slice(13 * RATE_HZ, None)
+    for it in room.phones[:leavers]:
+        it.sound[outside] = Phone(it.seat, shape=carried).sound[outside]
+    await room.run_until(12)
+    await room.run_until(22, away=room.phones)
+    await room.run_until(30)
+    assert all(np.isnan(served(it, 13, 21)).all() for it in room.phones[:leavers])
+    (assert_whole_and_in_time if leavers == 1 else assert_saved_in_time)(room.phones[leavers:], 2, 20)
 
 
 @asynchronous
@@ -228,11 +292,13 @@ async def test_nor_do_two_that_left_together_and_come_back_first(room):
 
 
 @asynchronous
-async def test_a_phone_that_never_comes_back_costs_the_others_nothing_but_time(room):
+async def test_a_phone_that_never_comes_back_costs_the_others_no_sound(room):
     await room.run_until(5)
     await room.run_until(12, away=room.phones)
     await room.run_until(30, away=room.phones[:1])
-    assert_whole_and_in_time(room.phones[1:], 2, 29)
+    assert_saved_in_time(room.phones[1:], 2, 29)
+    assert_whole_and_in_time(room.phones[1:], 2, 3)
+    assert_whole_and_in_time(room.phones[1:], 14, 29)
 
 
 @asynchronous
@@ -244,11 +310,38 @@ async def test_the_only_phone_to_come_back_is_heard_from_then_on(room):
 
 
 @asynchronous
+async def test_and_its_backlog_is_saved_and_withheld(room):
+    await room.run_until(5)
+    await room.run_until(9, away=room.phones)
+    await room.run_until(24, away=room.phones[1:])
+    assert_saved_in_time(room.phones[:1], 2, 9)
+    assert np.isnan(served(room.phones[0], 5.2, 8)).all()
+
+
+@pytest.mark.parametrize(("restarts", "last_back_s"), [(False, 17), (True, 17), (False, 31)])
+@asynchronous
+async def test_most_phones_that_left_together_are_not_served(room, restarts, last_back_s):
+    for it in room.phones[:3]:
+        it.sound = Phone(it.seat, shape=carried).sound
+    await room.run_until(5.9)
+    await room.run_until(17, away=room.phones)
+    if restarts:
+        room.start_a_bridge()
+    await room.run_until(last_back_s, away=room.phones[3:])
+    await room.run_until(31.9)
+    assert all(np.isnan(served(it, 6, 17)).all() for it in room.phones[:3])
+    if last_back_s == 17 and not restarts:  # a new bridge cannot date a phone that shares no sound
+        assert_saved_in_time(room.phones[3:], 7, 16)
+
+
+@asynchronous
 async def test_half_of_the_phones_are_not_awaited_for_long(room):
     await room.run_until(5)
     await room.run_until(9, away=room.phones)
     await room.run_until(23, away=room.phones[:2])
-    assert_whole_and_in_time(room.phones[2:], 2, 22)
+    assert_saved_in_time(room.phones[2:], 2, 22)
+    assert_whole_and_in_time(room.phones[2:], 2, 3)
+    assert_whole_and_in_time(room.phones[2:], 11, 22)
 
 
 @asynchronous
@@ -258,10 +351,11 @@ async def test_a_new_bridge_does_not_wait_long_for_phones_that_had_left(room):
     await room.run_until(12, away=room.phones)
     room.start_a_bridge()
     await room.run_until(30, away=room.phones[:2])
-    assert_whole_and_in_time(room.phones[2:], 2, 29)
+    assert_saved_in_time(room.phones[2:], 2, 29)
+    assert_whole_and_in_time(room.phones[2:], 2, 6)
+    assert_whole_and_in_time(room.phones[2:], 14, 29)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="GP1: two phones bear each other out once the wait has ended")
 @asynchronous
 async def test_two_that_left_together_and_come_back_long_before_the_rest_give_nothing_of_that(room):
     for it in room.phones[:2]:
@@ -270,7 +364,7 @@ async def test_two_that_left_together_and_come_back_long_before_the_rest_give_no
     await room.run_until(12, away=room.phones)
     await room.run_until(26, away=room.phones[2:])
     await room.run_until(31)
-    assert all(np.isnan(it.between(6, 12)).all() for it in room.phones[:2])
+    assert all(np.isnan(served(it, 6, 12)).all() for it in room.phones[:2])
 
 
 @asynchronous
@@ -281,7 +375,9 @@ async def test_a_room_of_two_phones_that_come_back_far_apart_loses_nothing(room)
     await room.run_until(10, away=room.phones)
     await room.run_until(24, away=room.phones[1:])
     await room.run_until(31, away=room.phones[2:])
-    assert_whole_and_in_time(room.phones[:1], 2, 29)
+    assert_saved_in_time(room.phones[:1], 2, 29)
+    assert_whole_and_in_time(room.phones[:1], 2, 3)
+    assert_whole_and_in_time(room.phones[:1], 12, 29)
 
 
 @asynchronous

@@ -2,10 +2,12 @@
 
 from random import Random
 
+import numpy as np
 import pytest
 
 from micmesh.phones.receiver import Receiver
-from tests.phones.test_protocol import Pair
+from micmesh.phones.sender import Sender
+from tests.phones.test_protocol import BLOCK, RATE_HZ, Pair
 
 
 def played(*spells):
@@ -67,26 +69,52 @@ def test_a_freeze_in_an_outage_loses_nothing():
     assert {*pair.taken} >= {*range(100, 1400)}
 
 
-def taken_around_a_freeze_that_drops_samples():
+def around_a_freeze_that_drops_samples(buffered=0):
+    """The microphone keeps the first `buffered` ticks of the freeze, and gives them after it."""
     (pair := Pair()).play(300, True)
     pair.loss = 1
     pair.play(200, True)
     pair.play(200, True, is_frozen=True)
+    for tick in range(501, 501 + buffered):
+        pair.sender.capture(np.full(BLOCK, tick, "<i2").tobytes(), 7.01)
     pair.captured = pair.tick
     pair.play(200, True)
     pair.loss = 0
     pair.play(600, True)
-    return {*pair.taken}
+    return pair
 
 
-def test_one_that_drops_samples_sends_none_that_its_count_would_misdate():
-    taken = taken_around_a_freeze_that_drops_samples()
-    assert taken >= {*range(705, 1400)} and taken.isdisjoint(range(305, 500))
+@pytest.mark.parametrize("buffered", [0, 50])
+def test_one_that_drops_samples_sends_none_that_its_count_would_misdate(buffered):
+    pair = around_a_freeze_that_drops_samples(buffered)
+    numbers = [number for piece in pair.pieces for number in range(*piece, BLOCK)]
+    assert {*pair.taken} >= {*range(705, 1400)}
+    assert all(abs(number / BLOCK + 1 - tick) <= 1 for number, tick in zip(numbers, pair.taken, strict=True))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="ED3: a device that drops samples in a stall gives up its backlog")
 def test_nor_does_that_lose_what_came_before_it():
-    assert taken_around_a_freeze_that_drops_samples() >= {*range(100, 500)}
+    assert {*around_a_freeze_that_drops_samples().taken} >= {*range(100, 500)}
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="ED3: a backlog is only in the page's memory")
+def test_nor_does_a_reload():
+    (pair := Pair()).play(300, True)
+    pair.loss = 1
+    pair.play(200, True)
+    pair.loss, pair.sender = 0, Sender(7, RATE_HZ)
+    pair.play(600, True)
+    assert {*pair.taken} >= {*range(100, 500)}
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_nor_do_any_such_freezes_get_a_mute_sent(seed):
+    pair, random = Pair(seed, delays=(1, 1, 2, 30), replays=0.1), Random(seed)
+    for _ in range(60):
+        pair.loss, is_frozen = random.choice([0, 0, 0.1, 1]), random.random() < 0.3
+        pair.play(random.choice([40, 60, 200]), random.random() < 0.6, is_frozen)
+        pair.captured = pair.tick
+        pair.play(40, pair.since_s is not None)
+    assert len(pair.sent) > 1000 and pair.muted.isdisjoint(pair.sent)
 
 
 @pytest.mark.parametrize("has_closed", [False, True])

@@ -103,3 +103,27 @@ async def test_a_microphone_on_the_second_channel_is_heard(tmp_path, script):
         await phone.shows("listening")
         await it.hears(token := await phone.page.evaluate("localStorage.token"), 50)
         assert max(piece.std() for piece in it.of(token).values()) > 2000
+
+
+WITH_EARBUDS = """if (navigator.mediaDevices) {
+Object.defineProperty(navigator, "maxTouchPoints", { value: %d });
+const named = { ears: "My <b>AirPods</b>", own: "Микрофон iPhone" }, inner = navigator.mediaDevices.getUserMedia;
+navigator.mediaDevices.enumerateDevices = async () =>
+  Object.entries(named).map(([deviceId, label]) => ({ kind: "audioinput", deviceId, label }));
+navigator.mediaDevices.getUserMedia = async ({ audio: { deviceId, ...rest } }) => {
+  const stream = await inner({ audio: rest }), label = named[deviceId?.exact ?? "ears"];
+  Object.defineProperty(stream.getAudioTracks()[0], "label", { value: label });
+  return stream;
+}
+}"""
+
+
+@pytest.mark.parametrize(("touch_points", "name"), [(5, "Микрофон iPhone"), (0, "My <b>AirPods</b>")])
+@asynchronous
+async def test_the_page_prefers_its_own_microphone_and_names_the_one_in_use(tmp_path, touch_points, name):
+    """A Mac has no touch screen, and the iPhone that it lists is not its own."""
+    async with bench(tmp_path) as it, browsers(tmp_path) as start:
+        phone = await start((await it.operate("GET"))["link"]["url"], WITH_EARBUDS % touch_points)
+        await phone.press("Lend my microphone")
+        await phone.shows("listening")
+        assert await phone.page.locator("#microphone").inner_text() == f"Microphone: {name}"

@@ -54,6 +54,9 @@ class Recorded(Sender):
             if random.random() < 0.15:
                 pair.receiver = Receiver(Random(random.random()))
             pair.play(random.choice([60, 200, 400]), random.random() < 0.7, random.random() < 0.1)
+            if random.random() < 0.2:  # a stall that loses all but a few samples
+                pair.play(random.choice([40, 300]), pair.since_s is not None, is_frozen=True)
+                pair.captured = pair.tick - random.choice([0, 15])
         assert sum(it[1] == ord("S") for it in self.sent) > 500
 
     def capture(self, pcm, now_s):

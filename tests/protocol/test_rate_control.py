@@ -14,6 +14,8 @@ from micmesh.protocol.rate_control import BITRATE_PROFILES, RateController
 from micmesh.protocol.send_schedule import by_rank, signal_offsets_s
 from micmesh.protocol.standing_delay import StandingDelay
 
+pytestmark = pytest.mark.virtual
+
 PLAN = Plan(1, 0, 99, tuple(Group(stream, 0, (stream, 10 + stream, 20 + stream), stream) for stream in range(8)))
 
 
@@ -261,6 +263,7 @@ def test_a_room_that_is_split_with_a_gateway_on_each_side_has_no_more_senders_th
     with StubbedRoom(nodes=40, talkers=3, standby_gateway=True) as room:
         room.run(3)
         room.strike(do="kill", target="archive", count=3, for_s=8)
+        room.world.wire.follows_the_radio = True
         room.strike(do="partition", target="any", count=18, with_gateway=True, for_s=8)
         room.run(6)
         slot = int(room.gateway._context.time.room_s(room.now) / SLOT_S)
@@ -270,5 +273,5 @@ def test_a_room_that_is_split_with_a_gateway_on_each_side_has_no_more_senders_th
 @pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="L12: after ten minutes, each side fills its seats")
 def test_so_has_one_whose_silent_nodes_count_no_more(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("micmesh.gateway.leader.NODES_COUNT_S", 1)
+    monkeypatch.setattr("micmesh.gateway.announcing.progress.NODES_COUNT_S", 1)
     test_a_room_that_is_split_with_a_gateway_on_each_side_has_no_more_senders_than_fit_the_channel(True, monkeypatch)

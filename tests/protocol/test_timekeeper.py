@@ -21,6 +21,8 @@ from micmesh.protocol.timesync.master import Claim
 from tests.protocol.bare_link import BareLink
 from tests.protocol.clock_room import READING_S, ClockRoom
 
+pytestmark = pytest.mark.virtual
+
 NODES = list(range(8))
 
 

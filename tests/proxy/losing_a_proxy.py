@@ -32,6 +32,7 @@ from micmesh.lab.realtime.placement import on_one_machine
 from micmesh.lab.scenario import Scenario
 from micmesh.proxy.programs import MICMESH
 from tests.lab.tiny_runs import launched, log, manifest, wait_for_line, write_scenario
+from tests.patience import PatientClient
 
 SECRET = "the secret of a venue with two proxies"
 MEETING = "rooms", "aspen", "meetings", "latest"
@@ -41,7 +42,7 @@ LISTENERS = 12
 def lose_a_proxy(folder: Path, *, freezes: bool) -> dict[str, float]:
     """Fails if anything is lost. Returns the seconds from the loss until each service had gone on."""
     machines = [f"127.0.0.1:{on_one_machine(Scenario(), None).here.door_port}" for _ in range(2)]
-    words = [write_scenario(folder, "duration_s = 45"), "--machines", ",".join(machines), "--proxies-on", "1,0"]
+    words = [write_scenario(folder, "duration_s = 100"), "--machines", ",".join(machines), "--proxies-on", "1,0"]
     words += ["--rooms-on", "0", "--archive-on", "0,0,0"]
     parts = [[*words, "--machine", it, "--out", folder / it] for it in "01"]
     with patch.dict(os.environ, MICMESH_TOKEN=SECRET), launched(*parts[0]) as lab, launched(*parts[1]) as doomed:
@@ -83,7 +84,7 @@ class _Story:
     def __init__(self, first: str, second: str, folder: Path) -> None:
         self._first, self._second, self._folder = first, second, folder
         self._both = f"{first},{second}"
-        self._owner = Client(self._both, SECRET)
+        self._owner = PatientClient(self._both, SECRET)
         self._frames = [[] for _ in range(LISTENERS)]
         self._struck_at = float("inf")
         self._working = set()
@@ -100,7 +101,7 @@ class _Story:
             code = (await owner.request("POST", *MEETING, "invitation"))["code"]
             await owner.request("PATCH", *MEETING, "talkers", "1", body={"name": "Ada"})
             await owner.request("DELETE", "tokens", links[1]["id"])
-            chair = Client(self._both, links[0]["token"])
+            chair = PatientClient(self._both, links[0]["token"])
             await chair.rooms()
 
             strike()
@@ -118,7 +119,7 @@ class _Story:
 
             stack.enter_context(replace())
             for url in (self._second, self._first):
-                meeting = await self._until_served(staff := Client(url, links[0]["token"]))
+                meeting = await self._until_served(staff := PatientClient(url, links[0]["token"]))
                 assert (meeting["state"], meeting["talkers"]["1"]["name"]) == ("muted", "Ada")
                 assert (await staff.request("GET", *MEETING, "invitation"))["code"] == code
                 assert [it["sub"] for it in (await Client(url, SECRET).request("GET", "tokens"))["tokens"]] == ["A"]

@@ -9,7 +9,7 @@ from micmesh.client.asr.engine import NoAnswerError, Reading
 from micmesh.client.asr.passes import Passes
 from micmesh.common import RATE_HZ, Samples
 from micmesh.proxy import programs
-from micmesh.proxy.captions import captioning
+from micmesh.proxy.captions import board, captioning
 from micmesh.proxy.transcripts.lines import Line
 
 _SCRIPT = """import json, time
@@ -32,6 +32,7 @@ def script_captions(
     script = _SCRIPT.format(captions=list(captions), every_s=every_s)
     monkeypatch.setattr(programs, "MICMESH", [sys.executable, "-c", script])
     monkeypatch.setattr(captioning, "TICK_S", 0.05)
+    monkeypatch.setattr(board, "_DRAFT_TICKS", 1000)  # a draft lasts 50 s, as with the usual ticks
 
 
 class Away:

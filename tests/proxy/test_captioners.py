@@ -20,6 +20,7 @@ from micmesh.proxy.captions.captioner import Worker
 from micmesh.proxy.captions.live import LiveCaptions
 from micmesh.proxy.captions.peers import Notice, Rank
 from tests.gateway.scripted_room import free_access, live_room, proxy, venue
+from tests.patience import PatientClient
 from tests.ports import reserved_port
 from tests.proxy.recognisers import script_captions
 from tests.proxy.talking_venue import PHRASE_S, RECOGNISER, SECRET, Screen, eventually, hall, servers
@@ -119,7 +120,7 @@ def test_no_line_is_lost_or_doubled_as_a_captioner_then_a_proxy_then_the_last_ca
     async def story():
         async with hall.running():
             await eventually(all_have_met)
-            await hall.open(Client(urls, SECRET))
+            await hall.open(PatientClient(urls, SECRET))
             leader = await eventually(the_one_leader)
             (survivor,) = {*urls} - {leader}
             began_at, screen = hall.room.now, Screen(hall.name, survivor)
@@ -139,7 +140,7 @@ def test_no_line_is_lost_or_doubled_as_a_captioner_then_a_proxy_then_the_last_ca
                 shown = [(start, text) for _, start, text in screen.lines]
             hall.room.end("701")
             await hall.wait(8)
-            await hall.close(client := Client(survivor, SECRET))
+            await hall.close(client := PatientClient(survivor, SECRET))
             stored = [(it["start"], it["text"]) for it in await hall.transcript(client)]
         assert len(stored) >= len(shown) > 3
         for lines in (shown, stored[: len(shown)]):

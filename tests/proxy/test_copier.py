@@ -14,6 +14,7 @@ import pytest
 
 from micmesh.client import Client
 from micmesh.events import from_message
+from micmesh.proxy.copier.process import Copier
 from micmesh.proxy.copier.transport import CopiedTransport
 from micmesh.proxy.meetings.archivist_api import ArchivistApi
 from micmesh.proxy.meetings.venue import WORD_LASTS_S
@@ -152,6 +153,32 @@ def test_the_copier_of_a_proxy_that_hangs_lets_its_listeners_go(tmp_path):
                     pass
             assert listener.close_code == aiohttp.WSCloseCode.ABNORMAL_CLOSURE
 
+    asyncio.run(asyncio.wait_for(story(), 120))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("has_tls", [False, True])
+def test_a_large_venues_listeners_are_shared_among_several_copiers(has_tls, tmp_path, monkeypatch):
+    async def story():
+        (room := ScriptedRoom()).begin("1")
+        inner = free_access()
+        outer = replace(free_access(), tls_cert=self_signed(tmp_path / "venue.pem") if has_tls else None)
+        tls = ssl.create_default_context(cafile=outer.tls_cert) if has_tls else True
+        async with room.serving(inner), proxy({"aspen": inner.url}, outer), aiohttp.ClientSession(outer.url) as session:
+            while len(copiers) < 2 or not all(it.is_up.is_set() and not it.connections for it in copiers):
+                await asyncio.sleep(0.01)
+            listeners = [await session.ws_connect(LIVE, ssl=tls) for _ in range(4)]
+            await until_connected(room, clients=4)
+            room.advance(1)
+            for listener in listeners:
+                while (await listener.receive()).type is aiohttp.WSMsgType.TEXT:
+                    pass
+                assert not listener.closed
+            assert [it.connections for it in copiers] == [4, 4]
+
+    copiers, run = [], Copier.run
+    monkeypatch.setattr(Copier, "run", lambda copier: copiers.append(copier) or run(copier))
+    monkeypatch.setattr("micmesh.proxy.copier.pool._ROOMS_EACH", 0.5)
     asyncio.run(asyncio.wait_for(story(), 120))
 
 

@@ -20,6 +20,8 @@ from tests.proxy.earlier import Meeting, kept_on_disk
 from tests.proxy.knowledge import blindly
 from tests.proxy.virtual_venue import DAY_S, HOUR_S, ROOM, YEAR_S, VirtualVenue
 
+pytestmark = pytest.mark.virtual
+
 MINUTES_10 = 600 / DAY_S  # as a retention
 
 

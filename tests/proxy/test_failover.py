@@ -19,7 +19,7 @@ from micmesh.proxy.captions.attendee_process import AttendeeProcess
 from micmesh.proxy.server import Venue
 from micmesh.web.server import http_protocol
 from tests.cable import cable
-from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
+from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_connected
 from tests.ports import listening, reserved_port
 from tests.proxy.chromium import browser, needs_chromium, until
 from tests.proxy.knowledge import with_an_archive
@@ -275,6 +275,29 @@ def test_open_pages_move_on_to_the_other_proxy(fault, monkeypatch):
             print(f"muted after {time.monotonic() - lost_at_s:.1f} s")
 
     script_captions(monkeypatch, [("1", "from the first", True)])
+    asyncio.run(story())
+
+
+@pytest.mark.slow
+@needs_chromium
+@with_an_archive
+def test_a_page_takes_each_frame_once_and_misses_none_when_a_proxy_freezes():
+    reading = """import('/page/api.js').then(({ followFrames }) => {
+      window.seqs = [];
+      followFrames('rooms/aspen/live', (frame) => seqs.push(frame.seq), () => false);  // so it never notices
+    })"""
+
+    async def story():
+        async with two_proxies() as site, browser() as page:
+            await page.goto(f"{site.urls[0]}/meetings#token={SECRET}")
+            await page.evaluate(reading)
+            await until_connected(site.room, clients=2)
+            await until(page, "seqs.length > 20")
+            site.front[0].freeze()
+            await until(page, f"seqs.length > {await page.evaluate('seqs.length') + 20}")
+            seqs = await page.evaluate("seqs")
+            assert seqs == [*range(seqs[0], seqs[0] + len(seqs))]
+
     asyncio.run(story())
 
 

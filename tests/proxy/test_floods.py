@@ -36,7 +36,7 @@ from micmesh.web.access import Access
 from micmesh.web.connections import file_limit
 from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
-from tests.ports import reserved_port
+from tests.ports import reserved_radio_port
 from tests.proxy.knowledge import with_an_archive
 from tests.proxy.test_access import SECRET, token
 
@@ -58,7 +58,7 @@ def real_gateway(folder: Path) -> Iterator[Access]:
     """It may open 1,024 files, and cannot raise that limit."""
     access = free_access(SECRET)
     words = ["gateway", "aspen", "--archive", "nats://127.0.0.1:1", "--key", folder / "key", "--port", access.port]
-    words += ["--interface", "lo", "--radio-port", reserved_port()]
+    words += ["--interface", "lo", "--radio-port", reserved_radio_port()]
     with subprocess.Popen(
         [sys.executable, "-m", "micmesh", *map(str, words)],
         env=os.environ | {"MICMESH_TOKEN": SECRET},

@@ -9,6 +9,8 @@ from micmesh.proxy.meetings.hidden import hidden_in
 from tests.proxy.recognisers import spoken
 from tests.proxy.virtual_venue import VirtualVenue
 
+pytestmark = pytest.mark.virtual
+
 
 @pytest.mark.slow
 @pytest.mark.parametrize("is_replaced", [False, True])

@@ -161,6 +161,18 @@ def test_a_proxy_that_restarts_does_not_follow_a_gateway_that_goes_on_behind_a_l
     uvloop.run(story())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T11: nothing in reach knows of the successor")
+def test_a_proxy_that_has_lost_its_file_does_not_follow_a_gateway_behind_a_lost_successor() -> None:
+    async def story() -> int | None:
+        async with (pair := _Pair(5, 6)).followed():
+            pair.terms[1] = None
+        async with pair.followed(at_first=None) as gateways:
+            await until(lambda: gateways.terms("aspen") == (5, -1))
+            return gateways.leader("aspen")
+
+    assert uvloop.run(story()) != 0
+
+
 @pytest.mark.parametrize("other", ["refuses", "is silent"])
 def test_a_gateway_is_told_that_the_other_is_down_only_if_that_ones_machine_refuses_connections(other: str) -> None:
     told = list[bool]()

@@ -181,7 +181,7 @@ def test_what_another_gateway_saves_after_a_confirmed_close_is_not_served_though
 def test_what_is_saved_while_a_mute_is_on_its_way_is_erased_however_short_that_is(
     archive: Archive, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("micmesh.proxy.routing.gateways._ANSWER_WITHIN", aiohttp.ClientTimeout(total=30))
+    monkeypatch.setattr("micmesh.proxy.routing.gateways.ANSWER_WITHIN_S", 30)
 
     async def story() -> None:
         async with meeting_behind_a_cable(room := live_room()) as (client, link):

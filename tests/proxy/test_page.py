@@ -38,7 +38,7 @@ async def sound(room: ScriptedRoom) -> None:
     """Two talkers, whose clean tones peak at 0.05, and six nodes. Node 1's own signal peaks at 0.2."""
     plan = Plan(7, 0, 0, (Group(1, 0, (1, 3), 1), Group(2, 0, (2, 4), 2)))
     census = NodeStatusReport(
-        tuple(NodeHealth(node, node != 5, False, 10 * node, 30 * node - 75, 0) for node in range(6)), 1500
+        tuple(NodeHealth(node, node != 5, None, 10 * node, 30 * node - 75, 0) for node in range(6)), 1500
     )
     raw = codec.encode((0.2 * np.sin(np.arange(1024) * np.pi / 16)).astype(np.float32), 1e-4)
     room.begin("1")

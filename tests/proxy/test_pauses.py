@@ -16,6 +16,8 @@ from tests.proxy.knowledge import blindly
 from tests.proxy.recognisers import spoken
 from tests.proxy.virtual_venue import ROOM, VirtualVenue
 
+pytestmark = pytest.mark.virtual
+
 
 @pytest.fixture
 def venue(tmp_path: Path) -> VirtualVenue:
@@ -160,6 +162,29 @@ def test_clients_hear_no_more_than_half_a_second_of_a_missed_mute(venue: Virtual
         with patch.object(Gateways, "cut_clients", lambda *_: cut_s.append(venue.elapsed_s)):
             await venue.switch("mute")
         assert cut_s[0] - asked_s < 0.5
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("request_s", [0.3, 0.7])
+def test_a_close_that_waits_for_a_slow_gateway_holds_from_when_it_was_asked(
+    venue: VirtualVenue, request_s: float
+) -> None:
+    async def story() -> None:
+        await begin(venue)
+        meeting, venue.request_s = venue.orders.current.id, request_s
+        closing = asyncio.create_task(venue.switch("close"))
+        await asyncio.sleep(0.2)
+        venue.room.now = venue.room.clock()
+        venue.room.begin(venue.id_of("702"))
+        venue.room.advance(2)  # captured 0.08 and 0.15 s after the request
+        assert await closing == 200
+        venue.room.end("702")
+        venue.request_s = 0.002
+        venue.room.store()
+        await asyncio.sleep(15)
+        assert venue.served == {"701"} and not venue.frames_of("702")
+        assert not venue.doubts(meeting)
 
     venue.play(story)
 

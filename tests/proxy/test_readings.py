@@ -125,9 +125,6 @@ def test_a_second_run_gives_unjudged_words_of_another_stream_only_if_the_first_h
     assert all(it.captured_at in read_of(it.stream, script.read) for it in frames)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="TR16: an earlier line claims its sound only once its frames have come"
-)
 def test_nor_does_it_if_the_other_stream_comes_first():
     frames, script = fetched_in_turn(0.6 * voice(6), voice(3)), script_of()
     before = read_into(script, [it for it in frames if it.stream == "1"], Passes.of(lambda _: "first"))
@@ -138,6 +135,31 @@ def test_nor_does_it_if_the_other_stream_comes_first():
         captioner.receive(frame)
     captioner.close()
     assert before and not any(it.text for it in captioner.finals(passes) if isinstance(it, Caption))
+
+
+@pytest.mark.parametrize("is_another_persons", [False, True])
+def test_what_it_has_postponed_is_read_later_and_gives_words_only_if_they_are_new(is_another_persons):
+    frames, script = fetched_in_turn(0.6 * voice(6), voice(3, from_s=21 * is_another_persons)), script_of()
+    before = read_into(script, [it for it in frames if it.stream == "1"], Passes.of(lambda _: "first"))
+    second = Passes.of(lambda it: "second" * (len(it) > 0))
+    assert read_into(script, [it for it in frames if it.stream == "2"], second) == before
+    after = read_into(script, sorted(frames, key=lambda it: it.captured_at), second)
+    assert sorted(after) == before + ["second"] * is_another_persons
+
+
+@pytest.mark.parametrize("is_another_persons", [False, True])
+def test_of_two_runs_at_once_the_later_ones_unjudged_line_is_read_again_beside_the_others(is_another_persons):
+    frames = fetched_in_turn(0.6 * voice(6), voice(3, from_s=21 * is_another_persons))
+    script, other = script_of(), script_of()
+    before = read_into(script, [it for it in frames if it.stream == "1"], Passes.of(lambda _: "first"))
+    second = Passes.of(lambda it: "second" * (len(it) > 0))
+    assert read_into(other, [it for it in frames if it.stream == "2"], second) == ["second"]
+    script.add(map(other.text_of, other.heard))
+    assert sorted(it.text for it in script.lines) == [*before, "second"], "its sound may never be read again"
+    after = read_into(script, sorted(frames, key=lambda it: it.captured_at), second)
+    assert sorted(after) == before + ["second"] * is_another_persons
+    assert not any(it.provisional for it in script.lines)
+    assert all(it.captured_at in read_of(it.stream, script.read) for it in frames)
 
 
 def away(_):

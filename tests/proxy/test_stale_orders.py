@@ -9,6 +9,8 @@ from tests.proxy.knowledge import blindly
 from tests.proxy.two_proxies import SecondProxy, labelled, listens
 from tests.proxy.virtual_venue import VirtualVenue
 
+pytestmark = pytest.mark.virtual
+
 # Both openings have one rank, so their labels decide which is the latest.
 LABELS = ["l0", "lz"]
 

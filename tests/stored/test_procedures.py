@@ -98,16 +98,39 @@ def test_a_venue_is_restored_from_its_gateways_key_and_its_store(venue):
     assert_whole(venue)
 
 
+def restore_with_the_store_out_of_reach(venue):
+    """Starts the archive and the gateway on new disks. Returns a token from before."""
+    token = venue.command("token", "owner", "*", "--who", "Ada").stdout.strip()
+    for name in *SERVERS, f"{GATEWAY}/{ASPEN}.journal", "proxy":
+        shutil.rmtree(venue.folder / name)
+    venue.change_secrets(**S3_SECRETS)
+    venue.start_the_archive("--store", f"http://127.0.0.1:{reserved_port()}/backup")
+    venue.start_a_gateway(ASPEN, GATEWAY)
+    return token
+
+
 def test_a_restored_venue_takes_no_old_token_while_its_store_is_out_of_reach(tmp_path):
     with unpacked(tmp_path) as venue:
-        token = venue.command("token", "owner", "*", "--who", "Ada").stdout.strip()
-        for name in *SERVERS, f"{GATEWAY}/{ASPEN}.journal", "proxy":
-            shutil.rmtree(venue.folder / name)
-        venue.change_secrets(**S3_SECRETS)
-        venue.start_the_archive("--store", f"http://127.0.0.1:{reserved_port()}/backup")
-        venue.start_a_gateway(ASPEN, GATEWAY)
+        token = restore_with_the_store_out_of_reach(venue)
         venue.start_the_proxy()
         for _ in range(10):
+            assert venue.call("GET", "meetings", token=token)[0] == 503
+
+
+def test_a_restored_venue_takes_no_old_token_on_the_word_of_a_gateway_that_has_read_only_the_new_servers(tmp_path):
+    with unpacked(tmp_path) as venue:
+        token = restore_with_the_store_out_of_reach(venue)
+        where = {"token": venue.secrets_of(ASPEN)["MICMESH_TOKEN"], "at": GATEWAY}
+
+        def has_read_the_archive():
+            report = venue.ask("GET", f"rooms/{ASPEN}/listening", **where)
+            return report["term"] and report["behind_from"] != 0
+
+        venue.archive = ",".join(f"nats://127.0.0.1:{reserved_port()}" for _ in SERVERS)  # the proxy reaches none
+        venue.start_the_nodes(ASPEN)
+        venue.start_the_proxy()
+        until("the gateway to read the archive", has_read_the_archive)
+        for _ in range(3):
             assert venue.call("GET", "meetings", token=token)[0] == 503
 
 

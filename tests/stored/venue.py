@@ -8,6 +8,7 @@ import hashlib
 import json
 import multiprocessing
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -15,6 +16,7 @@ import sys
 import tempfile
 import threading
 import time
+import uuid
 from collections import defaultdict
 from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
@@ -28,7 +30,7 @@ from micmesh.client import Client
 from micmesh.devices.keys import read_identity
 from micmesh.events import Frame, Saved
 from micmesh.protocol.security.identity import fingerprint
-from tests.ports import reserved_port
+from tests.ports import reserved_port, reserved_radio_port
 from tests.stored import sound
 
 ASPEN, BIRCH, CEDAR = "aspen", "birch", "cedar"  # under the proxy; with no proxy; a lab run's copy
@@ -88,6 +90,7 @@ class Venue(ExitStack):
         super().__init__()
         self.folder, self.logs, self.processes = folder, logs, {}
         self.ports = defaultdict(reserved_port)  # by process
+        self._radio_ports = defaultdict(reserved_radio_port)  # by room
         self.archive = ",".join(f"nats://127.0.0.1:{self.ports[it]}" for it in SERVERS)
         self._talker = multiprocessing.get_context("fork").Value("i", sound.NOBODY, lock=False)
         secrets = {"MICMESH_TOKEN": SECRET, "MICMESH_ARCHIVE_TOKEN": ARCHIVE_SECRET}
@@ -192,11 +195,12 @@ class Venue(ExitStack):
     def url(self, name):
         return f"http://127.0.0.1:{self.ports[name]}"
 
-    def call(self, method, path, body=None, token=None, at="proxy"):
+    def call(self, method, path, body=None, token=None, at="proxy", key=None):
         """The status, and the answer, which is parsed if it is JSON."""
         data = None if body is None else json.dumps(body).encode()
         token = self._environment["MICMESH_TOKEN"] if token is None else token
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        headers |= {"Idempotency-Key": key} if key else {}
         request = Request(f"{self.url(at)}/v1/{path}", data, headers, method=method)
         try:
             answer = build_opener(ProxyHandler({})).open(request, timeout=120)
@@ -207,8 +211,14 @@ class Venue(ExitStack):
             return answer.status, json.loads(content) if "json" in answer.headers.get("Content-Type", "") else content
 
     def ask(self, method, path, *more, **named):
-        """Raises OSError if it is refused."""
-        status, answer = self.call(method, path, *more, **named)
+        """Raises OSError if it is refused. As `tests.patience.PatientClient`, it first waits for a silent server."""
+        give_up_at_s, key = time.monotonic() + 30, uuid.uuid4().hex
+        while True:
+            status, answer = self.call(method, path, *more, key=key, **named)
+            is_passing = status == 503 and re.search("does not answer|try again", str(answer))
+            if not is_passing or time.monotonic() > give_up_at_s:
+                break
+            time.sleep(0.3)
         if status >= 300:
             raise OSError(f"{method} {path}: {status} {answer}")
         return answer
@@ -239,7 +249,7 @@ class Venue(ExitStack):
         return self.enter_context(Listener(Client(self.url(at), token).events(room, from_start=from_start)))
 
     def _radio(self, room):
-        return "--interface", "lo", "--radio-port", self.ports[f"the radio of {room}"]
+        return "--interface", "lo", "--radio-port", self._radio_ports[room]
 
     def _launch(self, name, *words, secrets=()):
         line, environment = [sys.executable, "-m", "micmesh", *map(str, words)], self._environment | dict(secrets)

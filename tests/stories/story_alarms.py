@@ -12,7 +12,7 @@ from tests.stories.hall import Hall
 pytestmark = needs_machines
 
 _RAISED_S, _CLEARED_S = 20, 60  # the documents give no figures
-_OF_A_BUSY_HOST = {"processors_short", "frames_late", "frames_degraded"}
+_OF_A_BUSY_HOST = {"processors_short", "woken_late", "frames_late", "frames_degraded"}
 
 
 async def all_say(hall: Hall, alarms: set[str]) -> bool:

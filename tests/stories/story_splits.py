@@ -8,7 +8,7 @@ import pytest
 from tests.field.judge import broken
 from tests.field.machines import needs_machines
 from tests.field.site import ARCHIVE, tell
-from tests.field.test_site_mutes import mute_and_unmute_in_a_split
+from tests.field.test_site_mutes import mute_and_unmute_in_a_split, start_on_the_larger_side
 from tests.field.test_site_splits import cut_the_power_of_the_side_that_took_over
 from tests.stories.hall import IN_ROOM, Hall
 
@@ -72,7 +72,7 @@ def test_in_a_split_a_node_is_revoked_and_one_meeting_follows_another(tmp_path: 
         await sleep(6)
         await hall.order("close")
         await sleep(8)
-        await hall.order("open")
+        await start_on_the_larger_side(hall, "open", old, new)
         await sleep(10)
         hall.heal()
         await sleep(25)

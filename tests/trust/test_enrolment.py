@@ -164,7 +164,12 @@ def test_a_revoked_node_stays_out_when_an_old_roster_is_changed_while_the_nodes_
     assert stays.seat and hears(aspen._keys, *stays.seat) and not hears(thief, GATEWAY_ID, aspen._keys)
 
 
-@pytest.mark.parametrize("archive", ["on", "late"])
+_UNKNOWN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="N161: nothing that is on knows of the revocation"
+)
+
+
+@pytest.mark.parametrize("archive", ["on", "late", pytest.param("off", marks=_UNKNOWN)])
 def test_a_revoked_node_hears_no_new_one_while_every_node_that_saw_the_revocation_is_off(archive: str) -> None:
     def exchange(gateway: Registrar) -> None:
         at_once(archived_roster.exchange(gateway, replica, lambda: venue.now_s))

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from dataclasses import replace
 from pathlib import Path
 from random import Random
 
@@ -27,6 +28,7 @@ from micmesh.protocol.station import Arrival, Send, Tune
 from micmesh.web.alarms import Alarms
 from micmesh.web.server import http_protocol, json_response
 from tests.cable import cable
+from tests.gateway.certificate import self_signed
 from tests.gateway.scripted_room import free_access, proxy
 from tests.gateway.staff import no_orders
 from tests.ports import listening
@@ -42,6 +44,7 @@ from tests.proxy.chromium import (
 from tests.trust.test_enrolment import name_of
 
 pytestmark = needs_chromium
+SECRET = "the secret of a venue with two rooms"
 BATTERIES = {"lectern": 81, "table-1": 9, "table-2": None}
 
 
@@ -73,8 +76,8 @@ class Site:
         self.rooms: dict[str, str | None] = {}
 
     @asynccontextmanager
-    async def gateway(self, room: str) -> AsyncIterator[str]:
-        identity, access = Identity(room.encode()), free_access()
+    async def gateway(self, room: str, secret: str | None = None) -> AsyncIterator[str]:
+        identity, access = Identity(room.encode()), free_access(secret)
         keys = Keyring(identity, Roster(room, identity.public_key, 0, b""))
         monitor = self.monitors[room] = Monitor(
             room, Link(GATEWAY_ID, keys, Random(0)), Recent(room, no_orders()), Alarms()
@@ -85,7 +88,7 @@ class Site:
         async def status(_: web.Request) -> web.StreamResponse:
             return json_response(monitor.status(time.time()))
 
-        routes = [*api.routes(), web.get(f"/v1/rooms/{room}/status", status)]
+        routes = [*api.routes(), web.get("/v1/rooms/{room}/status", status)]
         async with api.enrolling(), http_protocol(routes, access) as protocol, listening(protocol, access):
             yield access.url
 
@@ -156,6 +159,29 @@ def test_a_technician_approves_finds_moves_and_revokes_nodes(tmp_path: Path, mon
     asyncio.run(story())
     kept = verified(RosterFile(tmp_path / "aspen.key").signed)
     assert kept and [member.name for member in kept.members] == ["lectern"]
+
+
+@pytest.mark.slow
+def test_so_do_they_under_tls_where_the_gateways_have_the_venues_own_secret(tmp_path, monkeypatch):
+    """As in `micmesh run` with a token. The proxy offers each gateway only its room's secret."""
+    monkeypatch.setattr(fleet, "HELLO_EVERY_S", 0)
+
+    async def story():
+        site, access = Site(tmp_path), replace(free_access(SECRET), tls_cert=self_signed(tmp_path / "venue.pem"))
+        async with (
+            site.gateway("aspen", SECRET) as aspen,
+            site.gateway("birch", SECRET) as birch,
+            proxy({"aspen": aspen, "birch": birch}, access),
+            browser() as first,
+        ):
+            page = await (await first.context.browser.new_context(ignore_https_errors=True)).new_page()
+            await page.goto(f"{access.url}/#token={SECRET}")
+            await until(page, "localStorage.token")
+            nodes = asyncio.gather(*map(site.node, BATTERIES))
+            await visit(page, access.url, site)
+            nodes.cancel()
+
+    asyncio.run(story())
 
 
 def test_a_stranger_who_waits_is_not_approved_with_the_others(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -1,4 +1,4 @@
-"""A station of another release is named, and is neither heard nor counted as muted."""
+"""A station that is over one version away is named, and is neither heard nor counted as muted."""
 
 from random import Random
 
@@ -14,6 +14,8 @@ from micmesh.web.alarms import Alarm
 from tests.gateway.staff import listening_from_boot
 from tests.protocol.bare_link import keys_of
 from tests.trust.watched_room import WatchedRoom
+
+pytestmark = pytest.mark.virtual
 
 # Release 0.3.1 sealed it: node 1's confirmation of a mute.
 OLD_DATAGRAM = bytes.fromhex("040191b7582265b1f500000001006227915c8372f67e23adb084ba944b27602a04d4531970")
@@ -33,7 +35,7 @@ def test_no_member_can_have_another_named() -> None:
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    ("others", "version"), [((3,), 0), ((0, 1, 2), 0), ((0, 1, 2, 3, 4, 5), 0), ((3,), VERSION + 1)]
+    ("others", "version"), [((3,), 0), ((0, 1, 2), 0), ((0, 1, 2, 3, 4, 5), 0), ((3,), VERSION + 2)]
 )
 def test_nodes_of_another_version_are_named_and_confirm_no_mute(others: tuple[int, ...], version: int) -> None:
     with WatchedRoom(nodes=6, talkers=1) as room:
@@ -66,7 +68,7 @@ def test_a_standby_names_a_leader_of_another_version() -> None:
     with StubbedRoom(talkers=1, standby_gateway=True) as room:
         room.run(3)
         standby = room.world.processes[GATEWAY_ID + STANDBY_SEAT - room.world.faults.observer.gateway].station.core
-        leader, standby.link.version = room.gateway, VERSION + 1
+        leader, standby.link.version = room.gateway, VERSION + 2
         room.run(6)
         assert (
             room.gateway is leader

@@ -8,6 +8,8 @@ from micmesh.protocol.timesync.hold import Clumps, Reading
 from tests.protocol.clock_room import ClockRoom
 from tests.trust.watched_room import WatchedRoom
 
+pytestmark = pytest.mark.virtual
+
 DTIM_MS = 102.4
 NETWORKS = {
     "all wireless": Wifi(driver_us=300, dtim_ms=DTIM_MS),

@@ -7,8 +7,9 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from micmesh.lab.fuzz import stubs
-from micmesh.protocol.link import Link
-from micmesh.protocol.messages import Beacon, Sketches, TimeReply, Topic, inbox_topic
+from micmesh.node.coordinator.coordinator import Coordinator
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages import Beacon, Overloaded, OverloadLevel, Sketches, TimeReply, Topic, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.station import Arrival, Send
 from micmesh.proxy.metrics import exposition
@@ -17,6 +18,8 @@ from tests.gateway.staff import erase_in
 from tests.node.test_starvation import stall
 from tests.protocol.bare_link import keys_of
 from tests.trust.watched_room import WatchedRoom
+
+pytestmark = pytest.mark.virtual
 
 
 @pytest.mark.slow
@@ -129,4 +132,24 @@ def test_a_starved_room_says_that_it_lacks_processor_time_and_does_not_blame_the
         assert room.status.alarms[0] == "processors_short"
         assert "channel_crowded" not in room.status.alarms
         room.run(20)
+        assert room.status.alarms == []
+
+
+@pytest.mark.slow
+def test_a_room_that_sheds_senders_says_so_though_every_frame_is_on_time(monkeypatch) -> None:
+    """Only its heads complain, so most of its nodes are not late."""
+
+    def step_with_a_complaint(coordinator, now_s, *rest):
+        coordinator.receive(Heard(head, Overloaded(OverloadLevel.RESTING), now_s))
+        return step(coordinator, now_s, *rest)
+
+    with WatchedRoom(nodes=10, talkers=2) as room:
+        room.run(4)
+        assert room.status.alarms == []
+        head, step = room.plan.groups[0].head, Coordinator.step
+        with monkeypatch.context() as patch:
+            patch.setattr(Coordinator, "step", step_with_a_complaint)
+            room.run(8)
+        assert room.status.alarms == ["processors_short"]
+        room.run(60)
         assert room.status.alarms == []

@@ -38,6 +38,8 @@ from micmesh.protocol.security.vetting import FREE_COUNTER
 from micmesh.protocol.station import Arrival, Send
 from tests.trust.watched_room import WatchedRoom
 
+pytestmark = pytest.mark.virtual
+
 TOP = 2**53 - 1
 TONE = codec.encode((0.9 * np.sin(np.arange(BLOCK) * 0.4)).astype(np.float32), 1e-2)
 

@@ -7,7 +7,7 @@ from nats.aio.msg import Msg
 from nats.js import JetStreamContext
 
 from micmesh import vital
-from micmesh.archive.nats_replica import NatsReplica
+from micmesh.archive.nats_connection import NatsConnection
 
 _DIAL_EVERY_S = 0.5
 _MOST_WAITING = 64  # messages, for a server that hangs
@@ -30,7 +30,7 @@ class Bus:
                 wire.waiting.put_nowait(message)
 
 
-class _Wire(NatsReplica):
+class _Wire(NatsConnection):
     def __init__(self, url: str, room: str, token: str | None, receive: Callable[[bytes], None]) -> None:
         super().__init__(url, room, token)
         self.waiting = asyncio.Queue[bytes](_MOST_WAITING)

@@ -32,8 +32,8 @@ async def lacks(union: Union) -> set[Hashable]:
         found.update((server, day) for server in range(len(union.replicas)) if server not in catalogues)
         for page, sizes in sizes_of_pages(await union.counts(day), catalogues):
             if len(sizes) > 1:
-                lacking = (await diagnose(union, page, deep=False)).lacking
-                found.update((server, it.label.name) for server, it in lacking if it.label.frames)
+                lacked = (await diagnose(union, page, deep=False)).lacked()
+                found.update((server, label.name) for server, label in lacked if label.frames)
         found.update((server, day) for server in await stores.behind(union, day, catalogues))
         found.update(await texts.behind(union, day))
     return found

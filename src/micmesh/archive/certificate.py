@@ -30,8 +30,7 @@ def write_certificate(path: Path, token: str, hosts: Sequence[str]) -> None:
         .sign(key, None)
     )
     secret = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
-    path.touch(mode=0o600)
-    path.write_bytes(certificate.public_bytes(Encoding.PEM) + secret)
+    durable.replace_file(path, certificate.public_bytes(Encoding.PEM) + secret)
 
 
 def _general_name(host: str) -> x509.GeneralName:

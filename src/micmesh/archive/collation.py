@@ -16,10 +16,10 @@ K = TypeVar("K")
 V = TypeVar("V")
 
 Holes: TypeAlias = Callable[[str], Sequence[tuple[float, float, Why]]]  # see `Union.holes`
+EndsBy: TypeAlias = Callable[[str, int], float]  # see `Union.ends_by`
 
 _REMEMBERED = 4096  # streams, and notices; far more than any summary names
 _SLACK_S = 0.5
-_OUTAGE_S = 2700.0  # for so long nodes keep their sound
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,6 +29,7 @@ class Collator:
     room: str
     since: float
     repeats_plans: bool = False  # one that was stored twice was published only the second time, which a resume needs
+    ends_by: EndsBy = lambda stream, frames: math.inf
     next_seqs: dict[str, int] = field(default_factory=dict)
     told: dict[End | SameTalker, None] = field(default_factory=dict)  # an ordered set
     epoch: int = -1
@@ -42,7 +43,8 @@ class Collator:
         extents = {stream: it.whole for stream, it in summary.streams.items() if page_of(it.whole.reached_at) <= page}
         (places, notices), vanished = _sorted_out(records), dict(self.vanished)
         if self.since == -math.inf:  # a later reading cannot tell such a stream from one that lies before it
-            unlisted = {it: extent for it, extent in _vanished(notices, summary, holes) if it not in summary.streams}
+            shown = _vanished(notices, summary, self.ends_by)
+            unlisted = {stream: extent for stream, extent in shown if stream not in summary.streams}
             vanished |= dict.fromkeys(it for it in unlisted if it not in next_seqs)
             extents = unlisted | extents
         for stream in [it for it in vanished if places.get(it)]:  # a clock that was behind has dated its end
@@ -118,19 +120,19 @@ class Collator:
             yield extent.time_of(seq), Gap(self.room, stream, seq, hole[-1], "damaged")
 
 
-def _vanished(records: Sequence[Record], summary: Summary, holes: Holes) -> Iterator[tuple[str, Extent]]:
-    """An `end` or a takeover shows how many frames a stream had, even if not one of them is left."""
+def _vanished(records: Sequence[Record], summary: Summary, ends_by: EndsBy) -> Iterator[tuple[str, Extent]]:
+    """An `end` or a takeover shows how many frames a stream had, even if not one of them is left.
+
+    Either is later than the last frame by any outage. The orders, or the successor's first frame, tell by how much.
+    """
     for at, event in records:
         if isinstance(event, End) and event.seq >= 0:
-            yield event.stream, Extent.up_to(event.seq, at)
+            yield event.stream, Extent.up_to(event.seq, min(at, ends_by(event.stream, event.seq + 1)))
         elif isinstance(event, SameTalker) and event.from_seq:
-            # A link is later than the last frame by any outage. Only the successor's first frame tells by how much.
+            last_at = min(at, ends_by(event.earlier, event.from_seq))
             if successor := summary.streams.get(event.stream):
-                stops = [successor.began_at]
-            else:
-                lasted_s = (event.from_seq - 1) * FRAME_S
-                stops = [b for a, b, _ in holes(event.earlier) if a + lasted_s < min(b, at) and b > at - _OUTAGE_S]
-            yield event.earlier, Extent.up_to(event.from_seq - 1, min(at, max(stops, default=math.inf) - FRAME_S))
+                last_at = min(last_at, successor.began_at - FRAME_S)
+            yield event.earlier, Extent.up_to(event.from_seq - 1, last_at)
 
 
 def _sorted_out(records: Sequence[Record]) -> tuple[defaultdict[str, dict[int, list[Record]]], list[Record]]:

@@ -9,8 +9,9 @@ import msgspec
 
 from micmesh.archive.history import Page
 from micmesh.archive.replica import QUORUM_LOG, OtherFormatError
+from micmesh.archive.room_track import as_frames
 from micmesh.common import MALFORMED
-from micmesh.events import Event
+from micmesh.events import Event, Frame
 
 SUFFIX = ".pages"
 OLD_SUFFIX = ".batches"
@@ -33,6 +34,11 @@ async def download_copy(folder: Path, room: str, pages: AsyncIterable[Page]) -> 
 def read_copy(folder: Path, room: str) -> Iterator[Event]:
     """Every stored event in order; none if there is no copy. Raises ValueError at a damaged page."""
     return (event for page in read_pages(folder, room) for event in page.events)
+
+
+def read_copied_track(folder: Path, room: str) -> Iterator[Frame]:
+    """Returns the room track's frames in order. Raises ValueError at a damaged page."""
+    return as_frames(frame for page in read_pages(folder, room) for frame in page.track)
 
 
 def read_pages(folder: Path, room: str) -> Iterator[Page]:

@@ -1,10 +1,13 @@
 """The one exchange by which a gateway adds to the archive, and learns what is there."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from micmesh.archive.replica import UNANNOUNCED, Announced
-from micmesh.archive.segment import Coded, Original
+from micmesh.archive.segment import Coded, Original, TrackFrame
 from micmesh.archive.summary import Record, Summary
+from micmesh.events import Frame
+from micmesh.orders.spans import Moment
 from micmesh.protocol.runs import with_run
 
 __all__ = ["UNANNOUNCED", "Announced", "Answer", "Coded", "Holds", "Known", "Original", "Record", "Request"]
@@ -21,6 +24,18 @@ class Request:
     announced: Announced = UNANNOUNCED
     claims: int = 0  # a candidate's term, which shuts out lower ones as a leader's does
     coded: tuple[Coded, ...] = ()  # of the frames, early ones too
+    track: tuple[TrackFrame, ...] = ()
+    recalls: Moment | None = None  # Unix times of capture, of which it wants to know what has been published
+    read_before: float = 0.0  # the leader whose twin it was had read back all earlier pages, so it need not
+
+
+class Recalled(NamedTuple):
+    """All times are Unix times of capture."""
+
+    span: Moment
+    sounding: tuple[Frame, ...]  # the frames that have audio, which is left out
+    silent: tuple[Frame, ...]
+    erased: tuple[tuple[str, float], ...]  # the stream and the time of each frame that has been erased
 
 
 class Holds:
@@ -49,6 +64,7 @@ class Known:
     is_whole: bool = True  # no server, silent or just back, may have more than the summary says
     announced: Announced = UNANNOUNCED
     is_unread: bool = False  # `holds` rests on labels alone, and a label can outlive its audio
+    may_lack_orders: bool = False  # too few servers answer, or they have yet to read their stores
 
     @property
     def is_surveyed(self) -> bool:
@@ -62,3 +78,4 @@ class Answer:
     known: Known | None  # None until two servers have answered once
     unsaved: tuple[Original, ...] = ()  # newly found, of frames that another gateway stored early and never saved
     is_noted: bool = False  # two servers have the request's term and announcement, and for a claim have lost nothing
+    recalled: Recalled | None = None  # of a first part of the span that the request `recalls`

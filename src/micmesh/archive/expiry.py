@@ -25,15 +25,19 @@ class Expiry:
         union = self._union
         if math.isinf(union.verdicts.retention_s):
             return
-        await union.look()
-        retention.check_the_clock(union.verdicts, union.servers_told)
+        await self.check_the_clock()
         erasures = union.orders.erasures
         if is_ordered:
             await self._expire_before(union.date - union.verdicts.retention_s)
         if union.is_sure:  # or a silent server may know of a longer retention
-            retention.expire(union.verdicts)
+            retention.expire(union.verdicts, union.date)
         if is_ordered or union.orders.erasures != erasures:
             await sweep(union)
+
+    async def check_the_clock(self) -> None:
+        """Reads the orders, and notes if the recording gateway's clock is not behind the servers'."""
+        await self._union.look()
+        retention.check_the_clock(self._union.verdicts, self._union.servers_told)
 
     async def is_held_up(self) -> bool:
         """Whether any sound that is kept has long expired, by this machine's date or by the servers'."""

@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 from micmesh.archive.history import IsSpared, Page, pages_for_a_gateway, read_summary_at
 from micmesh.archive.nats_replica import NatsReplica
 from micmesh.archive.orders import StoredOrders
+from micmesh.archive.servers import notary_for
 from micmesh.archive.summary import Summary
 from micmesh.archive.union import Union
 from micmesh.archive.writer import Writer
@@ -39,6 +40,7 @@ class RoomArchive:
             lender.replicas if lender else [NatsReplica(url, room, token, names) for url in sorted(set(urls))]
         )
         self.union = Union(self.replicas, self.gather, unix_s, time.monotonic, orders, self._race)
+        self.union.orders.ledger.appoint(notary_for(token, room))
         if lender:
             self.union.pace = lender.union.pace
         self.writer = Writer(self.union)

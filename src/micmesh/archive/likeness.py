@@ -50,6 +50,10 @@ def voiced(frames: Sequence[Frame]) -> list[Frame]:
     return [it for it, power in zip(frames, powers, strict=True) if power and power >= least]
 
 
+def has_a_voice(frames: Sequence[Frame]) -> bool:
+    return bool(_voiceprints(frames))
+
+
 def _voiceprints(frames: Sequence[Frame]) -> list[Voiceprint]:
     if len(frames) < _LEAST_FRAMES:
         return []

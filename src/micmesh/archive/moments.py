@@ -187,8 +187,8 @@ class SpeechFinder:
         known = {it for its in long for it in its if not is_nameless(str(it))}
         is_short = {it: plan_id_of(it) not in known for it in self._frames}
         turns = self._speaking(it for it in self._frames if not is_short[it])
-        theirs = self._likeness(plan_ids)
-        others = [self._likeness(its) for its in long if its <= known and its.isdisjoint(plan_ids)]
+        theirs = self.likeness(plan_ids)
+        others = [self.likeness(its) for its in long if its <= known and its.isdisjoint(plan_ids)]
         for stream in filter(is_short.get, streams):
             speech = voiced(self._speech[plan_id_of(stream)])
             verdict = theirs.may_have_said(
@@ -197,7 +197,7 @@ class SpeechFinder:
             if verdict or (is_nameless(stream) and (verdict is None or not self._is_whole(stream))):
                 yield stream
 
-    def _likeness(self, plan_ids: Collection[int]) -> Likeness:
+    def likeness(self, plan_ids: Collection[int]) -> Likeness:
         speeches = (voiced(self._speech[it]) if is_nameless(str(it)) else self._speech[it] for it in sorted(plan_ids))
         return Likeness([*chain(*speeches)][:_VOICE_FRAMES], {node for it in plan_ids for node in self._references[it]})
 

@@ -2,6 +2,8 @@
 
 A server has each document in two parts: its text, and the rest. An old version of the text is overwritten, so that an
 erased name leaves the disk. That would cost too much for the rest, which changes with every page of sound.
+A gateway writes both, so a thief could put an earlier version of them back. The few facts whose loss would destroy
+sound are therefore also in a third part, which only the archive's token writes.
 """
 
 import hashlib
@@ -13,10 +15,10 @@ from operator import itemgetter
 
 import msgspec
 
-from micmesh.archive.replica import TEXT, Filed, Replica, View
+from micmesh.archive.replica import GUARDED, TEXT, Filed, Replica, View
 from micmesh.archive.segment import PAGE_S, Label
 from micmesh.common import MALFORMED
-from micmesh.orders.facts import Erase, Extent, Horizon, is_text
+from micmesh.orders.facts import Erase, Extent, Fact, Horizon, Retention, is_text
 from micmesh.orders.ledger import Document, Ledger
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import Moment, Moments
@@ -45,6 +47,7 @@ class _Copy:
     unswept: set[str] = field(default_factory=set)  # and more, until they are next compared
     given: dict[str, int] = field(default_factory=dict)  # by document: the ledger's version that it last took
     turn: int = 0
+    is_full: bool = False  # it refused the last part that it was given
 
 
 class StoredOrders:
@@ -77,8 +80,12 @@ class StoredOrders:
     def has(self, replica: Replica, view: View, versions: Mapping[str, int]) -> bool:
         """Whether that server has each document as it was at that version of the ledger, or later."""
         copy = self._copy(replica, view)
-        due = ((it, versions[id]) for it in copy.due if (id := it.removesuffix(TEXT)) in versions)
+        due = ((it, versions[id]) for it in copy.due if (id := document_of(it)) in versions)
         return all(copy.given.get(it, 0) >= version or not self._lacks(copy, it) for it, version in due)
+
+    def seems_full(self, replica: Replica) -> bool:
+        """Returns whether that server refused the last orders that it was given. It may have room by now."""
+        return replica.name in self._copies and self._copies[replica.name].is_full
 
     def unswept(self, replica: Replica, view: View) -> dict[str, tuple[bytes, Moments]]:
         """The documents for which that disk may still have sound that is gone."""
@@ -127,10 +134,12 @@ class StoredOrders:
             if sequence:
                 copy.index[part] = max(new._replace(sequence=sequence), copy.index.get(part, new))
                 copy.given[part] = max(version, copy.given.get(part, 0))
+                copy.is_full = False
                 return True
             if not await self._list(replica, copy):
                 return None
             if copy.index.get(part, Filed()).sequence == filed.sequence:  # so nobody else was quicker
+                copy.is_full = True
                 break
         return False
 
@@ -140,7 +149,7 @@ class StoredOrders:
         in_order = sorted(found.items(), key=itemgetter(1))
         new = {sys.intern(id): it for id, it in in_order if it.sequence > copy.index.get(id, UNFILED).sequence}
         copy.index |= new
-        copy.due |= _parts_of(it.removesuffix(TEXT) for it in new)
+        copy.due |= self._parts_of(map(document_of, new))
         copy.unread.update(new)
         copy.unswept.update(new)
         copy.listed = max([copy.listed, *(it.sequence for _, it in in_order[-1:])])
@@ -167,7 +176,7 @@ class StoredOrders:
         return True
 
     def _has_news(self, filed: Filed, part: str) -> bool:
-        is_unknown = part.removesuffix(TEXT) not in self.ledger.changed and filed.digest != UNFILED.digest
+        is_unknown = document_of(part) not in self.ledger.changed and filed.digest != UNFILED.digest
         return (
             is_unknown or filed.digest != digest_of_part(self.ledger, part) or 1 < filed.age_s > self._age_s(part) + 1
         )
@@ -177,13 +186,24 @@ class StoredOrders:
         if copy is None or copy.boot != view.boot:
             copy = self._copies[replica.name] = _Copy(view.boot)
         changed, copy.noticed = self.ledger.changed_since(copy.noticed), self.ledger.version
-        copy.due |= _parts_of(reversed(changed))
+        copy.due |= self._parts_of(reversed(changed))
         copy.unswept.update(changed)
         return copy
 
     def _lacks(self, copy: _Copy, part: str) -> bool:
-        is_known = part.removesuffix(TEXT) in self.ledger.changed
+        if part.endswith(GUARDED) and not _guarded(self.ledger, document_of(part)):
+            return False
+        is_known = document_of(part) in self.ledger.changed
         return is_known and copy.index.get(part, UNFILED).digest != digest_of_part(self.ledger, part)
+
+    def _parts_of(self, documents: Iterable[str]) -> dict[str, None]:
+        """They are written from the last to the first, so a server never has a meeting without its title."""
+        parts = dict[str, None]()
+        for id in documents:
+            parts[id] = parts[id + TEXT] = None
+            if self.ledger.meeting(id).restraints:
+                parts[id + GUARDED] = None
+        return parts
 
     def _age_s(self, id: str) -> float:
         """Of its newest order, or else of its newest fact that has one."""
@@ -202,24 +222,43 @@ class StoredOrders:
     def _gone_by(self, id: str) -> list[tuple[str, str, Moments]]:
         """By take and streams, the places of the archive that this document's facts destroy."""
         meeting, found = self.ledger.meeting(id), list[tuple[str, str, list[Moment]]]()
-        found += [(it.take, it.only, [*map(frames_touching, it.spans)]) for it in meeting.all(Erase)]
-        found += [(it.take, "", [(0.0, it.until)]) for it in meeting.all(Horizon)]
+        for erase in filter(self.ledger.is_sealed, meeting.all(Erase)):
+            found.append((erase.take, erase.only, [*map(frames_touching, erase.spans)]))
+        for horizon in filter(self.ledger.is_sealed, meeting.all(Horizon)):
+            found.append((horizon.take, "", [(0.0, horizon.until)]))
         for take, piece in self.verdicts.pieces_of(meeting) if meeting.is_deleted else ():
             found += [(take.id, "", it.places.spans) for it in piece.covers if it.verdict.is_gone]
         return [(take, only, Moments(spans) & self.verdicts.take(take).extent) for take, only, spans in found]
 
 
+def document_of(part: str) -> str:
+    return part.removesuffix(TEXT).removesuffix(GUARDED)
+
+
 def digest_of_part(ledger: Ledger, part: str) -> bytes:
-    return ledger.meeting(part.removesuffix(TEXT)).digests[part.endswith(TEXT)]
+    id = document_of(part)
+    if part.endswith(GUARDED):
+        return Meeting(id, _guarded(ledger, id)).digest
+    return ledger.meeting(id).digests[part.endswith(TEXT)]
 
 
 def part_of(ledger: Ledger, part: str) -> Document:
-    whole = ledger.export(part.removesuffix(TEXT))
+    id = document_of(part)
+    if part.endswith(GUARDED):
+        return Document(id, tuple(_guarded(ledger, id)))
+    whole = ledger.export(id)
     if part.endswith(TEXT):
-        return Document(whole.meeting, tuple(filter(is_text, whole.facts)))
-    return Document(part, tuple(filterfalse(is_text, whole.facts)), whole.ages)
+        return Document(id, tuple(filter(is_text, whole.facts)))
+    return Document(id, tuple(filterfalse(is_text, whole.facts)), whole.ages)
 
 
-def _parts_of(documents: Iterable[str]) -> dict[str, None]:
-    """They are written from the last to the first, so a server never has a meeting without its title."""
-    return {id + suffix: None for id in documents for suffix in ("", TEXT)}
+def _guarded(ledger: Ledger, id: str) -> list[Fact]:
+    """Returns that part's facts, with their seals. There are none if this holder is not to write it.
+
+    That is so without the key, and if a thief's retention has taken the true one's place in this ledger.
+    """
+    meeting = ledger.meeting(id)
+    if not (ledger.notary.can_seal and all(map(ledger.is_sealed, meeting.all(Retention)))):
+        return []
+    sealed = [fact for fact in meeting.restraints if ledger.is_sealed(fact)]
+    return [*sealed, *(seal for fact in sealed for seal in ledger.notary.seals_for(fact))]

@@ -4,6 +4,7 @@ The filing is the archive's whole index. A frame has one page, whoever stores it
 and repairing a span of time touch only that span's pages.
 
 A frame that waits for its keepers is stored early, with its original in place of a `saved`, and again once it has one.
+The room track is no stream and makes no events, so its frames lie beside the records, in segments of their own.
 Audio is stored as the nodes coded it. A frame without those bytes, such as any of format 2 or 3, is stored as PCM.
 """
 
@@ -24,6 +25,7 @@ from micmesh.archive.summary import FRAME_S, Record, Summary
 from micmesh.common import MALFORMED
 from micmesh.dsp.codec.pcm import pcm_of
 from micmesh.events import Frame, Gap, SameTalker, Saved, digest
+from micmesh.orders.takes import is_room_track
 from micmesh.orders.verdict import Verdict
 
 PAGE_S = 15
@@ -68,6 +70,8 @@ class Label(Struct, array_like=True, frozen=True):
     stored_at: float = 0.0  # by the servers, if long after its own date
     count_s: float = 0.0  # only format 2 wrote it: how long its gateways had run when it was stored
     unsaved: tuple[Run, ...] = ()  # the frames that have their originals here
+    # The room tracks of which every frame here has been erased. Those leave no gaps, so nothing else names their take.
+    emptied: tuple[str, ...] = ()
 
     @property
     def page(self) -> int:
@@ -82,6 +86,10 @@ class Label(Struct, array_like=True, frozen=True):
     def unstamped(self) -> tuple[object, ...]:
         """Without when it was stored, in which two copies may differ. So every version finds it intact."""
         return astuple(self)[:_CHECKED_FIELDS]
+
+    @property
+    def is_of_the_room_track(self) -> bool:
+        return any(map(is_room_track, self.audible))
 
     def has_any_of(self, streams: Set[str]) -> bool:
         return not streams.isdisjoint([*self.audible, *(run.stream for run in self.settled)])
@@ -107,11 +115,28 @@ class Coded(NamedTuple):
     clear: bytes | None = None  # no bytes is silence, and None means that the frame's own audio stands in
 
 
+class TrackFrame(NamedTuple):
+    """A frame of the room track: what one node's first microphone recorded. Orders reach it as a stream's frame."""
+
+    stream: str  # see `room_track_of`
+    captured_at: float
+    node: int
+    coded: bytes
+
+    def decoded(self) -> bytes:
+        """Returns its 16-bit samples, or no bytes if a gateway has stored something that is no frame."""
+        try:
+            return pcm_of(self.coded)
+        except ValueError:
+            return b""
+
+
 class Contents(Struct, array_like=True, frozen=True):
     records: tuple[Record, ...]  # a gap's time is when its frame was captured
     summary: Summary | None = None
     originals: tuple[Original, ...] = ()
     coded: tuple[Coded, ...] = ()
+    track: tuple[TrackFrame, ...] = ()
 
     def with_audio(self, audio_of: Callable[[bytes], bytes]) -> "Contents":
         """Replaces the audio of each frame that is coded."""
@@ -142,8 +167,8 @@ class Segment:
             name=name or hashlib.blake2b(_encode(max(times)) + packed, digest_size=12).digest(),
             earliest=float(min(times)),
             latest=float(max(times)),
-            frames=len(frames),
-            audible=tuple(sorted({frame.stream for frame in frames})),
+            frames=len(frames) + len(contents.track),
+            audible=tuple(sorted({frame.stream for frame in frames} | {frame.stream for frame in contents.track})),
             settled=_settled(contents.records),
             has_summary=contents.summary is not None,
             has_notices=any(not isinstance(event, Frame | Saved | Gap) for _, event in contents.records),
@@ -159,6 +184,13 @@ class Segment:
         """A stolen gateway can store anything with a right checksum. What is malformed has nothing for a reader."""
         try:
             return self._unpacked().with_audio(pcm_of)
+        except (zlib.error, *MALFORMED):
+            return Contents(())
+
+    def without_sound(self) -> Contents:
+        """Returns the contents with coded frames left as they are, which is far quicker."""
+        try:
+            return self._unpacked()
         except (zlib.error, *MALFORMED):
             return Contents(())
 
@@ -186,10 +218,14 @@ class Segment:
             return self
         contents = self._unpacked()  # or an erasure would pass over what it cannot read
         records = redacted(contents.records, lambda *frame: it if (it := verdicts.of(*frame)) and it.is_gone else None)
-        if records == contents.records:
+        track = tuple(frame for frame in contents.track if not _is_gone(frame, verdicts))
+        if (records, track) == (contents.records, contents.track):
             return self
         label, rest = self.label, _contents(records, contents.summary, contents.originals, contents.coded)
-        return Segment.of(rest, (label.earliest, label.latest), label.name).stored(label.stored_at)
+        rest = replace(rest, track=track)
+        erased = Segment.of(rest, (label.earliest, label.latest), label.name).stored(label.stored_at)
+        emptied = {frame.stream for frame in contents.track} - {frame.stream for frame in track}
+        return Segment(replace(erased.label, emptied=tuple(sorted({*label.emptied, *emptied}))), erased.body)
 
     def stored(self, at: float, late_s: float = 0.0) -> "Segment":
         """Sound that comes long after its date may be new, and dated by a wrong clock."""
@@ -220,6 +256,21 @@ def cut(
         for page in sorted(times)
     }
     return [Segment.of(it, times[page]) for page, it in contents.items()]
+
+
+def cut_track(frames: Iterable[TrackFrame]) -> list[Segment]:
+    """Returns one segment for each page and take of those frames."""
+    parts = defaultdict[tuple[int, str], list[TrackFrame]](list)
+    for frame in frames:
+        parts[page_of(frame.captured_at), frame.stream].append(frame)
+    return [
+        Segment.of(Contents((), track=tuple(part)), [frame.captured_at for frame in part]) for part in parts.values()
+    ]
+
+
+def _is_gone(frame: TrackFrame, verdicts: Judge) -> bool:
+    verdict = verdicts.of(frame.stream, frame.captured_at)
+    return verdict is not None and verdict.is_gone
 
 
 def _early_takeovers(records: Sequence[Record]) -> Iterator[tuple[float, Record]]:

@@ -7,9 +7,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from micmesh.events import RATE_HZ, End, Event, Frame, Groups, SameTalker, Saved
+from micmesh.orders.spans import Moment, Moments
 
 FRAME_S = 1024 / RATE_HZ
 REMEMBERED = 256  # streams, and links
+_MOST_TRACKED, _TRACKED_S = 64, 3600.0  # spans, and how far back. Nodes have no older sound.
 _MOST_DRIFT = 200e-6  # of room time against Unix time
 
 Record: TypeAlias = tuple[float, Event]  # with the Unix time of its publication
@@ -58,6 +60,7 @@ class Summary(Struct, frozen=True):
     links: tuple[SameTalker, ...] = ()
     groups: Groups | None = None  # the one with the highest epoch
     frameless: tuple[str, ...] = ()  # successors that ended before their first frame
+    tracked: tuple[Moment, ...] = ()  # the latest spans of which the room track has been stored
 
     @property
     def epoch(self) -> int:
@@ -71,7 +74,14 @@ class Summary(Struct, frozen=True):
         links = tuple(dict.fromkeys(self.links + other.links)) if other.links else self.links
         groups = other.groups if other.epoch > self.epoch else self.groups
         frameless = tuple(dict.fromkeys(self.frameless + other.frameless))
-        return Summary(_latest(self.streams, other.streams), links[-REMEMBERED:], groups, frameless[-REMEMBERED:])
+        streams, tracked = _latest(self.streams, other.streams), _latest_spans(self.tracked, other.tracked)
+        return Summary(streams, links[-REMEMBERED:], groups, frameless[-REMEMBERED:], tracked)
+
+    def with_track(self, captured_at: Iterable[float]) -> "Summary":
+        """Returns the summary once the room track's frames of those times have been stored."""
+        stored = tuple((at, at + FRAME_S) for at in captured_at)
+        oldest = min(stored, default=(0.0, 0.0))[0] - _TRACKED_S  # not by the latest, whose date may have been ahead
+        return replace(self, tracked=_latest_spans(tuple(span for span in self.tracked if span[1] > oldest), stored))
 
     def with_rescued(self, streams: Iterable[str], at: float) -> "Summary":
         """The first frames of those streams were saved then."""
@@ -101,6 +111,12 @@ class Summary(Struct, frozen=True):
                 streams[stream] = extent.merged(replace(extent, ended=ended, published=published))
         frameless = tuple(stream for stream, published, ended in ends if ended and not published)
         return self.merged(Summary(streams, tuple(links), groups, frameless))
+
+
+def _latest_spans(some: tuple[Moment, ...], others: tuple[Moment, ...]) -> tuple[Moment, ...]:
+    if not others:
+        return some
+    return tuple(Moments([*some, *others], joined_within_s=FRAME_S / 2).spans[-_MOST_TRACKED:])
 
 
 def _latest(some: Mapping[str, Extent], others: Mapping[str, Extent]) -> dict[str, Extent]:

@@ -95,9 +95,10 @@ async def mend(union: Union, reading: Reading, *, gives_up: bool = False) -> set
     """Returns the servers that now have all of it. Damaged objects stay as long as they may be the last copies."""
     is_of_all = reading.held.keys() >= {*union.with_movers(union.every_server)}
     is_settled, mended = is_of_all and (gives_up or not reading.is_lost), set[int]()
+    seals = sorted({seal for held in reading.held.values() for seal in held.seals})
     for server, held in reading.held.items():
-        settled = replace(held, texts=[]) if is_settled and held.flaws else None
-        if await _give(union, server, reading.hour, reading.lacked[server], settled):
+        settled = replace(held, texts=[], seals=[]) if is_settled and held.flaws else None
+        if await _give(union, server, reading.hour, reading.lacked[server], settled, seals):
             mended.add(server)
     return mended
 
@@ -143,9 +144,11 @@ def _additions(hour: int, texts: list[Text]) -> list[AddTexts]:
     return [AddTexts(hour, texts[at : at + _TEXTS_A_REQUEST]) for at in range(0, len(texts), _TEXTS_A_REQUEST)]
 
 
-async def _give(union: Union, server: int, hour: int, texts: list[Text], settled: Hour | None = None) -> bool:
+async def _give(
+    union: Union, server: int, hour: int, texts: list[Text], settled: Hour | None = None, seals: Sequence[bytes] = ()
+) -> bool:
     for request in _additions(hour, texts) + [AddTexts(hour, [], settled)] * (settled is not None):
-        if not await union.movers.ask([server], request):
+        if not await union.movers.ask([server], replace(request, seals=list(seals))):
             return False
     return True
 

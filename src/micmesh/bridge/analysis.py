@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from micmesh.bridge.levels import LevelFollower
+from micmesh.bridge.lone_sound import may_be_other_speech
 from micmesh.bridge.offsets import OffsetFinder
 from micmesh.bridge.rates import SEGMENT, RateFollower, echoes_of
 from micmesh.bridge.whereabouts import Whereabouts
@@ -42,6 +43,8 @@ class Findings:
     gains_db: dict[int, Floats] = field(default_factory=dict)
     suppressions_db: dict[int, float] = field(default_factory=dict)
     are_elsewhere: dict[int, bool] = field(default_factory=dict)  # of the devices for which this segment shows it
+    are_apart: set[int] = field(default_factory=set)  # in use, and may have heard talk in another room
+    are_together: bool = False  # all the devices in use have heard one talk
     whereabouts: Whereabouts | None = None  # a copy
 
 
@@ -81,12 +84,16 @@ class Analyst:
         findings.are_elsewhere = {
             it: is_out for it, is_out in found.items() if not is_out or (it in whole and len(whole) > 2)
         }
+        if len(whole) > 1:
+            apart = (device for device in whole if found.get(device) and heard[device].is_used)
+            left = self._whereabouts.left
+            findings.are_apart = {device for device in apart if device in left or may_be_other_speech(device, whole)}
         findings.whereabouts = copy(self._whereabouts)
         if pairs := self._offsets.pairs(sounds):
             self._rates.push(number, echoes := echoes_of(sounds, pairs), {it: heard[it].shift for it in sounds})
             used = {it for it in self._breaks if it not in heard or heard[it].is_used}
             if used <= whole.keys():  # or those that are heard may be the ones that have left
-                self._whereabouts.learn({it: whole[it] for it in used}, clarities, echoes)
+                findings.are_together = self._whereabouts.learn({it: whole[it] for it in used}, clarities, echoes)
             lags = self._slips.push({it: spectra[it] for it in placed}, pairs, number)
             findings.pairs = pairs
             findings.slipped = {it: lag.late for it, lag in lags.items()}

@@ -15,13 +15,14 @@ from msgspec import Struct
 from micmesh.bridge.analysis import Analyst, Findings
 from micmesh.bridge.dated import Dated
 from micmesh.bridge.device import Device
-from micmesh.bridge.outages import Outages
+from micmesh.bridge.outages import KEPT_S, Outages
 from micmesh.bridge.paths import LESSON, Paths
 from micmesh.bridge.rates import SEGMENT
 from micmesh.bridge.vetting import Vetting
 from micmesh.bridge.watch import SlipWatch
 from micmesh.common import InputError
 from micmesh.dsp.primitives.units import RATE_HZ, Samples
+from micmesh.orders.spans import Moment
 
 RATES_HZ = (8000, 11025, 12000, 16000, 22050, 24000, 32000, 44100, 48000, 88200, 96000)
 MOST_DEVICES = 24
@@ -36,6 +37,7 @@ _SILENT_S = 1.5
 _SEGMENT_WAIT_S = 0.2
 _PPM_A_SECOND_LATE, _MOST_COMMON_PPM, _MOST_PPM_STEP = 30_000, 400, 3.0
 _MISDATED_S = 0.04
+_UNSEEN_SEGMENTS = 1  # before the first that is wholly from elsewhere, one may be partly so
 
 _TOO_LATE = (
     "Its sound comes too late to be used live. Disconnect any Bluetooth headset, close other apps, or move nearer to "
@@ -67,6 +69,7 @@ class Bridge:
         self._analyst, self._vetting = Analyst(), Vetting()
         self._next_segment, self._has_job_out = 0, False
         self._common_ppm = 0.0
+        self._together_from = 0  # the date of the last segment in which all devices in use heard one talk
 
     def join(self, device: str, rate_hz: int, now_s: float) -> None:
         """A new numbering begins. If the device was here before, its rate and its levels are remembered."""
@@ -124,6 +127,10 @@ class Bridge:
             return -math.inf
         return now_s if it.is_placed and not it.is_used else it.given_until / RATE_HZ
 
+    def unproved(self, device: str) -> tuple[Moment, ...]:
+        """Returns when it may not have been in the room, as far as its node has had that sound or will have it."""
+        return tuple(self._devices[device].unproved) if device in self._devices else ()
+
     def status(self, device: str, now_s: float) -> Status:
         if not (it := self._devices.get(device)) or now_s > it.heard_s + _SILENT_S:
             return Status("silent")
@@ -169,6 +176,7 @@ class Bridge:
             if len(placed) > 1 and all(it.is_unsteady for it in placed):  # yet their sound agrees
                 for it in placed:
                     it.is_unsteady = False
+            self._withhold_the_absent(placed, findings)
             self._find_the_absent(placed, findings.are_elsewhere)
             self._keep_the_date([it for it in placed if not it.is_unsteady], are_new=len(placed) >= 2 * were_placed)
             _leave_out(placed, findings.suppressions_db)
@@ -186,6 +194,17 @@ class Bridge:
         """Devices that fail to count a pause do so one at a time."""
         placed = [it for it in self._sounding(now_s) if it.is_placed]
         return sum(it.delays.may_be_held_up for it in placed) > max(len(placed) / 2, 1)
+
+    def _withhold_the_absent(self, placed: list[Device], findings: Findings) -> None:
+        """Live sound has left before it can be compared. A party may have gone at any time since all were together."""
+        start = (self._next_segment - 1) * SEGMENT
+        if findings.are_together:
+            self._together_from = start
+        for device in placed:
+            if device.number in findings.are_apart and not device.is_elsewhere:
+                is_in_a_party = device.number in self._vetting.present.left
+                since = max(self._together_from, start - KEPT_S * RATE_HZ) if is_in_a_party else start
+                device.withhold(min(since, start - _UNSEEN_SEGMENTS * SEGMENT), device.given_until)
 
     def _find_the_absent(self, placed: list[Device], are_elsewhere: Mapping[int, bool]) -> None:
         """Half of the devices stay, and at least two, unless echoes show which have left."""

@@ -12,7 +12,7 @@ from micmesh.dsp.primitives.units import RATE_HZ, Samples
 
 _HEADER = struct.Struct("<qHf")  # the first sample's number, how many 32-bit floats follow, and the wait
 _MOST_SAMPLES = 1000  # a pipe takes up to 4096 bytes whole or not at all
-_AWAITED = -1.0  # in place of a wait
+_AWAITED, _NOTICE = -1.0, -2.0  # in place of a wait
 
 
 class Dated(Struct, frozen=True):
@@ -29,7 +29,16 @@ class Awaited(Struct, frozen=True):
     from_s: float
 
 
-def packed(dated: Dated | Awaited) -> list[bytes]:
+class Notice(Struct, frozen=True):
+    """Up to 4,000 bytes for the node itself, in order with its sound."""
+
+    content: bytes
+
+
+def packed(dated: Dated | Awaited | Notice) -> list[bytes]:
+    if isinstance(dated, Notice):
+        words = math.ceil(len(dated.content) / 4)
+        return [_HEADER.pack(len(dated.content), words, _NOTICE) + dated.content.ljust(4 * words)]
     if isinstance(dated, Awaited):
         return [_HEADER.pack(math.floor(dated.from_s * RATE_HZ), 0, _AWAITED)]
     pieces = {at: dated.samples[at : at + _MOST_SAMPLES] for at in range(0, len(dated.samples) or 1, _MOST_SAMPLES)}
@@ -41,6 +50,7 @@ class Playout:
 
     def __init__(self) -> None:
         self.awaited_from_s = -math.inf
+        self._notice = b""  # the last one's content
         self._unread = bytearray()
         self._held = deque[Dated]()
         self._taken_until = 0
@@ -55,6 +65,9 @@ class Playout:
             del self._unread[:size]
             if wait_s == _AWAITED:
                 self.awaited_from_s = first / RATE_HZ
+                continue
+            if wait_s == _NOTICE:
+                self._notice = samples.tobytes()[:first]
                 continue
             self._recall(first)
             if count > (taken := max(taken, 0)):

@@ -40,6 +40,7 @@ class Delays:
         self._chances = np.ones(len(_EDGES_MS) - 1)
         self._behind_since_s, self._noted_s = math.inf, -math.inf
         self._excused_s = -math.inf
+        self._queued_s = 0.0  # by how much it was behind when that was last put down to a queue
 
     @property
     def is_behind(self) -> bool:
@@ -48,8 +49,8 @@ class Delays:
 
     @property
     def may_be_held_up(self) -> bool:
-        """It is behind by no more than a slow network accounts for, and for no longer."""
-        is_near = self.latest.least_s < self.usual.least_s + _MOST_HELD_UP_S
+        """A queue may account for its being behind. That grows by degrees, and an uncounted pause comes at once."""
+        is_near = self.latest.least_s < self.usual.least_s + self._queued_s + _MOST_HELD_UP_S
         return self.is_behind and is_near and self._noted_s < self._behind_since_s + _HELD_UP_FOR_S
 
     @property
@@ -57,12 +58,14 @@ class Delays:
         return self._noted_s > max(self._behind_since_s, self._excused_s) + _BEHIND_FOR_S
 
     def excuse(self) -> None:
-        """The network is to blame so far."""
+        """The network, or a host that is slow to read it, is to blame so far."""
         self._excused_s = self._noted_s
+        if self.may_be_held_up:
+            self._queued_s = self.latest.least_s - self.usual.least_s
 
     def note(self, delay: Delay, now_s: float) -> None:
         if delay.least_s < self.usual.least_s + _BEHIND_S:
-            self._behind_since_s = math.inf
+            self._behind_since_s, self._queued_s = math.inf, 0.0
             self._packets.append(delay)
         elif not self.is_behind or now_s > self._noted_s + _BEHIND_FOR_S:
             self._behind_since_s = now_s

@@ -5,6 +5,7 @@ A *date* is a time on the host's clock, in samples. A *position* is a place on t
 
 import math
 from dataclasses import dataclass
+from enum import IntEnum
 
 import numpy as np
 
@@ -18,6 +19,7 @@ from micmesh.bridge.rates import SEGMENT
 from micmesh.bridge.tape import KEPT
 from micmesh.dsp.primitives.resample import REACH
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples
+from micmesh.orders.spans import Moments
 
 _EARLY_S, _EARLY_WHILE_UNPLACED_S = 0.05, 0.15  # sound that is so much earlier than usual has been dated wrongly
 _SHORT_PAUSE_S, _LONG_PAUSE_S = 30, 600  # crystals wander: after these its delays, and then its offset, are out of date
@@ -31,6 +33,14 @@ _USUAL_BUFFER = 160  # a slip of any other size may be a fraction of a sample ou
 _GAIN_SLACK_DB, _GAIN_STEP_DB = 0.5, 0.25  # the filter has to follow each change, so they are rare and small
 
 
+class Place(IntEnum):
+    """Where a device was in a segment. Of two verdicts the greater stands."""
+
+    HERE = 0  # its sound is served
+    UNPROVED = 1  # it is saved, and withheld
+    ELSEWHERE = 2  # it is dropped, since others have the room's sound
+
+
 @dataclass
 class Hold:
     """While a device has one, it gives only what has been vetted."""
@@ -38,7 +48,7 @@ class Hold:
     since_s: float
     given_until: int  # as it began
     segment: int  # the next to be vetted
-    was_elsewhere: tuple[bool, bool] = False, False  # in the two before that
+    places: tuple[Place, Place] = Place.HERE, Place.HERE  # in the two before that
 
 
 class Device:
@@ -56,6 +66,7 @@ class Device:
         self.taps = taps_for(self.gains_db)
         self.given_until = 0  # the date up to which its node has its sound
         self.vetted_until = self.came_back_at = 0  # dates; the second is when its last backlog began to come
+        self.unproved = Moments()  # in seconds: when it may not have been in the room, though its node has that sound
         self.start(rate_hz)
 
     def start(self, rate_hz: int) -> None:
@@ -187,8 +198,17 @@ class Device:
         sound = self.sound(number * SEGMENT, SEGMENT)
         return Heard(sound, self.position(middle) - middle, self.breaks, self.is_placed, self.is_used)
 
-    def blank(self, segment: int) -> None:
-        self.tape.blank(*(round(self.position(it * SEGMENT)) for it in (segment, segment + 1)))
+    def put(self, segment: int, place: Place) -> None:
+        """Carries out the verdict on a segment that its node has yet to get."""
+        if place is Place.ELSEWHERE:
+            self.tape.blank(*(round(self.position(it * SEGMENT)) for it in (segment, segment + 1)))
+        elif place is Place.UNPROVED:
+            self.withhold(segment * SEGMENT, (segment + 1) * SEGMENT)
+
+    def withhold(self, start: int, stop: int) -> None:
+        """Has the gateway withhold each frame that is made with its sound between those dates."""
+        remembered = [(stop / RATE_HZ - 2 * KEPT_S, math.inf)]
+        self.unproved = (self.unproved | [(start / RATE_HZ, stop / RATE_HZ)]) & remembered
 
     def give(self, wait_s: float, now_s: float) -> list[Dated]:
         """What is new for its node. Sound that is in doubt waits, and is given late if it proves right."""

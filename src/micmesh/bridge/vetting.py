@@ -1,19 +1,22 @@
 """Late sound reaches a node only once it has been compared with what the other devices heard at that time.
 
-A device may have been carried out during an outage, and the bridge's jobs see only the present.
+A device may have been carried out during an outage, and the bridge's jobs see only the present. A backlog is served if
+its place is proved, and dropped only if other devices have the room's sound. Otherwise it is saved, and withheld.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from copy import copy
 
 import numpy as np
 
 from micmesh.bridge.analysis import clarities_of
-from micmesh.bridge.device import Device, Hold
+from micmesh.bridge.device import Device, Hold, Place
+from micmesh.bridge.lone_sound import may_be_other_speech
 from micmesh.bridge.outages import KEPT_S
 from micmesh.bridge.rates import SEGMENT
-from micmesh.bridge.whereabouts import Whereabouts
+from micmesh.bridge.whereabouts import Whereabouts, talking_parties
 from micmesh.dsp.primitives.units import RATE_HZ, Samples
+from micmesh.dsp.sync.pairs import Pair
 
 _FOR_THE_ABSENT_S = 10.0  # however many they are, since live sound queues behind a backlog that waits
 _OLDEST_S = KEPT_S - 15  # sound that is so old does not even wait for a backlog that is on its way
@@ -54,15 +57,15 @@ class Vetting:
                 if not is_backlog and sum(each.heard_until > start for each in company) < 3:
                     _end_the_doubt(it, hold)
                 is_last = number == newest or it.heard_until <= stop
-                _note(it, hold, (found or {}).get(it.number, hold.was_elsewhere[1]), is_last)
-                if number == newest and not hold.was_elsewhere[1]:
+                _note(it, hold, (found or {}).get(it.number, hold.places[1]), is_last)
+                if number == newest and hold.places[1] is not Place.ELSEWHERE:
                     it.hold = None
             if found is not None:
                 return
             numbers.add(number + 1)
 
-    def _judge(self, company: list[Device], start: int, is_backlog: bool) -> dict[int, bool] | None:
-        """As in the present, most devices stay. But a backlog that lacks a witness is not given the doubt's benefit."""
+    def _judge(self, company: list[Device], start: int, is_backlog: bool) -> dict[int, Place] | None:
+        """Returns the place of each device for which that segment shows it, or None if no device has sound in it."""
         sounds = {it.number: it.sound(start, SEGMENT) for it in company}
         lacks = {it: np.isnan(sound).mean() for it, sound in sounds.items()}
         if not (sounds := {it: sound for it, sound in sounds.items() if lacks[it] < 1}):
@@ -72,14 +75,49 @@ class Vetting:
         if len(sounds) < min(len(company), 3):
             self._witnesses[start] = witnesses
         if len(sounds) < 3 and not is_backlog:
-            return {it: it in self._past.left for it in sounds}
-        found = {
-            it: is_out for it, is_out in self._past.judge(witnesses, clarities_of(witnesses)).items() if it in sounds
-        }
+            return {it: Place.ELSEWHERE if it in self._past.left else Place.HERE for it in sounds}
+        clarities = clarities_of(witnesses)
+        found = {it: is_out for it, is_out in self._past.judge(witnesses, clarities).items() if it in sounds}
         alone = {it for it in found if found[it]} - self._past.left
-        is_strict = is_backlog and len(company) > max(len(sounds), 2)  # of two, neither could outvote the other
-        may_go = is_strict or len(sounds) - len(alone) >= max(len(sounds) / 2, 2)
-        return {it: is_out for it, is_out in found.items() if it not in alone or (may_go and lacks[it] < 0.5)}
+        if is_backlog:
+            places = self._place_the_backlog(company, start, witnesses, clarities)
+        else:  # as in the present, most devices stay
+            may_go = len(sounds) - len(alone) >= max(len(sounds) / 2, 2)
+            places = {it: Place.HERE for it in found if not found[it]}
+            if may_go:
+                places |= dict.fromkeys(alone, Place.ELSEWHERE)
+            else:
+                places |= {device: Place.UNPROVED for device in alone if may_be_other_speech(device, sounds)}
+        places = {it: place for it, place in places.items() if it not in alone or lacks[it] < 0.5}
+        return places | dict.fromkeys(self._past.left, Place.ELSEWHERE)
+
+    def _place_the_backlog(
+        self, company: list[Device], start: int, sounds: Mapping[int, Samples], clarities: Mapping[Pair, float]
+    ) -> dict[int, Place]:
+        """Returns the place of each device whose party has heard talk.
+
+        A party is in the room if it has every device, or if its echoes show that. To be most is no proof, unless
+        those were in reach, and so have been judged and served live.
+        """
+        everybody = {device.number for device in company if not device.is_elsewhere} - self._past.left
+        places = dict[int, Place]()
+        parties = [party for party in talking_parties(sounds, clarities) if not party <= self._past.left]
+        is_every_device_heard = len(sounds) > 1 and sounds.keys() >= everybody
+        if is_every_device_heard and all(_is_a_rustle(party, sounds) for party in parties):
+            return places
+        live = {device.number for device in company if device.is_used and device.came_back_at <= start}
+        for party in parties:
+            was_served = len(party & live) >= max(len(everybody) / 2, 2)
+            is_here = was_served or party >= everybody or self._past.echo_as_before({it: sounds[it] for it in party})
+            places |= dict.fromkeys(party, Place.HERE if is_here else Place.UNPROVED)
+        if Place.HERE in places.values():
+            alone = (min(party) for party in parties if len(party) == 1)
+            places |= {it: Place.ELSEWHERE for it in alone if places[it] is Place.UNPROVED}
+        return places
+
+
+def _is_a_rustle(party: set[int], sounds: Mapping[int, Samples]) -> bool:
+    return len(party) == 1 and not may_be_other_speech(min(party), sounds)
 
 
 def _awaits(
@@ -95,19 +133,16 @@ def _awaits(
 
 def _end_the_doubt(device: Device, hold: Hold) -> None:
     """What it has heard since it came back needs no witness, as it would not have live."""
-    if any(hold.was_elsewhere):
-        device.blank(hold.segment - 1)
-    hold.was_elsewhere = False, False
+    device.put(hold.segment - 1, max(hold.places))
+    hold.places = Place.HERE, Place.HERE
 
 
-def _note(device: Device, hold: Hold, is_elsewhere: bool, is_last: bool) -> None:
+def _note(device: Device, hold: Hold, place: Place, is_last: bool) -> None:
     """A segment next to one from elsewhere may be partly from there. So each waits for the verdict on the next."""
-    if is_elsewhere or any(hold.was_elsewhere):
-        device.blank(hold.segment - 1)
-    hold.was_elsewhere = hold.was_elsewhere[1], is_elsewhere
+    device.put(hold.segment - 1, max(place, *hold.places))
+    hold.places = hold.places[1], place
     device.vetted_until = hold.segment * SEGMENT
-    if is_last and not is_elsewhere:
+    if is_last and place is not Place.ELSEWHERE:
         device.vetted_until += SEGMENT
-        if hold.was_elsewhere[0]:
-            device.blank(hold.segment)
+        device.put(hold.segment, max(hold.places))
     hold.segment += 1

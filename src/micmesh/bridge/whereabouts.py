@@ -40,6 +40,11 @@ def _parties(devices: Collection[int], clarities: Mapping[Pair, float], least: f
     return [*parties.subsets()]
 
 
+def talking_parties(sounds: Mapping[int, Samples], clarities: Mapping[Pair, float]) -> list[set[int]]:
+    """Returns each party that has heard lively sound, also if it is one device."""
+    return [party for party in _parties(sounds, clarities, _CHANCE) if any(_is_lively(sounds[it]) for it in party)]
+
+
 class Whereabouts:
     def __init__(self) -> None:
         self.left = frozenset[int]()  # in a party, which does not bring them back
@@ -48,36 +53,38 @@ class Whereabouts:
 
     def judge(self, sounds: Mapping[int, Samples], clarities: Mapping[Pair, float]) -> dict[int, bool]:
         """Whether each is elsewhere, of the devices for which this segment shows it."""
-        parties, lively = _parties(sounds, clarities, _CHANCE), {it for it in sounds if _is_lively(sounds[it])}
-        talking = [party for party in parties if len(party) > 1 and party & lively]
+        parties = talking_parties(sounds, clarities)
+        talking = [party for party in parties if len(party) > 1]
         for party in talking:
-            if (len(talking) > 1 or party <= self.left) and self._lies_as_before({it: sounds[it] for it in party}):
+            if (len(talking) > 1 or party <= self.left) and self.echo_as_before({it: sounds[it] for it in party}):
                 self._stayed |= party
         if any(party & self._stayed for party in talking):
             self.left = self.left.union(*(party for party in talking if not party & self._stayed))
-        found = {it: True for it in sounds if it in self.left or (it in lively and {it} in parties)}
+        found = {it: True for it in sounds if it in self.left or {it} in parties}
         for party in _parties(sounds, clarities, CLEAR):
             if len(party) > 1 and (party - self.left or party & self._stayed):
                 self.left -= party
                 found |= dict.fromkeys(party, False)
         return found
 
-    def learn(
-        self, sounds: Mapping[int, Samples], clarities: Mapping[Pair, float], echoes: Mapping[Pair, Spectra]
-    ) -> None:
-        """From the devices in use, if they have all heard one talk."""
-        if len(_parties(sounds, clarities, _CHANCE)) == 1 and any(map(_is_lively, sounds.values())):
-            known, self._stayed = self._echoes, frozenset()
-            pairs = (pair for pair in echoes if {*pair} <= sounds.keys())
-            self._echoes = {**known, **{it: (*known.get(it, ()), echoes[it])[-_KEPT_SEGMENTS:] for it in pairs}}
-
-    def keep_only(self, devices: set[int]) -> None:
-        self._echoes = {pair: it for pair, it in self._echoes.items() if {*pair} <= devices}
-        self.left = self.left & devices if devices - self.left else frozenset()
-
-    def _lies_as_before(self, sounds: Mapping[int, Samples]) -> bool:
+    def echo_as_before(self, sounds: Mapping[int, Samples]) -> bool:
+        """Returns whether a party's echoes show it to lie where it lay."""
         known = {pair: its[:-_UNSURE_SEGMENTS] for pair, its in self._echoes.items() if {*pair} <= sounds.keys()}
         if not (pairs := [it for it in known if known[it]][: len(sounds)]):
             return False
         now = echoes_of({it: np.nan_to_num(sound) for it, sound in sounds.items()}, pairs)
         return likeness([now[it] * then.conj() for it in pairs for then in known[it]], _SWAY) > _SAME_ECHOES
+
+    def learn(
+        self, sounds: Mapping[int, Samples], clarities: Mapping[Pair, float], echoes: Mapping[Pair, Spectra]
+    ) -> bool:
+        """Takes the devices in use. Returns whether they have all heard one talk, since only that is learnt from."""
+        if are_together := talking_parties(sounds, clarities) == [set(sounds)]:
+            known, self._stayed = self._echoes, frozenset()
+            pairs = (pair for pair in echoes if {*pair} <= sounds.keys())
+            self._echoes = {**known, **{it: (*known.get(it, ()), echoes[it])[-_KEPT_SEGMENTS:] for it in pairs}}
+        return are_together
+
+    def keep_only(self, devices: set[int]) -> None:
+        self._echoes = {pair: it for pair, it in self._echoes.items() if {*pair} <= devices}
+        self.left = self.left & devices if devices - self.left else frozenset()

@@ -169,7 +169,7 @@ class Captioner:
         return line
 
     def _next_draft(self) -> Task | None:
-        update_s = _UPDATE_S if self._vocabulary().languages == ("en",) else _FOREIGN_UPDATE_S
+        update_s = _UPDATE_S if self._vocabulary().codes == ("en",) else _FOREIGN_UPDATE_S
         spoken = self._phraser.grown(update_s, lambda it: not (it in self._open and self._open[it].is_drafting))
         if spoken is None:
             return None
@@ -185,7 +185,8 @@ class Captioner:
         talker, prefix = self.talkers.of(line.stream), line.draft.agreed if is_draft and sure else ()
         if line.draft.languages != vocabulary.languages:  # another engine may draft it now
             line.draft, prefix = Draft(line.draft.words, vocabulary.languages), ()
-        request = Request(samples, vocabulary.languages, self._languages.get(talker, ""), is_draft, prefix)
+        last_language = self._languages.get(talker, "")
+        request = Request(samples, vocabulary.codes, last_language, is_draft, prefix, vocabulary.written)
         blank = Caption(start, end, line.stream, "", line.is_finishing, talker, sure, line.id)
         return Task(blank, request, vocabulary.words, line)
 

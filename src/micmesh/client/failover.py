@@ -1,4 +1,4 @@
-"""Chooses among a venue's proxies, and moves on from one that fails, hangs or loses power.
+"""Chooses which of a venue's proxies gets a request, and moves on from one that fails, hangs or loses power.
 
 A slow request says nothing about its proxy, since an export may take minutes. So a proxy is judged by `GET /ping`,
 and is left only when another answers that.
@@ -120,7 +120,7 @@ class Failover:
             except (UnavailableError, *NO_ANSWER) as failure:
                 failures.append(failure)
                 self.doubt(server)
-        answers = [it for it in failures if isinstance(it, UnavailableError | aiohttp.WSServerHandshakeError)]
+        answers = [it for it in failures if isinstance(it, UnavailableError)]
         raise (answers or failures)[-1]
 
     async def _choose(self, servers: Sequence[Server]) -> Server:

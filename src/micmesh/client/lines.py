@@ -3,14 +3,9 @@
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
+from micmesh.client.languages import Language, language_of
 from micmesh.common import InputError
 
-_CODES = """
-    af am ar as az ba be bg bn bo br bs ca cs cy da de el en es et eu fa fi fo fr gl gu ha haw he hi hr ht hu hy id
-    is it ja jw ka kk km kn ko la lb ln lo lt lv mg mi mk ml mn mr ms mt my ne nl nn no oc pa pl ps pt ro ru sa sd
-    si sk sl sn so sq sr su sv sw ta te tg th tk tl tr tt uk ur uz vi yi yo zh
-"""
-LANGUAGES = frozenset(_CODES.split())  # those that every multilingual Whisper knows, nearly all by ISO 639-1
 ENGLISH_ONLY = "captions are in English only"  # in a recogniser's notice, this also reaches attendees' pages
 MOST_LISTED_WORDS = 500
 LONGEST_LISTED_WORD = 60  # characters
@@ -69,13 +64,23 @@ def final_lines(news: Iterable[Caption | Renaming]) -> list[Caption]:
 class Vocabulary:
     """The languages that may be spoken in a meeting, and how to spell its names and terms."""
 
-    languages: tuple[str, ...] = ("en",)
+    languages: tuple[str, ...] = ("en",)  # as tags of BCP 47
     words: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         if not self.languages:
             raise InputError("name at least one language, such as en")
-        if unknown := sorted(set(self.languages) - LANGUAGES):
-            raise InputError(f"{unknown[0][:20]!r} is no language of captions; give its code, such as en, de or zh")
+        for tag in self.languages:
+            language_of(tag)
         if len(self.words) > MOST_LISTED_WORDS or any(len(it) > LONGEST_LISTED_WORD for it in self.words):
             raise InputError(f"a word list has at most {MOST_LISTED_WORDS} entries of {LONGEST_LISTED_WORD} characters")
+
+    @property
+    def codes(self) -> tuple[str, ...]:
+        """The recogniser's code of each language, once."""
+        return tuple(dict.fromkeys(language_of(tag).code for tag in self.languages))
+
+    @property
+    def written(self) -> tuple[Language, ...]:
+        """The languages that are to be written in a certain script."""
+        return tuple(language for language in map(language_of, self.languages) if language.script)

@@ -18,7 +18,7 @@ from yarl import URL
 
 from micmesh.client import Client
 from micmesh.commands.connecting import add_tls_arguments
-from micmesh.commands.host_phones import add_insecure_phones
+from micmesh.commands.host_phones import add_insecure_phones, add_phone_delay, phone_delay_ms
 from micmesh.commands.stations import add_heads_argument, add_trust_argument, room_name
 from micmesh.common import InputError, log_as_json
 from micmesh.devices.multicast import own_address
@@ -39,6 +39,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--interface", metavar="NAME", help="of the room's network (default: the one with the default route)")
     add_tls_arguments(parser)
     add_insecure_phones(parser)
+    add_phone_delay(parser)
     add_trust_argument(parser)
     add_heads_argument(parser)
 
@@ -60,6 +61,8 @@ def run(arguments: argparse.Namespace) -> int:
     if not arguments.tls_cert:
         keep_certificate(certificate, address())
     options = [f"--{name}={value}" for name in ("interface", "trust", "heads") if (value := getattr(arguments, name))]
+    if (delay_ms := phone_delay_ms(arguments)) is not None:
+        options.append(f"--card-delay-ms={delay_ms}")
     room = Room(room_name(arguments), Client(arguments.gateway, secret), arguments.disk, options)
     log_as_json()
     sys.setswitchinterval(0.001)  # packets must not wait for the thread that compares the devices

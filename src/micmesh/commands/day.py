@@ -39,6 +39,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     # 11.5. It is off, as those hazards are in a scenario, and its rooms take twice as long to render. Turn it on for
     # any figure that should hold outside the lab. See journal/day.md and journal/real-rooms.md.
     add("--real", action="store_true", help="with restless talkers, uneven microphones, clatter and loudspeakers")
+    # It shows what unlike devices cost. It is off so that a seed's room sounds as it does in earlier days. Turn it on
+    # after a change to how microphones are judged or ranked. See journal/noisy-microphones.md.
+    add("--mixed-microphones", action="store_true", help="some suppress noise, and their noise floors differ")
     # Recorded speech and noises are what the reported figures use; what they change in `gain_db` was not measured in
     # pairs. They are off since none is shipped. Give them for any figure that is to be reported. See journal/day.md,
     # and journal/hypotheses.md for how alike the synthetic voices are.
@@ -82,6 +85,7 @@ def run(arguments: argparse.Namespace) -> int:
         methods=methods,
         keep_runs=arguments.keep,
         use_cache=arguments.cache,
+        mixed_microphones=arguments.mixed_microphones,
     )
     failures = run_day(day, [room.with_keys(day.room_keys) for room in _rooms(arguments)], jobs)
     if results.load_methods(day.folder):
@@ -121,4 +125,5 @@ def _rooms(arguments: argparse.Namespace) -> list[DrawnRoom]:
     # Dealt out kind by kind, so that every share gets as many of the dear kinds.
     drawn = sorted((draw.kind_of(number), arguments.first_seed + number) for number in range(arguments.rooms))
     mine = [(kind, seed) for kind, seed in drawn if kind in kinds][int(share) :: int(shares)]
-    return [DrawnRoom(kind, seed, draw.scenario(kind, seed, arguments.real)) for kind, seed in mine]
+    hazards = arguments.real, arguments.mixed_microphones
+    return [DrawnRoom(kind, seed, draw.scenario(kind, seed, *hazards)) for kind, seed in mine]

@@ -41,7 +41,7 @@ _ROOMS: dict[int, dict[str, object]] = {
     1: {"nodes": 10, "talkers": 2, "at_once": 1.5, "size_m": [7, 6, 3]},
 }
 _REAL = {"restless": 0.5, "mic_spread": 0.3, "clatter_per_min": 6, "mics_per_node": 2}  # two microphones: DANSE runs
-_HOT_S = 3600  # it gives the archive a store, without which no transcript is kept, corrected or searched
+_HOT_S = 3600  # so that no sound moves to the archive's store while the room is judged
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -5,6 +5,7 @@ The nodes and gateways are real; only the acoustics are stubbed out. A seed alwa
   micmesh explore --schedules 2000 --jobs 8
   micmesh explore --lasting --schedules 2000     (faults for good, long outages, rot, rollbacks, a standby, a liar)
   micmesh explore --splits --schedules 500       (a gateway and nodes on each side of a split)
+  micmesh explore --twins --schedules 2000       (one fault after another of a leader, its twin and their wire)
   micmesh explore --boards --schedules 1000      (slow nodes on Wi-Fi, and wired ones that come and go)
   micmesh explore --seed 1234 --schedules 1      (prints that schedule's faults)
 """
@@ -23,7 +24,7 @@ from tqdm import tqdm
 
 from micmesh.commands.stations import add_heads_argument
 from micmesh.common import InputError
-from micmesh.lab.fuzz import boards, lasting, schedule, splits
+from micmesh.lab.fuzz import boards, lasting, schedule, splits, twins
 from micmesh.lab.fuzz.trial import Verdict, play
 from micmesh.node.settings import Heads
 
@@ -40,6 +41,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     # after any change to takeovers. See journal/bugs/L13-what-the-checkers-did-not-see.md and
     # journal/bugs/Y2-an-end-after-a-takeover.md.
     kinds.add_argument("--splits", action="store_true", help="draw splits with a gateway and nodes on each side")
+    # Twins find what a takeover within a frame leaves behind. It is off since a run draws one kind. Run it too after
+    # any change to takeovers. See journal/mirror.md.
+    kinds.add_argument("--twins", action="store_true", help="draw faults of a leader and of its twin, close together")
     # Boards find what goes wrong as roles pass between unlike nodes. It is off since a run draws one kind. Run it too
     # after any change to elections or to the choice of heads and keepers. See journal/roles.md.
     kinds.add_argument("--boards", action="store_true", help="draw Wi-Fi, slow nodes, and the loss of wired ones")
@@ -51,7 +55,12 @@ def run(arguments: argparse.Namespace) -> int:
     if arguments.schedules < 1 or arguments.jobs < 1 or arguments.seed < 0:
         raise InputError("--schedules and --jobs must be 1 or more, and --seed 0 or more")
     seeds = range(arguments.seed, arguments.seed + arguments.schedules)
-    kinds = {lasting.draw: arguments.lasting, splits.draw: arguments.splits, boards.draw: arguments.boards}
+    kinds = {
+        lasting.draw: arguments.lasting,
+        splits.draw: arguments.splits,
+        boards.draw: arguments.boards,
+        twins.draw: arguments.twins,
+    }
     draw = next((draw for draw, is_wanted in kinds.items() if is_wanted), schedule.draw)
     totals, failures = Counter[str](), 0
     with multiprocessing.get_context("spawn").Pool(min(arguments.jobs, len(seeds)), threadpool_limits, (1,)) as pool:

@@ -2,8 +2,8 @@
 
 It keeps its key, the room's roster and a journal of the last seconds on disk, and makes them when it first starts.
 For failover, copy the key to a second machine and start both gateways with --standby. Without that, a second one takes
-over at once. A gateway that has been replaced exits, to be restarted. The archive's token goes in
-MICMESH_ARCHIVE_TOKEN, and the clients' in MICMESH_TOKEN. docs/manual/venue.md is the guide.
+over at once, and the first exits. The archive's token goes in MICMESH_ARCHIVE_TOKEN, and the clients' in MICMESH_TOKEN.
+docs/manual/venue.md is the guide.
 
 example:
   micmesh gateway aspen --interface wlan0 --host 0.0.0.0 --tls-cert aspen.pem \\
@@ -31,7 +31,7 @@ from micmesh.devices.multicast import LOBBY
 from micmesh.devices.protocols import Devices
 from micmesh.devices.unix_clock import UnixClock
 from micmesh.gateway.api.fleet import Lobby
-from micmesh.gateway.process import serve
+from micmesh.gateway.process import keep_serving, serve
 from micmesh.protocol.security.keyring import Keyring
 from micmesh.protocol.security.lobby import TO_GATEWAYS, TO_NODES
 from micmesh.protocol.security.roster import Roster, verified
@@ -45,9 +45,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("room", metavar="ROOM", help="its name, in the API and in the archive")
     parser.add_argument("--archive", required=True, metavar="URL,...", help="its servers, nats:// or tls://HOST:PORT")
     parser.add_argument("--key", type=Path, metavar="FILE", help="its key, made if missing (default: ROOM.key)")
-    # With a standby, a room whose gateway was gone for good was live again in 1.2 to 1.4 s, and without one never. It
-    # is off since it needs a second machine, and a lone gateway should lead at once. Give it to both gateways of a room
-    # that has two. See journal/live-path.md.
+    # With a standby, 15 faults of a leader made no frame late on virtual time. Without one, the room is silent until
+    # its gateway is back. It is off since it needs a second machine, and a lone gateway should lead at once. Give it
+    # to both gateways of a room that has two. See journal/mirror.md.
     parser.add_argument("--standby", action="store_true", help="lead only when no other gateway is heard to")
     stations.add_radio_arguments(parser)
     add_server_arguments(parser)
@@ -72,8 +72,11 @@ def run(arguments: argparse.Namespace) -> int:
     serving = partial(
         serve, journal=_journal_of(key), lobby=lobby, archive_urls=urls, archive_token=token, standby=arguments.standby
     )
-    while correction_s := uvloop.run(serving(room, keys, devices, access)):
-        clock.booted_at += correction_s
+
+    def set_on(by_s: float) -> None:
+        clock.booted_at += by_s
+
+    keep_serving(partial(serving, room, keys, devices, access), set_on)
     return 0
 
 

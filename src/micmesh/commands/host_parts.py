@@ -38,7 +38,9 @@ class Parts:
         stdin = sys.stdin if "--stdin" in words else asyncio.subprocess.DEVNULL
         with open_log(log) as output:
             files = {"stdin": stdin, "stdout": output, "stderr": output, "pass_fds": [self._all_here]}
-            async with child(command, environment, NODE_NICENESS if words[0] == "node" else 0, **files) as process:
+            niceness = NODE_NICENESS if words[0] == "node" else 0
+            # In a group of its own, so that Ctrl-C reaches only the host, which first lets a meeting be saved.
+            async with child(command, environment, niceness, process_group=0, **files) as process:
                 has_refused = await process.wait() == _BAD_INPUT
         return has_refused, _last_line(log).removeprefix("micmesh: ") if has_refused else f"see {log}"
 

@@ -9,9 +9,11 @@ from contextlib import asynccontextmanager, suppress
 
 import segno
 
+from micmesh import vital
 from micmesh.client import Client
 from micmesh.commands.host_parts import say, succeeds
 from micmesh.common import InputError
+from micmesh.protocol.messages import MOST_CARD_DELAY_MS
 
 DEVICE_PORT, OPERATOR_PORT = 8720, 8721
 BRIDGE_URL = f"http://127.0.0.1:{OPERATOR_PORT}"
@@ -26,6 +28,19 @@ def add_insecure_phones(parser: argparse.ArgumentParser) -> None:
     # your own. See journal/bugs/WK39-phones-cannot-check-the-host.md.
     meaning = "let phones in with no --tls-cert; anybody on the network could then read captions and hear the phones"
     parser.add_argument("--insecure-phones", action="store_true", help=meaning)
+
+
+def add_phone_delay(parser: argparse.ArgumentParser) -> None:
+    # It makes phones' frames say when they were captured, and lets phones share groups with other machines' nodes. It
+    # is off since no sound shows that delay. Give it if it has been measured. See journal/unproved-sound.md.
+    parser.add_argument("--phone-delay-ms", type=int, metavar="N", help="how late the promptest phone's sound comes")
+
+
+def phone_delay_ms(arguments: argparse.Namespace) -> int | None:
+    delay_ms: int | None = arguments.phone_delay_ms
+    if not 0 <= (delay_ms or 0) <= MOST_CARD_DELAY_MS:
+        raise InputError(f"--phone-delay-ms must be from 0 to {MOST_CARD_DELAY_MS}")
+    return delay_ms
 
 
 class Phones:
@@ -57,7 +72,7 @@ class Phones:
         finally:
             if token:
                 with suppress(TimeoutError):
-                    await asyncio.wait_for(succeeds(self._bridge.request("DELETE", "cards", str(number))), 1)
+                    await vital.within(succeeds(self._bridge.request("DELETE", "cards", str(number))), 1)
 
     async def await_a_seat(self) -> None:
         """Cards move one at a time, so that a meeting is never without them all."""

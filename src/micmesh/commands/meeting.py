@@ -249,6 +249,8 @@ def _show(meeting: dict[str, Any]) -> None:
         print(f"{silent} of the archive's servers does not answer, and {left}.", file=sys.stderr)
     if meeting["state"] == "open" and meeting["nodes"] == 0:
         print("The room has no nodes, so nothing will be heard. Approve some on the page Nodes.", file=sys.stderr)
+    if meeting["muted_because"] == "crossed":
+        print("It crossed an order that was given elsewhere, and so is muted until you unmute it.", file=sys.stderr)
     if unmuted := meeting["unmuted_nodes"]:
         muted = f"Muted on {meeting['nodes'] - len(unmuted)} of {meeting['nodes']} nodes."
         print(f"{muted} These may still be listening: {', '.join(unmuted.values())}.", file=sys.stderr)

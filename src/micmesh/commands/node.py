@@ -86,8 +86,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(arguments: argparse.Namespace) -> int:
     name, channels = _name(arguments.name), arguments.channels
-    card_delay_ms = 0 if arguments.bridged else stations.card_delay_ms(arguments)
-    settings = replace(stations.settings_from(arguments), listens_from_boot=False, card_delay_ms=card_delay_ms)
+    settings = replace(
+        stations.settings_from(arguments),
+        listens_from_boot=False,
+        card_delay_ms=stations.card_delay_ms(arguments),
+        is_bridged=arguments.bridged,
+    )
     trusted = stations.trusted_gateway(arguments)
     if not 1 <= channels <= _MOST_MICROPHONES:
         raise InputError(f"--channels must be from 1 to {_MOST_MICROPHONES}")
@@ -155,7 +159,9 @@ def _serve(
 
     def goes_on() -> bool:
         if bridge and isinstance(sound, BridgedSound):
-            bridge.tell(node.follow_the_bridge(sound.awaited_from_s, sound.now_s()), node.needed_from_s)
+            node.take_notice(sound.notice, now_s := sound.now_s())
+            span = node.follow_the_bridge(sound.awaited_from_s, now_s)
+            bridge.tell(span, node.needed_from_s, node.gateway_ahead_s, node.label)
         return enrolment.seat is seat and not watch.has_slept()
 
     gc.freeze()  # or a full collection walks every imported module, which takes longer than a frame can wait

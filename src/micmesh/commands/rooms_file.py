@@ -4,7 +4,7 @@ import logging
 import re
 from pathlib import Path
 
-from micmesh.archive.nats_replica import escaped
+from micmesh.archive.servers import escaped
 from micmesh.common import InputError
 
 _LONGEST_NAME = 229  # a file's name has up to 255 bytes, and a server adds 26

@@ -2,10 +2,11 @@
 
 A SOURCE is mix, talker-N, or channel-1 to channel-16; the default is the first eight channels. With -ungated after its
 name, it is not muted between turns. With -clear (mix-clear), it has no guard and no late echoes.
+On a machine with several networks, a multicast group needs --interface, or a route of its own.
 The receiver opens the SDP file. This is not yet AES67, which needs PTP. docs/manual/outputs.md is the guide.
 
 examples:
-  micmesh rtp aspen --to 239.69.0.1:5004 --sdp aspen.sdp
+  micmesh rtp aspen --to 239.69.0.1:5004 --interface eth1 --sdp aspen.sdp
   micmesh rtp aspen mix talker-2 --to 127.0.0.1:5004 --sdp aspen.sdp
 """
 
@@ -21,6 +22,7 @@ from micmesh import vital
 from micmesh.client import Client
 from micmesh.commands.connecting import add_client_arguments, client_from
 from micmesh.common import InputError
+from micmesh.devices.outbound import connected_sender
 from micmesh.outputs.desk import Desk, is_clear, require_source
 from micmesh.outputs.rtp import MOST_CHANNELS, MULTICAST_TTL, Packetiser, describe
 
@@ -30,6 +32,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("room", metavar="ROOM")
     add("sources", nargs="*", metavar="SOURCE", default=[f"channel-{n + 1}" for n in range(MOST_CHANNELS)])
     add("--to", required=True, metavar="HOST:PORT", help="an IPv4 host or multicast group, and an even port")
+    add("--interface", metavar="NAME", help="of the desk's network, or this machine's address on it")
     add("--sdp", type=Path, required=True, metavar="FILE", help="a new file, or the one from an earlier start")
     add_client_arguments(parser)
 
@@ -40,18 +43,16 @@ def run(arguments: argparse.Namespace) -> int:
         raise InputError(f"one RTP stream carries {MOST_CHANNELS} sources; start a second for the rest")
     if len({*map(is_clear, sources)}) > 1:
         raise InputError("one RTP stream carries clear sources or the others; start a second for the rest")
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
-        host, _, port = arguments.to.rpartition(":")
-        try:
-            sender.connect((host, int(port)))
-        except (OSError, ValueError, OverflowError) as error:
-            raise InputError(f"cannot send to {arguments.to!r} ({error}); write --to as HOST:PORT") from None
+    sender, interface = connected_sender(arguments.to, arguments.interface)
+    with sender:
         sender.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_TTL, MULTICAST_TTL)
         sender.setblocking(False)
         if arguments.sdp.exists() and b"s=micmesh " not in arguments.sdp.read_bytes():
             raise InputError(f"{arguments.sdp} exists, and micmesh did not write it; choose another --sdp")
         uvloop.run(client.request("GET", "rooms", arguments.room, "outputs"))  # a wrong room or token leaves no file
-        arguments.sdp.write_text(describe(arguments.room, sources, sender.getsockname()[0], *sender.getpeername()))
+        origin = sender.getsockname()[0]
+        arguments.sdp.write_text(describe(arguments.room, sources, origin, *sender.getpeername()))
+        print(f"Sending to {arguments.to} on {interface} ({origin}), unencrypted.", flush=True)
         uvloop.run(_serve(client, arguments.room, sources, sender))
     return 0
 

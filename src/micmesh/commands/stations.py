@@ -11,7 +11,7 @@ from micmesh import vital
 from micmesh.common import InputError
 from micmesh.devices.multicast import DEFAULT_PORT, FIRST_GROUP, MulticastRadio
 from micmesh.devices.network import keep_awake
-from micmesh.node.settings import Heads, NodeSettings
+from micmesh.node.settings import Heads, NodeSettings, Signals
 from micmesh.protocol.messages import MOST_CARD_DELAY_MS
 from micmesh.protocol.station import Note
 
@@ -58,14 +58,13 @@ def add_settings(parser: argparse.ArgumentParser) -> None:
     # journal/day.md.
     meaning = "trades gain for the 1 dB promise: more is safer, 0 is no guard (default: %(default)g)"
     parser.add_argument("--caution", type=float, default=1.0, help=meaning)
-    # `silent` leaks 8 dB less, and is off since it misses the 1 dB promise 2.6 times as often. Turn it on where leaks
-    # matter more. See `NodeSettings.silent_rests` and journal/guard-on-the-mesh.md.
-    meaning = "between its talker's turns a stream is silent, or open to its microphone when in doubt (%(default)s)"
-    parser.add_argument("--rests", choices=["silent", "open"], default="open", help=meaning)
     # It saves a tenth of the CPU, and is off since it gains 1.4 dB less. Turn it on to study the textbook form. See
     # `NodeSettings.danse` and journal/danse-between-groups.md.
     meaning = "each head uses its own group, and one fused signal from each other group; set it on all nodes or none"
     parser.add_argument("--danse", action="store_true", help=meaning)
+    # See `NodeSettings.signals` and journal/filtered-signals.md.
+    meaning = "members send their signals through the heads' Wiener weights, or plain (default: %(default)s)"
+    parser.add_argument("--signals", choices=get_args(Signals), default=NodeSettings.signals, help=meaning)
 
 
 def card_delay_ms(arguments: argparse.Namespace) -> int | None:
@@ -80,9 +79,7 @@ def settings_from(arguments: argparse.Namespace) -> NodeSettings:
         raise InputError("--caution must be 0 or more; 1 keeps the promise")
     if arguments.danse and arguments.heads == "2":
         raise InputError("--danse needs a head for each group, so it cannot go with --heads 2")
-    return NodeSettings(
-        arguments.caution, silent_rests=arguments.rests == "silent", danse=arguments.danse, heads=arguments.heads
-    )
+    return NodeSettings(arguments.caution, danse=arguments.danse, heads=arguments.heads, signals=arguments.signals)
 
 
 def log_level(arguments: argparse.Namespace) -> int:

@@ -5,26 +5,39 @@ import os
 import time
 from contextlib import suppress
 
-from micmesh.bridge.dated import Awaited, Dated, Playout, packed
+import msgspec
+
+from micmesh.bridge.dated import Awaited, Dated, Notice, Playout, packed
 from micmesh.common import InputError
 from micmesh.devices.sound import SoundEndedError
+from micmesh.protocol.bridging import BridgeNotice
 from micmesh.protocol.station import Capture
 
 _PIPE_BYTES = 2**19  # 8 s. A device that has just been found in step brings the seconds that this took.
+_decode_notice = msgspec.msgpack.Decoder(BridgeNotice).decode
 
 
 def host_s() -> float:
     return time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
 
 
-def write_dated(fileno: int, dated: Dated | Awaited) -> None:
+def write_dated(fileno: int, dated: Dated | Awaited | Notice) -> None:
     """To a pipe that does not block. A node that is stuck or dead goes without."""
     with suppress(BlockingIOError, BrokenPipeError):
         for record in packed(dated):
             os.write(fileno, record)
 
 
+def write_notice(fileno: int, notice: BridgeNotice) -> None:
+    write_dated(fileno, Notice(msgspec.msgpack.encode(notice)))
+
+
 class BridgedMicrophone(Playout):
+    @property
+    def notice(self) -> BridgeNotice:
+        """The bridge's last."""
+        return _decode_notice(self._notice) if self._notice else BridgeNotice()
+
     def read(self, now_s: float) -> Capture | None:
         return Capture(due.first, due.samples[None], due.wait_s) if (due := self.take(now_s)) else None
 

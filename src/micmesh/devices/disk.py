@@ -77,9 +77,13 @@ class FolderDisk:
 
     def _write_all(self) -> None:
         """A write does not wait for the sync before it."""
-        self._fill_the_reserve()
+        has_a_reserve = False
         while True:
-            match job := self._jobs.get():
+            job = self._jobs.get()
+            if not has_a_reserve and isinstance(job, Append | Remove):
+                self._fill_the_reserve()
+                has_a_reserve = True
+            match job:
                 case Append():
                     if job.frees_room:
                         self._draw_on_the_reserve(len(job.data))

@@ -24,6 +24,7 @@ NODE_NICENESS = 4
 
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _TIMES = Path("/proc/stat")
+_GROUPS, _OWN_GROUPS = Path("/sys/fs/cgroup"), Path("/proc/self/cgroup")
 _LOAD_EVERY_S = 1.5
 _REFERENCE_S = 0.00045  # for `_sample_of_work`, on one core of an AMD EPYC of the Zen 5 generation
 _TRIES = 5
@@ -62,11 +63,29 @@ def machine_number() -> int:
 
 def watch_the_load(standing: Callable[[], Standing]) -> None:
     """Keeps `machine_load` up to date, for the processors that this program may use. It never returns."""
-    at_s, idle_s = time.monotonic(), _idle_s()
+    at_s, idle_s, throttles = time.monotonic(), _idle_s(), _count_throttles()
     while True:
         time.sleep(_LOAD_EVERY_S)
         (then_s, idle_then_s), (at_s, idle_s) = (at_s, idle_s), (time.monotonic(), _idle_s())
-        standing().machine_load = 1 - (idle_s - idle_then_s) / (at_s - then_s)
+        throttles_then, throttles = throttles, _count_throttles()
+        standing().machine_load = 1.0 if throttles > throttles_then else 1 - (idle_s - idle_then_s) / (at_s - then_s)
+
+
+def _count_throttles() -> int:
+    """How often this program's control group has used up its quota. Its processors are then idle, and of no use."""
+    count = 0
+    with suppress(OSError):
+        for _, controllers, group in (line.split(":", 2) for line in _OWN_GROUPS.read_text().splitlines()):
+            if not controllers or "cpu" in controllers.split(","):
+                folders = Path(group), *Path(group).parents
+                count += sum(_throttles_of(_GROUPS / controllers / it.relative_to("/")) for it in folders)
+    return count
+
+
+def _throttles_of(group: Path) -> int:
+    with suppress(OSError):
+        return int(dict(map(str.split, (group / "cpu.stat").read_text().splitlines())).get("nr_throttled", 0))
+    return 0
 
 
 def _idle_s() -> float:

@@ -4,7 +4,7 @@ import asyncio
 import gc
 import sqlite3
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -12,6 +12,7 @@ from typing import TypeVar
 import msgspec
 
 from micmesh.common import MALFORMED, InputError
+from micmesh.orders.facts import Fact
 from micmesh.orders.ledger import Document, Ledger
 
 T = TypeVar("T")
@@ -89,6 +90,15 @@ class LedgerFile:
                 ages = {id: age_s + max(uptime_s - then_s, 0) for id, age_s in stored.ages.items()}
                 self._ledger.merge(Document(stored.meeting, stored.facts, ages))
         return uptime_s
+
+    def _stored_facts(self, ids: list[str]) -> set[Fact]:
+        """Returns those that the file has of these documents, as far as it can be read."""
+        facts, read_only = set[Fact](), f"{self._path.resolve().as_uri()}?mode=ro"
+        with suppress(sqlite3.Error, *MALFORMED), closing(sqlite3.connect(read_only, 0, uri=True)) as database:
+            for id in ids:
+                for (packed,) in database.execute("SELECT packed FROM documents WHERE meeting = ?", (id,)):
+                    facts.update(msgspec.msgpack.decode(packed, type=Document).facts)
+        return facts
 
     def _write(self, uptime_s: float, documents: list[Document]) -> None:
         self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -17,6 +17,7 @@ from pathlib import Path
 ALL_HERE = "MICMESH_ALL_HERE_FD"  # in the environment of a station that `micmesh host` starts: see `is_all_here`
 
 _ROUTES = Path("/proc/thread-self/net/route")
+_MULTICAST_PREFIX = 4  # bits. A wider route, such as the two halves that a VPN adds, is a default one too
 _INTERFACES = Path("/sys/class/net")
 _INTERFACE_REQUEST = struct.Struct("@4s4xi")  # a group, and an interface's index
 _IGMP_ROUTERS = "224.0.0.22"
@@ -38,12 +39,13 @@ def interface_request(interface: int, group: str = "0.0.0.0") -> bytes:
     return _INTERFACE_REQUEST.pack(socket.inet_aton(group), interface)
 
 
-def routed_interface(group: ipaddress.IPv4Address) -> str | None:
-    """By the main table of routes, which for a group mostly gives the default one."""
+def routed_interface(group: ipaddress.IPv4Address, *, by_default: bool = True) -> str | None:
+    """Returns the group's interface in the main table of routes. The default route counts only if `by_default`."""
     address, routes = int.from_bytes(group.packed, sys.byteorder), []
     with suppress(OSError):
         for name, to, _, _, _, _, metric, mask, *_ in map(str.split, _ROUTES.read_text().splitlines()[1:]):
-            if address & int(mask, 16) == int(to, 16):
+            is_default = int(mask, 16).bit_count() < _MULTICAST_PREFIX
+            if address & int(mask, 16) == int(to, 16) and (by_default or not is_default):
                 routes.append((-int(mask, 16).bit_count(), int(metric), name))
     return min(routes)[2] if routes else None
 

@@ -9,7 +9,8 @@ The same runs one level up, between groups: there a group is DANSE's node, and i
 Weights are (bin, mic). Covariances are (bin, channel, channel).
 """
 
-from collections.abc import Mapping
+import math
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -18,7 +19,7 @@ from numpy.typing import NDArray
 from micmesh.dsp.primitives.fft import irfft
 from micmesh.dsp.primitives.sliding import windows
 from micmesh.dsp.primitives.stft import BINS, WINDOW, analyse
-from micmesh.dsp.primitives.units import Samples
+from micmesh.dsp.primitives.units import Floats, Samples
 
 Complexes: TypeAlias = NDArray[np.complexfloating]
 
@@ -33,7 +34,7 @@ class Aperture(NamedTuple):
 
 class Update(NamedTuple):
     update: int  # counted from 1
-    residual: float  # how far it found the taps from DANSE's solution, over their own size
+    residual: float  # how far it found DANSE's solution: from taps, over their own size; from band gains, in dB
 
 
 NODE_APERTURE = Aperture(reach=24, delay=0, smoothed_bins=17)
@@ -44,6 +45,12 @@ _FRAMES_PER_UPDATE = 24
 _FORGETTING_FACTOR = 0.9
 _RELAXATION = 0.2
 _LOADING = 0.03  # diagonal loading, so that the filter does not rely on tiny differences between microphones
+
+_BAND_RELAXATION = 0.5
+_ERROR_SHARE = 2.5e-6  # of a stream's usual error, that one coefficient of one node may add: 3% from 20 members
+_ROOM_STEP = math.sqrt(12 * _ERROR_SHARE)
+_LEAST_REPORT_DB = -100
+_REPORTED_POWERS = 10 ** ((np.arange(256) + _LEAST_REPORT_DB) / 10)
 
 
 def danse_step(
@@ -135,6 +142,46 @@ class DanseFusion:
         moved = [*range(mics), *(rows.get(node, -1) for node in others), -2]
         self._covariance = np.pad(self._covariance, ((0, 0), (0, 1), (0, 1)))[:, moved][:, :, moved]
         self._others = others
+
+
+class BandGains:
+    """The factor in each band that `danse_step` leaves free, and all that a node with one microphone has to choose.
+
+    Without coding it changes nothing. With coding it decides where the bits go: a step q in a band adds |w|^2 q^2 / 12
+    to the error of a stream whose Wiener weight there is w. So the best gain, before one step for all, is the root of
+    the mean over the streams of |w|^2 / error. Each band of each node then adds the same share to the errors.
+    """
+
+    def __init__(self) -> None:
+        self._gains_db: Floats | None = None
+        self.updates = 0
+
+    @property
+    def steps(self) -> Floats:
+        """For each band, the room's one step over its gain."""
+        assert self._gains_db is not None
+        return np.asarray(_ROOM_STEP * 10 ** (self._gains_db / -20))
+
+    def learn(self, reports: Sequence[tuple[int, bytes]]) -> Update | None:
+        """Takes each head's `report_of` this node, with the number of streams that it stands for.
+
+        The first reports are taken whole. For later ones, it returns the distance in the bands that are of any use.
+        """
+        streams = np.array([count for count, _ in reports], float)
+        reported = np.frombuffer(b"".join(weights for _, weights in reports), np.uint8).reshape(len(reports), -1)
+        best_db = 10 * np.log10(streams @ _REPORTED_POWERS[reported] / streams.sum())
+        if self._gains_db is None:
+            self._gains_db, self.updates = best_db, 1
+            return None
+        distance_db = (best_db - self._gains_db)[best_db > _LEAST_REPORT_DB + 1]
+        self._gains_db += _BAND_RELAXATION * (best_db - self._gains_db)
+        self.updates += 1
+        return Update(self.updates, math.sqrt(distance_db @ distance_db / max(len(distance_db), 1)))
+
+
+def report_of(weights: Floats) -> bytes:
+    """Codes |w|^2 / error in each band, to the nearest dB."""
+    return bytes(np.rint(10 * np.log10(weights + 1e-30) - _LEAST_REPORT_DB).clip(0, 255).astype(np.uint8))
 
 
 def _taps(weights: Complexes, reach: int) -> Samples:

@@ -31,7 +31,7 @@ _log = logging.getLogger(__name__)
 def caring(archive: RoomArchive, alarms: Alarms, notices: Path | None = None) -> AbstractAsyncContextManager[None]:
     """The writer's `notices` are kept in that file."""
     days = set[int]()  # in which the stores should be compared
-    cares = _care(archive, alarms, days), _expire(archive, alarms), _mend_stores(archive, alarms, days)
+    cares = _care(archive, alarms, days), _watch_the_retention(archive, alarms), _mend_stores(archive, alarms, days)
     return vital.alongside(*cares, *([_keep_notices(archive, notices)] if notices else []))
 
 
@@ -61,14 +61,17 @@ async def _care(archive: RoomArchive, alarms: Alarms, days: set[int]) -> None:
         await asyncio.sleep(rest_s)
 
 
-async def _expire(archive: RoomArchive, alarms: Alarms) -> None:
+async def _watch_the_retention(archive: RoomArchive, alarms: Alarms) -> None:
+    """Only a proxy destroys what has expired."""
     expiry = Expiry(archive.union)
     while True:
         await asyncio.sleep(_EXPIRE_EVERY_S)
+        if math.isinf(archive.union.verdicts.retention_s):
+            continue
         with suppress(ArchiveUnreachableError):
-            await expiry.remove()
+            await expiry.check_the_clock()
             if await expiry.is_held_up():
-                text = "sound is kept that only dates say has expired; check them, then run `archive retain`"
+                text = "expired sound is still kept; start a proxy, or check the dates and run `archive retain`"
                 alarms.report(Alarm.ERASURE_HELD, text, archive.union.unix_s(), 2 * _EXPIRE_EVERY_S)
 
 
@@ -116,7 +119,8 @@ def _troubles(archive: RoomArchive, scrubber: Scrubber) -> Iterator[tuple[Alarm,
         replica for server, replica in enumerate(archive.replicas) if server not in {*union.views, *union.too_few}
     ]
     silence = "; ".join(
-        it.problem if it.has_other_format or it.lacks_tls else f"{it.name} does not answer" for it in absent
+        it.problem if it.has_other_format or it.lacks_tls or it.is_shut_out else f"{it.name} does not answer"
+        for it in absent
     )
     if len(union.views) < union.majority or archive.writer.refusal:
         yield Alarm.ARCHIVE_DOWN, f"the archive takes no audio: {silence or archive.writer.refusal}"

@@ -78,8 +78,8 @@ class ClearFrames:
         """It is filled in when it comes, so the frame has it however long the archive is away."""
         return self._versions.setdefault((stream, slot), ClearVersion()) if self.is_wanted else None
 
-    def step(self, now_s: float, *, is_in_a_meeting: bool = False) -> float:
-        """For the gateway that leads. Returns when to call it again."""
+    def step(self, now_s: float, *, is_in_a_meeting: bool = False, leads: bool = True) -> float:
+        """Returns when to call it again. A twin only overhears what its leader asks for."""
         self._is_in_a_meeting = is_in_a_meeting
         self._link.listen(self, lazy=[Topic.PATHS] * self.is_wanted)  # they tell the desk who is amplified
         if not (self.is_wanted or self._versions):
@@ -89,7 +89,7 @@ class ClearFrames:
             for key in [*takewhile(lambda it: abs(slot - it[1]) >= _KEPT_SLOTS, self._versions)]:  # the oldest first
                 del self._versions[key]
             self._metered = deque(frame for frame in self._metered if abs(slot - frame.slot) < _METERED_SLOTS)
-            if self.is_wanted:
+            if self.is_wanted and leads:
                 self._link.send(Topic.CLEAR_WANTED, self._wish(now_s))
         return self._asks_at_s
 

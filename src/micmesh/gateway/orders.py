@@ -6,11 +6,13 @@ from collections.abc import Callable, Iterable
 from micmesh.events import Event, Frame, SameTalker
 from micmesh.gateway.listening import FRESH_S, ListeningAnnouncer
 from micmesh.gateway.live_verdicts import LiveVerdicts
+from micmesh.gateway.unproved import UnprovedSound
 from micmesh.orders.exchange import Reply, reply_to
 from micmesh.orders.giver import Giver
 from micmesh.orders.ledger import Ledger
 from micmesh.orders.recorder import Recorder, Span
-from micmesh.protocol.link import Link
+from micmesh.protocol.link import Heard, Link
+from micmesh.protocol.messages.bridged import Testimony
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 from micmesh.protocol.timing import SPOOL_S
 from micmesh.web.status import Telling
@@ -28,6 +30,7 @@ class Orders:
         self.true_from = math.inf  # see `Clock`
         self.proxy_ahead_s = -math.inf  # the date that a proxy last told, less this gateway's
         self.reaches: Callable[[int, float, float | None], bool] = lambda *_: True  # see `ReceiveBuffer.reaches`
+        self.unproved = UnprovedSound(ledger, self.verdicts)
         self._time = time
         self._giver = Giver(ledger, f"g{link.boot:x}", lambda: self._now_s)
         self._recorder: Recorder | None = None
@@ -55,11 +58,13 @@ class Orders:
         """It is cheap while nothing has changed."""
         self._now_s, spans = now_s, self.spans
         self.true_from = min(self.true_from, now_s, self._time.began_at_s if self._time.locked else now_s)
+        if overruled := self.announcer.held.settle(self.term, now_s):
+            self._giver.presume(self.ledger.meeting(overruled.meeting), closes=False)
         if self._recorder:
             if now_s >= self._aged_at_s + _AGED_EVERY_S:
                 self._aged_at_s = now_s
                 self._giver.follow_the_ages()
-            self._recorder.step(now_s, self.true_from)
+            self._recorder.step(now_s, self.true_from, self._time.time_base)
             if self._version != self.ledger.version:
                 self._giver.place()
         if self._version != self.ledger.version or spans != self.spans:
@@ -73,7 +78,6 @@ class Orders:
         self.proxy_ahead_s = telling.date - now_s
         if abs(now_s - telling.sent_at) < FRESH_S:
             is_vouch = self.ledger.live is not None and self.ledger.live.label == telling.live
-            is_vouch &= telling.offer.since >= self.announcer.overheard_at_version
             self.announcer.hear_the_proxy(telling.live * is_vouch, now_s)
             if is_vouch and self._recorder:
                 self._recorder.vouch(telling.live, min(telling.sent_at, now_s))
@@ -85,6 +89,12 @@ class Orders:
         self.follow(now_s)
         return reply_to(telling.offer, self.ledger, self.announcer.boot)
 
+    def receive(self, heard: Heard) -> None:
+        """Takes what a bridged node knows of its device's sound."""
+        if isinstance(heard.message, Testimony) and self._time.locked:
+            doubts = [(self._time.local_s(start), self._time.local_s(stop)) for start, stop in heard.message.unproved]
+            self.unproved.note_doubts(heard.sender, doubts, heard.at_s)
+
     def note_frame(self, stream: str, captured_at: float) -> None:
         if self._recorder:
             self._noted.add((stream, captured_at))
@@ -93,6 +103,8 @@ class Orders:
     def note(self, events: Iterable[Event], now_s: float) -> None:
         """All that it is about to publish."""
         for event in events:
+            if type(event) is Frame and event.audio:
+                self.unproved.note_frame(event.stream, event.captured_at, (*event.nodes, *event.borrowed))
             if type(event) is Frame and (event.stream, event.captured_at) not in self._noted:
                 self.note_frame(event.stream, event.captured_at)
             elif type(event) is SameTalker and self._recorder:

@@ -1,4 +1,4 @@
-"""Names the stations that speak another version of the protocol. They can read no order, and so confirm no mute."""
+"""Names the stations whose protocol is too far from its own. They can read no order, and so confirm no mute."""
 
 from micmesh.gateway.listening import ListeningAnnouncer
 from micmesh.protocol.link import Link

@@ -10,7 +10,7 @@ from micmesh.protocol.timing import CLIENT_S, EARLIEST_FALLBACK_AGE_S, FALLBACK_
 
 _MOST_OVERSLEEP_S, _MOST_DELIVERY_S, _MEMORY_S = 0.014, 0.018, 4.0
 _MOST_UNSEEN_S = 0.02
-STARVED_FALLBACK_AGE_S = 0.224
+STARVED_FALLBACK_AGE_S = 0.236  # at most: `Punctuality` takes off as much as a late gateway or client needs
 # Just after the references' signals make a fallback, and twice for the heads' frames. A fourth step gives those up.
 _STARVED_AGES_S = (0.176, 0.192, 0.21)
 _MOST_GATHERING_S = RTT_S  # a stream waits so long for the others, so that one step serves them all

@@ -93,6 +93,11 @@ class RepairBudget:
 
     @property
     def _bytes_per_s(self) -> float:
+        return _BYTES_PER_KBIT * self.spare_kbps
+
+    @property
+    def spare_kbps(self) -> float:
+        """How much air repairs may use."""
         expected_kbps = 0.0 if self._measured_at_s >= self._rising_until_s else self._rising_to_kbps
         spare_kbps = _CEILING_KBPS - max(self.live_kbps, self._latest_kbps, expected_kbps)
-        return _BYTES_PER_KBIT * min(max(spare_kbps, _LEAST_KBPS), self._bearable_kbps)
+        return min(max(spare_kbps, _LEAST_KBPS), self._bearable_kbps)

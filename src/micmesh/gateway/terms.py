@@ -7,7 +7,7 @@ forgotten the last one. A term's epochs count on in ticks, far slower than time 
 from collections.abc import Iterable
 
 from micmesh.orders.takes import UNORDERED, label_of, take_for, take_of
-from micmesh.terms import OWN_CLOCK, TICK, TICKS_PER_S
+from micmesh.terms import CHECKED_CLOCK, OWN_CLOCK, TICK, TICKS_PER_S
 
 _EPOCHS_UNHEARD_OF = 1024  # far more than a gateway can use after its last announcement
 _REMEMBERED = 1024  # planned streams
@@ -22,8 +22,8 @@ class Names:
     """What clients know the plans' streams and epochs by. One epoch always means one grouping, under one set of ids."""
 
     def __init__(self, term: int, dates_alike: bool = True) -> None:
-        """Unless its clock `dates_alike` with earlier gateways', each of its stream ids says so."""
-        self._mark = "" if dates_alike else OWN_CLOCK
+        """Each of its stream ids says whether its clock `dates_alike` with earlier gateways'."""
+        self._mark = CHECKED_CLOCK if dates_alike else OWN_CLOCK
         self.term = self.last_epoch = term
         self._epochs: dict[int, int] = {}  # by a plan's epoch
         self._streams: dict[int, str] = {}  # by plan id: the stream that its group goes by
@@ -46,7 +46,7 @@ class Names:
 
     def stream(self, plan_id: int) -> str:
         """The id that a planned stream has, or will have once it opens."""
-        return self._streams.get(plan_id) or f"{plan_id}-{take_for(self.term, self._label)}-{self._mark}".rstrip("-")
+        return self._streams.get(plan_id) or f"{plan_id}-{take_for(self.term, self._label)}-{self._mark}"
 
     def is_own(self, stream: str) -> bool:
         take = take_of(stream)

@@ -1,5 +1,6 @@
 """Reads a folder as an editor would: puts every track on one timeline, and says why any was left out."""
 
+import math
 import os
 import re
 from collections import defaultdict
@@ -15,9 +16,10 @@ from micmesh.offline.alignment import Advance
 from micmesh.offline.assembly import Clip, assemble, programme_of
 from micmesh.offline.files import Stream, decode, files_in
 from micmesh.offline.programme import Programme
-from micmesh.offline.rates import sped_up, wrong_rates
-from micmesh.offline.recording import MOST_RECORDINGS
+from micmesh.offline.rates import true_rates
+from micmesh.offline.recording import MOST_RECORDINGS, Recording
 from micmesh.offline.redundancy import among_channels
+from micmesh.offline.retiming import Schedule, retimed
 from micmesh.offline.series import COUNTERS, Part, Place, confirmed, suggested
 from micmesh.offline.takes import Piece, Take
 from micmesh.offline.tape import Scratch
@@ -40,6 +42,7 @@ class Folder:
         self._source, self._scratch = source, scratch
         self._tracks_of: dict[Take, dict[int, Track]] = {}  # in the order of their files
         self._parts: dict[str, Part] = {}
+        self._paths: dict[str, tuple[Path, ...]] = {}  # of each file, and of those that are joined to it
 
     def read(self, advance: Advance) -> None:
         found = [*files_in(self._source)]
@@ -51,6 +54,7 @@ class Folder:
         self._make_takes()
 
     def _decode(self, name: str, file: Path, *sequels: Path) -> list[Track]:
+        self._paths[name] = file, *sequels
         if len((decoded := decode(file, self._scratch, *sequels)).streams) == 1:
             ((form, stream),) = decoded.streams.items()
             self._parts[name] = Part(name, (file, *sequels), form, len(stream.channels[0]))
@@ -73,9 +77,9 @@ class Folder:
         for counter in COUNTERS:
             found = self._with_series_joined(found, counter)
         streams = {take: self._first_track(take).stream for take in self._tracks_of}
-        if ratios := wrong_rates(found, {take: it.form.rate_hz for take, it in streams.items() if it}):
-            self._put_right(ratios)
-            found = timelines([*self._tracks_of])
+        stated_hz = {take: stream.form.rate_hz for take, stream in streams.items() if stream}
+        if schedules := true_rates(found, stated_hz, self._scratch.tape):
+            found = self._put_right(schedules, stated_hz)
         pieces = self._with_devices(self._end_to_end(found))
         if (count := len({(it.device, channel) for it in pieces for channel in it.take.tracks})) > MOST_RECORDINGS:
             raise InputError(f"{printable(self._source)} holds {count} microphones; give up to {MOST_RECORDINGS}")
@@ -104,14 +108,14 @@ class Folder:
                 places[file] = Place(number, places.get(file, piece).begins, piece.ends)
         if not (guesses := suggested([*self._parts.values()], counter, places)):
             return found
-        before = self.tracks, self._tracks_of, {**self._parts}
+        before = self.tracks, self._tracks_of, {**self._parts}, {**self._paths}
         tried = self._join(guesses)
         takes = {self._first_track(take).file: take for take in self._tracks_of}
         heard = [series for series in guesses if series[0].name in takes]
         sure = [it for series in heard for it in confirmed(series, unbroken(takes[series[0].name], tried))]
         if sure == guesses:
             return tried
-        self.tracks, self._tracks_of, self._parts = before
+        self.tracks, self._tracks_of, self._parts, self._paths = before
         return self._join(sure) if sure else found
 
     def _join(self, series: Sequence[Sequence[Part]]) -> list[list[Piece]]:
@@ -128,12 +132,39 @@ class Folder:
         self._make_takes()
         return timelines([*self._tracks_of])
 
-    def _put_right(self, ratios: Mapping[Take, float]) -> None:
-        for take, ratio in ratios.items():
+    def _put_right(self, schedules: Mapping[Take, Schedule], stated_hz: Mapping[Take, int]) -> list[list[Piece]]:
+        """Returns the timelines at the true rates.
+
+        The moment of a change is known only roughly, so a piece ends there, and the next is put in step by itself.
+        """
+        seams = {}
+        for take, schedule in schedules.items():
+            # Sound that was taken for quicker than it is lost its treble at 16 kHz, so it is read again with more.
+            factor = math.ceil(1 / min(schedule.ratios))
+            finer = self._oversampled(take, factor)
             for channel, track in self._tracks_of[take].items():
-                track.recording = sped_up(take.tracks[channel], ratio, self._scratch.tape())
-                track.remarks.append(f"its sound matches the others' only at {ratio:.3f} times its stated rate")
+                whole = finer[channel]
+                track.recording = retimed(whole, schedule.oversampled(factor), self._scratch.tape, 0, len(whole))
+                track.remarks.append(_wrong_rate(schedule, stated_hz[take]))
+                seams[track] = schedule.seams
         self._make_takes()
+        return [
+            [part for piece in pieces for part in piece.cut_at(seams.get(self._first_track(piece.take), ()))]
+            for pieces in timelines([*self._tracks_of])
+        ]
+
+    def _oversampled(self, take: Take, factor: int) -> Mapping[int, Recording]:
+        """Returns the take's tracks, decoded again at so many times the usual rate."""
+        first = self._first_track(take)
+        if factor == 1 or not first.stream:
+            return take.tracks
+        file, *sequels = self._paths[first.file]
+        stream = decode(file, self._scratch, *sequels, oversampling=factor).streams[first.stream.form]
+        tracks = {}
+        for channel, track in take.tracks.items():
+            spans = [range(factor * span.start, factor * span.stop) for span in track.spans]
+            tracks[channel] = replace(track, samples=stream.channels[channel - 1], spans=spans)
+        return tracks
 
     def _require(self, is_enough: bool) -> None:
         if not is_enough:
@@ -229,6 +260,14 @@ def printable(path: Path | str) -> str:
 def _worth(track: Track) -> tuple[bool, int]:
     """Least for the better of two copies."""
     return not (track.stream and track.stream.is_lossless), -round(track.length / RATE_HZ)
+
+
+def _wrong_rate(schedule: Schedule, stated_hz: int) -> str:
+    if len(schedule.ratios) == 1:
+        return f"its sound matches the others' only at {schedule.ratios[0]:.3f} times its stated rate"
+    parts = zip(schedule.ratios, schedule.seams, strict=True)
+    rates = ", ".join(f"{ratio * stated_hz:.0f} Hz from {seam / RATE_HZ:.0f} s" for ratio, seam in parts)
+    return f"it says {stated_hz} Hz, but its sound matches the others' only at {rates}"
 
 
 def _redundancy(original: Track | None) -> str:

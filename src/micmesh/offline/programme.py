@@ -4,10 +4,10 @@ The stages need some seconds of a talker to find and learn them. So only what th
 """
 
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from copy import deepcopy
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import chain, starmap
 from typing import NamedTuple
 
@@ -19,8 +19,9 @@ from micmesh.dsp.primitives.highpass import highpass_middle
 from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, RATE_HZ, Floats, Samples
 from micmesh.offline.alignment import Advance, Alignment
 from micmesh.offline.recording import Recording
+from micmesh.offline.set_aside import SetAside
 from micmesh.offline.stages import Cue, Heard, Stages
-from micmesh.offline.tape import Allocate, Sound, in_memory
+from micmesh.offline.tape import Allocate, Sound
 from micmesh.offline.threads import overlapped
 
 _REHEARSAL = 90 * RATE_HZ
@@ -46,7 +47,7 @@ class _Slot(NamedTuple):
     cue: Cue
 
 
-@dataclass
+@dataclass(eq=False)
 class Voice:
     """One talker, over the whole programme, at the level that the nearest device recorded."""
 
@@ -57,6 +58,9 @@ class Voice:
     def chunks(self) -> Iterator[Samples]:
         for start in range(0, len(self.samples), 256 * BLOCK):
             yield self.samples[start : start + 256 * BLOCK]
+
+    def frame_energies(self) -> Floats:
+        return np.concatenate([np.add.reduceat(it * it, np.arange(0, len(it), BLOCK)) for it in self.chunks()])
 
 
 @dataclass(frozen=True)
@@ -108,6 +112,18 @@ class Programme:
                     sound[inside] = heard[inside]
         return sound
 
+    def bare(self, microphone: int, start: int, count: int) -> Samples:
+        """Returns those samples of the span from one microphone, at the level and the time that a voice has."""
+        sound = np.zeros(count, np.float32)
+        for index in self.recordings_at(microphone, self.span.start + start, count):
+            read = partial(self.alignment.read, self.recordings, index)
+            first = self.span.start + start - self.lags.get(index, 0)
+            sound += _without_rumble(read, first, count) / self.recordings[index].gain
+        return sound
+
+    def microphone_of(self, recording: int) -> int:
+        return next(microphone for microphone, its in enumerate(self.microphones) if recording in its)
+
     @cached_property
     def _presences(self) -> list[list[range]]:
         """Each microphone's spans, joined at their seams."""
@@ -135,8 +151,10 @@ class Programme:
         return sound
 
 
-def play(programme: Programme, caution: float, advance: Advance, allocate: Allocate = in_memory) -> list[Voice]:
-    """The voices, in the order in which they first sound."""
+def play(
+    programme: Programme, caution: float, advance: Advance, set_aside: SetAside, allocate: Allocate
+) -> list[Voice]:
+    """Returns the voices, in the order in which they first sound, and tells `set_aside` of faulty microphones."""
     span, stages, voices = programme.span, Stages(caution), dict[int, Voice]()
     rehearsal, performance = _rehearsal(programme), range(span.start - BLOCK, span.stop + BLOCK, BLOCK)
     share = 1 / (len(rehearsal) + 2 * len(performance))
@@ -146,14 +164,14 @@ def play(programme: Programme, caution: float, advance: Advance, allocate: Alloc
             for start in starts:
                 rehearsed |= _push(programme, stages, start, sounds[..., start - starts[0] :]).keys()
                 advance(share)
-        for start, frames in _perform_from_the_start(programme, performance, stages):
+        for start, frames in _perform_from_the_start(programme, performance, stages, set_aside):
             for stream, (samples, microphone) in frames.items():
                 reference = (programme.recordings_at(microphone, start, BLOCK) or programme.microphones[microphone])[0]
                 gain, at = programme.recordings[reference].gain, start - span.start + programme.lags.get(reference, 0)
                 if stream not in voices:
                     voices[stream] = Voice(allocate(len(span)))
                     if stream not in rehearsed:
-                        backfill = _passthrough(programme, microphone, start - _BACKFILL, _BACKFILL)
+                        backfill = _without_rumble(partial(programme.read, microphone), start - _BACKFILL, _BACKFILL)
                         _place(backfill / gain, voices[stream].samples, at - _BACKFILL)
                 _place(samples / gain / 2, voices[stream].samples, at)
                 voices[stream].references[reference] += 1
@@ -164,9 +182,9 @@ def play(programme: Programme, caution: float, advance: Advance, allocate: Alloc
     return sorted(voices.values(), key=onset)
 
 
-def _passthrough(programme: Programme, microphone: int, start: int, count: int) -> Samples:
+def _without_rumble(read: Callable[[int, int], Samples], start: int, count: int) -> Samples:
     """A microphone's sound without its offset and rumble, so that it joins the stages' frames with no step."""
-    sound = programme.read(microphone, start - BLOCK // 2, count + 2 * BLOCK)
+    sound = read(start - BLOCK // 2, count + 2 * BLOCK)
     return highpass_middle(sliding_window_view(sound, 2 * BLOCK)[::BLOCK].copy()).ravel()[:count]
 
 
@@ -185,7 +203,7 @@ def _rehearsal(programme: Programme) -> range:
 
 def onset(voice: Voice) -> int:
     """Not its first sound: whoever spoke as the rehearsal ended has a faint one from the start."""
-    each = np.concatenate([np.add.reduceat(it * it, np.arange(0, len(it), BLOCK)) for it in voice.chunks()])
+    each = voice.frame_energies()
     lately = np.convolve(each, np.ones(_ONSET_FRAMES) / _ONSET_FRAMES)[: len(each)]
     return int(np.argmax(lately >= min(_ONSET_SHARE * each.sum() / max(np.count_nonzero(each), 1), lately.max())))
 
@@ -205,17 +223,19 @@ def _push(programme: Programme, stages: Stages, start: int, sounds: Samples) -> 
     return stages.push([*sounds[..., :BLOCK]])
 
 
-def _perform_from_the_start(programme: Programme, slots: range, stages: Stages) -> Iterator[_Frames]:
+def _perform_from_the_start(
+    programme: Programme, slots: range, stages: Stages, set_aside: SetAside
+) -> Iterator[_Frames]:
     """Until all devices have started, talkers have far references, with which the filter unlearns its rehearsal."""
     latecomers = programme.away(slots.start) - programme.away(slots.start + min(_OPENING, len(programme.span) // 6))
     if opening := next(index for index, start in enumerate(slots) if not latecomers & programme.away(start)):
         opening += _RUN_UP_SLOTS + 1
         with stages.aside():
-            yield from _perform(programme, slots[:opening], stages)
-    yield from _perform(programme, slots[opening:], stages)
+            yield from _perform(programme, slots[:opening], stages, set_aside)
+    yield from _perform(programme, slots[opening:], stages, set_aside)
 
 
-def _perform(programme: Programme, slots: range, stages: Stages) -> Iterator[_Frames]:
+def _perform(programme: Programme, slots: range, stages: Stages, set_aside: SetAside) -> Iterator[_Frames]:
     """For the slots that start at those samples, and those half way between them: frames, and where they start.
 
     Those between go to a second filter, which starts with all that the first has learned. The two filters' errors
@@ -227,8 +247,14 @@ def _perform(programme: Programme, slots: range, stages: Stages) -> Iterator[_Fr
         each.push([*run_up[..., half * BLOCK // 2 :][..., :BLOCK]])
 
     def lead(starts: range, sounds: Samples) -> list[_Slot]:
-        each = ((start, sounds[..., start - starts[0] :]) for start in starts)
-        return [_Slot(start, its, _push(programme, stages, start, its), stages.cue) for start, its in each]
+        led = []
+        for start in starts:
+            rest = sounds[..., start - starts[0] :]
+            led.append(_Slot(start, rest, _push(programme, stages, start, rest), stages.cue))
+            if start in programme.span:
+                faults = {device: fault for device, fault in stages.faults.items() if device not in stages.away}
+                set_aside.note(start - programme.span.start, faults)
+        return led
 
     def follow(led: list[_Slot]) -> list[tuple[_Slot, dict[int, Heard]]]:
         return [(it, second.follow(it.cue, [*it.sounds[..., BLOCK // 2 :][..., :BLOCK]])) for it in led]

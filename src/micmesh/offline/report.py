@@ -1,6 +1,6 @@
 """Says what became of each track of a folder: in lines for a person, and in `separation.json`."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from typing import Any
 
@@ -8,6 +8,7 @@ import numpy as np
 
 from micmesh.dsp.primitives.units import RATE_HZ
 from micmesh.offline.folder import Folder
+from micmesh.offline.outcome import Outcome
 from micmesh.offline.programme import Programme
 from micmesh.offline.tracks import Track
 
@@ -37,6 +38,19 @@ def summary(folder: Folder, programme: Programme) -> dict[str, Any]:
         "devices": [_device(track, folder, programme) for track in folder.tracks if not track.left_out],
         "left_out": [{"file": it.file, "track": it.name, "why": it.left_out} for it in folder.tracks if it.left_out],
     }
+
+
+def troubles(outcome: Outcome) -> dict[str, Any]:
+    """Returns what `separation.json` says of the microphones that were set aside."""
+    set_aside = [
+        {"track": outcome.name(microphone), "why": fault, "spans_s": in_seconds(spells)}
+        for (microphone, fault), spells in outcome.set_aside.by_cause().items()
+    ]
+    return {"set_aside": set_aside, "under_two_microphones_s": in_seconds(outcome.blind_stretches)}
+
+
+def in_seconds(stretches: Iterable[range]) -> list[list[float]]:
+    return [[stretch.start / RATE_HZ, stretch.stop / RATE_HZ] for stretch in stretches]
 
 
 def _whereabouts(track: Track, folder: Folder, programme: Programme) -> list[str]:

@@ -1,6 +1,7 @@
 """`micmesh.separate`: one signal for each talker, from whole recordings in memory."""
 
-from collections.abc import Sequence
+import warnings
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -13,9 +14,11 @@ from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples
 from micmesh.offline.alignment import Alignment, align
 from micmesh.offline.arrays import as_samples, require_microphones, whole_rate
 from micmesh.offline.assembly import assemble, programme_of
-from micmesh.offline.programme import Programme, play
+from micmesh.offline.outcome import Outcome, separated
+from micmesh.offline.programme import Programme
 from micmesh.offline.recording import SHORTEST_S, Recording
 from micmesh.offline.redundancy import among_channels
+from micmesh.offline.set_aside import MicrophoneWarning
 from micmesh.offline.takes import Piece, Take
 from micmesh.offline.threads import for_each
 from micmesh.offline.timeline import timelines
@@ -45,6 +48,7 @@ def separate(
 
     `in_step` says whether the microphones shared a clock; without it, that is found from the sound. `caution` is the
     guard's: 0 gains most, and at 1 a frame is seldom worse than the best microphone. Bad input is a ValueError.
+    Each microphone that is not used, and each row that may hold two people, is named in a `MicrophoneWarning`.
 
     >>> separate(np.zeros((4, 48_000)), rate_hz=48_000).shape  # nobody speaks
     (0, 48000)
@@ -56,12 +60,30 @@ def separate(
     length = len(next(iter(heard.values())))
     with threadpool_limits(1):
         programme = _programme(for_each(heard, lambda it: resampled(heard[it][None], rate_hz, RATE_HZ)[0]), in_step)
-    voices = play(programme, caution, lambda _: None)
+    outcome = separated(programme, caution, lambda _: None)
+    for trouble in _troubles(outcome, len(sounds), heard.keys()):
+        warnings.warn(trouble, MicrophoneWarning, stacklevel=2)
+    voices = outcome.voices
     talkers = np.zeros((len(voices), length), np.float32)
     for talker, voice in zip(talkers, voices, strict=True):
         samples = resampled(_on_first_clock(voice.samples[:], programme)[None], RATE_HZ, rate_hz)[0, :length]
         talker[: len(samples)] = samples
     return talkers
+
+
+def _troubles(outcome: Outcome, microphones: int, sounding: Collection[int]) -> Iterator[str]:
+    used = {recording.name for recording in outcome.programme.recordings if recording.spans}
+    for number in range(microphones):
+        if (name := _name(number)) not in used:
+            yield f"{name}: not used, since it is {'a mix or a copy of others' if number in sounding else 'silent'}"
+    yield from outcome.troubles()
+    for row, voice in enumerate(outcome.voices):
+        if voice in outcome.doubtful:
+            yield f"row {row} of the result sounds like more than one person, whom the microphones could not tell apart"
+
+
+def _name(microphone: int) -> str:
+    return f"microphone {microphone}"
 
 
 def _sounds(microphones: ArrayLike | Sequence[ArrayLike], rate_hz: int) -> list[Samples]:
@@ -83,7 +105,7 @@ def _programme(sounds: dict[int, Samples], in_step: bool | None) -> Programme:
     may_share_a_clock = in_step or (in_step is None and len(lengths) == 1)
     if may_share_a_clock:
         sounds = {number: np.pad(sound, (0, max(lengths) - len(sound))) for number, sound in sounds.items()}
-    recordings = _at_least_two([*filter(None, (Recording.of(f"microphone {n}", it) for n, it in sounds.items()))])
+    recordings = _at_least_two([*filter(None, (Recording.of(_name(n), it) for n, it in sounds.items()))])
     if may_share_a_clock:
         redundant = among_channels(recordings)
         recordings = _at_least_two([it for index, it in enumerate(recordings) if index not in redundant])

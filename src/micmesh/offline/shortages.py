@@ -42,7 +42,7 @@ def share_out_by_voice(programme: Programme, voices: Sequence[Voice]) -> None:
         for segment in _segments(sounds, 0):
             starts.append(stretch.start + max(segment.first_slot * BLOCK - _LATE, 0))
             scores.append([float(it.log_likelihood_ratio(segment.voiceprint)) for it in voiceprints])
-        path = _likeliest_path(np.array(scores))
+        path = likeliest_path(np.array(scores), np.full(len(scores), _CHANGE))
         changes = np.flatnonzero(np.diff(path, prepend=-1)).tolist()
         edges = [*(starts[change] for change in changes), stretch.stop]
         for change, first, stop in zip(changes, edges, edges[1:], strict=False):
@@ -69,14 +69,14 @@ def _voiceprint(voice: Voice) -> Voiceprint:
     return sum((it.voiceprint for _, it in zip(range(_LEARNED_SEGMENTS), segments, strict=False)), Voiceprint())
 
 
-def _likeliest_path(scores: Floats) -> list[int]:
-    """By Viterbi's algorithm, from log-likelihoods, (segment, talker)."""
+def likeliest_path(scores: Floats, changes: Floats) -> list[int]:
+    """By Viterbi's algorithm, from log-likelihoods, (segment, talker), and the log odds against a change after each."""
     totals = scores.copy()
     for row in range(1, len(totals)):
-        totals[row] += np.maximum(totals[row - 1], totals[row - 1].max() - _CHANGE)
+        totals[row] += np.maximum(totals[row - 1], totals[row - 1].max() - changes[row - 1])
     path: list[int] = []
-    for row in totals[::-1]:
-        path.append(path[-1] if path and row[path[-1]] >= row.max() - _CHANGE else int(row.argmax()))
+    for row, change in zip(totals[::-1], changes[::-1], strict=True):
+        path.append(path[-1] if path and row[path[-1]] >= row.max() - change else int(row.argmax()))
     return path[::-1]
 
 

@@ -4,20 +4,24 @@ from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence, Set
 from contextlib import contextmanager
 from copy import deepcopy
-from dataclasses import replace
 from itertools import count
 from typing import NamedTuple
 
 import numpy as np
 
 from micmesh.dsp.guard import Guard
+from micmesh.dsp.guard.judge import Judge, Verdict
+from micmesh.dsp.guard.view import Place, view_of
+from micmesh.dsp.identity.guesses import Guesses
 from micmesh.dsp.identity.segments import Segmenter
 from micmesh.dsp.identity.talkers import Talkers
 from micmesh.dsp.mwf.desk import DeskFeed
 from micmesh.dsp.mwf.estimate import Channel, Estimate
+from micmesh.dsp.mwf.network import PASSTHROUGH
 from micmesh.dsp.mwf.separator import Paths, Separator
 from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.dsp.speaker.embedding import trained_net
+from micmesh.dsp.tracking.health import MicrophoneFault
 from micmesh.dsp.tracking.places import PlaceFinder
 from micmesh.dsp.tracking.sketch import sketch
 from micmesh.dsp.tracking.snapshot import paths_in
@@ -51,6 +55,8 @@ class Cue(NamedTuple):
     groups: Sequence[Group] = ()
     streams: Mapping[int, int] = {}  # by track: the first stream of its talker
     is_inseparable: bool = False
+    places: Sequence[Place] = ()  # of the groups
+    guesses: Guesses = Guesses()
 
 
 class Filter:
@@ -59,7 +65,7 @@ class Filter:
     def __init__(self, caution: float) -> None:
         self._separator = Separator()
         self._feed = DeskFeed(self._separator)
-        self._caution = caution
+        self._judge = Judge(caution)
         self._guards: dict[int, Guard] = {}
 
     def follow(self, cue: Cue, devices: Sequence[Samples]) -> dict[int, Heard]:
@@ -74,7 +80,7 @@ class Filter:
         self.forget(arrangement.moved)
         self._separator.arrange(arrangement.channels, references, references)
         self._separator.aim(arrangement.paths)
-        self._guards = {it: self._guards.get(it) or Guard(self._caution, silent_rests=True) for it in references}
+        self._guards = {it: self._guards.get(it) or Guard() for it in references}
 
     def forget(self, tracks: Set[int]) -> None:
         for track in tracks:
@@ -85,15 +91,22 @@ class Filter:
         return self._feed.push(blocks, {}) if self._guards else {}
 
     def frames(self, cue: Cue, estimates: Mapping[int, Estimate]) -> dict[int, Heard]:
+        """Returns the frames that have sound, by stream.
+
+        A file cannot mark a frame as degraded, so one that probably carries somebody else is left out. That takes the
+        filter's word: a lone microphone shows too little.
+        """
+        verdicts = self._judge.judge(view_of(cue.places, cue.guesses, estimates, self._separator))
         frames = {}
-        if cue.is_inseparable:  # the one stream is everybody's, so it is a microphone, as at a head
-            active = max((it.active for it in estimates.values()), default=0.0)
-            estimates = {track: replace(it, outlook=None, active=active) for track, it in estimates.items()}
         for group in cue.groups:
             estimate = estimates[group.track]
-            samples = None if estimate.reference is None else self._guards[group.track].decide(estimate).samples
-            if samples is not None and group.track in cue.streams:
-                frames[cue.streams[group.track]] = Heard(samples, group.reference)
+            if estimate.reference is None or group.track not in cue.streams:
+                continue
+            # If people cannot be told apart, the one stream is everybody's. So it is a microphone, as at a head.
+            verdict = Verdict(PASSTHROUGH) if cue.is_inseparable else verdicts[group.track]
+            decision = self._guards[group.track].decide(estimate, verdict)
+            if decision.samples is not None and not (decision.is_degraded and estimate.outlook):
+                frames[cue.streams[group.track]] = Heard(decision.samples, group.reference)
         return frames
 
 
@@ -115,6 +128,11 @@ class Stages:
         self._is_arranged = True  # the filter has the present groups
         self.away: Set[int] = frozenset()  # devices that have no sound now, or soon will have none
         self.segments = Counter[tuple[int, bool]]()  # by stream, and whether they sounded like speech
+
+    @property
+    def faults(self) -> dict[int, MicrophoneFault]:
+        """Why each device that is set aside just now is so."""
+        return self._finder.faults
 
     @contextmanager
     def aside(self) -> Iterator[None]:
@@ -149,8 +167,14 @@ class Stages:
                     if talker := self._talkers.speakers.get(track):
                         self.segments[talker.first_stream, segment.speech_log_odds > 0] += 1
         streams = {track: talker.first_stream for track, talker in self._talkers.speakers.items()}
-        self.cue = Cue(arrangement, self._groups, streams, self._talkers.separability.is_lost)
+        places = [*map(self._place, self._groups)]
+        is_inseparable = self._talkers.separability.is_lost
+        self.cue = Cue(arrangement, self._groups, streams, is_inseparable, places, self._talkers.guesses)
         return self.filter.frames(self.cue, estimates)
+
+    def _place(self, group: Group) -> Place:
+        is_holder = group.track in self._finder.news.holders
+        return Place(group.track, self._talkers.streams.get(group.track), is_holder=is_holder, has_desk=group.has_desk)
 
     def _regroup(self, devices: int) -> None:
         tracks, known = sorted(self._talkers.streams), {it.track: it for it in grouping.without_desk(self._groups)}

@@ -1,7 +1,8 @@
 """A take is the tracks that one clock recorded in one go. It is known by how its loudness changes."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
+from itertools import pairwise
 from typing import Self
 
 import numpy as np
@@ -18,6 +19,7 @@ _TRANSFORMED_FRAMES = 256  # at a time, since each thread keeps the most memory 
 _CHUNK_FRAMES = 60 * RATE_HZ // HOP
 _TREND_FRAMES = 40
 _MOST_ONSET = 3.0  # in nepers of power, so that a click or an edit does not outweigh seconds of speech
+_LEAST_PART = 2 * RATE_HZ
 _GLANCE_FRAMES = 32
 _STEADY_DB, _LEAST_GLANCES = 5, 4  # noise stays this near its floor, in all but so many glances
 
@@ -41,6 +43,10 @@ class Take:
 
     def __len__(self) -> int:
         return len(next(iter(self.tracks.values())))
+
+    @property
+    def typical_track(self) -> Recording:
+        return self.tracks[max(self.typicality, key=self.typicality.__getitem__)]
 
     def onsets(self, first: int, stop: int) -> Floats:
         """(frame, band): the quick changes of loudness, and zeros beyond its ends."""
@@ -81,6 +87,11 @@ class Piece:
 
     def track(self, channel: int) -> Recording:
         return self.take.tracks[channel].within(self.first, self.stop)
+
+    def cut_at(self, positions: Iterable[int]) -> list[Self]:
+        """Returns its parts between those of the positions that lie well inside it."""
+        inside = [position for position in positions if self.first + _LEAST_PART < position < self.stop - _LEAST_PART]
+        return [replace(self, first=first, stop=stop) for first, stop in pairwise([self.first, *inside, self.stop])]
 
     def later(self, samples: float) -> Self:
         return replace(self, offsets=self.offsets + samples)

@@ -46,7 +46,7 @@ class _Step(NamedTuple):
 
 
 @dataclass
-class _Run:
+class Run:
     steps: list[_Step]
 
     @property
@@ -57,7 +57,13 @@ class _Run:
     def stop(self) -> int:
         return self.steps[-1].frame + _STEP
 
-    def precedes(self, other: "_Run") -> bool:
+    @property
+    def edges(self) -> tuple[int, int, int, int]:
+        """In samples: where it starts and stops in the take, and then on the timeline."""
+        begins, ends = self.first + self.steps[0].offset, self.stop + self.steps[-1].offset
+        return self.first * HOP, self.stop * HOP, begins * HOP, ends * HOP
+
+    def precedes(self, other: "Run") -> bool:
         """Both in the take and on the timeline."""
         ends, begins = self.stop + self.steps[-1].offset, other.first + other.steps[0].offset
         return self.stop <= other.first and ends - 2 * _STEP <= begins
@@ -67,7 +73,7 @@ def timelines(takes: Sequence[Take]) -> list[list[Piece]]:
     """One for each set of takes that are joined by sound that they share. Each starts at 0."""
     waiting, found = sorted(takes, key=len, reverse=True), []
     while waiting:
-        timeline, tried = _Timeline([Piece.whole(waiting.pop(0))]), dict[Take, int]()
+        timeline, tried = Timeline([Piece.whole(waiting.pop(0))]), dict[Take, int]()
         while take := next((it for it in waiting if timeline.growth > tried.get(it, -1)), None):
             tried[take] = timeline.growth
             if timeline.add(take):
@@ -77,33 +83,31 @@ def timelines(takes: Sequence[Take]) -> list[list[Piece]]:
     return found
 
 
-def matches(take: Take, timeline: Sequence[Piece]) -> bool:
-    return _Timeline([*timeline]).add(take)
-
-
 def unbroken(take: Take, found: Sequence[Sequence[Piece]]) -> list[range]:
     """The samples of each stretch that matches the rest of its timeline with no time missing.
 
     Two devices may have paused for equally long, so a stretch ends wherever any one take shows a pause.
     """
     rest = [it for its in found if any(it.take is take for it in its) for it in its if it.take is not take]
-    spans = [(run.first, run.stop) for run in _Timeline(rest).runs(take)] if rest else []
+    spans = [(run.first, run.stop) for run in Timeline(rest).runs(take)] if rest else []
     for witness in sorted(dict.fromkeys(it.take for it in rest), key=len)[-_MOST_ASKED:]:
-        for before, after in pairwise(_Timeline([Piece.whole(witness)]).runs(take)):
+        for before, after in pairwise(Timeline([Piece.whole(witness)]).runs(take)):
             if after.steps[0].offset != before.steps[-1].offset:
                 spans = [it for a, b in spans for it in ((a, min(b, before.stop)), (max(a, after.first), b))]
                 spans = [(a, b) for a, b in spans if a < b]
     return [range(first * HOP, stop * HOP) for first, stop in spans]
 
 
-class _Timeline:
-    def __init__(self, pieces: list[Piece]) -> None:
-        self.pieces = pieces
+class Timeline:
+    def __init__(self, pieces: list[Piece], within: range | None = None) -> None:
+        """If `within` is given, a take is looked for only in those frames."""
+        self.pieces, self._within = pieces, within
         self.growth = 0  # takes that have been added, after each of which one that did not match may do so
 
-    def add(self, take: Take) -> bool:
-        """Returns whether any of it matches."""
-        if not ((runs := self.runs(take)) and self._is_enough(take, runs)):
+    def add(self, take: Take, runs: Sequence[Run] | None = None) -> bool:
+        """Returns whether any of it matches. Give its `runs` if they are at hand."""
+        runs = self.runs(take) if runs is None else runs
+        if not (runs and self._is_enough(take, runs)):
             return False
         pieces, first, steps, inserted = [], 0, runs[0].steps, 0
         for before, after in pairwise(runs):
@@ -124,14 +128,16 @@ class _Timeline:
         self.growth += 1
         return True
 
-    def _is_enough(self, take: Take, runs: Sequence[_Run]) -> bool:
+    def _is_enough(self, take: Take, runs: Sequence[Run]) -> bool:
         """Two meetings may share a jingle. So the longer the take would overlap the timeline, the more must match."""
         begins, ends = runs[0].steps[0].offset, runs[-1].steps[-1].offset + len(take) // HOP
-        steps = (min(ends, self._span.stop) - max(begins, self._span.start)) / _STEP
+        steps = (min(ends, self.span.stop) - max(begins, self.span.start)) / _STEP
         return sum(len(run.steps) for run in runs) >= min(steps / 3, 5 + steps / 100)
 
     @property
-    def _span(self) -> range:
+    def span(self) -> range:
+        if self._within:
+            return self._within
         return range(int(min(it.begins for it in self.pieces)) // HOP, int(max(it.ends for it in self.pieces)) // HOP)
 
     def _onsets(self, first: int, stop: int) -> Floats:
@@ -153,9 +159,16 @@ class _Timeline:
         theirs = np.maximum(energies[len(seed) :] - energies[: -len(seed)], energy / 4)
         return np.asarray(products / (np.sqrt(theirs * energy) + 1e-9))
 
-    def runs(self, take: Take) -> list[_Run]:
+    def resemblance(self, take: Take) -> float:
+        """Returns how like the timeline a short take's loudness is where it fits best, on one scale for any length."""
+        seed, span = take.onsets(0, len(take) // HOP), self.span
+        starts = range(span.start - len(seed) // 2, span.stop - len(seed) // 2, _SEARCH)
+        best = max(self._likeness(seed, start, min(_SEARCH, starts.stop - start)).max() for start in starts)
+        return float(best * np.sqrt(len(seed)))
+
+    def runs(self, take: Take) -> list[Run]:
         """In order, and in no conflict with each other."""
-        frames, runs = len(take) // HOP, list[_Run]()
+        frames, runs = len(take) // HOP, list[Run]()
         for length in _SEEDS:
             stride = max(length // 2, frames // _MOST_SEEDS) // _STEP * _STEP
             for first in range(0, max(frames - length // 2, 1), stride):
@@ -168,7 +181,7 @@ class _Timeline:
     def _places(self, take: Take, first: int, stop: int) -> list[int]:
         """The offsets at which these frames match best. Of rivals, those by which the whole take overlaps most."""
         seed, peaks = take.onsets(first, stop), dict[int, float]()
-        begins, ends = self._span.start, self._span.stop
+        begins, ends = self.span.start, self.span.stop
         for start in range(begins - len(seed), ends, _SEARCH):
             likeness = self._likeness(seed, start, min(_SEARCH, ends - start))
             at, _ = signal.find_peaks(likeness, max(_NEARLY * likeness.max(), _CHANCE / 2), distance=_SECOND // 4)
@@ -178,11 +191,11 @@ class _Timeline:
         rivals.sort(key=lambda offset: max(offset, begins) - min(offset + len(take) // HOP, ends))
         return [*dict.fromkeys([*best[:1], *rivals[:_RIVALS]])]
 
-    def _extend(self, take: Take, first: int, stop: int, offset: int) -> _Run:
+    def _extend(self, take: Take, first: int, stop: int, offset: int) -> Run:
         inside = (self._step(take, frame, offset) for frame in range(first, stop, _STEP))
         if not (start := next(filter(None, inside), None)):
-            return _Run([])
-        return _Run([*self._follow(take, start, -_STEP)[::-1], start, *self._follow(take, start, _STEP)])
+            return Run([])
+        return Run([*self._follow(take, start, -_STEP)[::-1], start, *self._follow(take, start, _STEP)])
 
     def _follow(self, take: Take, start: _Step, direction: int) -> list[_Step]:
         steps = [start]
@@ -224,7 +237,7 @@ class _Timeline:
 
 def _sound(take: Take, position: int) -> Samples:
     """A step of it, from there."""
-    track = take.tracks[max(take.typicality, key=take.typicality.__getitem__)]
+    track = take.typical_track
     return padded(track.samples, position, position + _STEP * HOP) * np.float32(track.gain)
 
 
@@ -254,11 +267,11 @@ def _piece(take: Take, first: int, stop: int, steps: Sequence[_Step]) -> Piece:
     return Piece(take, first, stop, frames + _STEP * HOP / 2, offsets)
 
 
-def _consistent(runs: Sequence[_Run]) -> list[_Run]:
+def _consistent(runs: Sequence[Run]) -> list[Run]:
     """The surest first. Each of the others keeps what those have not claimed, if it is then in order with them."""
-    kept: list[_Run] = []
+    kept: list[Run] = []
     for run in sorted(runs, key=lambda run: -len(run.steps)):
-        rest = _Run([step for step in run.steps if not any(it.first <= step.frame < it.stop for it in kept)])
+        rest = Run([step for step in run.steps if not any(it.first <= step.frame < it.stop for it in kept)])
         if len(rest.steps) >= _SURE and all(rest.precedes(it) or it.precedes(rest) for it in kept):
             kept.append(rest)
     return sorted(kept, key=lambda run: run.first)

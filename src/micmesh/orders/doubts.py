@@ -7,11 +7,11 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
-from micmesh.orders.facts import Erase, Fact, Release, Stop, Why, bounded
+from micmesh.orders.facts import Delete, Erase, Fact, Release, Stop, Why, bounded
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import Moment, Moments
-from micmesh.orders.takes import BESIDE
-from micmesh.orders.verdict import FRAME_S, Cover, Piece, Take, Verdicts, touched_by
+from micmesh.orders.takes import BESIDE, is_named
+from micmesh.orders.verdict import FRAME_S, TOUCH_S, Cover, Piece, Take, Verdicts, touched_by
 
 _REASONS = {
     "stopped": "may be from after a mute or a close that its gateway missed",
@@ -19,6 +19,8 @@ _REASONS = {
     "suspected": "may be an erased talker's, by its voice or since it is nameless",
     "voice": "may have an erased talker's voice",
     "clock": "may be from after a mute or a close, since a clock has stood still",
+    "place": "was made with a phone that may have been in another room",
+    "unsealed": "was to be erased by an order that no proxy has sealed, which a gateway may have made up",
     "older": "was in doubt before the upgrade",
 }
 _OF_A_VOICE, _OR_ANOTHERS = ("suspected", "voice"), "may be of the next meeting, or have an erased talker's voice"
@@ -48,8 +50,10 @@ def candidates(verdicts: Verdicts, meeting: Meeting) -> list[Doubt]:
     for take, piece in (it for it in verdicts.pieces_of(meeting) if it[0].extent):
         by_streams = defaultdict[str, list[tuple[str, str, Moments]]](list)
         for reason, cover in _doubtful(take, piece):
-            part = reason, cover.cause, take.left_of(cover) & [piece.span]
-            by_streams[cover.only.removeprefix(BESIDE)].append(part)
+            left = take.left_of(cover) & [piece.span]
+            if alone := left & _where_its_stream_is_gone(take, cover):  # so no doubt of that stream would settle it
+                by_streams[""].append((reason, cover.cause, alone))
+            by_streams[cover.only.removeprefix(BESIDE)].append((reason, cover.cause, left - alone))
         for only, parts in sorted(by_streams.items()):
             places = Moments(span for *_, its in parts for span in its) - _sliver(piece)
             edges = _edges(verdicts, piece) if places else []
@@ -83,14 +87,34 @@ def kept_sound(verdicts: Verdicts, meeting: Meeting, why: Why) -> Iterator[Erase
     """For a deletion, which by itself goes no further than the close: what a person has kept, if it is no other's."""
     pieces, causes = verdicts.pieces_of(meeting), {it.id for it in meeting.all(Stop) if not it.is_presumed}
     for release in (it for it in meeting.all(Release) if it.cause in causes):
-        own = ((it.span[0], min(it.span[1], it.next_meeting_from)) for take, it in pieces if take.id == release.take)
-        for span in Moments(release.spans) & own:
-            yield erasing(Doubt(meeting.id, release.take, "", span, "", ()), why)
+        for piece in (piece for take, piece in pieces if take.id == release.take):
+            own = piece.span[0], min(piece.span[1], piece.next_meeting_from)
+            for span in Moments(release.spans) & [own] & [piece.proven]:
+                yield erasing(Doubt(meeting.id, release.take, "", span, "", ()), why)
+
+
+def deleted_slivers(verdicts: Verdicts, meeting: Meeting) -> Iterator[Erase]:
+    """Yields what a deletion takes only by a gateway's placement, as facts that no later placement takes back."""
+    for delete in meeting.all(Delete):
+        for take, piece in verdicts.pieces_of(meeting):
+            erased = (span for cover in take.erased if not cover.only for span in cover.places)
+            for span in piece.sliver_of(delete) - erased:
+                if span[1] - span[0] > TOUCH_S:
+                    yield erasing(Doubt(meeting.id, take.id, "", span, "", ()), delete.why)
 
 
 def _doubtful(take: Take, piece: Piece) -> Iterator[tuple[str, Cover]]:
     yield from ((it.verdict.kind, it) for it in piece.covers if it.verdict.kind in _REASONS)
-    yield from ((it.reason, cover) for it, cover in take.held)
+    yield from take.held
+
+
+def _where_its_stream_is_gone(take: Take, cover: Cover) -> list[Moment]:
+    """Returns the places in which the stream beside which that cover withholds has been deleted by its own id."""
+    if not cover.only.startswith(BESIDE):
+        return []
+    plan = cover.only.removeprefix(BESIDE)
+    deletions = (gone for gone in take.erased if gone.only and is_named(gone.only, plan))
+    return [span for gone in deletions for span in gone.places]
 
 
 def _sliver(piece: Piece) -> list[Moment]:

@@ -207,7 +207,7 @@ class Withhold(_Fact, frozen=True, tag=11):
 
     take: Name
     spans: Spans
-    reason: Literal["voice", "clock", "older"]  # see `doubts.py`
+    reason: Literal["voice", "clock", "place", "older"]  # see `doubts.py`
     only: Annotated[str, Meta(max_length=64)] = ""
 
 
@@ -325,11 +325,11 @@ class Unheard(_Fact, frozen=True, tag=20):
 
 
 class Unfetched(_Fact, frozen=True, tag=21):
-    """Speech from this place on may be in no stream yet. It outlasts a reboot of the gateway and every node."""
+    """Only 0.4.1 wrote this: speech from that place on may be in no stream. `Settled` has taken its place."""
 
     term: Count
     version: Count
-    at: Place  # `LAST` unless the gateway is far behind with that
+    at: Place
 
     @property
     def slot(self) -> Hashable:
@@ -340,11 +340,31 @@ class Unfetched(_Fact, frozen=True, tag=21):
         return self.term, self.version
 
 
+class Settled(_Fact, frozen=True, tag=30):
+    """A tracker has looked at these slots, and all the speech that it found is published, erased or named as lost.
+
+    Each leader's includes its predecessors', back to the oldest sound that nodes can have.
+    """
+
+    term: Count
+    version: Count
+    time_base: Count
+    date: Place  # of that time base's slot 0
+    slots: Spans
+
+    @property
+    def slot(self) -> Hashable:
+        return "settled"
+
+    @property
+    def precedence(self) -> tuple[int, int]:
+        return self.term, self.version
+
+
 Order: TypeAlias = Listen | Stop | Forget | Delete
 OfATake: TypeAlias = Placement | Extent | Erase | Withhold | Release | Mark | Horizon
-Fact: TypeAlias = (
-    Order | OfATake | Floor | Ceiling | Clock | Suspect | Voice | Link | Note | Retention | Unheard | Unfetched
-)
+OfTheRecord: TypeAlias = Unheard | Unfetched | Settled
+Fact: TypeAlias = Order | OfATake | OfTheRecord | Floor | Ceiling | Clock | Suspect | Voice | Link | Note | Retention
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Fact).decode

@@ -8,7 +8,8 @@ import math
 from bisect import bisect_right, insort
 from collections import Counter
 from collections.abc import Callable, Collection, Hashable, Mapping
-from itertools import filterfalse, takewhile
+from itertools import filterfalse, groupby, takewhile
+from operator import attrgetter
 from typing import TypeVar
 
 from msgspec import Struct
@@ -18,6 +19,7 @@ from micmesh.orders.facts import (
     ROOM,
     TOKENS,
     Clock,
+    Delete,
     Extent,
     Fact,
     Horizon,
@@ -34,7 +36,9 @@ from micmesh.orders.facts import (
     as_it_travels,
     is_text,
 )
+from micmesh.orders.lifting import RoomStops
 from micmesh.orders.meeting import NAME, Meeting
+from micmesh.orders.notary import Notary, needs_a_seal
 from micmesh.orders.spans import Moment
 from micmesh.orders.takes import label_of, term_of_take
 
@@ -61,6 +65,7 @@ class Ledger:
     def __init__(self, steady_s: Callable[[], float], accepts: Callable[[Fact], bool] = lambda _: True) -> None:
         """It merges only the facts that it `accepts`."""
         self.steady_s = steady_s
+        self.notary = Notary()
         self.version = 0  # rises with each change of the facts
         self.changed: dict[str, int] = {}  # by document, in the order of the versions that last changed them
         self.unsaved: set[str] = set()  # documents whose facts have changed, or whose ages have leapt
@@ -68,8 +73,11 @@ class Ledger:
         self.listens: dict[str, Listen] = {}  # by label
         self.learnt: dict[Listen | Stop, int] = {}  # in order, each with the version that brought it
         self.extents: dict[str, Moment] = {}  # by take: the archive has no frame of it outside this
+        self.stops = RoomStops()
         self._accepts = accepts
         self._born_s: dict[str, dict[str, float]] = {}  # by document and id, on the steady clock
+        self._learnt_at_s: dict[tuple[str, Hashable], float] = {}  # by document and slot, likewise
+        self._own: list[Fact] = []  # that would have needed a seal, while it had no notary
         self._views: dict[str, Meeting] = {}
         self._holders: dict[str, tuple[str, ...]] = {}  # by take, the documents that speak of it
         self._in_step_with: dict[int, int] = {}  # by term
@@ -158,6 +166,11 @@ class Ledger:
         now_s = self.steady_s()
         return max(now_s - self._born_s.get(fact.meeting, {}).get(fact.id, now_s), 0.0)
 
+    def known_for_s(self, fact: Listen | Stop | Mark | Extent) -> float:
+        """Returns for how long this process has held the fact. Unlike an age, no other holder can overstate that."""
+        now_s = self.steady_s()
+        return now_s - self._learnt_at_s.get((fact.meeting, fact.slot), now_s)
+
     def has_passed(self, seconds: float, since: Fact) -> bool:
         """Surely, though the fastest holder's clock has done the counting."""
         return self.age_s(since) * (1 - DRIFT) > seconds
@@ -190,7 +203,23 @@ class Ledger:
     def add(self, *facts: Fact, age_s: float = 0.0) -> None:
         """This holder's own. They must be true, since nothing takes them back."""
         for fact in map(as_it_travels, facts):
-            self.merge(Document(fact.meeting, (fact,), {fact.id: age_s}))
+            self.merge(Document(fact.meeting, (fact, *self.notary.seals_for(fact)), {fact.id: age_s}))
+            if needs_a_seal(fact) and not self.notary.is_guarded:
+                self._own.append(fact)
+
+    def appoint(self, notary: Notary) -> None:
+        """From now on that notary judges the facts, and seals this holder's own, with those it has added so far."""
+        self.notary = notary
+        self.seal(*self._own)
+        self._own = []
+
+    def seal(self, *facts: Fact) -> None:
+        """Vouches for facts that it holds, if it has the key."""
+        for id, its in groupby(facts, attrgetter("meeting")):
+            self.merge(Document(id, tuple(seal for fact in its for seal in self.notary.seals_for(fact))))
+
+    def is_sealed(self, fact: Fact) -> bool:
+        return self.notary.is_sealed(fact, self.meeting(fact.meeting))
 
     def export(self, id: str, *, with_facts: bool = True) -> Document:
         meeting, now_s = self.meeting(id), self.steady_s()
@@ -220,7 +249,7 @@ class Ledger:
 
     def _take(self, id: str, news: Collection[Fact], now_s: float) -> None:
         merged = Meeting(id, news, held := self.meeting(id))
-        if dropped := _not_worth_keeping(merged):
+        if dropped := _not_worth_keeping(merged, self.notary):
             merged = Meeting(id, (), merged, without=dropped)
         if not (taken := [it for it in news if it not in dropped]):
             return
@@ -235,8 +264,10 @@ class Ledger:
         self.unsaved.add(id)
 
     def _index(self, fact: Fact, now_s: float) -> None:
+        self.stops.index(fact)
         if fact.is_timed:
             self._born_s[fact.meeting][fact.id] = now_s
+            self._learnt_at_s[fact.meeting, fact.slot] = now_s
         if isinstance(fact, Listen | Stop):
             self.learnt[fact] = self.version + 1
         if isinstance(fact, Listen):
@@ -279,14 +310,14 @@ def _is_erased(key: str, meeting: Meeting) -> bool:
     return (len(key), key) < (len(current), current)
 
 
-def _not_worth_keeping(meeting: Meeting) -> set[Fact]:
+def _not_worth_keeping(meeting: Meeting, notary: Notary) -> set[Fact]:
     """A deleted meeting has no text and no talkers, whoever still holds them."""
     dropped: set[Fact] = {it for it in meeting.all(Note) if it.key.startswith(NAME) and _is_erased(it.key, meeting)}
     if len(meeting.all(Voice)) + len(meeting.all(Link)) > MOST_VOICES:
         dropped.update(sorted(meeting.all(Voice), key=lambda it: (it.began_at, it.stream))[MOST_VOICES:])
         dropped.update(sorted(meeting.all(Link), key=lambda it: (-it.merge, it.plan, it.into))[MOST_VOICES:])
-    if meeting.is_deleted:
+    if any(notary.is_sealed(delete, meeting) for delete in meeting.all(Delete)):
         dropped.update(meeting.all(Voice), meeting.all(Link), filter(is_text, meeting.all(Note)))
-    for horizon in meeting.all(Horizon):
+    for horizon in (fact for fact in meeting.all(Horizon) if notary.is_sealed(fact, meeting)):
         dropped.update(it for it in meeting.where(Mark, "take", horizon.take) if it.until <= horizon.until)
     return dropped

@@ -32,6 +32,7 @@ F = TypeVar("F", bound=Fact)
 NAME = "name/"
 REQUEST = "request/"  # and the key of one that has been carried out. For a start or a stop, `/` and its id follow.
 SAVED = "saved/"  # and the label of an order to listen, once the archive has all the sound up to its stop
+SPARED = "spared/"  # and a take; see `spared.py`
 SHOWN = "shown/"  # and the giver's name of a proxy that has shown the meeting as listening
 BY_DATE = "date"  # as the cause of a `Release`: the meeting's dates were wrong, and count from its span's
 _FEW = 6
@@ -134,6 +135,11 @@ class Meeting:
         """Of all but its text, and of that."""
         text = {it.id for it in self.all(Note) if is_text(it)}
         return _digest({*map(id_of, self.facts)} - text), _digest(text)
+
+    @cached_property
+    def restraints(self) -> tuple[Retention | Note, ...]:
+        """The facts without which more of its sound would be destroyed."""
+        return *self.all(Retention), *(note for note in self.all(Note) if note.key.startswith(SPARED))
 
     @cached_property
     def seen(self) -> tuple[tuple[str, int], ...]:

@@ -6,9 +6,9 @@ knows only which proxies ever have.
 """
 
 import math
-from collections.abc import Container, Iterator
+from collections.abc import Callable, Container, Iterator
 from itertools import pairwise
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -24,6 +24,7 @@ from micmesh.orders.facts import (
     Forget,
     Link,
     Listen,
+    Note,
     Order,
     Placement,
     Stop,
@@ -33,7 +34,7 @@ from micmesh.orders.facts import (
 )
 from micmesh.orders.ledger import DRIFT, IN_STEP_S, Ledger
 from micmesh.orders.spans import Moment, Moments
-from micmesh.orders.takes import UNLABELLED, UNORDERED, label_of, take_for, take_of, term_of_take
+from micmesh.orders.takes import UNLABELLED, UNORDERED, is_room_track, label_of, take_for, take_of, term_of_take
 from micmesh.orders.talkers import number_for
 from micmesh.orders.verdict import FRAME_S, SLIVER_S, Verdicts
 
@@ -43,7 +44,6 @@ _CLOSE_S = 0.1  # two places that are nearer are one
 _MOST_SPANS = 256  # more than an announcement can name
 _NEW_SPANS = 16  # each step works these out anew, and the earlier ones only now and then
 _REVISED_EVERY_S = 15.0
-_SLOWEST_START_S = 60.0  # of a gateway, after its nodes
 
 
 class Span(NamedTuple):
@@ -52,6 +52,11 @@ class Span(NamedTuple):
     listen: Listen
     start: float
     stop: float  # infinity while it lasts
+
+
+def _placed_in(term: int) -> str:
+    """Returns how the key begins of each note that names a time base in which that term has placed a meeting."""
+    return f"time-base/{term}/"
 
 
 class Recorder:
@@ -72,6 +77,7 @@ class Recorder:
         self._reach: dict[str, float] = {}  # by label: the end of its last frame
         self._briefed_at = -math.inf  # a proxy that was in touch then had given no order that it lacks
         self._links: set[tuple[str, str]] = set()
+        self._time_base = self._first_time_base = 0  # the second is the one to which `true_from` belongs
 
     def vouch(self, label: str, now: float) -> None:
         """A proxy that is in touch shows the room as listening by that order."""
@@ -87,10 +93,11 @@ class Recorder:
 
     def note_frame(self, stream: str, captured_at: float) -> None:
         """Each that it publishes or rescues."""
-        if stream not in self._streams:
-            self._step_at = -math.inf
-        first, last = self._streams.get(stream, (captured_at, captured_at))
-        self._streams[stream] = min(first, captured_at), max(last, captured_at)
+        if not is_room_track(stream):  # which is no talker
+            if stream not in self._streams:
+                self._step_at = -math.inf
+            first, last = self._streams.get(stream, (captured_at, captured_at))
+            self._streams[stream] = min(first, captured_at), max(last, captured_at)
         if term_of_take(take := take_of(stream)) == self._term:
             label, end = label_of(take), captured_at + FRAME_S
             self._reach[label] = max(self._reach.get(label, -math.inf), end)
@@ -102,8 +109,9 @@ class Recorder:
             self._links.add((stream, earlier))
             self._step_at = -math.inf
 
-    def step(self, now: float, true_from: float) -> None:
+    def step(self, now: float, true_from: float, time_base: int = 0) -> None:
         """Call it after each merge, and before anything is served. It is cheap while nothing has changed."""
+        self._time_base, self._first_time_base = time_base, self._first_time_base or time_base
         if self._version == self._ledger.version and now < self._step_at:
             return
         self._true_from, self._began_at = true_from, min(self._began_at, now)
@@ -177,7 +185,7 @@ class Recorder:
         ceiling, floor = self._ceiling(listen, now), self._ledger.floor(listen, self._term)
         if listen.label == UNORDERED and not self._follows_another(listen):
             return -math.inf
-        if earlier := self._inherited(listen, ceiling, "start"):
+        if earlier := self._inherited(listen, ceiling, placed=lambda it: it.start):
             return earlier.start if ceiling < self._true_from else min(earlier.start, ceiling)
         if ceiling < self._true_from and self._follows_another(listen):
             return self._true_from  # earlier sound stays the last order's, and is withheld from its stop
@@ -189,7 +197,7 @@ class Recorder:
         if not cuts and self._ledger.meeting(listen.meeting).state == "closed":
             cuts = [self._learnt_at.setdefault(listen.meeting, now)]
         cut = min(cuts, default=math.inf)
-        earlier = self._inherited(listen, cut, "stop")
+        earlier = self._inherited(listen, cut, placed=lambda it: it.stop)
         return min(cut, earlier.stop) if earlier and earlier.stop < LAST else cut
 
     def _stops_of(self, listen: Listen) -> list[Stop]:
@@ -256,24 +264,30 @@ class Recorder:
             self._ceilings[order.id] = at
         return self._ceilings[order.id]
 
-    def _inherited(self, listen: Listen, near: float, of: Literal["start", "stop", ""] = "") -> Placement | None:
-        """As the last gateway placed it, if its clock is in step, or if nodes have dated that sound by its clock."""
+    def _inherited(
+        self, listen: Listen, near: float, placed: Callable[[Placement], float] | None = None
+    ) -> Placement | None:
+        """As the last gateway placed it, if its clock is in step, or if nodes have dated that sound by its clock.
+
+        `near` is an order's ceiling, and `placed` gives that order's place in a placement.
+        """
         ledger, found = self._ledger, list[Placement]()
         for it in ledger.meeting(listen.meeting).placements(listen):
             if listen.label == label_of(it.take) and (term := term_of_take(it.take)) != self._term:
                 is_before_a_cut = near <= self._true_from and it.start < self._true_from
-                is_before_a_cut |= bool(of) and self._precedes_a_slow_start(it, getattr(it, of), near)
+                if placed and placed(it) < self._true_from:
+                    is_before_a_cut |= self._is_of_another_time_base(it)
                 found += [it] * (is_before_a_cut or ledger.family(term) == ledger.family(self._term))
         return max(found, key=lambda it: term_of_take(it.take), default=None)
 
-    def _precedes_a_slow_start(self, placement: Placement, at: float, ceiling: float) -> bool:
-        """No age counts the time until a restarted holder has its ledger, so a ceiling can follow `true_from`.
+    def _is_of_another_time_base(self, placement: Placement) -> bool:
+        """Returns whether its gateway placed all of that meeting while the nodes had another time base.
 
-        The order is from before that if the dates say so, and its term had run longer by then than this time base has.
+        A ceiling cannot show that, since no age counts the time until a restarted holder has its ledger.
         """
-        term, clocks = term_of_take(placement.take), self._ledger.meeting(placement.meeting).all(Clock)
-        had_run_s = min((at - it.true_from for it in clocks if it.term == term), default=0.0)
-        return at < self._true_from and ceiling - self._true_from < min(had_run_s - SLIVER_S, _SLOWEST_START_S)
+        prefix = _placed_in(term_of_take(placement.take))
+        keys = {note.key for note in self._ledger.meeting(placement.meeting).all(Note) if note.key.startswith(prefix)}
+        return bool(keys and self._first_time_base) and f"{prefix}{self._first_time_base}" not in keys
 
     def _follows_another(self, listen: Listen) -> bool:
         return self._ledger.ranked[0] != listen
@@ -322,6 +336,8 @@ class Recorder:
         old = self._ledger.meeting(listen.meeting).in_the_slot_of(new)
         if old is None or replace(old, version=0) != new:
             self._ledger.add(replace(new, version=old.version + 1 if old else 0))
+            if self._time_base:
+                self._ledger.add(Note(listen.meeting, f"{_placed_in(self._term)}{self._time_base}", 0, b""))
 
     def _list_talkers(self, now: float) -> None:
         ledger, listed = self._ledger, dict[str, set[str]]()

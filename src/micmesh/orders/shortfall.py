@@ -1,9 +1,9 @@
-"""A leading gateway's record of the sound that its room's meetings lack: for now, and for good."""
+"""A leading gateway's record of the sound that its room's meetings lack for good."""
 
 import math
 from collections.abc import Iterable, Sequence
 
-from micmesh.orders.facts import LAST, ROOM, Erase, Unfetched, Unheard, bounded
+from micmesh.orders.facts import Erase, Unheard
 from micmesh.orders.ledger import Ledger
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.recorder import Span
@@ -14,26 +14,12 @@ _EDGE_S = 1.0  # beside an order, which reaches a microphone late, and beside an
 _LEAST_S = 0.3  # no remark can hide in less
 _JITTER_S = 0.03  # of a slot's date
 _MOST_KEPT = 64
-_BEHIND_S = 8.0  # a remark is fetched sooner while all is well
-_STEP_S = 4.0
 
 
 class Shortfall:
     def __init__(self, ledger: Ledger, term: int) -> None:
         self._ledger, self._term = ledger, term
         self._unheard = Moments()  # the latest, which may yet grow
-        self._has_inherited = False
-
-    def inherit(self) -> float:
-        """From where a predecessor had yet to fetch speech. Until this is asked, that record stands."""
-        self._has_inherited = True
-        return self._unfetched()[0]
-
-    def note_unfetched(self, at: float, now: float) -> None:
-        """The fact changes only now and then, and never while all is well."""
-        at, (old_at, version) = at if at < now - _BEHIND_S else math.inf, self._unfetched()
-        if self._has_inherited and not old_at - _JITTER_S <= at <= old_at + _STEP_S:
-            self._ledger.add(Unfetched(ROOM, self._term, version + 1, bounded(at)))
 
     def note_unheard(self, moment: Moment, spans: Sequence[Span]) -> None:
         self._unheard = Moments([*self._unheard.spans[-_MOST_KEPT:], moment], _JITTER_S)
@@ -45,10 +31,6 @@ class Shortfall:
             for first, last in (whole & [(start + _EDGE_S, stop - _EDGE_S)]) - erased:
                 if last - first >= _LEAST_S:
                     self._ledger.add(Unheard(listen.meeting, self._term, math.floor(first), math.ceil(last)))
-
-    def _unfetched(self) -> tuple[float, int]:
-        last = next(iter(self._ledger.meeting(ROOM).all(Unfetched)), None)
-        return last.at if last and last.at < LAST else math.inf, last.version if last else 0
 
 
 def unheard_in(meetings: Iterable[Meeting]) -> list[Moment]:

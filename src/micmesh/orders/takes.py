@@ -15,6 +15,7 @@ from micmesh.terms import term_of
 UNORDERED = "x"  # the label of nodes that listen from their boot, as the lab's do
 UNLABELLED = ""  # the label and the take of all that format 2 stored
 BESIDE = "+"
+ROOM_TRACK = 2**29 - 1  # the plan id by which orders name a take's room track. No plan or gateway gives it to a stream.
 _LABELLED = re.compile(r"[0-9]+-([a-z0-9]+-[a-z][a-z0-9]*)(-[0-9]+)?")
 
 
@@ -33,6 +34,15 @@ def label_of(take: str) -> str:
 
 def term_of_take(take: str) -> int:
     return term_of(f"-{take}")
+
+
+def room_track_of(take: str) -> str:
+    """Returns the id of that take's room track. It has the form of a stream's, so that every order reaches it."""
+    return f"{ROOM_TRACK}-{take}"
+
+
+def is_room_track(stream: str) -> bool:
+    return stream.startswith(f"{ROOM_TRACK}-")
 
 
 def beside(plan_id: int) -> str:

@@ -25,6 +25,7 @@ class Talker:
     is_guessed: bool = (
         False  # the mesh has joined some of the streams by the voice or across a mute, which can be wrong
     )
+    remarks: set[int] = field(default_factory=set)  # of its plan ids, the nameless ones that only the mesh has given it
 
 
 def run_of(stream: str) -> tuple[int, str]:
@@ -79,8 +80,12 @@ def talkers_of(meeting: Meeting, names: Mapping[int, str]) -> dict[int, Talker]:
     talkers, merges = {it.number: it for it in of.values()}, [it for it in meeting.all(Link) if it.merge]
     for talker in talkers.values():
         talker.name = talker.name.partition(CLEARED)[0]
-        is_vouched = linked({talker.plans[0]}, merges) >= {*talker.plans}
-        talker.is_guessed = not is_vouched or len({*map(run_of, talker.streams)}) > len(talker.plans)
+        named = [plan for plan in talker.plans if not is_nameless(str(plan))]
+        vouched = linked({*(named or talker.plans)[:1]}, merges)
+        talker.remarks = {*talker.plans} - vouched - {*named} if named else set()
+        plans = {*talker.plans} - talker.remarks
+        runs = {run_of(stream) for stream in talker.streams if plan_id_of(stream) in plans}
+        talker.is_guessed = not vouched >= plans or len(runs) > len(plans)
     return dict(sorted(talkers.items()))
 
 

@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
 from functools import cached_property, partial
+from itertools import filterfalse
 from typing import Literal, NamedTuple, TypeAlias
 
 from micmesh.events import RATE_HZ
@@ -37,6 +38,7 @@ from micmesh.orders.facts import (
 from micmesh.orders.ledger import Ledger
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.spans import ALWAYS, Moment, Moments
+from micmesh.orders.spared import spared_in
 from micmesh.orders.takes import BESIDE, UNLABELLED, UNORDERED, is_named, label_of, take_of, term_of_take
 
 FRAME_S = 1024 / RATE_HZ
@@ -51,6 +53,7 @@ Kind: TypeAlias = Literal[
     "suspected",  # the stream may be an erased talker's
     "held",  # see `Withhold`
     "unseen",  # its meeting has been deleted, by an order that did not know of it
+    "unsealed",  # an order to erase it has no seal; see `notary.py`
     "orphaned",  # nobody knows by which order it was recorded
     "overdue",  # by the dates its meeting has expired
     "outdated",  # by the dates it is older than the room's retention
@@ -110,6 +113,24 @@ class Piece:
     @cached_property
     def stops(self) -> list[Stop]:
         return self.meeting.stops_against(self.listen) if self.listen else []
+
+    @cached_property
+    def proven(self) -> Moment:
+        """The places in which its meeting's orders may destroy. A gateway's word gives them no other meeting's take."""
+        ledger, nowhere = self._ledger, (0.0, 0.0)
+        if not ledger.notary.is_guarded:
+            return ALWAYS
+        if self.listen is None or not ledger.is_sealed(self.listen):
+            return nowhere
+        recorded_for = ledger.listens.get(label_of(self.take))
+        if recorded_for and ledger.is_sealed(recorded_for) and recorded_for.meeting == self.meeting.id:
+            start, stop = ALWAYS
+        elif self.placement and ledger.is_sealed(self.placement):
+            start, stop = self.placement.start, self.placement.stop if self.take == UNLABELLED else math.inf
+        else:
+            return nowhere
+        of_others = (it for it in spared_in(ledger, self.take) if it.label and it.meeting != self.meeting.id)
+        return start, min([stop, *(it.start for it in of_others if it.start > start)])
 
     @cached_property
     def successor(self) -> Listen | None:
@@ -188,29 +209,38 @@ class Piece:
 
     def _deleted(self, listen: Listen) -> Iterator[Cover]:
         for delete in self.meeting.all(Delete):
-            if delete.has_seen(listen):
-                until = self._surely_its_until([it for it in self.meeting.closes_of(listen) if delete.has_seen(it)])
-                yield Cover(Verdict("gone", delete.why), Moments([(self.span[0], min(until, self.span[1]))]))
+            if delete.has_seen(listen) and self._ledger.is_sealed(delete):
+                places = Moments([(-math.inf, self._surely_its_until(listen, delete))]) & [self.span] & [self.proven]
+                yield Cover(Verdict("gone", delete.why), places | self.sliver_of(delete))
             yield self._withheld("unseen", ALWAYS, delete.id, why=delete.why)
 
-    def _surely_its_until(self, closes: list[Stop]) -> float:
+    def sliver_of(self, delete: Delete) -> Moments:
+        """Returns what that deletion takes beyond the stop's floor: up to the gateway's own end, if that is near."""
+        if not (self.listen and self.placement and delete.has_seen(self.listen) and self._ledger.is_sealed(delete)):
+            return Moments()
+        until = self._surely_its_until(self.listen, delete)
+        if all(stop.is_presumed for stop in self.stops) or not until < self.placement.stop < until + SLIVER_S:
+            return Moments()
+        return Moments([(until, self.placement.stop)]) & [self.span] & [self.proven]
+
+    def _surely_its_until(self, listen: Listen, delete: Delete) -> float:
         """Sound from after the first close may be the next meeting's, if the gateway missed both orders."""
+        closes = [close for close in self.meeting.closes_of(listen) if delete.has_seen(close)]
         floor, asked = partial(self._ledger.floor, term=self.term), [it for it in closes if not it.is_presumed]
         until = min(map(floor, asked or closes), default=-math.inf)
         if self.successor and (floor(self.successor) > -math.inf or not asked):
             until = min(until, floor(self.successor))
         mutes, presumed = [it for it in self.stops if not it.is_presumed], [it for it in self.stops if it.is_presumed]
         until = max(until, min(map(floor, mutes), default=until))
-        until = min(until, self._crossed_from, *map(floor, presumed))  # the room may have listened for another since
-        is_a_sliver = mutes and self.placement and until < self.placement.stop < until + SLIVER_S
-        return self.placement.stop if self.placement and is_a_sliver else until
+        return min(until, self._crossed_from, *map(floor, presumed))  # the room may have listened for another since
 
     def _forgotten(self, listen: Listen) -> Iterator[Cover]:
         for forget in self.meeting.all(Forget):
             if not listen.has_seen(moment := self.meeting.moment_of(forget)):
                 past = -math.inf, self._ledger.ceiling(moment, self.term)
                 start, stop = self.named_by(forget) or past
-                yield self._withheld("searched", (start, min(stop, past[1])), forget.id)
+                kind: Kind = "searched" if self._ledger.is_sealed(forget) else "unsealed"
+                yield self._withheld(kind, (start, min(stop, past[1])), forget.id)
                 for suspect in (it for it in self.meeting.all(Suspect) if it.order == forget.id):
                     yield self._withheld("suspected", past, suspect.id, every_stream_of(suspect.plan))
 
@@ -244,28 +274,36 @@ class Take:
     @cached_property
     def horizon(self) -> float:
         """The room's retention has destroyed all before it."""
-        return max((it.until for it in self._ledger.of_take(self.id, Horizon)), default=-math.inf)
+        sealed = filter(self._ledger.is_sealed, self._ledger.of_take(self.id, Horizon))
+        return max((horizon.until for horizon in sealed), default=-math.inf)
 
     @cached_property
     def erased(self) -> list[Cover]:
         spans = defaultdict[tuple[Why, str], list[Moment]](list)
-        for it in self._ledger.of_take(self.id, Erase):
+        for it in filter(self._ledger.is_sealed, self._ledger.of_take(self.id, Erase)):
             spans[it.why, it.only] += map(frames_touching, it.spans)
         spans["expired", ""].append((-math.inf, self.horizon))
         return [Cover(Verdict("gone", why), Moments(its), only) for (why, only), its in spans.items() if its]
 
     @cached_property
-    def held(self) -> list[tuple[Withhold, Cover]]:
-        found = []
+    def held(self) -> list[tuple[str, Cover]]:
+        """What is withheld until a person decides, each with the key of its reason in `doubts.py`."""
+        found = list[tuple[str, Cover]]()
+        for erase in filterfalse(self._ledger.is_sealed, self._ledger.of_take(self.id, Erase)):
+            places = Moments(map(frames_touching, erase.spans)) - self._kept(erase.id)
+            found.append(("unsealed", Cover(Verdict("unsealed", erase.why), places, erase.only, erase.id)))
         for it in self._ledger.of_take(self.id, Withhold):
-            released = _released(self._ledger.meeting(it.meeting), self.id, it.id)
+            released = self._kept(it.id)
             if it.only.startswith(BESIDE):  # it ends with their doubt, and other streams' frames begin between theirs
                 released = [(start - FRAME_S, stop + FRAME_S) for start, stop in released]
                 released += (span for gone in self.erased if BESIDE + gone.only == it.only for span in gone.places)
-            found.append(
-                (it, Cover(Verdict("held"), Moments(map(frames_touching, it.spans)) - released, it.only, it.id))
-            )
+            places = Moments(map(frames_touching, it.spans)) - released
+            found.append((it.reason, Cover(Verdict("held"), places, it.only, it.id)))
         return found
+
+    def _kept(self, cause: str) -> list[Moment]:
+        """Returns what has been released from that fact. A verdict is its sound's meeting's, which may be another."""
+        return [span for it in self._ledger.of_take(self.id, Release) if it.cause == cause for span in it.spans]
 
     @cached_property
     def gone(self) -> list[Cover]:

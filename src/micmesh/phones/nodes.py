@@ -23,12 +23,13 @@ from micmesh.bridge.outages import PROMPT_S
 from micmesh.children import child, open_log
 from micmesh.client import Client
 from micmesh.common import InputError
-from micmesh.devices.bridged_sound import host_s, write_dated
+from micmesh.devices.bridged_sound import host_s, write_dated, write_notice
 from micmesh.devices.gate_news import GateWatch
 from micmesh.devices.hardware import NODE_NICENESS
 from micmesh.devices.keys import RosterFile, read_identity
 from micmesh.devices.network import ALL_HERE
 from micmesh.orders.spans import Moment
+from micmesh.protocol.bridging import BridgeNotice
 from micmesh.protocol.security.identity import fingerprint
 from micmesh.protocol.security.roster import verified
 from micmesh.proxy.programs import MICMESH
@@ -72,6 +73,16 @@ class DeviceNode:
     def listening(self, now_s: float) -> Moment | None:
         """Its last span of that, if it has told it lately, as a member of the room."""
         return self._gate.span(now_s) if self._gate else None
+
+    @property
+    def label(self) -> str:
+        """Of the order whose span `listening` last returned."""
+        return self._gate.label if self._gate else ""
+
+    @property
+    def gateway_ahead_s(self) -> float | None:
+        """The leader's date less the host's clock, once the node has heard a leader."""
+        return self._gate.gateway_ahead_s if self._gate else None
 
     @property
     def needed_from_s(self) -> float:
@@ -118,6 +129,8 @@ class DeviceNode:
                         self.listening(now_s := host_s())  # or that pipe would fill
                         from_s = self.awaited_from_s(now_s) if self.awaited_from_s else now_s - PROMPT_S
                         write_dated(pipe, Awaited(from_s))
+                        if not self.awaited_from_s:  # it has no device
+                            write_notice(pipe, BridgeNotice(stopped=None))
                         await asyncio.sleep(_TELL_EVERY_S)
             raise ChildProcessError(f"exit status {process.returncode}")
         finally:

@@ -1,4 +1,4 @@
-"""The devices of one room: who may join, who has a seat, and the file that keeps both over a restart."""
+"""The devices of one room: who may join, who has a seat, what each may send, and the files that keep all that."""
 
 import asyncio
 import hmac
@@ -16,7 +16,10 @@ from micmesh.common import MALFORMED
 from micmesh.devices.bridged_sound import host_s
 from micmesh.phones.device import Device, Line, Record
 from micmesh.phones.nodes import NodePool
+from micmesh.phones.receiver import Bounds
+from micmesh.phones.redating import Redating
 from micmesh.phones.wire import ID_BYTES, KEY_BYTES, Report, Token
+from micmesh.reserved_file import ReservedFile
 from micmesh.web.access import RefusalError, UnfinishedError
 
 FULL = f"this room has {MOST_DEVICES} devices already, which is all that it takes; try again when one has left"
@@ -24,6 +27,7 @@ _YIELDS_AFTER_S = 15.0  # a device that is away for so long loses its seat to a 
 _LEAVES_AFTER_S = 300.0  # and for so long, in any room
 _MOST_ADDED = 200
 _FOLLOW_EVERY_S, _JOB_EVERY_S = 0.02, 0.05
+_BOUNDS_BYTES = 8192  # for every seat
 _log = logging.getLogger(__name__)
 
 
@@ -36,6 +40,10 @@ class Table:
     def __init__(self, file: Path, nodes: NodePool, bridge: Bridge) -> None:
         self._file, self._nodes, self._bridge = file, nodes, bridge
         self._saving, self._saved = asyncio.Lock(), b""
+        self._bounds_file = ReservedFile(file.with_name("phone-bounds"), _BOUNDS_BYTES)
+        self._bounds = _decode_bounds(self._bounds_file.record)  # an earlier bridge's, by device
+        self._has_new_bounds = asyncio.Event()
+        self._redating = Redating()
         stored = _read(file)
         self.invitation = stored.invitation  # the secret of the link
         self.devices: dict[bytes, Device] = {}  # by id
@@ -116,17 +124,29 @@ class Table:
                     raise UnfinishedError(f"that is in force, but cannot be stored: {error.strerror}") from None
                 self._saved = content
 
+    async def store_the_bounds(self) -> None:
+        """A node confirms no stop until this has returned. Raises OSError."""
+        seated = {device: device.receiver.bounds for device in self.devices.values() if device.node}
+        bounds = {device.token.id: its for device, its in seated.items()}
+        await asyncio.to_thread(self._bounds_file.write, msgspec.msgpack.encode(bounds))
+        for device, its in seated.items():
+            device.stored_bounds = its
+
     async def run(self) -> None:
-        async with vital.alongside(self._keep_in_step(), self._keep_saving()):
+        async with vital.alongside(self._keep_in_step(), self._keep_saving(), self._keep_the_bounds()):
             while True:
                 await asyncio.sleep(_FOLLOW_EVERY_S if self.devices else 1)
                 self.follow(host_s())
 
     def follow(self, now_s: float) -> None:
-        for device in [it for it in self.devices.values() if it.node]:
+        seated = [it for it in self.devices.values() if it.node]
+        self._redating.follow([device.receiver for device in seated], now_s)
+        for device in seated:
             device.follow_its_node(now_s)
             device.give_what_has_waited(now_s)
             device.release_what_is_safe(now_s)
+            if device.receiver.bounds != device.stored_bounds:
+                self._has_new_bounds.set()
             if device.record.kind == "card":
                 continue
             if device.node and device.node.is_revoked:
@@ -146,8 +166,20 @@ class Table:
                 await self.save()
             await asyncio.sleep(1)
 
+    async def _keep_the_bounds(self) -> None:
+        """The first write sets the space aside, so that a disk that fills later still takes a stop."""
+        while True:
+            self._has_new_bounds.clear()
+            try:
+                await self.store_the_bounds()
+            except OSError as error:
+                _log.warning("no stop can be stored, or confirmed", extra={"problem": str(error)})
+                await asyncio.sleep(1)
+            else:
+                await self._has_new_bounds.wait()
+
     def _enter(self, record: Record) -> Device:
-        device = Device(record, self._bridge, host_s())
+        device = Device(record, self._bridge, self._redating, host_s(), self._bounds.get(Token.parse(record.token).id))
         self.devices[device.token.id] = device
         return device
 
@@ -174,6 +206,10 @@ def _new_token() -> str:
 
 def _new_invitation() -> str:
     return secrets.token_hex(16)
+
+
+def _decode_bounds(record: bytes) -> dict[bytes, Bounds]:
+    return msgspec.msgpack.decode(record, type=dict[bytes, Bounds]) if record else {}
 
 
 def _read(file: Path) -> _Stored:

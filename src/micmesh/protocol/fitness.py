@@ -73,6 +73,9 @@ class Ranking:
     def count_machines(self, nodes: Iterable[int]) -> int:
         return len({self.machines.get(node) or -node for node in nodes})
 
+    def are_most_on(self, machine: int) -> bool:
+        return bool(machine) and 2 * [*self.machines.values()].count(machine) >= len(self.machines)
+
     def shares_a_machine(self, node: int, others: Iterable[int]) -> bool:
         machine = self.machines.get(node)
         return bool(machine) and any(self.machines.get(other) == machine for other in others if other != node)

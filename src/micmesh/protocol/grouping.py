@@ -18,7 +18,7 @@ from micmesh.protocol import fitness, pairing
 from micmesh.protocol.plan import Group
 
 SENDERS = 24
-BAND_DB, _BANDS = 4.0, 4
+
 _REFERENCE_MARGIN_DB = 1.5
 _MEMBER_MARGIN_DB = 3.0
 _STREAMS_PER_HEAD = 3
@@ -90,13 +90,6 @@ def count_near(scores_db: Mapping[int, float]) -> int:
     """How many nodes hear a talker nearly as well as the best does."""
     least_db = max(scores_db.values(), default=0) - _MEMBER_MARGIN_DB
     return sum(score_db > least_db for score_db in scores_db.values())
-
-
-def count_in_bands(scores_db: Mapping[int, float]) -> bytes:
-    """How many nodes hear a talker within one `BAND_DB` of the best, within two, and so on."""
-    best_db = max(scores_db.values(), default=0)
-    counts = (sum(it > best_db - BAND_DB * band for it in scores_db.values()) for band in range(1, _BANDS + 1))
-    return bytes(min(count, 255) for count in counts)
 
 
 def without_desk(groups: Iterable[Group]) -> tuple[Group, ...]:

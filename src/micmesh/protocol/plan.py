@@ -128,6 +128,11 @@ class Plan(Struct, array_like=True, frozen=True, dict=True, cache_hash=True):
         return {node: rank for group in self.groups for rank, node in enumerate(group.nodes)}
 
     @cached_property
+    def references(self) -> frozenset[int]:
+        """Each group's, and its `room_reference`."""
+        return frozenset(node for it in self.groups if it.nodes for node in (it.reference, it.room_reference))
+
+    @cached_property
     def filterers(self) -> frozenset[int]:
         """Its heads and standby heads."""
         return frozenset(node for group in self.groups for node in (group.head, group.standby) if node is not None)

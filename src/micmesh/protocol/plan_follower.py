@@ -34,7 +34,6 @@ class PlanFollower:
         self.congestion_level = 0
         self.starvation = Starvation()
         self.standing = standing or Standing()
-        self.doubts: tuple[tuple[int, int], ...] = ()
         self.blind_from: int | None = None  # see `Heartbeat`
         self.missed_opening: int | None = None  # a meeting's first slot, if the last one's streams outlasted that
         link.listen(self, lazy=[Topic.HEARTBEATS], urgent=[Topic.NEWS])
@@ -86,7 +85,7 @@ class PlanFollower:
     def obey(self, beat: Heartbeat, at_s: float) -> None:
         """Takes a heartbeat unquestioned, as a coordinator takes its own."""
         self._append(beat.plan)
-        self.following, self.congestion_level, self.doubts = beat.following, beat.congestion_level, beat.doubts
+        self.following, self.congestion_level = beat.following, beat.congestion_level
         self._most_following[beat.plan.epoch] = max(beat.following, self._most_following.get(beat.plan.epoch, 0))
         self.heard_at_s, self.blind_from = max(self.heard_at_s, at_s), beat.blind_from
         self.starvation.hear(beat.shortage, beat.slack_ms / 1000, at_s)

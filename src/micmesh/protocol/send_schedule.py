@@ -16,6 +16,9 @@ from micmesh.protocol.timing import RTT_S
 BATCH_SLOTS = 4  # a node sends its sketches once in this many slots
 STARVED_BATCHES = 2  # go together in a starved room, since most of a spare node's work is waking up
 USUAL_CODED_BYTES = 320
+FALLBACK_NODES = (
+    2  # of a group: its reference, and the likely successor. Their signals can always stand in for a frame.
+)
 _BYTES_A_SECOND = 500_000
 _SIGNAL_BYTES = 400  # on the air, with one MAC
 _MAC_BYTES = 4

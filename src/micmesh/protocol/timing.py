@@ -17,7 +17,6 @@ REPORT_EVERY_S = 0.2  # and a keeper reports what it has synced this often
 LEASE_S = 1.0  # a gateway publishes for at most this long after an announcement that its keepers have heard
 LEASE_FRAMES = 15  # and at most so many frames past its frontier: 0.96 s
 SPOOL_S = 45 * 60.0  # a node keeps its own audio for so long, while a gateway may still need it
-JUDGED_AGAIN_S = 8.0  # a successor looks for remarks in so much again, so an announcement need not name it
 
 # What the budget is made of.
 DEADLINE_S = 0.25  # the age at which the client must have the frame

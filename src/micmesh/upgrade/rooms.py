@@ -39,6 +39,7 @@ _WHOLE = "upgraded"  # the key of that note
 _OLD_FILES = "uptime.json", "revisions.json", "tokens-seal", "tokens.json"
 _MARK_EVERY_S = 3600.0
 _CONNECTED_WITHIN_S = 3.0
+_PAUSES_S = 0.2, 1.0, 2.0  # between the tries at one room
 
 
 class Upgrade:
@@ -56,7 +57,7 @@ class Upgrade:
         for name in rooms or sorted(every):
             its = {path: it for path, it in meetings.items() if it.room == name}
             try:
-                await self._upgrade(name, list(its.values()), say)
+                await self._upgrade_patiently(name, list(its.values()), say)
             except ArchiveUnreachableError as error:
                 remedy = "start it, or an empty one at its address, and run this again"
                 raise InputError(f"{name} is not upgraded: {error}; {remedy}") from None
@@ -80,6 +81,16 @@ class Upgrade:
         if file.exists() and file.read_bytes() != key_from(self._secret):
             raise InputError(f"{self._state} has been used with another secret; check MICMESH_TOKEN")
         durable.replace_file(file, key_from(self._secret))
+
+    async def _upgrade_patiently(self, name: str, meetings: list[format_2.Meeting], say: Callable[[str], None]) -> None:
+        """It needs every server, and one missed answer may mean only that a disk was slow. So it begins again."""
+        for pause_s in _PAUSES_S:
+            try:
+                return await self._upgrade(name, meetings, say)
+            except ArchiveUnreachableError as error:
+                say(f"{name}: {error}; trying again ...")
+            await asyncio.sleep(pause_s)
+        return await self._upgrade(name, meetings, say)
 
     async def _upgrade(self, name: str, meetings: list[format_2.Meeting], say: Callable[[str], None]) -> None:
         room = Room(name, path_of(self._state, name), Seals(key_from(self._secret)))

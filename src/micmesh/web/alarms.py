@@ -19,6 +19,7 @@ class Alarm(StrEnum):
     FRAMES_UNSAVED = auto()
     POWER_SAVING = auto()
     PROCESSORS_SHORT = auto()
+    WOKEN_LATE = auto()
     FRAMES_LATE = auto()
     FRAMES_DEGRADED = auto()
     INSEPARABLE = auto()
@@ -44,6 +45,7 @@ class Alarm(StrEnum):
     DUPLICATE_NODE = auto()
     NODES_MISSING = auto()
     MICROPHONES_FAULTY = auto()
+    MICROPHONES_UNUSED = auto()
     MICROPHONES_FEW = auto()
     BATTERY_LOW = auto()
 

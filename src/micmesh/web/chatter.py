@@ -9,7 +9,7 @@ _BYTES_PER_S = 128
 class Chatter:
     """A token bucket."""
 
-    def __init__(self, at_once_bytes: int = _AT_ONCE_BYTES, bytes_per_s: int = _BYTES_PER_S) -> None:
+    def __init__(self, at_once_bytes: float = _AT_ONCE_BYTES, bytes_per_s: int = _BYTES_PER_S) -> None:
         self._at_once_bytes, self._bytes_per_s = at_once_bytes, bytes_per_s
         self._left_bytes, self._heard_at_s = float(at_once_bytes), time.monotonic()
 

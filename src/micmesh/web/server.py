@@ -15,7 +15,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from micmesh.common import IDEMPOTENCY_KEY, MALFORMED, TRY_NUMBER, InputError
-from micmesh.web.access import Access, RefusalError
+from micmesh.web.access import KEPT_OPEN, Access, RefusalError
 
 T = TypeVar("T")
 
@@ -88,11 +88,13 @@ async def http_protocol(
     answered: Callable[[web.Request, int], None] = lambda *_: None,
     most_body_bytes: int = MAX_BODY_BYTES,
     origins: Collection[str] = (),
+    may_keep_open: bool = False,
 ) -> AsyncIterator[web.Server]:
     """A factory of protocols that serve these routes. `admit` replaces the check of `access`'s one token.
 
     `answered` is given each request with its status, as the answer begins or the client hangs up.
     Pages from the `origins` may read its answers (CORS). They need a token like anybody else.
+    With `may_keep_open`, a request may ask that its connection take another. That spares a proxy its handshakes.
     """
     admit = admit or partial(_admit_by_token, access)
 
@@ -120,7 +122,8 @@ async def http_protocol(
         except Exception:
             _log.exception("request failed", extra={"path": request.path})
             raise
-        if response.headers.get("Connection") != "keep-alive":
+        is_kept = may_keep_open and KEPT_OPEN in request.headers
+        if response.headers.get("Connection") != "keep-alive" and not is_kept:
             response.force_close()  # the proxy routes a connection by its first request, so there must be no second
         return response
 

@@ -74,6 +74,7 @@ static int prepare(snd_pcm_ioplug_t *io) {
 static int poll_revents(snd_pcm_ioplug_t *io, struct pollfd *files, unsigned count, unsigned short *events) {
     uint64_t periods;
     *events = read(io->poll_fd, &periods, sizeof periods) > 0 ? POLLIN : 0;
+    if (io->state == SND_PCM_STATE_XRUN) *events |= POLLERR; /* as Linux does. Under `plug`, nothing else tells of it */
     return 0;
 }
 

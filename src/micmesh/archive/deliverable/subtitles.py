@@ -12,6 +12,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 import regex
 
+from micmesh.archive.deliverable import direction
 from micmesh.common import timestamp
 from micmesh.events import SOMEONE
 
@@ -63,6 +64,11 @@ class Cue(NamedTuple):
     end_s: float
     speaker: str
     rows: list[str]
+    right_to_left: bool = False  # of its whole utterance
+
+    @property
+    def marked_rows(self) -> list[str]:
+        return [direction.marked(row, right_to_left=self.right_to_left) for row in self.rows]
 
 
 def utterances_of(lines: Iterable[Line], origin_at: float, name_of: Callable[[str], str]) -> list[Utterance]:
@@ -97,7 +103,7 @@ def as_text(utterances: Sequence[Utterance]) -> str:
 def as_webvtt(cues: Sequence[Cue]) -> str:
     blocks = (
         f"{timestamp(it.start_s)} --> {timestamp(it.end_s)}\n<v {_escaped(it.speaker)}>"
-        + "".join(f"{_escaped(row)}\n" for row in it.rows)
+        + "".join(f"{_escaped(row)}\n" for row in it.marked_rows)
         for it in cues
     )
     return "\n".join(["WEBVTT\n", *blocks])
@@ -106,7 +112,7 @@ def as_webvtt(cues: Sequence[Cue]) -> str:
 def as_srt(cues: Sequence[Cue]) -> str:
     blocks = (
         [str(number), f"{timestamp(it.start_s)} --> {timestamp(it.end_s)}".replace(".", ",")]
-        + [row.translate(_FOR_SRT) for row in it.rows]
+        + [row.translate(_FOR_SRT) for row in it.marked_rows]
         for number, it in enumerate(cues, 1)
     )
     return "".join("\n".join(block) + "\n\n" for block in blocks)
@@ -119,13 +125,13 @@ def cues_of(utterances: Sequence[Utterance], *, with_names: bool = False) -> lis
     heapq.heapify(waiting)
     while waiting:
         start_s, order, utterance, pieces = heapq.heappop(waiting)
-        speaker, rows = one_line(utterance.speaker), [""]
+        speaker, rows, width = one_line(utterance.speaker), [""], _room_in_a_row(utterance)
         if with_names and not (cues and cues[-1].speaker == speaker):
-            rows = [f"{next(_cut(speaker, _WIDTH - 1), '')}: "]
+            rows = [f"{next(_cut(speaker, width - 1), '')}: "]
         left = len(rows[0]) + sum(_width(text) for _, text in itertools.islice(pieces, 3 * _WIDTH))
         enough = left / 2 if left in _SHARED_EVENLY else math.inf
         while pieces and pieces[0][0] < start_s + _LONGEST_S - _SHORTEST_S:
-            if _width((rows[-1] + pieces[0][1]).rstrip()) > _WIDTH:
+            if _width((rows[-1] + pieces[0][1]).rstrip()) > width:
                 if len(rows) == _ROWS:
                     break
                 rows.append("")
@@ -135,7 +141,8 @@ def cues_of(utterances: Sequence[Utterance], *, with_names: bool = False) -> lis
         if pieces:
             heapq.heappush(waiting, (pieces[0][0], order, utterance, pieces))
         end_s = min(max(pieces[0][0] if pieces else utterance.end_s, start_s + 0.01), start_s + _LONGEST_S)
-        cues.append(Cue(start_s, end_s, speaker, [row.strip() for row in rows if row.strip()]))
+        rows = [row.strip() for row in rows if row.strip()]
+        cues.append(Cue(start_s, end_s, speaker, rows, direction.is_right_to_left(utterance.text)))
     return cues
 
 
@@ -153,10 +160,16 @@ def cues_for_video(utterances: Sequence[Utterance]) -> list[Cue]:
     ]
 
 
+def _room_in_a_row(utterance: Utterance) -> int:
+    needs_marks = direction.needs_marks(utterance.speaker + utterance.text)
+    return _WIDTH - direction.MARKS_A_ROW if needs_marks else _WIDTH
+
+
 def _timed(utterance: Utterance) -> deque[tuple[float, str]]:
     """The pieces between which a row may break, with when each begins."""
     start_s, end_s, _, text, words = utterance
-    pieces = [part for it in _PIECE.findall(one_line(text)) for part in _cut(it, _WIDTH)]
+    width = _room_in_a_row(utterance)
+    pieces = [part for it in _PIECE.findall(one_line(text)) for part in _cut(it, width)]
     known = [it for it in words if it[1]] or [(start_s, text)]
     known_s = np.maximum.accumulate([start_s, *(at_s for at_s, _ in known[1:]), end_s])
     times_s = np.interp(_shares(pieces), _shares([word for _, word in known]), known_s)

@@ -40,6 +40,7 @@ from micmesh.archive.tiers.text_catalogue import CataloguedTexts
 from micmesh.archive.tiers.texts import day_of_hour
 from micmesh.archive.writer import RECENT_PAGES
 from micmesh.common import MALFORMED
+from micmesh.orders.notary import Notary
 from micmesh.orders.spans import Moments
 
 _FILES_A_STEP = 8
@@ -85,6 +86,7 @@ class Mover:
         store: RoomStore,
         kept_pages: int = RECENT_PAGES,
         outer: Callable[[list[str]], Awaitable[tuple[list[str], str]]] | None = None,
+        notary: Notary | None = None,
     ) -> None:
         """The newest `kept_pages` stay in NATS, so that a gateway starts and saves without the store.
 
@@ -93,7 +95,8 @@ class Mover:
         self._outer = outer
         self.problem = ""  # why its own work last failed, for `Status`
         self._replica, self._files, self._store, self._kept_pages = replica, files, store, kept_pages
-        self._texts, self._orders = CataloguedTexts(replica, store.texts), store.orders_of(replica, self)
+        self._texts = CataloguedTexts(replica, store.texts)
+        self._orders = store.orders_of(replica, self, notary=notary or Notary())
         self._copied: set[tuple[int, int]] = set()  # files, by number and size
         self._copied_growing: dict[int, float] = {}  # by number, the last file's `growing_s` when it was copied
         self._added: list[Segment] = []

@@ -19,9 +19,11 @@ from nats.js.errors import NotFoundError
 
 from micmesh import durable
 from micmesh.archive.accounts import streams_folder
-from micmesh.archive.nats_replica import TIMEOUT_S, NatsReplica
+from micmesh.archive.nats_connection import TIMEOUT_S
+from micmesh.archive.nats_replica import NatsReplica
 from micmesh.archive.replica import TEXT, Handle
 from micmesh.archive.segment import Label
+from micmesh.archive.servers import WARDEN
 from micmesh.archive.tiers.mover import File
 from micmesh.common import MALFORMED
 from micmesh.orders.facts import is_text
@@ -52,10 +54,21 @@ class NatsFiles(NatsReplica):
 
         async def listen(_: JetStreamContext) -> None:
             if (client := self._client) and client is not self._subscribed:
-                await client.subscribe(self._mover_subject, cb=answer)
+                for subject in self._mover_subject, f"{self._room}.{WARDEN}":
+                    await client.subscribe(subject, cb=answer)
                 self._subscribed = client
 
         await self._call(listen)
+
+    def is_trusted(self, message: Msg) -> bool:
+        """Returns whether that request comes from the room's own account, and not from a gateway's."""
+        return message.subject == self._mover_subject
+
+    async def make_streams(self) -> None:
+        await self._call(self._configure)
+
+    async def overwrite_replaced_text(self, sequence: int) -> None:
+        await self.list_orders(self.boot, max(sequence - 1, 0))
 
     async def files(self) -> list[File]:
         return await asyncio.to_thread(self._read_files)
@@ -110,14 +123,14 @@ class NatsFiles(NatsReplica):
         """
 
         async def shed(jetstream: JetStreamContext) -> bool:
-            listed = await self._list(jetstream, "orders", f"{self._room}.orders.*", with_bodies=True)
+            listed = await self._list_orders(jetstream, with_bodies=True)
             if any(map(_has_text, {it.subject: it for it in listed.values()}.values())):
                 return False
             boot, filler = self.boot, bytes(_FILE_BYTES)
             if not (last := await self._publish(f"{self._room}.orders.no.document", filler, None, boot)):
                 return False
             for is_written in False, True:
-                listed = await self._list(jetstream, "orders", f"{self._room}.orders.*", with_bodies=True)
+                listed = await self._list_orders(jetstream, with_bodies=True)
                 if not (old := [at for at in {it.subject: at for at, it in listed.items()}.values() if at < last]):
                     return await jetstream.purge_stream(self._orders.name, last + 1)
                 for at in () if is_written else old:

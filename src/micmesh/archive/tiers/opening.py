@@ -1,20 +1,19 @@
 """Opens a server's store and its keys. Its folder remembers both, so that no later start loses sight of moved sound."""
 
 import asyncio
-import hashlib
 import os
 import re
 from contextlib import suppress
 from pathlib import Path
 
 from micmesh import durable
+from micmesh.archive.servers import archive_key
 from micmesh.archive.tiers.identity import KnownStore
 from micmesh.archive.tiers.objects import Keys
 from micmesh.archive.tiers.order_copies import ORDERS
 from micmesh.archive.tiers.store import Bucket, Folder, Store, StoreError
 from micmesh.common import InputError
 
-_KEY_BYTES = 32
 _OWN, _PLACE, _MOUNT, _ID = "store", "store.place", "store.mount", "store.id"  # in the server's folder
 
 
@@ -82,9 +81,9 @@ async def _is_used(store: Store) -> bool:
 def open_keys(folder: Path, token: str | None) -> Keys:
     """The key follows from the token, so all servers have the same. Those of earlier tokens are kept."""
     path = folder / "store.keys"
-    key = hashlib.scrypt((token or "").encode(), salt=b"micmesh store", n=2**14, r=8, p=1, dklen=_KEY_BYTES)
+    key = archive_key(token)
     kept = path.read_bytes() if path.exists() else b""
-    keys = [kept[at - _KEY_BYTES : at] for at in range(_KEY_BYTES, len(kept) + 1, _KEY_BYTES)]
+    keys = [kept[at - len(key) : at] for at in range(len(key), len(kept) + 1, len(key))]
     if key not in keys:
         durable.replace_file(path, b"".join([*keys, key]))
     return Keys([*keys, key])

@@ -13,7 +13,8 @@ from typing import NamedTuple, Protocol
 
 import msgspec
 
-from micmesh.archive.orders import UNFILED, digest_of_part, part_of
+from micmesh.archive.old_facts import sealed_before
+from micmesh.archive.orders import UNFILED, digest_of_part, document_of, part_of
 from micmesh.archive.replica import TEXT, Filed, Replica
 from micmesh.archive.tiers.notes import sure
 from micmesh.archive.tiers.objects import Keys
@@ -21,9 +22,10 @@ from micmesh.archive.tiers.requests import Entry
 from micmesh.archive.tiers.slots import digest_of
 from micmesh.archive.tiers.store import Store, StoreError
 from micmesh.common import MALFORMED
-from micmesh.orders.facts import Extent
+from micmesh.orders.facts import Extent, Fact
 from micmesh.orders.ledger import Document, Ledger
 from micmesh.orders.meeting import Meeting
+from micmesh.orders.notary import Notary
 from micmesh.orders.spans import Moments
 
 ORDERS = "orders"  # a folder beside a room's days
@@ -39,6 +41,7 @@ class _Name(NamedTuple):
 
 class _Copy(Document, frozen=True):
     sound: tuple[Entry, ...] = ()  # what the store had of it, since a backup that is made file by file can lack that
+    has_seals: bool = False  # it was written by a mover that had a token, and whose server had sealed its old facts
 
 
 class Sound(Protocol):
@@ -54,8 +57,8 @@ class Sound(Protocol):
 class OrderCopies:
     """Coroutines raise StoreError. Run one at a time."""
 
-    def __init__(self, replica: Replica, sound: Sound, store: Store, folder: str, keys: Keys) -> None:
-        self._sound = sound
+    def __init__(self, replica: Replica, sound: Sound, store: Store, folder: str, keys: Keys, notary: Notary) -> None:
+        self._sound, self._notary = sound, notary
         self._replica, self._store, self._folder, self._keys = replica, store, f"{folder}/{ORDERS}", keys
         self._boot, self._index = "", dict[str, Filed]()  # of NATS, by part
         self._kept_at: tuple[str, int] | None = None  # the boot and the sequence up to which the tiers are alike
@@ -115,7 +118,7 @@ class OrderCopies:
     @property
     def _ids(self) -> dict[str, str]:
         """By tag."""
-        return {digest_of(id.encode()): id for id in sorted({it.removesuffix(TEXT) for it in self._index})}
+        return {digest_of(id.encode()): id for id in sorted(set(map(document_of, self._index)))}
 
     def _digest(self, id: str) -> str:
         return digest_of(b"".join(self._index.get(it, UNFILED).digest for it in (id, id + TEXT)))
@@ -150,6 +153,7 @@ class OrderCopies:
             return False
         before = {part: digest_of_part(ledger, part) for part in (id + TEXT, id)}  # no meeting comes without its title
         ledger.merge(document)
+        ledger.seal(*self._old_facts(name, document))
         is_taken = True
         for part in (it for it, digest in before.items() if digest_of_part(ledger, it) != digest):
             filed = self._index.get(part, Filed())._replace(digest=digest_of_part(ledger, part))
@@ -158,15 +162,24 @@ class OrderCopies:
         await self._list_nats()
         return is_taken
 
+    def _old_facts(self, name: _Name, copy: _Copy) -> Sequence[Fact]:
+        """Returns those that are to be sealed: it is from before there were seals, or before the token was changed."""
+        if not copy.has_seals:
+            return copy.facts
+        if name.key == self._keys.current:
+            return ()
+        return sealed_before(Meeting(copy.meeting, copy.facts), self._keys, self._notary)
+
     async def _copy(self, tag: str, id: str, ledger: Ledger, sound: Sequence[Entry]) -> _Name:
         path = self._path(name := _Name(tag, self._digest(id), os.urandom(8).hex(), self._keys.current))
-        copy = _Copy(id, (document := ledger.export(id)).facts, document.ages, tuple(sound))
+        copy = _Copy(id, (document := ledger.export(id)).facts, document.ages, tuple(sound), self._notary.can_seal)
         await self._store.put(path, self._keys.seal(copy, path), erases=True)
         return name
 
     async def _from_nats(self, id: str) -> Ledger | None:
         """A ledger with only that document, which counts no time. None if this version cannot read it."""
         ledger = Ledger(lambda: 0.0)
+        ledger.appoint(self._notary)
         for part in id, id + TEXT:
             if packed := sure(await self._replica.get_orders(self._boot, part)):
                 if (document := _decoded(packed)) is None:
@@ -174,7 +187,7 @@ class OrderCopies:
                 ledger.merge(document)
         return ledger
 
-    async def _read(self, name: _Name) -> Document | None:
+    async def _read(self, name: _Name) -> _Copy | None:
         if (sealed := await self._store.get(self._path(name))) is None:
             return None
         if (packed := self._keys.open(name.key, sealed, self._path(name))) is None:

@@ -107,6 +107,7 @@ class AddTexts(_Request, frozen=True):
     hour: int
     texts: list[Text]
     settled: Hour | None = None  # see `CataloguedTexts.add`
+    seals: list[bytes] = []  # see `Hour`
 
 
 class KeepOrders(_Request, frozen=True):
@@ -117,8 +118,25 @@ class CheckOrders(_Request, frozen=True):
     """Reads those copies whole."""
 
 
-_OfSound: TypeAlias = Labels | Bodies | Check | Add | Merge
-Request: TypeAlias = Status | Sweep | Survey | Move | _OfSound | ReadTexts | AddTexts | KeepOrders | CheckOrders
+class Mend(_Request, frozen=True):
+    """Removes a page's copies that are damaged, repeated or unerased. This and the next two are a gateway's."""
+
+    page: int
+
+
+class MakeStreams(_Request, frozen=True):
+    pass
+
+
+class OverwriteText(_Request, frozen=True):
+    """Takes a document's text off the disk, if a later version has replaced it."""
+
+    sequence: int
+
+
+_OfSound: TypeAlias = Labels | Bodies | Check | Add | Merge | Mend
+_OfOrders: TypeAlias = KeepOrders | CheckOrders | OverwriteText
+Request: TypeAlias = Status | Sweep | Survey | Move | _OfSound | ReadTexts | AddTexts | _OfOrders | MakeStreams
 READS = Labels, Bodies, Status, Check, ReadTexts  # these change nothing, and so need not wait their turn
 
 

@@ -21,6 +21,7 @@ from micmesh.archive.tiers.order_copies import OrderCopies
 from micmesh.archive.tiers.slots import PAGES_A_BLOCK, SOUNDLESS, Erasure, Erasures, Slot, greatest, mask_of
 from micmesh.archive.tiers.store import Store, StoreError
 from micmesh.archive.tiers.texts import TextName, TextStore
+from micmesh.archive.versions import distinct, includes
 
 T = TypeVar("T")
 
@@ -222,13 +223,16 @@ class RoomStore:
         if believes and kept and _has_all(_labels_in(await self._index(kept)), offered, day):
             return kept
         held = {name: await self._read(name) for name in names}
-        best = await _joined([it for _, segments in held.values() for it in segments], offers)
-        labels = [it.label for it in best if not day.erasures.is_void(it.label)]
-        if not labels:  # all the rest is damaged
+        copies = [segment for _, segments in held.values() for segment in segments]
+        copies += filter(None, [await fetch() for _, fetch in offers])
+        best = list((await self._compute(partial(distinct, copies, day.erasures.in_slot(slot)))).values())
+        owed = [segment for segment in best if not day.erasures.is_void(segment.label)]
+        if not owed:  # all the rest is damaged
             return None
-        if not (kept and len(held[kept][1]) == sum(kept.counts) and _has_all(held[kept][0], labels, day)):
+        if not (kept and len(held[kept][1]) == sum(kept.counts) and _includes_all(held[kept][1], owed)):
             generation = names[-1].generation + 1 if names else 0
             kept = await self._write(slot, generation, best, day.erasures.in_slot(slot), erases=not offers)
+        labels = [segment.label for segment in owed]
         for name, (listed, _) in held.items():
             if name < kept and (name.digest == kept.digest or (listed and _has_all(labels, listed, day))):
                 await self._store.delete(self.path(name))
@@ -272,13 +276,9 @@ class RoomStore:
         return data
 
 
-async def _joined(held: list[Segment], offers: Sequence[Offer]) -> list[Segment]:
-    """Of each segment, the copy that is erased furthest."""
-    best = {it.label.name: it for it in sorted(held, key=lambda it: -it.label.frames)}
-    for label, fetch in offers:
-        if (label.name not in best or label.frames < best[label.name].label.frames) and (it := await fetch()):
-            best[label.name] = it
-    return [*best.values()]
+def _includes_all(held: list[Segment], wanted: list[Segment]) -> bool:
+    by_name = {segment.label.name: segment for segment in held}
+    return all(it.label.name in by_name and includes(by_name[it.label.name], it) for it in wanted)
 
 
 def _labels_in(index: list[Chunk]) -> list[Label]:
@@ -286,6 +286,6 @@ def _labels_in(index: list[Chunk]) -> list[Label]:
 
 
 def _has_all(held: Iterable[Label], wanted: Iterable[Label], day: Day) -> bool:
-    """Each of them that is owed, and erased at least as far."""
-    frames = {it.name: it.frames for it in held}
-    return all(it.name in frames and frames[it.name] <= it.frames for it in wanted if not day.erasures.is_void(it))
+    """Returns whether the names of all those that are owed are held."""
+    names = {label.name for label in held}
+    return all(label.name in names for label in wanted if not day.erasures.is_void(label))

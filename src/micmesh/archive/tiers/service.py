@@ -9,7 +9,7 @@ import shutil
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -19,7 +19,9 @@ from nats.aio.msg import Msg
 
 from micmesh import vital
 from micmesh.archive.accounts import streams_folder
-from micmesh.archive.nats_replica import REST, escaped, rooms_of, unescaped
+from micmesh.archive.nats_replica import REST, rooms_of, unescaped
+from micmesh.archive.old_facts import OldFacts, rooms_to_seal
+from micmesh.archive.servers import archive_key, escaped, notary_for
 from micmesh.archive.tiers.identity import KnownStore
 from micmesh.archive.tiers.keyring import share_keys
 from micmesh.archive.tiers.mover import File, Mover
@@ -27,10 +29,13 @@ from micmesh.archive.tiers.nats_files import NatsFiles
 from micmesh.archive.tiers.notes import NATS_IS_SILENT
 from micmesh.archive.tiers.objects import Keys
 from micmesh.archive.tiers.order_copies import ORDERS
-from micmesh.archive.tiers.requests import READS, Reply, Request, Sweep
+from micmesh.archive.tiers.requests import READS, MakeStreams, OverwriteText, Reply, Request, Sweep
 from micmesh.archive.tiers.room_store import RoomStore
 from micmesh.archive.tiers.store import Bucket, StoreError
+from micmesh.archive.tiers.warden import Warden, union_of_one
+from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.common import MALFORMED
+from micmesh.orders.notary import KeyHolder
 
 _QUIET_S = 300.0  # after a file's last write, its blocks are whole
 _TURN_S = 30.0  # between servers, so that only the first writes to a store that they share
@@ -152,8 +157,10 @@ class _Room:
     def __init__(self, service: Service, room: str) -> None:
         self._service, self._room, settings = service, room, service.settings
         self._nats = NatsFiles(settings.url, room, settings.token, settings.folder, service.tls)
+        self._notary = notary_for(settings.token, room)
         store = RoomStore(settings.store, escaped(room), settings.keys, asyncio.to_thread)
-        self._mover = Mover(self._nats, self._nats, store, outer=settings.store.outer)
+        self._mover = Mover(self._nats, self._nats, store, outer=settings.store.outer, notary=self._notary)
+        self._warden = Warden(self._nats, KeyHolder(archive_key(settings.token), room), self._mover.answer)
         self._lock = asyncio.Lock()
         self._jobs: dict[str, asyncio.Task[Reply]] = {}
         self._rests: dict[str, memoryview] = {}  # of replies
@@ -192,17 +199,33 @@ class _Room:
         while True:
             while await self._nats.look() is None:  # it is starting, or has yet to be upgraded
                 await asyncio.sleep(_DIAL_EVERY_S)
+            sealing = await self._guarded(self._seal_old_facts())  # with no turn, since its gateway waits for that
             async with service.turns, self._lock:
                 reply = await self._guarded(step())
+            reply.problem = reply.problem or sealing.problem
+            self._warden.rest_if_idle()
             if reply.problem and not mover.problem:
                 _log.warning("older sound of %s cannot move: %s", self._room, reply.problem)
             mover.problem = reply.problem
             await asyncio.sleep(_REPLY_WITHIN_S if reply.left_bytes else rest_s)
 
+    async def _seal_old_facts(self) -> Reply:
+        settings = self._service.settings
+        old_facts = OldFacts(settings.folder, settings.keys)
+        if self._room in rooms_to_seal(settings.folder):
+            union = union_of_one(self._nats, self._notary)
+            await union.look()
+            ledger = union.orders.ledger
+            for id in list(ledger.changed):
+                ledger.seal(*old_facts.due_in(self._room, ledger.meeting(id), self._notary))
+            await union.share()
+            old_facts.note_sealed(self._room)
+        return Reply()
+
     async def _guarded(self, work: Awaitable[Reply]) -> Reply:
         try:
             return await work
-        except (StoreError, OSError) as error:
+        except (StoreError, ArchiveUnreachableError, OSError) as error:
             return Reply(problem=str(error))
         except Exception as error:  # saving must not depend on the mover
             _log.exception("the mover of %s failed", self._room)
@@ -217,23 +240,31 @@ class _Room:
             if len(self._jobs) >= _MOST_JOBS * (1 + (id in self._jobs)):
                 return
             if id not in self._jobs:
-                self._jobs[id] = asyncio.create_task(self._work(id, request))
-            self._jobs[message.reply] = asyncio.create_task(self._reply(message, id, self._jobs[id]))
+                self._jobs[id] = asyncio.create_task(self._work(id, request, self._nats.is_trusted(message)))
+            if message.reply:
+                self._jobs[message.reply] = asyncio.create_task(self._reply(message, id, self._jobs[id]))
 
-    async def _work(self, id: str, request: Request) -> Reply:
+    async def _work(self, id: str, request: Request, is_trusted: bool) -> Reply:
         async def answer() -> Reply:
-            reply, store = await self._mover.answer(request), self._service.settings.store.unchecked
+            if isinstance(request, MakeStreams):
+                await self._nats.make_streams()
+            elif isinstance(request, OverwriteText):
+                await self._nats.overwrite_replaced_text(request.sequence)
+            reply = await (self._mover if is_trusted else self._warden).answer(request)
+            store = self._service.settings.store.unchecked
             if isinstance(request, Sweep) and isinstance(store, Bucket) and not reply.problem:
                 await store.require_deletion()
             return reply
 
-        async with asyncio.Lock() if isinstance(request, READS) else self._lock:
+        waits_its_turn = not isinstance(request, (*READS, MakeStreams, OverwriteText))  # saving needs no store
+        async with self._lock if waits_its_turn else nullcontext():
             reply = await self._guarded(answer())
             give_up_at_s = time.monotonic() + _STALL_S * isinstance(request, Sweep)
             while reply.problem == NATS_IS_SILENT and time.monotonic() < give_up_at_s:
                 await asyncio.sleep(_DIAL_EVERY_S)
                 reply = await self._guarded(answer())
-        asyncio.get_running_loop().call_later(_REPLY_KEPT_S, self._jobs.pop, id, None)
+        kept_s = 0.0 if isinstance(request, OverwriteText) else _REPLY_KEPT_S  # nobody awaits that reply
+        asyncio.get_running_loop().call_later(kept_s, self._jobs.pop, id, None)
         return reply
 
     async def _reply(self, message: Msg, id: str, job: asyncio.Task[Reply]) -> Reply:

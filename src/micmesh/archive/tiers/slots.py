@@ -24,7 +24,9 @@ class Slot(NamedTuple):
 
     @staticmethod
     def of(label: Label) -> "Slot":
-        takes = {take_of(stream) for stream in (*label.audible, *(run.stream for run in label.settled))}
+        """Erasing must never move a segment to another slot, or its own would seem to have lost it."""
+        streams = *label.audible, *label.emptied, *(run.stream for run in label.settled)
+        takes = set(map(take_of, streams))
         tag = MIXED if len(takes) > 1 else _tag(takes.pop()) if takes else SOUNDLESS
         return Slot(label.page // PAGES_A_BLOCK, tag)
 

@@ -33,6 +33,7 @@ class Hour(Struct, omit_defaults=True):
     missed: list[Text] = []  # the stubs of corrections that it has had
     unread: tuple[str, ...] = ()  # with any, it cannot tell what else it has had
     flaws: list[str] = []
+    seals: list[bytes] = []  # of the texts, for a gateway, which needs them to give those to another server
 
 
 async def read_text_catalogue(replica: Replica, day: int) -> dict[int, TextEntry] | None:

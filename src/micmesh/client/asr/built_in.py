@@ -12,6 +12,7 @@ from micmesh.client.asr.engine import Reading, Request, levelled
 from micmesh.client.asr.models import converted
 from micmesh.client.asr.moonshine import Recogniser
 from micmesh.client.asr.passes import Passes
+from micmesh.client.asr.scripts import in_script
 from micmesh.client.asr.server import Server
 from micmesh.client.asr.whisper import Whisper
 from micmesh.client.lines import ENGLISH_ONLY
@@ -33,7 +34,7 @@ def built_in(name: str) -> Passes:
     """`name` is "moonshine", a server's address, a Whisper model for the final pass, or empty for the default."""
     english, is_server = Recogniser.for_captions(), name.startswith(("http://", "https://"))
     trained_net()  # now, since threads that read its file at once can crash the parser of Python 3.11
-    passes = partial(Passes, has_speech=_has_speech, voiceprint=_voiceprint)
+    passes = partial(Passes, has_speech=_has_speech, voiceprint=_voiceprint, in_script=in_script)
     if name == "moonshine":
         return passes(
             english.read, english.read, is_common=english.is_common, judge=english.judge, is_multilingual=False

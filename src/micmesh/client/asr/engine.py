@@ -9,6 +9,7 @@ from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
+from micmesh.client.languages import Language
 from micmesh.client.lines import Word
 from micmesh.common import RATE_HZ, Samples
 
@@ -25,6 +26,7 @@ class Request(NamedTuple):
     last_language: str = ""  # of this talker
     is_draft: bool = False  # it needs no exact times
     prefix: tuple[int, ...] = ()  # tokens from this engine's earlier drafts of the phrase, to go on from
+    written: tuple[Language, ...] = ()  # those of the languages that have a script to be written in
 
     @property
     def seconds(self) -> float:

@@ -1,13 +1,15 @@
 """What reads a phrase: a voice detector, a quick engine for drafts, a better one for the final text, and its voice."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cache, partial
 from typing import NamedTuple, Self, TypeAlias
 
 from micmesh.client.asr.engine import Engine, Judge, NoAnswerError, Reading, Request, evenly_timed, split_words
 from micmesh.client.asr.spelling import respelt
+from micmesh.client.languages import Language, language_of
+from micmesh.client.lines import Word
 from micmesh.common import Floats, Samples
 
 Transcribe: TypeAlias = Callable[[Samples], str]  # one phrase at 16 kHz to its text; called from several threads
@@ -30,6 +32,7 @@ class Passes:
     is_common: Callable[[str], bool] = lambda _: True  # of a word in lower case
     judge: Callable[[Request, str], Judge] = lambda *_: lambda _: -math.inf  # for a phrase, in a language
     voiceprint: Callable[[Samples], Floats | None] = lambda _: None
+    in_script: Callable[[Sequence[Word], Language], tuple[Word, ...]] = lambda words, _: tuple(words)
     trouble: Callable[[], str] = str
     is_multilingual: bool = True  # of the final pass
 
@@ -52,7 +55,7 @@ class Passes:
 
     def knows(self, languages: tuple[str, ...]) -> bool:
         """All of them."""
-        return self.is_multilingual or {*languages} == {"en"}
+        return self.is_multilingual or all(language_of(tag).code == "en" for tag in languages)
 
     def hear(self, request: Request, listed: tuple[str, ...] = (), *, is_whole: bool = True) -> Heard:
         """A draft of a whole phrase is its last reading, as when the final pass is behind."""
@@ -62,6 +65,7 @@ class Passes:
             reading = (self.draft if request.is_draft else self.final)(request)
         except NoAnswerError:
             reading = self.draft(request := request._replace(is_draft=True))
+        reading = self._in_its_script(reading, request)
         if not is_whole:
             return Heard(reading, True)
         judge = cache(partial(self.judge, request, reading.language))  # few phrases need one
@@ -69,3 +73,10 @@ class Passes:
         voiceprint = self.voiceprint(request.samples) if reading.words else None
         is_draft = request.is_draft and self.draft is not self.final
         return Heard(reading, is_draft, voiceprint, is_draft or not self.knows(request.languages))
+
+    def _in_its_script(self, reading: Reading, request: Request) -> Reading:
+        """If a meeting names two scripts of one language, the first counts."""
+        for language in request.written:
+            if language.code == reading.language:
+                return reading._replace(words=self.in_script(reading.words, language))
+        return reading

@@ -7,6 +7,7 @@ from functools import cache
 import regex
 
 from micmesh.client.asr.engine import Judge, bare
+from micmesh.client.asr.unspaced_spelling import is_unspaced, respelt_by_letter
 from micmesh.client.lines import Word
 
 _LEAST_LIKENESS = 0.78
@@ -20,7 +21,15 @@ def respelt(
     words: Sequence[Word], listed: Sequence[str], is_common: Callable[[str], bool], judge: Judge
 ) -> tuple[Word, ...]:
     """The letters only suggest an entry. It is taken if it fits the sound nearly as well as what was heard."""
-    kept, taken, log_chance = dict(enumerate(words)), set[int](), cache(judge)
+    log_chance = cache(judge)
+    words = _respelt_by_word(words, [entry for entry in listed if not is_unspaced(entry)], is_common, log_chance)
+    return respelt_by_letter(words, [entry for entry in listed if is_unspaced(entry)], log_chance, _MOST_DOUBT)
+
+
+def _respelt_by_word(
+    words: Sequence[Word], listed: Sequence[str], is_common: Callable[[str], bool], log_chance: Judge
+) -> tuple[Word, ...]:
+    kept, taken = dict(enumerate(words)), set[int]()
     misses = _near_misses(words, listed, is_common)
     for likeness, first, stop, entry in sorted(misses, key=lambda it: (-it[0], it[1] - it[2])):
         if not taken.isdisjoint(span := range(first, stop)):

@@ -5,6 +5,7 @@ Blocks do not overlap, so coding adds no delay and a lost block does not affect 
 
 A block is (BLOCK,) samples. A coded block is one byte that indexes the step, then the entropy coder's words.
 If a band is too loud for the coder at that step, the block has two layers, as `reference.py` says.
+A member's block has a step for each band, as `filtered.py` says. `decode` takes either kind.
 """
 
 import math

@@ -79,6 +79,8 @@ static int encode_spectrum(const float *spectrum, double step, int target, uint8
     return -1;
 }
 
+#include "filtered.h"
+
 static PyObject *refuse(const char *why) { return PyErr_Format(PyExc_ValueError, "%s", why); }
 
 /* Converters for PyArg_ParseTuple. The arguments keep their memory in place for the call, since no Python code runs. */
@@ -104,6 +106,22 @@ static PyObject *encode(PyObject *module, PyObject *arguments) {
     return size < 0 ? refuse("not a block of sound") : PyBytes_FromStringAndSize((char *)coded, size);
 }
 
+static PyObject *encode_filtered(PyObject *module, PyObject *arguments) {
+    float *block, spectrum[BLOCK];
+    uint8_t *filter, coded[FILTER_HEADER + sizeof(Stack)];
+    Py_ssize_t bands;
+    double finest_step;
+    int is_narrow, must_match, most_bytes, is_rough;
+    if (!PyArg_ParseTuple(arguments, "O&y#ppdi", block_in, &block, &filter, &bands, &is_narrow, &must_match, &finest_step, &most_bytes))
+        return NULL;
+    if (bands != FILTER_BANDS || (is_narrow && must_match)) return refuse("not a filter");
+    dct(block, spectrum);
+    const int target = TARGET_SHARE * Py_MAX(most_bytes, 0);
+    const Py_ssize_t size = encode_filtered_spectrum(spectrum, filter, is_narrow, must_match, finest_step, target, coded, &is_rough);
+    if (size < 0 || size > most_bytes) Py_RETURN_NONE;
+    return Py_BuildValue("y#N", coded, size, PyBool_FromLong(is_rough));
+}
+
 static PyObject *measure(PyObject *array, double (*of_spectrum)(const float *)) {
     float *block, spectrum[BLOCK];
     if (!block_in(array, (void **)&block)) return NULL;
@@ -124,7 +142,8 @@ static PyObject *decode_blocks(PyObject *module, PyObject *arguments) {
         char *coded;
         Py_ssize_t size;
         if (PyBytes_AsStringAndSize(PyList_GET_ITEM(list, row), &coded, &size)) return Py_DECREF(verdicts), NULL;
-        const int is_valid = decode_block((uint8_t *)coded, size, block);
+        const int is_filtered = size && (uint8_t)coded[0] == FILTERED_MARK;
+        const int is_valid = (is_filtered ? decode_filtered : decode_block)((uint8_t *)coded, size, block);
         if (is_valid) EACH(i, BLOCK) blocks[row * BLOCK + i] = block[i];
         PyList_SET_ITEM(verdicts, row, PyBool_FromLong(is_valid));
     }
@@ -180,7 +199,8 @@ static PyObject *unpack(PyObject *module, PyObject *arguments) {
 
 #define METHOD(name, flags) {#name, name, flags, NULL}
 static PyMethodDef methods[] = {
-    METHOD(encode, METH_VARARGS), METHOD(quieter_half_rms, METH_O), METHOD(in_band_rms, METH_O),
+    METHOD(encode, METH_VARARGS), METHOD(encode_filtered, METH_VARARGS),
+    METHOD(quieter_half_rms, METH_O), METHOD(in_band_rms, METH_O),
     METHOD(decode_blocks, METH_VARARGS), METHOD(frame_into, METH_VARARGS), METHOD(pcm, METH_VARARGS),
     METHOD(passthrough_into, METH_VARARGS), METHOD(pack, METH_VARARGS), METHOD(unpack, METH_VARARGS), {0}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_codec", NULL, 0, methods};

@@ -7,11 +7,14 @@ import struct
 
 import numpy as np
 
+from micmesh.dsp import codec
 from micmesh.dsp.codec import _codec
+from micmesh.dsp.codec.filtered import is_filtered
 from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, RATE_HZ, SLOT_S, Samples
 
-_PAIR = struct.Struct(">BH")  # a first byte that no coded block has, and the length of the earlier block
+_PAIR = struct.Struct(">BH")  # a first byte that no plain block has, and the length of the earlier block
 _PAIR_MARK = 255
+_RECODING_STEP_PER_RMS = 0.02
 
 
 def frame_start_s(slot: int) -> float:
@@ -49,3 +52,18 @@ def decode_frame(coded: bytes) -> Samples:
     frame = np.empty(BLOCK, np.float32)
     _codec.frame_into(coded, frame)
     return frame
+
+
+def storable(coded: bytes) -> bytes:
+    """Returns the frame as it is, or coded anew if it is too long for a datagram or pairs a filtered block.
+
+    Raises ValueError if such a frame cannot be decoded.
+    """
+    blocks = unpair(coded) or ()
+    if any(map(is_filtered, blocks)):
+        samples = passthrough_frame(*map(codec.decode, blocks))
+    elif len(coded) > codec.MAX_BYTES:
+        samples = decode_frame(coded)
+    else:
+        return coded
+    return codec.encode(samples, _RECODING_STEP_PER_RMS * float(samples.std()))

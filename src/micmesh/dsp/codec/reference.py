@@ -31,7 +31,7 @@ from micmesh.dsp.primitives.units import BLOCK, FRAME_OFFSET, RATE_HZ, Samples
 _LOW_BIN = 100 * 2 * BLOCK // RATE_HZ + 1
 # Sound near the edges of the band counts for less, as it does behind any real filter from 100 Hz to 7 kHz.
 _BINS_HZ = np.arange(BLOCK) * RATE_HZ / (2 * BLOCK)
-_PASSBAND = np.interp(_BINS_HZ, [100, 140, 6600, 7100], [0, 1, 1, 0]).astype(np.float32)
+PASSBAND = np.interp(_BINS_HZ, [100, 140, 6600, 7100], [0, 1, 1, 0]).astype(np.float32)
 _COARSER = 32  # a power of two, so that the layers add up exactly
 _WORD_BYTES = 4
 _MOST_WORDS = 255
@@ -113,7 +113,7 @@ def _unpack(coded: bytes, spectrum: Samples) -> bool:
 
 def quieter_half_rms(spectrum: Samples) -> float:
     """The error is spread over the whole block, but each half may go out in a different frame."""
-    halves = idct(spectrum * _PASSBAND).reshape(2, -1)
+    halves = idct(spectrum * PASSBAND).reshape(2, -1)
     return math.sqrt(min(np.vecdot(halves, halves).tolist()) * 2 / BLOCK)
 
 

@@ -22,6 +22,7 @@ class GuardDecision:
     noise_power: float = math.inf  # of all at the reference but the talker; infinite if nothing is promised
     substitute: int | None = None  # a node whose own signal is to be sent in the block's place, degraded
     ringing_power: float = 0.0  # that the last frame's error, and the loss of its own rumble, spread into its band
+    is_degraded: bool = False  # it is the reference's own signal, and is to be marked as degraded
 
     @property
     def is_silent(self) -> bool:

@@ -16,8 +16,8 @@ _STRAY_SLOTS = 8  # for which the tracker may put an amplified voice in the wron
 class Thresholds(NamedTuple):
     """The chances at which something is done."""
 
-    doubt: float = 0.1  # a stream is opened while another place sounds
-    follow: float = 0.5  # it goes to that place
+    follow: float = 0.5  # a stream goes to another place, where its talker may be speaking
+    moving_s: float = 0.5  # if it has carried this much of them. Or else it ends, and they get a new one.
     stay: float = 0.3  # and stays there
     revive: float = 0.95  # a talker whose stream has ended gets a linked one, at another place
     newcomer: float = 0.9  # a candidate gets a stream
@@ -37,13 +37,6 @@ class Thresholds(NamedTuple):
     link: float = 0.98  # and then it ends, and the two are linked
     purity: float = 0.7  # the share of an ended stream that must be one person's, or nothing is linked to it
     link_s: float = 2.0  # if each has carried this much of that person
-
-    # Doubts where the hypotheses cannot know yet.
-    stray: float = 0.05  # that speech at a new place is a silent talker's, by the tracker alone
-    sharing: float = 0.3  # that a talker last spoke at a shared place
-    sharing_s: float = 120.0  # and no longer ago than this
-    vouched: float = 3.0  # the log-likelihood ratio by which the last segment there must be unlike them
-    vouched_s: float = 1.0  # and the most that it may be old
 
 
 def seat_everyone(

@@ -60,6 +60,7 @@ class WienerFilter:
         self.network = network
         self.model = SpatialModel(LOW_MICS, HIGH_MICS)
         self.trace: Trace | None = None
+        self.matched: tuple[Floats, Floats] | None = None  # the last frame against each talker's direct path
         self._has_unlearned_frame = False
         shapes = (PAST_POWERS, BINS), (2,), (), ()
         self.past = History(np.arange(0), *(np.zeros((0, *shape), np.float32) for shape in shapes))
@@ -93,7 +94,7 @@ class WienerFilter:
         frame, *levels = powers.observe(spectra, present, *before)
         seen, past = Observation(frame, present, *levels), self.past
         past.path_age[:] += 1
-        match, clarity = self.steering.match(seen)
+        match, clarity = self.matched = self.steering.match(seen)
         awake = self._wake(match, clarity, wanted)
         guess, shares = powers.guess(seen, past, awake, past.chances[:, 0] > _AUDIBLE_CHANCE)
         first = self.model.solve(seen, awake, guess, self._first_mic_noise, awake[:0])
@@ -143,6 +144,24 @@ class WienerFilter:
         # The first solve's filter is not kept, so the second's stands in for it.
         others = post_filter(self._gains, others, frame[mics], others, own, seen.amplitude)
         return dict(zip(talkers.tolist(), zip(self._voices, others, strict=True), strict=True))
+
+    def weights(self, source: int) -> Floats | None:
+        """Returns |w| of the latest solve, (mic, bin), for a talker's estimate w^H x. An unused microphone has 0.
+
+        Returns None unless that talker spoke in the frame, and the filter has yet to learn from it.
+        """
+        if not (self._has_unlearned_frame and self.trace):
+            return None
+        fit, bands = self.trace.fit, self.model.bands
+        rows = fit.learners[fit.sources[fit.learners] == source]
+        if not len(rows):
+            return None
+        sources, power = fit.sources[rows], fit.power.take(rows, 1)
+        selector, column = np.zeros((2, *self.trace.seen.frame.shape), np.complex64)
+        selector[self.past.references[source]] = 1
+        for band in bands:  # the reference's column of the sum of v R
+            column[band.mics, band.bins] = spatial.images(selector, band, sources, power)[0]
+        return np.asarray(abs(spatial.refilter(column, bands, sources, power)[1]))
 
     def learn(self) -> None:
         """Learns from the latest frame, unless that is done."""

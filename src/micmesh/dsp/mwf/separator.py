@@ -3,7 +3,7 @@
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import compress
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
@@ -22,6 +22,9 @@ from micmesh.dsp.primitives.units import BLOCK, SLOT_S, Floats, Samples, Spectra
 
 Paths: TypeAlias = Mapping[int, Mapping[int, tuple[float, float]]]  # by stream, then node: delay and strength
 
+FIT_FIELDS = 8
+_MATCH_BANDS, _BAND_BINS = 4, 112
+_MATCHED_BINS = _MATCH_BANDS * _BAND_BINS
 _MATURE_FRAMES = 24
 _TRACKED_SLOTS = 8  # two of the tracker's refreshes
 _STALE_SLOTS = round(10 / SLOT_S)  # what was learned of a microphone that nothing checks drifts, and is forgotten
@@ -36,6 +39,13 @@ class _Output:
     channels: tuple[Channel, ...] = ()  # that shaped the tail, in order
     tracked_slots: int = 0  # for which the tracker's last hearing is still news
     is_dead: bool = False  # the reference's latest block shows that its microphone has died
+
+
+class _Plain(NamedTuple):
+    """A reference's own frame."""
+
+    samples: Samples | None = None  # less its rumble; None if either block was lost
+    rumble_power: float = 0.0
 
 
 class Separator:
@@ -131,6 +141,13 @@ class Separator:
             if (pair := pairs.get(source := self._sources[stream]))
         }
 
+    def weights(self, stream: int) -> tuple[Sequence[Channel], Floats] | None:
+        """Returns the channels, and `WienerFilter.weights` on their own scales. Call it between `push` and `learn`."""
+        if not self._channel_gains or (weights := self.filter.weights(source := self._sources[stream])) is None:
+            return None
+        gains = np.array(self._channel_gains, np.float32)
+        return self._channels, weights * (gains / gains[self._references[source]])[:, None]
+
     def learn(self) -> None:
         """The work that can wait until the frame is sent. The next `push` does it if nobody has."""
         self.filter.learn()
@@ -156,6 +173,26 @@ class Separator:
     def rivals_chance(self, stream: int) -> float:
         """The greatest chance that another talker is speaking."""
         return max((self.speaking_chance(other) for other in self._talkers if other != stream), default=0.0)
+
+    def fits(self, streams: Sequence[int]) -> tuple[Floats, Floats]:
+        """Returns how the last frame fitted each talker, and how alike each two are. Both are zero where unknown.
+
+        A fit has the frame's match with the direct path in four bands, that path's clarity, the chance that the talker
+        is audible, the frames learned from, and the path's age. A likeness is of covariances, and of direct paths.
+        """
+        fits = np.zeros((len(streams), FIT_FIELDS), np.float32)
+        likeness = np.zeros((len(streams), len(streams), 2), np.float32)
+        if not (self._channel_gains and self.filter.matched):
+            return fits, likeness
+        rows = [row for row, stream in enumerate(streams) if stream in self._sources]
+        sources = [self._sources[streams[row]] for row in rows]
+        (match, clarity), past = self.filter.matched, self.filter.past
+        fits[rows, :_MATCH_BANDS] = match[sources, :_MATCHED_BINS].reshape(-1, _MATCH_BANDS, _BAND_BINS).mean(2)
+        known = clarity[sources], past.chances[sources, 0], past.learned_frames[sources], past.path_age[sources]
+        fits[rows, _MATCH_BANDS:] = np.transpose(known)
+        for field, pairs in enumerate((self.filter.model.likeness, self.filter.steering.likeness)):
+            likeness[..., field][np.ix_(rows, rows)] = pairs[np.ix_(sources, sources)]
+        return fits, likeness
 
     def is_mature(self, stream: int) -> bool:
         """Whether this talker has been heard for long enough to be filtered well."""
@@ -211,7 +248,7 @@ class Separator:
         self,
         stream: int,
         samples: Samples,
-        plain: Samples | None,
+        plain: _Plain,
         outlook: Outlook,
         noises: list[float],
         used: tuple[Channel, ...],
@@ -229,8 +266,8 @@ class Separator:
             samples[:OVERLAP] += tail
         is_tracked = output.tracked_slots > 0 and self.rivals_chance(stream) < 0.5
         judged = active, output.usual_energy, outlook, len(self._channels) - len(used), self._clearer(stream, noises)
-        notes = False, is_tracked, output.is_dead, self._rumble_power(stream, plain)
-        return Estimate(samples[:BLOCK], plain, channels, *judged, *notes)
+        notes = False, is_tracked, output.is_dead, plain.rumble_power
+        return Estimate(samples[:BLOCK], plain.samples, channels, *judged, *notes)
 
     def _clearer(self, stream: int, noises: list[float]) -> dict[Channel, float]:
         if not any(noises):
@@ -239,22 +276,18 @@ class Separator:
         by_mic = zip(self.filter.model.bands[0].mics.tolist(), noises, strict=True)
         return {self._channels[mic]: noise * (gains[reference] / gains[mic]) ** 2 for mic, noise in by_mic if noise}
 
-    def _unfiltered(self, stream: int, plain: Samples | None, active: float) -> Estimate:
-        voice = np.zeros(BLOCK, np.float32) if plain is None else plain
+    def _unfiltered(self, stream: int, plain: _Plain, active: float) -> Estimate:
+        voice = np.zeros(BLOCK, np.float32) if plain.samples is None else plain.samples
         judged = active, self._outputs[stream].usual_energy, None
-        return Estimate(voice, plain, (self._talkers[stream],), *judged, rumble_power=self._rumble_power(stream, plain))
+        return Estimate(voice, plain.samples, (self._talkers[stream],), *judged, rumble_power=plain.rumble_power)
 
-    def _rumble_power(self, stream: int, plain: Samples | None) -> float:
-        if plain is None:
-            return 0.0
-        heard = self._windows.samples[self._references[self._sources[stream]], BLOCK // 2 : -BLOCK // 2]
+    def _plain(self, rows: list[int]) -> list[_Plain]:
+        windows = self._windows.samples[rows]
         with np.errstate(all="ignore"):
-            return float((heard - plain).var())
-
-    def _plain(self, rows: list[int]) -> list[Samples | None]:
-        with np.errstate(all="ignore"):
-            frames = highpass_middle(self._windows.samples[rows])
-        return [frame if self._windows.are_whole[row] else None for row, frame in zip(rows, frames, strict=True)]
+            frames = highpass_middle(windows)
+            rumble_powers = (windows[:, BLOCK // 2 : -BLOCK // 2] - frames).var(axis=1).tolist()
+        plain = zip(rows, map(_Plain, frames, rumble_powers), strict=True)
+        return [each if self._windows.are_whole[row] else _Plain() for row, each in plain]
 
 
 def _amplified(windows: Samples, gains: list[float]) -> Samples:

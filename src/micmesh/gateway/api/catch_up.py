@@ -18,7 +18,7 @@ from micmesh import vital
 from micmesh.events import Event, Frame
 
 _FEW_FRAMES = 32  # a client reads so many in a moment
-_FIRST_FRAMES = 4.0  # but only so many if it has just connected, and may be busy with that
+_FIRST_FRAMES = 4  # but only so many if it has just connected and is sent history, since it may be busy with that
 _NOTICE_FRAMES = 1 / 8  # any other event counts for so much, so that a crowded room's usual `saved` make no burst
 _PONG_WITHIN_S = 2.0
 _PING, _TIMED_PING = b"caught up?", b"how far?"
@@ -31,7 +31,8 @@ class CatchUp:
         self._socket = socket
         self._on_round_trip = on_round_trip
         self._timed_at_s, self._is_timing = -math.inf, False
-        self._unread = _FEW_FRAMES - _FIRST_FRAMES  # frames' worth since the last pong
+        self._unread = 0.0  # frames' worth since the last pong
+        self._newness = _FEW_FRAMES - _FIRST_FRAMES  # what a late frame adds to that; punctual frames wear it off
         self._is_deaf = False  # it does not answer pings
         self._pong = asyncio.Event()
 
@@ -50,11 +51,13 @@ class CatchUp:
         if not isinstance(sent, Frame):
             self._unread += _NOTICE_FRAMES
         elif sent.late:
-            self._unread += 1
+            self._unread += 1 + self._newness
+            self._newness = 0
         elif self._unread >= _FEW_FRAMES or self._is_due_to_time():
             return False
         else:
             self._unread = max(self._unread - 1, 0)  # late frames that come singly never add up to a burst
+            self._newness = max(self._newness - 1, 0)
         return True
 
     async def before(self, sent: Event) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import re
 from collections.abc import Awaitable, Callable
 from contextlib import AbstractAsyncContextManager
 from functools import partial
@@ -81,7 +82,8 @@ class FleetApi:
         self._has_listened_at = unix_s() + HELLO_EVERY_S + 1
 
     def routes(self) -> list[web.RouteDef]:
-        fleet = f"/v1/rooms/{self._registrar.roster.room}/fleet"
+        # The room is a variable of the route, since a request is admitted with the secret of the room that it names.
+        fleet = "/v1/rooms/{room:" + re.escape(self._registrar.roster.room) + "}/fleet"
         once = partial(RecentKeys().once, report=self._list)
         return [
             web.get(fleet, self._list),

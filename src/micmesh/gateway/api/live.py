@@ -16,17 +16,19 @@ from micmesh.dsp.primitives.units import BLOCK
 from micmesh.events import End, Event, Frame, plan_id_of, stream_of, to_audio, to_message
 from micmesh.gateway.api.catch_up import CatchUp
 from micmesh.gateway.api.clear import clear_runs
-from micmesh.gateway.api.cursor import Cursor
 from micmesh.gateway.api.door import Door, HistoryLimit
-from micmesh.gateway.api.feed import Feed, Past
+from micmesh.gateway.api.feed import Feed
 from micmesh.gateway.api.monitor import Monitor
 from micmesh.gateway.api.outlet import Outlet
+from micmesh.gateway.api.past import Past
+from micmesh.gateway.api.pcm import ResumedStream
+from micmesh.gateway.api.query import Query
 from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.clear import ClearFrames
 from micmesh.gateway.punctuality import Punctuality
 from micmesh.gateway.versions import as_sent
 from micmesh.terms import term_of
-from micmesh.web.access import HISTORY_FROM, HISTORY_OF, LINGER_S, TOO_SLOW, DropError, RefusalError
+from micmesh.web.access import HISTORY_FROM, HISTORY_OF, LABELLED_FROM, LINGER_S, TOO_SLOW, DropError, RefusalError
 from micmesh.web.server import CLOSING_S, accept_websocket, json_response, limit_buffers, require_room
 from micmesh.web.unsent import Unsent
 
@@ -78,28 +80,31 @@ class LiveApi:
         if (signal := request.query.get("signal")) not in (None, "clear"):
             raise RefusalError(400, "signal= must be clear, or be left out")
         # A client of the clear signal gets no `saved`, so it has missed none.
-        query = {**request.query, **({"saved": ""} if signal else {})}
-        cursor, door = Cursor.resuming(query) if query.keys() & {"from", "since"} else None, self._door_for(request)
-        runs = Feed(self._recent, self._past, cursor, self._unix_s, door).runs()
+        query = Query.parse({**request.query, **({"saved": ""} if signal else {})})
+        door = self._door_for(request)
+        runs = Feed(self._recent, self._past, query, self._unix_s, door).runs()
         return await self._send(request, clear_runs(runs, self._clear, self._unix_s) if signal else runs, door)
 
     async def _stream_pcm(self, request: web.Request) -> web.StreamResponse:
         require_room(request, self._room)
+        if (place := request.headers.get(LABELLED_FROM)) not in (None, "now"):
+            resumed, door = ResumedStream(self._recent, str(place)), self._door_for(request)
+            return await self._send(request, resumed.runs(door, self._unix_s()), door)
         stream = request.match_info["stream"]
         successors = {link.earlier: link.stream for link in self._recent.links if link.takeover}
         while stream in successors:  # a listener who reconnects after a takeover still names the old stream
             stream = successors.pop(stream)
-        live = sorted(self._recent.live)
+        live = sorted(self._recent.live) if self._recent.led_at is not None else []
         may_go_on = stream not in live and self._may_go_on(stream)
         if may_go_on:  # with the archive away, a link may be unknown
             stream = next((it for it in live if plan_id_of(it) == plan_id_of(stream)), stream)
         if stream not in live:
             text = f"no stream {stream!r} is live; the live ones are {', '.join(live) or 'none'}"
-            if may_go_on and self._unix_s() < (self._recent.opened_at or math.inf) + _TAKEOVER_S:
+            if may_go_on and self._unix_s() < (self._recent.led_at or math.inf) + _TAKEOVER_S:
                 raise RefusalError(503, f"{text}. The gateway has just taken over, so try again")
             raise RefusalError(404, text)
         door = self._door_for(request)
-        return await self._send(request, self._stream_audio(stream, door), door)
+        return await self._send(request, self._stream_audio(stream, door, is_labelled=bool(place)), door)
 
     def _may_go_on(self, stream: str) -> bool:
         """Whether that may be an earlier gateway's stream, or a successor, and is not known to have ended."""
@@ -133,7 +138,7 @@ class LiveApi:
             elif door.must_take_back():
                 unsent.discard()
 
-    async def _stream_audio(self, stream: str, door: Door) -> Messages:
+    async def _stream_audio(self, stream: str, door: Door, *, is_labelled: bool = False) -> Messages:
         """A stream that is being published late may be of an earlier meeting."""
         async for run in self._recent.follow(self._recent.position_at(math.inf)):
             own = [
@@ -141,7 +146,7 @@ class LiveApi:
                 for _, event in door.screened(run)
                 if isinstance(event, Frame | End) and stream_of(event) == stream
             ]
-            yield (door.write(it).pcm for it in door.leaving(own) if isinstance(it, Frame))
+            yield (it if is_labelled else door.write(it).pcm for it in door.leaving(own) if isinstance(it, Frame))
             if own and isinstance(own[-1], End):
                 return
 

@@ -4,11 +4,13 @@ import asyncio
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager
 
 from micmesh.dsp.identity.talkers import MOST_FILTERED
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import End, Event, Frame, Saved
+from micmesh.gate import LEAST_ACTIVE
+from micmesh.gateway.api.node_taps import NodeTaps
 from micmesh.gateway.api.recent import Recent
 from micmesh.gateway.off_nodes import OffNodes
 from micmesh.protocol.link import Heard, Link
@@ -20,9 +22,8 @@ from micmesh.protocol.messages import (
     Signal,
     Sketches,
     Topic,
-    signal_topic,
 )
-from micmesh.protocol.messages.groups import Shortage
+from micmesh.protocol.messages.groups import DelaySource, Hardship, Shortage
 from micmesh.protocol.plan import GATEWAY_ID, Plan
 from micmesh.protocol.rate_control import BITRATE_PROFILES
 from micmesh.protocol.security.roster import Member
@@ -39,9 +40,15 @@ _NODE_SILENT_S = 4.0
 _STALLED_S = 4.5
 _LATE_MS = 350
 _BACKFILL_FRAMES = 48  # a stream may open with 3 s of degraded frames, which is no trouble
-_TAP_BLOCKS = 32
 _WATCHED = frozenset({Heartbeat, NodeStatusReport, DurableAck})
-_PROCESSORS_SHORT = "the nodes lack processor time, so little or nothing is filtered: stop other programs, or add cores"
+_PROCESSORS_SHORT = (
+    "the nodes lack processor time, so they filter less, or not at all: stop other programs, or add cores"
+)
+_WOKEN_LATE = (
+    "the nodes are woken late although their machine has time to spare, so more cores would not help: "
+    "give a virtual machine cores of its own, or turn power saving off"
+)
+_TWO_SIDES = "phones are not in step with the other nodes, so only the larger side is used: give --phone-delay-ms"
 
 
 class Monitor:
@@ -67,40 +74,44 @@ class Monitor:
         self.off = OffNodes() if off is None else off
         self.totals = Totals()
         self.clients = 0
+        self.has_a_twin: Callable[[float], bool] | None = None  # that is ready at that time, if the room has a standby
         self._room = room
         self._link = link
         self._recent = recent
         self._plan: Plan | None = None
         self._plan_heard_at = self._tracked_at = -math.inf
         self._shortage = Shortage.NONE
+        self._hardship = Hardship.NONE
         self._health: dict[int, NodeHealth] = {}
         self._sketched_at: dict[int, float] = {}
+        self._sounded_at = dict.fromkeys(DelaySource, -math.inf)  # when a node of each kind last had sound
         self._captured_at: dict[str, float] = {}  # of each open stream's newest frame
         self._air_kbps: int | None = None
         self._unsaved: defaultdict[str, int] = defaultdict(int)
-        self._taps: dict[asyncio.Queue[Signal], int] = {}
-        self._tune()
+        self._taps = NodeTaps(link)
+        link.listen(self, lazy=[Topic.REPORTS, Topic.HEARTBEATS])
 
     @property
     def senders(self) -> frozenset[int]:
         return self._plan.senders if self._plan else frozenset()
 
     def receive(self, heard: Heard) -> None:
-        if (kind := type(heard.message)) is Sketches:  # a node sends them as long as it lives, even if they are empty
+        if type(heard.message) is Sketches:  # a node sends them as long as it lives, even if they are empty
             self._sketched_at[heard.sender] = heard.at_s
-        if kind not in _WATCHED and not self._taps:
+            if heard.message.has_sound:
+                self._sounded_at[heard.message.delay_source] = heard.at_s
+        if type(heard.message) not in _WATCHED and not self._taps:
             return
         match heard.message:
             case Signal() as signal:
-                for queue, node in self._taps.items():
-                    if node == heard.sender and not queue.full():
-                        queue.put_nowait(signal)
-            case Heartbeat(plan=plan, congestion_level=level, shortage=shortage):
+                self._taps.hear(heard.sender, signal)
+            case Heartbeat(plan=plan, congestion_level=level, shortage=shortage, hardship=hardship):
                 if not self._plan or plan.epoch >= self._plan.epoch or self._is_silent(heard.at_s):
                     # A starved room cannot tell what is wrong with its channel, if anything is.
                     if BITRATE_PROFILES[level].sketches or self._is_silent(heard.at_s) or shortage:
                         self._tracked_at = heard.at_s
                     self._plan, self._plan_heard_at, self._shortage = plan, heard.at_s, shortage
+                    self._hardship = hardship
             case NodeStatusReport() as census if self._plan and heard.sender == self._plan.coordinator:
                 self._air_kbps = census.nodes_kbps
                 self._health |= {health.node: health for health in census.nodes}
@@ -108,8 +119,9 @@ class Monitor:
                 self.alarms.report(Alarm.KEEPER_DISK, f"the disk of node {heard.sender} is full or failing", heard.at_s)
 
     def count(self, events: Iterable[Event]) -> None:
+        recent = self._recent
         for event in events:
-            if type(event) is Frame and event.stream in self._recent.own_streams:
+            if type(event) is Frame and event.stream in recent.own_streams and not recent.is_mirrored(event.stream):
                 self.totals.frames += 1
                 self.totals.degraded_frames += event.degraded
                 self.totals.lost_frames += event.lost
@@ -121,17 +133,9 @@ class Monitor:
                 self.totals.saved_frames += 1
                 self._unsaved[event.stream] = max(0, self._unsaved[event.stream] - 1)
 
-    @contextmanager
-    def tap(self, node: int) -> Iterator[asyncio.Queue[Signal]]:
+    def tap(self, node: int) -> AbstractContextManager[asyncio.Queue[Signal]]:
         """What a sending node puts on the air."""
-        queue = asyncio.Queue[Signal](_TAP_BLOCKS)
-        self._taps[queue] = node
-        self._tune()
-        try:
-            yield queue
-        finally:
-            del self._taps[queue]
-            self._tune()
+        return self._taps.open(node)
 
     def status(self, now: float) -> RoomStatus:
         unsaved = (min(count, self._unsaved_of(stream)) for stream, count in self._unsaved.items())
@@ -144,6 +148,8 @@ class Monitor:
             clients=self.clients,
             totals=self.totals,
         )
+        if self.has_a_twin:
+            status.twin = "ready" if self.has_a_twin(now) else "none"
         if plan := self._plan:
             status.epoch, status.coordinator = plan.epoch, plan.coordinator
             status.streams = [StreamStatus(self._stream_of(it.stream), it.nodes, it.head) for it in plan.published]
@@ -153,13 +159,18 @@ class Monitor:
             delays_ms = sorted(1000 * (frame.emitted_at - frame.captured_at) for frame in frames)
             status.delay_p50_ms = round(delays_ms[len(frames) // 2], 1)
             status.delay_p99_ms = round(delays_ms[len(frames) * 99 // 100], 1)
-            status.degraded_share = round(sum(frame.degraded for frame in frames) / len(frames), 4)
+            # A head also marks the microphone with which it covers a small risk between turns. That is no trouble.
+            degraded = sum(frame.degraded and frame.active >= LEAST_ACTIVE for frame in frames)
+            status.degraded_share = round(degraded / len(frames), 4)
         if not self._recent.closed:
             found = dict([*self._stream_troubles(status, frames, now), *self._node_troubles(status.nodes, now)])
             found |= self.alarms.current(now)
             is_harmed = self._shortage is Shortage.SEVERE or found.keys() & {Alarm.FRAMES_LATE, Alarm.FRAMES_DEGRADED}
-            if self._shortage and is_harmed and not self._is_silent(now):
+            filters_less = self._hardship is Hardship.FEWER_SENDERS and bool(self._plan and self._plan.groups)
+            if (filters_less or (self._shortage and is_harmed)) and not self._is_silent(now):
                 found[Alarm.PROCESSORS_SHORT] = _PROCESSORS_SHORT
+            elif self._hardship is Hardship.WOKEN_LATE and is_harmed and not self._is_silent(now):
+                found[Alarm.WOKEN_LATE] = _WOKEN_LATE
             status.alarms = [alarm.value for alarm in Alarm if alarm in found]
             status.troubles = [found[alarm] for alarm in Alarm if alarm in found]
         return status
@@ -169,12 +180,12 @@ class Monitor:
 
     def _node_status(self, member: Member, now: float) -> NodeStatus:
         node = member.node
-        health = self._health.get(node) or NodeHealth(node, False, False, 0, *_on_the_rim(node))
-        facts = health.faulty, health.drift_ppm, health.x, health.y
-        return NodeStatus(node, self.hears(node, now), *facts, member.name, health.desk, member in self.off)
+        health = self._health.get(node) or NodeHealth(node, False, None, 0, *_on_the_rim(node))
+        facts = health.fault is not None, health.drift_ppm, health.x, health.y, member.name, health.desk
+        return NodeStatus(node, self.hears(node, now), *facts, off=member in self.off, fault=health.fault)
 
     def _stream_troubles(self, status: RoomStatus, frames: list[Frame], now: float) -> Iterator[tuple[Alarm, str]]:
-        if self._recent.opened_at is None and status.nodes:
+        if self._recent.led_at is None and status.nodes:
             yield Alarm.CATCHING_UP, "the gateway is catching up"
         if self._plan and self._plan.inseparable:
             yield (
@@ -205,9 +216,16 @@ class Monitor:
             yield Alarm.MESH_SILENT, "no node is heard" if nodes else "no node has been approved"
         if silent := sum(not (node.alive or node.off) for node in nodes):
             yield Alarm.NODES_MISSING, f"{silent} of {len(nodes)} nodes not heard"
-        if faulty := sum(node.alive and node.faulty for node in nodes):
-            yield Alarm.MICROPHONES_FAULTY, f"{faulty} of {len(nodes)} microphones faulty"
-        if 0 < (working := sum(node.alive and not node.faulty for node in nodes)) < _FEWEST_MICROPHONES:
+        faulty = [f"{node.name or f'node {node.node}'} ({node.fault})" for node in nodes if node.alive and node.faulty]
+        if faulty:
+            yield Alarm.MICROPHONES_FAULTY, f"{len(faulty)} of {len(nodes)} microphones faulty: {', '.join(faulty)}"
+        sounding = {source for source, at in self._sounded_at.items() if now - at < _NODE_SILENT_S}
+        if DelaySource.NONE in sounding and len(sounding) > 1:
+            yield Alarm.MICROPHONES_UNUSED, _TWO_SIDES
+        working = sum(node.alive and not node.faulty for node in nodes)
+        if working < 2 and any(node.alive for node in nodes):
+            yield Alarm.MICROPHONES_FEW, f"fewer than two microphones work ({working}), so no talker can be found"
+        elif 0 < working < _FEWEST_MICROPHONES:
             yield Alarm.MICROPHONES_FEW, f"too few microphones work ({working}) to tell voices apart well: add some"
         if twins := [str(node) for node, at in self._link.twins.heard_at_s.items() if now - at < _WINDOW_S]:
             yield Alarm.DUPLICATE_NODE, f"two machines run as node {', '.join(twins)}"
@@ -217,9 +235,6 @@ class Monitor:
 
     def _is_silent(self, now: float) -> bool:
         return now - self._plan_heard_at > _MESH_SILENT_S + MOST_SLACK_S * bool(self._shortage)
-
-    def _tune(self) -> None:
-        self._link.listen(self, lazy=[Topic.REPORTS, Topic.HEARTBEATS, *map(signal_topic, self._taps.values())])
 
 
 def _on_the_rim(node: int) -> tuple[int, int]:

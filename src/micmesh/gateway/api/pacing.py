@@ -16,24 +16,24 @@ _JITTER_S = 0.03  # of a position
 
 
 class PlanPacer:
-    def __init__(self, epoch: int | None, joined_at: float | None = None) -> None:
-        """A client that names its epoch gets each plan at once. One that was told `joined_at` had the plan of then."""
-        self._joined_at = -math.inf if joined_at is None or epoch is not None else joined_at
-        self._is_paced = epoch is None
-        self._epoch = -1 if epoch is None else epoch
+    def __init__(self, joined_at: float | None) -> None:
+        """For a client that gives no `epoch=`. One that was told `joined_at` had the plan of then."""
+        self._joined_at = -math.inf if joined_at is None else joined_at
+        self._epoch = -1
         self._waiting: list[tuple[float, Groups]] = []  # with when each was published
         self._had_until = self._position = self._sent_at = -math.inf
         self._planned_term = -math.inf  # the frames of gateways up to this one move the position
         self._unpassed: list[tuple[float, int]] = []  # the time and epoch of each plan that no frame has followed
         self.told_epoch = math.inf  # a later plan may have been stored by a gateway that did not live to tell it
-        self._unsure_until = math.inf if self._is_paced else -math.inf  # it may have had any plan from before then
+        self._unsure_until = math.inf  # it may have had any plan from before then
 
     def resume(self, position: float, term: float, unsure_until: float = -math.inf) -> None:
         """A client may name frames whose time is not known, but which were published by `unsure_until`."""
         self._position, self._planned_term = max(position, self._position), max(term, self._planned_term)
-        self._had_until = position - TOLD_WITHIN_S if self._is_paced else -math.inf
+        self._had_until = position - TOLD_WITHIN_S
         if max(position, term) > -math.inf:
-            self._unsure_until = unsure_until
+            # `before_frame` sends the plans up to then together, though `has_had` cannot count on the last of them.
+            self._unsure_until = max(unsure_until, self._had_until + _JITTER_S)
 
     def has_had(self, published_at: float) -> bool:
         return published_at < max(self._had_until, self._joined_at)
@@ -71,7 +71,7 @@ class PlanPacer:
         plans = []
         while self._waiting:
             has_passed_the_last = self._position >= self._sent_at + TOLD_WITHIN_S + _JITTER_S
-            if self._is_paced and not has_passed_the_last and self._waiting[0][0] >= passed_until:
+            if not has_passed_the_last and self._waiting[0][0] >= passed_until:
                 break
             self._sent_at, plan = self._waiting.pop(0)
             plans.append(plan)

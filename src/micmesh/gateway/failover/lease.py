@@ -7,6 +7,9 @@ a window of frames past a frontier that two keepers have heard, and only for a s
 An announcement that the keepers miss goes to the archive, whose answer does as well. A successor must then ask there
 too, so each announcement says whether it must. A leader that has lost the archive says that it need not, and keeps to
 that until two keepers have heard otherwise.
+
+A twin that takes over has what was left of its leader's lease. So its first frames wait for nobody, and yet a third
+gateway that has not heard of it repeats no more.
 """
 
 import math
@@ -33,13 +36,26 @@ class Lease:
         self._announced: dict[int, ReplicaSet] = {}  # by number
         self._heard: dict[int, int] = {}  # by keeper, the newest number
         self._limits: dict[str, int] = {}  # by stream, the first seq that may not be published
-        self._ends_at_s = -math.inf
+        self.ends_at_s = -math.inf
+        self._lent_for = 0  # the number of the announcement that a predecessor's lease covers
         self._forsworn_in = -1 if predecessor is None or predecessor.may_use_archive else 0  # the archive was
 
     @property
     def may_use_archive(self) -> bool:
         """Whichever announcement a successor goes on from, that sends it to the archive."""
         return self.kept.number > self._forsworn_in
+
+    @property
+    def told(self) -> int:
+        """The number of the newest announcement whose ends and links may be published."""
+        return max(self.confirmed, self._lent_for)
+
+    def inherit(self, frames: dict[str, int], ends_at_s: float) -> None:
+        """Before the first announcement, takes how many frames each successor may have until then."""
+        self._limits, self.ends_at_s, self._lent_for = frames, ends_at_s, 1
+
+    def frames_left(self, stream: str, seq: int) -> int:
+        return max(self._limits.get(stream, 0) - seq, 0)
 
     def announced(self, replica_set: ReplicaSet) -> None:
         self._announced[replica_set.number] = replica_set
@@ -60,20 +76,20 @@ class Lease:
         if number > self.confirmed and number in self._announced:
             self.confirmed, progress = number, self._announced[number].progress
             self._limits = {it.stream: it.seq + LEASE_FRAMES for it in progress.frontiers if it.is_open}
-            self._ends_at_s = progress.at + LEASE_S
+            self.ends_at_s = progress.at + LEASE_S
 
     def end(self, now_s: float) -> None:
-        self._ends_at_s = min(self._ends_at_s, now_s)
+        self.ends_at_s = min(self.ends_at_s, now_s)
 
     def permits(self, stream: str, seq: int, now_s: float) -> bool:
-        return now_s < self._ends_at_s and seq < self._limits.get(stream, 0)
+        return now_s < self.ends_at_s and seq < self._limits.get(stream, 0)
 
     def runs_short(self, stream: str, seq: int, now_s: float) -> bool:
         return not self.permits(stream, seq + _SHORT_FRAMES, now_s + _SHORT_S)
 
     def has_lapsed(self, now_s: float) -> bool:
         """Nobody has answered for a long while, so that asking often would only waste the air."""
-        return now_s > self._ends_at_s + LEASE_S and bool(self.confirmed)
+        return now_s > self.ends_at_s + LEASE_S and bool(self.confirmed)
 
     def rests_on_the_archive(self, now_s: float) -> bool:
         return self.confirmed > self.kept.number and now_s > self.kept.progress.at + LEASE_S

@@ -30,6 +30,7 @@ _FRESH_S = 1.0
 ABSENCE_S = 8.0
 STALLED_S = 6.0  # in which no stream gets on, once the sound has stopped
 _HELD_UP_S = 1.0
+_UNTOLD_S = 1.5  # a proxy in reach says every second what has been erased
 _MOST_ENDING = 64  # streams that wait for a node to hear the gateway; each is in every announcement
 _CATCH_UP_S = 15
 _MOST_FRAMES_BEHIND = 8000  # over all streams: about as many as the whole channel brings in that time
@@ -153,11 +154,13 @@ class Breaks:
         }
         for playout, since_s in self._stuck_since_s.items():
             hole, stop_slot, at = playout.hole, playout.stop_slot, playout.published
+            may_be_erased = at.reached_at < self._context.listening.doubted_until_s
+            patience_s = _UNTOLD_S if may_be_erased else STUCK_S
             if playout.is_unknown and stop_slot is not None and hole.stop >= stop_slot:  # all of it is owed
                 if (self._playouts.now_slot - stop_slot) * SLOT_S > SPOOL_S:
                     self._context.listening.note_unheard(at.slot, stop_slot)
                     playout.end_now()
-            elif now_s - since_s > STUCK_S and playout.knows_its_hole:
+            elif now_s - since_s > patience_s and playout.knows_its_hole:
                 playout.end_now()
                 earlier, after = playout.last_with_frames, min(hole.stop, stop_slot or hole.stop)
                 self._playouts.go_on(playout.plan_id, at.moved_to(hole.start), after, earlier, now_s)

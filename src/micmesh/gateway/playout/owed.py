@@ -1,34 +1,30 @@
 """What a gateway owes of the past: the slots in which logged plans name a talker, less those that streams cover."""
 
 import math
-from collections.abc import Callable, Container, Iterable, Mapping
+from collections.abc import Callable, Container, Mapping
 
 from micmesh.archive.summary import Extent
 from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.places import are_too_few
-from micmesh.events import is_nameless, plan_id_of
+from micmesh.events import plan_id_of
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.logged_plans import Life
 from micmesh.gateway.playout.log_reader import LogReader
 from micmesh.gateway.playout.playouts import Playouts
 from micmesh.gateway.playout.position import Position, rebased
-from micmesh.gateway.playout.remarks import Remarks
-from micmesh.gateway.playout.strangers import Speech, Strangers
 from micmesh.gateway.playout.stream import BREAK_S, MOST_DRIFT, StreamPlayout
 from micmesh.orders.spans import Moments
-from micmesh.protocol.link import Heard
-from micmesh.protocol.messages import Frontier, Hearings, Progress
+from micmesh.protocol.messages import Frontier, Progress
 from micmesh.protocol.plan import EARLIEST_SLOT, Group, Plan, nameless_id
-from micmesh.protocol.timing import JUDGED_AGAIN_S, LEASE_FRAMES, SPOOL_S
+from micmesh.protocol.timing import SPOOL_S
 
 STUCK_S = 3.0  # for which a stream may get nowhere
 _LEAST_OWED_SLOTS = round(1.5 / SLOT_S)  # a shorter stream is a duplicate that the merging of plans has ended
 _AWAY_SLOTS = round(2 / SLOT_S)
+_SILENCE_SLOTS = round(0.75 / SLOT_S)  # for about so long it still attends to a coordinator that it no longer hears
 _BACK_SLOTS = round(1 / SLOT_S)  # by then it has heard of every node that is in reach
 _LONG_BLIND_SLOTS = round(20 / SLOT_S)  # until then the nodes' memory is sure to have the sound
-_FIRST_WORDS_SLOTS = round(2.5 / SLOT_S)  # a talker who is yet to get a stream may have spoken for so long
-_JUDGED_SLOTS = round(JUDGED_AGAIN_S / SLOT_S)
 _ENDED_AT_ONCE = 40  # streams that are fetched behind; those that came and went in an outage wait for a place
 
 
@@ -89,6 +85,14 @@ class MissedPlans:
         """Since when it has heard no coordinator, if that is long."""
         return self._attended_slot if now_slot - self._attended_slot > _AWAY_SLOTS else None
 
+    def unheard_from(self, now_slot: int) -> float:
+        """Returns the slot at which it last heard a coordinator, or infinity while it hears one.
+
+        It can vouch for no birth after that, however brief the silence has been so far.
+        """
+        is_silent = now_slot - self._attended_slot > _SILENCE_SLOTS
+        return self._attended_slot - _SILENCE_SLOTS if is_silent else math.inf
+
     def unread_from(self, now_slot: int) -> float:
         """From where a stream may have been born that it has yet to hear of."""
         blind_from = math.inf if self._blind_from is None else self._blind_from
@@ -118,11 +122,8 @@ class OwedSound:
         self.begin_a_time_base()
 
     def begin_a_time_base(self) -> None:
-        self.missed, self.log_reader, self.strangers = MissedPlans(), LogReader(self._context), Strangers()
-        self.remarks = Remarks(self._context, self._playouts)
+        self.missed, self.log_reader = MissedPlans(), LogReader(self._context)
         self.nameless_until: dict[int, int] = {}  # by node: the slot at which its last nameless stream ends
-        self._nameless: list[Speech] = []  # that waits for a place
-        self._left_from = -math.inf  # the first slot of any speech that the last review left unsettled
         self._claimed_until: dict[int, int] = {}  # by plan id: the slot up to which it has tried to fetch what is owed
 
     @property
@@ -130,39 +131,10 @@ class OwedSound:
         """Whether the logs may yet show it something that is owed."""
         return self.log_reader.is_waiting or self._lives is not self._context.logs.lives
 
-    def _unfetched_from(self, playouts: Iterable[StreamPlayout]) -> float:
-        """The first slot of any speech that may yet get a nameless stream, or is being fetched into one of those."""
-        fetched = (it.published.slot for it in playouts if is_nameless(it.stream))
-        return min([self.remarks.unsettled_from, *(it.first_slot for it in self._nameless), *fetched])
-
-    @property
-    def unfetched_at(self) -> float:
-        """The same, as a Unix time."""
-        time, slot = self._context.time, self._unfetched_from(self._playouts)
-        return slot if slot == math.inf else time.local_s(frame_start_s(int(slot))) if time.locked else -math.inf
-
-    def unsettled_from(self, playouts: Iterable[StreamPlayout]) -> float:
-        """Likewise a slot, unless a live stream has it. An erasure takes every moment that the archive lacks."""
-        listening, slot = self._context.listening, self._unfetched_from(playouts)
-        if listening.state.stop is not None or slot < listening.first_slot:
-            return slot
-        is_live = any(it.stop_slot is None and it.published.slot - it.published.seq <= slot for it in self._playouts)
-        return math.inf if is_live else max(slot - _FIRST_WORDS_SLOTS, listening.first_slot)
-
-    @property
-    def unjudged_from(self) -> float:
-        """For a successor: from where speech may still be owed a nameless stream."""
-        return min([self.remarks.unsettled_from, *(it.first_slot for it in self._nameless)]) + _JUDGED_SLOTS
-
     @property
     def kept_from(self) -> float:
         """From where the nodes must keep their sound, for streams of the past that are yet to open."""
-        now_slot = self._playouts.now_slot
-        heard_from = max(self.remarks.heard_from, self._left_from)  # a second look's hearings are old when they come
-        heard_from = min([heard_from, *(it.first_slot for it in self._nameless)])
-        heard_from = heard_from if now_slot - heard_from > _LONG_BLIND_SLOTS else math.inf
-        on_disks = (first for first, _ in self.remarks.reader.blind.spans[:1] if first < self._context.time.first_slot)
-        return min(self.missed.kept_from(now_slot), self.waiting_from, heard_from, self.strangers.heard_from, *on_disks)
+        return min(self.missed.kept_from(self._playouts.now_slot), self.waiting_from)
 
     @property
     def frontiers(self) -> list[Frontier]:
@@ -172,18 +144,8 @@ class OwedSound:
     def go_on_from(self, last: Progress) -> None:
         """Takes a predecessor's last word in this time base. What that had yet to fetch needs the logs too."""
         self.missed = MissedPlans(last.unbegun_from_slot)
-        self.remarks.reader.read_slot = max(last.unbegun_from_slot - _JUDGED_SLOTS, 0)
-        self.remarks.saved_until = self._context.listening.saved_slot
-        if last.room_s is not None:
-            self.remarks.inherited_until = last.room_s / SLOT_S + LEASE_FRAMES
         if (last.unbegun_from_slot - last.needed_from_slot) * SLOT_S > STUCK_S:
             self.log_reader.read(last.needed_from_slot or EARLIEST_SLOT, last.unbegun_from_slot)
-
-    def look_back_to(self, last: Progress) -> None:
-        """Likewise in an earlier time base. The hearings since then are gone, but nodes may have written the sound."""
-        if last.room_s is not None and last.unbegun_from_slot:
-            slot = self._playouts.slot_at(last.at - last.room_s + last.unbegun_from_slot * SLOT_S)
-            self.remarks.reader.look_back_at(Moments([(slot, math.inf)]))
 
     def refetch(self, frontier: Frontier, seqs: range, now_s: float) -> None:
         """Fetches the sound of those frames into a short stream that is linked to theirs."""
@@ -212,35 +174,16 @@ class OwedSound:
                 for run in spared:
                     self.refetch(owed, run, now_s)
 
-    def hear_of_strangers(self, heard: Heard) -> None:
-        if not isinstance(heard.message, Hearings):
-            self.strangers.receive(heard, self._playouts.now_slot)
-        elif self._context.time.locked:
-            self.remarks.reader.receive(heard.message, self._playouts.now_slot)
+    def fetch_a_remark(self, node: int, first_slot: int, stop_slot: int, now_s: float) -> int:
+        """Opens a nameless stream of that node's sound, and returns its plan id."""
+        self._playouts.began_s = now_s  # it has its time even if the sound has stopped
+        self.nameless_until[node] = stop_slot
+        playout = self._playouts.begin(nameless_id(first_slot, node), first_slot, node, None, now_s)
+        self._date(playout, playout.end_before(stop_slot))
+        return playout.plan_id
 
-    def serve_strangers(self, plan: Plan, unbegun_from: float, now_s: float, sound_ends_s: float) -> None:
-        """Opens nameless streams. Talkers whom the plan names may yet get theirs from the slot `unbegun_from` on."""
-        now_slot, has_stopped = self._playouts.now_slot, now_s > sound_ends_s
-        self.strangers.judge(plan, now_slot)
-        if self._context.plans.blind_from is None or has_stopped:
-            self._open_nameless(self.strangers.take(plan, now_slot), now_s)
-        self.remarks.reader.ask(plan.coordinator, now_slot, sound_ends_s, now_s)
-        firsts = [self.missed.kept_from(now_slot), self.waiting_from, unbegun_from]
-        firsts += [] if has_stopped else [self.missed.unread_from(now_slot), now_slot - _FIRST_WORDS_SLOTS]
-        self._open_nameless([] if self._nameless else self.remarks.take(plan, min(firsts)), now_s)
-        self._left_from = self.remarks.heard_from
-        self._context.listening.shortfall.note_unfetched(self.unfetched_at, now_s)
-
-    def _open_nameless(self, speeches: list[Speech], now_s: float) -> None:
-        self._nameless += speeches
-        self.nameless_until |= {it.node: it.stop_slot for it in speeches}
-        while self._nameless and self._free_places():
-            plan_id = nameless_id((speech := self._nameless.pop(0)).first_slot, speech.node)
-            if self._coverage().get(plan_id, -math.inf) < speech.first_slot:
-                playout = self._playouts.begin(plan_id, speech.first_slot, speech.node, None, now_s)
-                self._date(playout, playout.end_before(speech.stop_slot))
-
-    def _free_places(self) -> int:
+    def free_places(self) -> int:
+        """Returns how many more streams of the past may be opened now."""
         return max(_ENDED_AT_ONCE - sum(it.stop_slot is not None and not it.hole for it in self._playouts), 0)
 
     def attend(self, plan: Plan, noticed: Container[int], now_s: float) -> None:
@@ -267,7 +210,7 @@ class OwedSound:
                 playout.end_before(life.stop_slot)
         covered = self._coverage() if lives else {}
         owed = {it: slots for it in lives if (slots := owed_slots(lives[it], covered.get(it), self.missed.slots))}
-        places = 0 if self.log_reader.is_waiting else self._free_places()  # a talker may go on in the next page
+        places = 0 if self.log_reader.is_waiting else self.free_places()  # a talker may go on in the next page
         in_turn = sorted(owed, key=lambda it: owed[it].start)
         for plan_id in in_turn[:places]:
             self._fetch(plan_id, owed[plan_id], lives[plan_id].nodes, now_s)

@@ -1,7 +1,7 @@
 """Tells the stations what is gone. It repeats that for ever, so a node that was off hears it too."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import accumulate, islice
 
 import msgspec
@@ -58,10 +58,10 @@ class ErasureBroadcast:
                     self._read(take)
             self._place()
 
-    def step(self, now_s: float, unjudged_from: float = math.inf) -> None:
+    def step(self, now_s: float, unfetched: Iterable[Moment] = ()) -> None:
         """The latest go first, since those are what a node may still hold.
 
-        Sound that is `unjudged_from` then on may have another's remark. Nodes keep it, unless no stream may have it.
+        Sound that is `unfetched` may have another's remark. Nodes keep it, unless no stream may have it.
         """
         self.update()
         if now_s >= self._due_at_s and self._gone:
@@ -69,7 +69,7 @@ class ErasureBroadcast:
             sound = self._sound_due = self._sound_due or [*self._sound]
             sizes = accumulate(len(msgspec.msgpack.encode(it)) for it in reversed(frames[-_FRAMES_BYTES // 16 :]))
             count = sum(size <= _FRAMES_BYTES for size in sizes)
-            due = Moments(sound[-_MOST_MOMENTS:]) - (Moments([(unjudged_from, math.inf)]) - self.silenced)
+            due = Moments(sound[-_MOST_MOMENTS:]) - (Moments(unfetched) - self.silenced)
             self._link.send(Topic.HEARTBEATS, Erase(tuple(frames[-count:]), tuple(due), now_s))
             del frames[-count:], sound[-_MOST_MOMENTS:]
             self._due_at_s = now_s + (_SOON_S if self._urgent_repeats else _REPEAT_S)

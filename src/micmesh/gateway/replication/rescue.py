@@ -2,7 +2,8 @@
 
 Stations offer what they hold until they are told that the archive has it (`protocol.offers`). One copy is enough.
 A frame that has been fetched is saved as any other is, so its `saved` names keepers that have just synced it.
-The gateway's own journal is a source too, and so are the frames that the archive has without their `saved`.
+The gateway's own journal is a source too, and so are a twin's mirror and the frames that the archive has without their
+`saved`.
 
 While the archive is away, it fetches all that may be unsaved. Only so can it replace a lost keeper's copies.
 It does the same while a new term's survey reads the archive, whose labels already show what is lacking.
@@ -15,6 +16,7 @@ from dataclasses import dataclass, field
 from itertools import islice
 
 from micmesh.archive.exchange import Original
+from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.replication.archive_writer import ArchiveWriter
 from micmesh.gateway.stamps import stamp_of
@@ -65,11 +67,17 @@ class Rescue:
         self._holders: dict[int, _Holder] = {}
         self._from_journal: list[_Key] = []
         self._from_archive = deque[Original]()
+        self._from_mirror = deque[FrameRecord]()
+        self._mirrored_at_s = -math.inf  # when it takes the next of those
 
     @property
     def idle(self) -> bool:
         is_fetching = any(it.wanted for it in self._holders.values())
-        return bool(self.round) and not (self._from_journal or self._from_archive or is_fetching)
+        return bool(self.round) and not (self._from_journal or self._from_archive or self._from_mirror or is_fetching)
+
+    def take_from_the_mirror(self, records: Iterable[FrameRecord], now_s: float) -> None:
+        """Keepers most likely have those already, so they go at a trickle, behind the first live frames."""
+        self._from_mirror, self._mirrored_at_s = deque(records), now_s + SLOT_S
 
     def take_up(self, originals: Iterable[Original]) -> None:
         self._from_archive += originals
@@ -96,6 +104,10 @@ class Rescue:
             for record in wal_records.parse(self._from_archive.popleft().packed):
                 if self._is_genuine(record):
                     self._save_once(Unsaved(record, overheard=False, is_rescued=True, is_stored=True), now_s)
+        if self._from_mirror and now_s >= self._mirrored_at_s:
+            self._mirrored_at_s = now_s + SLOT_S / 2
+            for _ in range(min(_A_REQUEST, len(self._from_mirror))):
+                self._save_once(Unsaved(self._from_mirror.popleft(), overheard=True, is_rescued=True), now_s)
         for key in self._from_journal[:_A_REQUEST]:
             if journalled := self._journal.get(*key):
                 self._save_once(Unsaved(journalled, overheard=False, is_rescued=True), now_s)

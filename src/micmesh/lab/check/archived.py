@@ -1,13 +1,15 @@
 """What the archive held of one room after the run."""
 
 from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from micmesh.archive.copy import read_copy
+from micmesh.archive.copy import read_copied_track, read_copy
 from micmesh.common import RATE_HZ, Floats
 from micmesh.events import Frame, SameTalker, digest
 from micmesh.lab.check.findings import Findings
@@ -56,3 +58,9 @@ def read_archive(run: Run, room: str, findings: Findings) -> Archived:
         findings.add("saved_not_archived", why=str(error))
     archived.streams = {stream: table.array() for stream, table in tables.items()}
     return archived
+
+
+def read_room_track(run: Run, room: str) -> Iterator[Frame]:
+    """Yields the room track's frames, up to any damage, which `read_archive` reports."""
+    with suppress(ValueError):
+        yield from read_copied_track(run.folder / "archive", room)

@@ -12,6 +12,7 @@ _BOOT_S = 2.0  # before a restarted node knows what time it is
 _OLD_DISK_S = 21.0  # an old disk is a copy from 20 s earlier, and copies are made once a second
 _UNKEPT_S = 1.0  # a frame may go this long without two keepers
 _KEEPER_S = 2.0  # a node that synced a frame this recently is a keeper
+_GATEWAYS = "gateway", "standby"
 
 
 class Damage:
@@ -24,14 +25,14 @@ class Damage:
     @property
     def can_archive(self) -> bool:
         """Whether a gateway and two of the archive's three servers were up when the sound ended."""
-        gateways_down = sum(fault.target == "gateway" and fault.stops_process for fault in self._at_the_end)
+        gateways_down = sum(fault.target in _GATEWAYS and fault.stops_process for fault in self._at_the_end)
         servers_down = {server for fault in self._at_the_end for server in fault.servers}
         return gateways_down <= self._room.standby_gateway and len(servers_down) <= 1
 
     @property
     def can_save(self) -> bool:
         """Whether that gateway could also reach two nodes."""
-        gateways_out = sum(fault.hits_gateway for fault in self._at_the_end)
+        gateways_out = sum(fault.hits_gateway or fault.target == "standby" for fault in self._at_the_end)
         nodes_out = {node for fault in self._at_the_end for node in fault.nodes}
         return self.can_archive and gateways_out <= self._room.standby_gateway and len(nodes_out) < self._room.nodes - 1
 
@@ -52,7 +53,7 @@ class Damage:
         for node in range(self._room.nodes_without_microphone, self._room.nodes):
             holds = (starts_s >= 0) & (stops_s <= self._duration_s)
             for fault in (fault for fault in self.faults if fault.stops_process and node in fault.nodes):
-                forgets = fault.do == "kill" or fault.until_s == np.inf
+                forgets = fault.ends_process or fault.until_s == np.inf
                 holds &= ((until_s if forgets else stops_s) < fault.at_s) | (starts_s > fault.until_s + _BOOT_S)
             held[node] = holds
         return held
@@ -73,7 +74,7 @@ class Damage:
         return gateway_lost_it and nodes_lost_it and was_excusable
 
     def _is_fatal(self, fault: Fault) -> bool:
-        return fault.do == "kill" or fault in self._at_the_end
+        return fault.ends_process or fault in self._at_the_end
 
     def _took_copy(self, node: int, synced_s: float) -> bool:
         """A kill takes a moment to land, so a sync from within its span came before it."""

@@ -131,7 +131,7 @@ def _quality(outcomes: Sequence[Outcome], violations: int) -> Figures:
         "active_false_share": _share("active_false", "rated_out_of_turn", counts),
         "leak_db": _over(mean, (talker.leak_db for talker in talkers)),
         "talkers_found_share": _over(mean, (bool(talker.streams) for talker in speakers)),
-        **{name: counts[name] for name in ("remarks", "remarks_missing", "remarks_muted")},
+        **{name: counts[name] for name in ("remarks", "remarks_missing", "remarks_unrecorded", "remarks_muted")},
         "ghost_streams": sum(len(outcome.ghosts) for outcome in outcomes),
         "stream_changes": sum(len(talker.streams[1:]) for talker in talkers),
         "unlinked_stream_changes": counts["unlinked_changes"],
@@ -162,6 +162,7 @@ def _delivery(outcomes: Sequence[Outcome]) -> Figures:
     counts = _counts(outcomes)
     delays_s = _joined(outcome.delays_s for outcome in outcomes)
     saved_s = _joined(outcome.saved_delays_s for outcome in outcomes)
+    tolls = [toll for outcome in outcomes for toll in outcome.tolls]
     spoken = counts["speech_samples"] >= LEAST_DATA_S * RATE_HZ
     return {
         "delay_p50_ms": 1000 * np.quantile(delays_s, 0.5).item() if spoken else None,
@@ -173,11 +174,14 @@ def _delivery(outcomes: Sequence[Outcome]) -> Figures:
         "single_mic_share": counts["single_mic"] / len(delays_s) if spoken else None,
         "switches_per_min": counts["switches"] * 60 * RATE_HZ / counts["speech_samples"] if spoken else None,
         "recovery_s": _over(max, (seconds for outcome in outcomes for seconds in outcome.recoveries_s)),
+        "late_per_fault_max": max((toll.late for toll in tolls), default=None),
+        "degraded_per_fault_max": max((toll.degraded for toll in tolls), default=None),
         "saved_share": _share("saved", "frames", counts),
         "saved_p99_ms": 1000 * np.quantile(saved_s, 0.99).item() if _enough(len(saved_s), counts) else None,
         "unsaved_live_frames": counts["unsaved"],
         "takeovers": counts["takeovers"],
         "streams": counts["streams"],
+        "talkers_listed": counts["talkers_listed"],
         "frames": counts["frames"],
         "backfill_frames": counts["backfill"],
         "lost_frames": counts["lost"],

@@ -16,6 +16,7 @@ from micmesh.lab.check.truth import Truth
 SETTLING_S = 30.0
 AIR_STEP_S = 0.1
 _RECOVERED_FOR_S = 1.0
+_AFTERMATH_S = 8.0
 _LONGEST_CLOCK_GAP_S = 2.5  # nodes note their clocks about once a second, unless they are dead
 
 
@@ -47,6 +48,14 @@ class Airtime(NamedTuple):
     datagrams_per_s: float | None
 
 
+class Toll(NamedTuple):
+    """Frames of a room, resting streams' too, that were captured in the 8 s after a fault struck."""
+
+    late: int
+    degraded: int
+    late_under_way: int  # these were captured before it, and not yet due
+
+
 class Process(msgspec.Struct):
     kind: str
     cpu_s: float
@@ -62,6 +71,17 @@ class Usage(msgspec.Struct):
 def read_usage(run: Run) -> Usage | None:
     path = run.folder / "usage.json"
     return msgspec.json.decode(path.read_bytes(), type=Usage) if path.is_file() else None
+
+
+def toll_of(fault: Fault, sounds: list[Sound]) -> Toll:
+    late = degraded = late_under_way = 0
+    for sound in sounds:
+        since_s, is_late = sound.timing.starts_s - fault.at_s, (sound.delays_s > DEADLINE_S) & ~sound.backfill
+        after = (since_s >= 0) & (since_s < _AFTERMATH_S)
+        late += int(np.sum(after & is_late))
+        degraded += int(np.sum(after & sound.stream.frames["degraded"] & ~sound.backfill))
+        late_under_way += int(np.sum((since_s >= -DEADLINE_S) & (since_s < 0) & is_late))
+    return Toll(late, degraded, late_under_way)
 
 
 def recoveries_s(sounds: list[Sound], faults: list[Fault], truth: Truth) -> list[float | None]:

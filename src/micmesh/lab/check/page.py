@@ -115,12 +115,16 @@ def _room(name: str, room: Figures, shows: Exhibits, players: str, is_open: bool
     if shows.convergence is not None:
         parts.append(
             f'<figure><img alt="Convergence" src="{inline("image/webp", shows.convergence)}"><figcaption>Convergence, '
-            "as medians and quartiles. The gain is measured against the truth. Where nodes fuse signals by DANSE, each "
-            "reports how far its taps are from the solution, as a share of their size.</figcaption></figure>"
+            "as medians and quartiles. The gain is measured against the truth. Members that filter their signals "
+            "report how far their band gains are from what the heads ask for. Nodes that fuse microphones report how "
+            "far their taps are from DANSE's solution, as a share of their size.</figcaption></figure>"
         )
     if faults := room["recoveries"]:
-        rows = [(f"{f['do']} {f['target']}", f"{f['at_s']:.1f}", shown("", f["recovery_s"])) for f in faults[:200]]
-        each = table(rows, ("fault", "at, s", "recovery, s"))
+        rows = [
+            (f"{f['do']} {f['target']}", f"{f['at_s']:.1f}", shown("", f["recovery_s"]), f["late"], f["degraded"])
+            for f in faults[:200]
+        ]
+        each = table(rows, ("fault", "at, s", "recovery, s", "late frames", "degraded frames"))
         parts.append(f'<details><summary>Each fault</summary><div class="figures">{each}</div></details>')
     if shows.cases:
         cases = escape("\n".join(json.dumps(case) for case in shows.cases))

@@ -100,10 +100,11 @@ def timeline(evidence: Evidence, outcome: Outcome) -> bytes:
 
 
 def convergence(evidence: Evidence) -> bytes:
-    """How the streams' true gain grows as their talkers are heard, and how DANSE's fusions settle, if any ran."""
+    """How the streams' true gain grows as their talkers are heard, and how the nodes' DANSE filters settle."""
     residuals = fusion_residuals(evidence.run, evidence.truth.room.name)
     figure = Figure((11, 2.3), layout="constrained")
-    gain, *fusion = every = figure.subplots(1, 1 + bool(residuals), squeeze=False)[0]
+    band_distances_db = residuals.pop("bands", {})
+    gain, *others = every = figure.subplots(1, 1 + bool(band_distances_db) + bool(residuals), squeeze=False)[0]
     gains_db: dict[float, list[float]] = {}
     for talker, best_mic in enumerate(evidence.best_mics):
         its = [sound for sound in evidence.sounds if sound.talker == talker]
@@ -113,7 +114,12 @@ def convergence(evidence: Evidence) -> bytes:
     _draw_quartiles(gain, sorted(gains_db.items()), "over the talkers")
     gain.axhline(0, color=_GREY, linewidth=0.8)
     gain.set(xlabel="seconds that the talker has spoken", ylabel="gain, dB")
-    for axes in fusion:
+    if band_distances_db:
+        axes = others.pop(0)
+        _draw_quartiles(axes, sorted(band_distances_db.items())[:_UPDATES], "a member's band gains")
+        axes.set(xlabel="updates, one a second", ylabel="distance from its solution, dB", ylim=(0, None))
+        axes.locator_params("x", integer=True)
+    for axes in others:
         for within, by_update in sorted(residuals.items()):
             _draw_quartiles(axes, sorted(by_update.items())[:_UPDATES], f"fusing a {within}'s microphones")
         axes.set(xlabel="updates of DANSE", ylabel="distance from its solution", ylim=(0, None))

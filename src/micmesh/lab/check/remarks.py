@@ -4,7 +4,7 @@
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -28,16 +28,33 @@ _SHORTEST, _LONGEST = round(0.3 * RATE_HZ), 2 * RATE_HZ  # a longer turn is judg
 _FETCHED_S = 4.0  # after its end
 
 
-def remark_counts(sounds: Sequence[Sound], scene: Scene, damage: Damage) -> Counter[str]:
-    """The turns that a node recorded and kept, and those of which under half is in any stream, or passes its gate."""
-    counts = Counter[str]()
+def remark_counts(
+    sounds: Sequence[Sound], room_track: Iterable[Frame], scene: Scene, damage: Damage, started_at: float
+) -> Counter[str]:
+    """The turns that a node recorded and kept, and those of which under half is in any stream, or passes its gate.
+
+    Of those that are in no stream, it also counts the ones of which under half is in the room track.
+    """
+    counts, missing = Counter[str](), list[Turn]()
     for turn in (replace(it, stop=min(it.stop, it.start + _LONGEST)) for it in scene.turns):
         span_s = np.array([[turn.start, turn.stop]]) / RATE_HZ
         if turn.stop - turn.start >= _SHORTEST and damage.recorded(span_s, span_s[0, 1] + _FETCHED_S)[0]:
             is_heard = _is_half_in(sounds, scene, turn, gated=True)
             is_kept = is_heard or _is_half_in(sounds, scene, turn, gated=False)
             counts.update(remarks=1, remarks_missing=int(not is_kept), remarks_muted=int(is_kept and not is_heard))
+            if not is_kept:
+                missing.append(turn)
+    near = [frame for frame in room_track if _is_near_any(frame, missing, started_at)] if missing else []
+    for turn in missing:
+        voiced = voiced_pieces(scene, turn)
+        if 2 * pieces_in(near, scene, turn, started_at)[voiced].sum() < voiced.sum():
+            counts.update(remarks_unrecorded=1)
     return counts
+
+
+def _is_near_any(frame: Frame, turns: Sequence[Turn], started_at: float) -> bool:
+    at = (frame.captured_at - started_at) * RATE_HZ
+    return any(turn.start - RATE_HZ < at < turn.stop + RATE_HZ for turn in turns)
 
 
 def _is_half_in(sounds: Sequence[Sound], scene: Scene, turn: Turn, *, gated: bool) -> bool:

@@ -82,8 +82,10 @@ def _report(run: Run, outcomes: list[Outcome]) -> Figures:
         | {
             "talkers": [talker_figures(talker) for talker in outcome.talkers],
             "recoveries": [
-                {"at_s": fault.at_s, "do": fault.do, "target": fault.target, "recovery_s": seconds}
-                for fault, seconds in zip(run.faults_in(outcome.name), outcome.recoveries_s, strict=True)
+                {"at_s": fault.at_s, "do": fault.do, "target": fault.target, "recovery_s": seconds} | toll._asdict()
+                for fault, seconds, toll in zip(
+                    run.faults_in(outcome.name), outcome.recoveries_s, outcome.tolls, strict=True
+                )
             ],
         }
         for outcome in outcomes

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from micmesh.common import Floats
 from micmesh.lab.check import operations
-from micmesh.lab.check.archived import read_archive
+from micmesh.lab.check.archived import read_archive, read_room_track
 from micmesh.lab.check.chains import answerable
 from micmesh.lab.check.clear import clear_counts
 from micmesh.lab.check.damage import Damage
@@ -70,6 +70,7 @@ class Outcome:
     margins_db: Floats
     fallback_losses_db: Floats
     recoveries_s: list[float | None]
+    tolls: list[operations.Toll]
     airtime: operations.Airtime
     clock_errors_ppm: Floats
     words: dict[str, WordErrors] = field(default_factory=dict)  # by the name of the figure
@@ -124,7 +125,8 @@ def judge(evidence: Evidence, findings: Findings) -> Outcome:
     counts.update(clear_counts(run, name, [(sound, speech_frames(sound, truth)) for sound in sounds]))
     counts.update(_link_counts(evidence, talkers))
     counts.update(identity_counts(sounds, truth, presence, history.identity))
-    counts.update(remark_counts(sounds, truth.scene, damage) if truth.scene else ())
+    if truth.scene:
+        counts.update(remark_counts(sounds, read_room_track(run, name), truth.scene, damage, run.started_at))
     ghosts = {sound.stream.id for sound in sounds if sound.talker is None}.union(*(t.doubles for t in talkers))
     return Outcome(
         name=name,
@@ -138,6 +140,7 @@ def judge(evidence: Evidence, findings: Findings) -> Outcome:
         margins_db=np.concatenate(all_margins_db),
         fallback_losses_db=np.concatenate([np.empty(0), *(fallback_losses_db(each, truth, faults) for each in sounds)]),
         recoveries_s=operations.recoveries_s(sounds, faults, truth),
+        tolls=[operations.toll_of(fault, sounds) for fault in faults],
         airtime=operations.airtime(run, name),
         clock_errors_ppm=operations.clock_errors_ppm(run, name, sounds),
     )
@@ -184,6 +187,7 @@ def _link_counts(evidence: Evidence, talkers: list[Talker]) -> dict[str, int]:
         "wrong_links": wrong_links(evidence.sounds),
         "wrong_links_by_chain": wrong_links(its[0] for its in evidence.answerable.values()),
         "unlinked_changes": sum(before != after for before, after in changes),
+        "talkers_listed": len({history.identity(stream.id) for stream in history.streams}),
     }
 
 

@@ -57,11 +57,15 @@ class Fault:
 
     @property
     def stops_process(self) -> bool:
-        return self.do in ("kill", "pause")
+        return self.ends_process or self.do == "pause"
+
+    @property
+    def ends_process(self) -> bool:
+        return self.do in ("kill", "restart")
 
     @property
     def hits_gateway(self) -> bool:
-        """Whether it struck the gateway or cut it off."""
+        """Whether it struck the leading gateway or cut it off. A standby's or a proxy's fault excuses nothing."""
         return self.loss >= _CUT_OFF_LOSS if self.do == "radio" else self.target == "gateway" or self.with_gateway
 
 

@@ -39,7 +39,7 @@ def kind_of(number: int) -> str:
     return list(KINDS)[number % len(KINDS)]
 
 
-def scenario(name: str, seed: int, real: bool) -> str:
+def scenario(name: str, seed: int, real: bool, mixed_microphones: bool = False) -> str:
     """The TOML of one room of that kind."""
     draw, kind = random.Random(seed), KINDS[name]
     length, talkers = draw.uniform(*kind.length_m), draw.randint(*kind.talkers)
@@ -60,7 +60,11 @@ def scenario(name: str, seed: int, real: bool) -> str:
         f"sway_cm = {draw.uniform(2, 5):.1f}\nsnr_db = {draw.uniform(16, 30):.0f}\nwalks = [{walks}]\n"
     )
     seated = [talker for talker in range(1, talkers) if talker not in dict(starts)]
-    return tidy + "".join(f"{key} = {value}\n" for key, value in hazards(name, draw, seated).items() if real)
+    keys = hazards(name, draw, seated) if real else {}
+    if mixed_microphones:  # drawn last, so that the rest of the room is the same without them
+        keys["suppressors"] = draw.choice([0.1, 0.3, 0.75])
+        keys["floor_spread_db"] = draw.randint(0, 12)
+    return tidy + "".join(f"{key} = {value}\n" for key, value in keys.items())
 
 
 def hazards(name: str, draw: random.Random, seated: list[int]) -> dict[str, object]:
@@ -95,10 +99,11 @@ if __name__ == "__main__":
     cli.add_argument("--rooms", type=int, default=100)
     # It draws a real room's hazards, and is off since they are in a scenario. Turn it on as for `micmesh day --real`,
     # whose comment has the figures. See journal/real-rooms.md.
-    # It draws a real room's hazards, and is off since they are in a scenario. Turn it on as for `micmesh day --real`,
-    # whose comment has the figures. See journal/real-rooms.md.
     cli.add_argument("--real", action="store_true")
+    # As `micmesh day --mixed-microphones`, whose comment says when to turn it on. See journal/noisy-microphones.md.
+    cli.add_argument("--mixed-microphones", action="store_true")
     args = cli.parse_args()
     args.out.mkdir(parents=True, exist_ok=True)
     for n in range(args.rooms):
-        (args.out / f"{n}-{kind_of(n)}.toml").write_text(scenario(kind_of(n), args.first_seed + n, args.real))
+        toml = scenario(kind_of(n), args.first_seed + n, args.real, args.mixed_microphones)
+        (args.out / f"{n}-{kind_of(n)}.toml").write_text(toml)

@@ -27,15 +27,18 @@ class Conditions(msgspec.Struct, frozen=True):
     caution: float
     room_keys: tuple[str, ...] = ()  # lines of TOML that every room has, in place of what was drawn
     danse: bool = False
-    silent_rests: bool = False
     heads: str = "auto"
+    mixed_microphones: bool = False
+    signals: str = "plain"
 
     def __str__(self) -> str:
         parts = ["real" if self.real else "tidy", f"speech from {self.speech or 'eSpeak'}"]
         parts += [f"noises from {self.noises}"] if self.noises else []
+        parts += ["mixed microphones"] if self.mixed_microphones else []
         parts += [] if self.caution == 1 else [f"caution {self.caution:g}"]
-        parts += [*self.room_keys, *["DANSE between groups"] * self.danse, *["silent rests"] * self.silent_rests]
+        parts += [*self.room_keys, *["DANSE between groups"] * self.danse]
         parts += [] if self.heads == "auto" else [f"heads: {self.heads}"]
+        parts += [f"{self.signals} signals"]
         return ", ".join(parts + ([] if self.words else ["no words"]))
 
 

@@ -63,13 +63,14 @@ class Day:
     keep_runs: bool = False
     # Off, to spare the disk. The comment on `micmesh day --cache` says what it saves and when (journal/real-rooms.md).
     use_cache: bool = False  # without it, each room is rendered beside its run and goes with it
+    mixed_microphones: bool = False
 
     @property
     def conditions(self) -> Conditions:
         speech, noises = (folder.resolve().name if folder else None for folder in (self.speech, self.noises))
         settings = self.settings
-        mesh = settings.caution, self.room_keys, settings.danse, settings.silent_rests, settings.heads
-        return Conditions(self.real, speech, noises, self.words, *mesh)
+        mesh = settings.caution, self.room_keys, settings.danse, settings.heads
+        return Conditions(self.real, speech, noises, self.words, *mesh, self.mixed_microphones, settings.signals)
 
 
 def run_day(day: Day, rooms: Sequence[DrawnRoom], jobs: int) -> dict[str, str]:

@@ -1,7 +1,7 @@
 """When faults strike, and what overlapping faults add up to. The virtual-time run and real processes share it."""
 
 from collections.abc import Sequence
-from typing import Any, Literal, Protocol, TypeAlias
+from typing import Any, Literal, Protocol, TypeAlias, TypeGuard
 
 from msgspec import Struct
 
@@ -15,12 +15,14 @@ from micmesh.protocol.plan import GATEWAY_ID
 ARCHIVE_SERVERS = 3
 OLD_DISK_S = 20.0
 WATCHDOG_S = 1.0  # a station that crashes by itself is restarted after this long
+RESTART_S = 2.0  # from a restart's SIGTERM to the new start, unless it has a `for_s`
+PROXIES = "the proxies"  # stands where a room's name would, for their faults. No room's name has a space
 
 DiskFate: TypeAlias = Literal["kept", "empty", "old"]
 
 
 class InjectedFault(Struct, frozen=True):
-    """One fault as it struck. Without a room, it struck the archive and its victims are servers."""
+    """One fault as it struck. Without a room, it struck the archive and its victims are servers. See `PROXIES` too."""
 
     fault: Fault
     at_s: float
@@ -33,18 +35,22 @@ class InjectedFault(Struct, frozen=True):
     @property
     def until_s(self) -> float | None:
         """No victim is started again before all have exited."""
-        return None if self.fault.for_s is None else self.at_s + max(self.fault.for_s, self.exiting_s)
+        return None if self._for_s is None else self.at_s + max(self._for_s, self.exiting_s)
+
+    @property
+    def _for_s(self) -> float | None:
+        return self.fault.for_s or (RESTART_S if self.fault.do == "restart" else None)
 
     def __str__(self) -> str:
-        fault, span = self.fault, "for good" if self.until_s is None else f"for {self.fault.for_s:g} s"
+        fault, span = self.fault, "for good" if self.until_s is None else f"for {self._for_s:g} s"
         if fault.do == "radio":
             return f"{self.room}: radio set to {fault.radio_changes} {span}"
-        whom = "" if fault.target == "gateway" else f" {list(self.victims)}"
+        whom = "" if fault.target in ("gateway", "standby") else f" {list(self.victims)}"
         return f"{self.room or 'venue'}: {fault.do} {fault.target}{whom} {span}"
 
     def record(self, started_at: float) -> dict[str, Any]:
         """Its entry in run.json."""
-        fault = self.fault
+        fault, room = self.fault, self.room if is_room(self.room) else None
         details: dict[str, dict[str, Any]] = {
             "kill": {"disk": fault.disk} | ({"landing_s": self.landing_s} if self.landing_s else {}),
             "partition": {"one_way": fault.one_way} | ({"with_gateway": True} if fault.splits_the_room else {}),
@@ -53,22 +59,30 @@ class InjectedFault(Struct, frozen=True):
         return {
             "at": started_at + self.at_s,
             "until": None if self.until_s is None else started_at + self.until_s,
-            "room": self.room,
+            "room": room,
             "do": fault.do,
             "target": "radio" if fault.do == "radio" else fault.target,
-            "nodes": [victim for victim in self.victims if self.room is not None and victim < GATEWAY_ID],
+            "nodes": [victim for victim in self.victims if room is not None and victim < GATEWAY_ID],
             "stream": self.stream,
             **({"servers": list(self.victims)} if self.room is None else {}),
+            **({"proxies": list(self.victims)} if self.room == PROXIES else {}),
             **details.get(fault.do, {}),
         }
 
 
+def is_room(place: str | None) -> TypeGuard[str]:
+    """Whether faults there strike a room's stations, and not the archive's servers or the proxies."""
+    return place not in (None, PROXIES)
+
+
 def fault_schedule(scenario: Scenario, room: str | None) -> list[tuple[float, Fault]]:
-    """When each fault is due in one room, or with `None` on the archive, in order of time."""
+    """When each fault is due in one room, on the `PROXIES`, or with `None` on the archive, in order of time."""
 
     def places(fault: Fault) -> Sequence[str | None]:
         if fault.target == "archive" and fault.do != "radio":
             return [None]
+        if fault.target == "proxy" and fault.do != "radio":
+            return [PROXIES]
         return [struck.name for struck in scenario.rooms_struck_by(fault)]
 
     faults = [fault for fault in scenario.faults if room in places(fault)]
@@ -77,7 +91,10 @@ def fault_schedule(scenario: Scenario, room: str | None) -> list[tuple[float, Fa
 
 
 class Stage(Protocol):
-    """Where faults happen: a room's stations, or the archive's servers. Each call may be repeated harmlessly."""
+    """Where faults happen: a room's stations, the archive's servers or the proxies. A repeated call is harmless."""
+
+    def terminate(self, victim: int) -> None:
+        """Sends SIGTERM, and does not wait."""
 
     def kill(self, victim: int, disk: DiskFate) -> None: ...
 
@@ -104,7 +121,7 @@ class ActiveFaults:
     def aim(self, fault: Fault, now_s: float) -> InjectedFault:
         if fault.do == "radio":
             return InjectedFault(fault, now_s, self._room, ())
-        running = [each for each in range(self._size) if not self._holds("kill", each) | self._holds("pause", each)]
+        running = [each for each in range(self._size) if not self.is_down(each) | self._holds("pause", each)]
         victims, stream = self.observer.aim(fault, running, self._random)
         if fault.splits_the_room:
             victims.append(self.observer.gateway)
@@ -113,21 +130,30 @@ class ActiveFaults:
     def begin(self, injected: InjectedFault) -> None:
         self.struck.append(injected)
         self._in_force.append(injected)
-        if injected.fault.do == "kill":
-            for victim in injected.victims:
+        for victim in injected.victims:
+            if injected.fault.do == "kill":
                 self._stage.kill(victim, injected.fault.disk)
+            elif injected.fault.do == "restart":
+                self._stage.terminate(victim)
         self._settle(injected)
 
     def end(self, injected: InjectedFault) -> None:
         self._in_force.remove(injected)
+        if injected.fault.do == "restart":
+            for victim in injected.victims:
+                self._stage.kill(victim, "kept")  # as a service manager does to one that has not left by now
         self._settle(injected)
+
+    def is_down(self, victim: int) -> bool:
+        """Whether a fault in force has killed it, or told it to leave."""
+        return self._holds("kill", victim) or self._holds("restart", victim)
 
     def revive(self, victim: int) -> None:
         """Brings a station as far back to life as the faults in force allow."""
-        if not self._holds("kill", victim):
+        if not self.is_down(victim):
             self._stage.start(victim)
-            # Archive servers do not use the radio. To their peers, one that is cut off looks like one that is paused.
-            cut_off = self._room is None and self._holds("partition", victim)
+            # Servers and proxies do not use the radio. To their peers, one that is cut off looks paused.
+            cut_off = not is_room(self._room) and self._holds("partition", victim)
             self._stage.set_paused(victim, cut_off or self._holds("pause", victim))
 
     def _settle(self, injected: InjectedFault) -> None:

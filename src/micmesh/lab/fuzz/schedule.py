@@ -45,6 +45,7 @@ class Schedule:
     wifi: Wifi | None = None
     slow_nodes: float = 0.0
     nodes_without_microphone: int = 0
+    splits_cut_the_wire: bool = False  # between the gateways, when they part the two on the radio
 
 
 def draw(seed: int) -> Schedule:

@@ -91,6 +91,7 @@ class _ScriptedFinder:
         self.awaited_nodes = 0
         self.places: Mapping[int, Place] = {}
         self.faulty, self.desk, self.holder = frozenset[int](), None, None
+        self.faults: Mapping[int, str] = {}
         self.news = TrackNews(0)
         self._cast = cast
         self._true_s = true_s

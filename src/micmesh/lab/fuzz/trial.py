@@ -52,8 +52,9 @@ class Verdict:
 
 
 class Trial:
-    def __init__(self, schedule: Schedule, tells_the_standby: bool = True) -> None:
+    def __init__(self, schedule: Schedule, tells_the_standby: bool = True, closing_s: float = CLOSING_S) -> None:
         self._schedule = schedule
+        self._closing_s = closing_s
         self._random = Random(schedule.seed)
         room = Room(name=ROOM, nodes=schedule.nodes, standby_gateway=schedule.standby_gateway)
         room = replace(room, slow_nodes=schedule.slow_nodes, nodes_without_microphone=schedule.nodes_without_microphone)
@@ -61,6 +62,7 @@ class Trial:
         scenario = Scenario(seed=schedule.seed, radio=radio, room_tables=(room,))
         self._fast = {*range(room.nodes)} - slow_nodes(scenario, room)  # and not gone for good
         self.world = world = World(scenario, room, self._make_station, ZigzagMicrophone)
+        world.wire.follows_the_radio = schedule.splits_cut_the_wire
         self.archive = VirtualArchive(world, scenario)
         self._damage = Damage(world, self.archive.memory, ROOM, range(room.nodes_without_microphone, room.nodes))
         self.promises = Promises(self._damage)
@@ -92,7 +94,7 @@ class Trial:
             self._sound_ends_s = STARTED_AT + world.now_s + 0.1
             for machine in self._machines.values():
                 machine.close(self._sound_ends_s)
-            self._wait_for_closing()
+            self._wait("closing", self._closing_s, lambda: self._is_finished() and not promises.is_behind(math.inf))
         if not promises.broken:
             living = [server for server in self.archive.memory.servers if server.answers]
             settle(promises, [event for page in self.archive.memory.read_back(ROOM) for event in page.events], living)
@@ -119,20 +121,6 @@ class Trial:
         self._wait("saving", until_s - world.now_s, lambda: promises.saved_until > STARTED_AT + calm_from_s)
         behind_at = STARTED_AT - _BEHIND_S
         self._wait("catching up", until_s - world.now_s, lambda: not promises.is_behind(behind_at + world.now_s))
-
-    def _wait_for_closing(self) -> None:
-        """A past whose stream had yet to begin has the time that `_wait_for_saving` allows, while its frames come."""
-
-        def is_closed() -> bool:
-            return self._is_finished() and not promises.is_behind(math.inf)
-
-        def is_fetching() -> bool:
-            return any(it[-1].emitted_at > STARTED_AT + world.now_s - _BEHIND_S for it in promises.heard.values() if it)
-
-        world, promises = self.world, self.promises
-        until_s = world.now_s + CLOSING_S - 2 * STEP_S
-        self._wait("closing", CLOSING_S, lambda: is_closed() or (world.now_s > until_s and is_fetching()))
-        self._wait("catching up", self._damage.calm_from_s + RECOVERY_S + self._longest_s - world.now_s, is_closed)
 
     def _hear(self, event: Event) -> None:
         self.world.faults.observer.see_event(event)
@@ -184,6 +172,9 @@ class Trial:
                     self._damage.gateway_faults += self._freezes.values()
                     self._freezes.clear()
                 self._note(f"gateway {station} leads")
+            case Note("twin", fields):
+                self.promises.counts.update(takeovers_by_a_twin=1)
+                self._note(f"it was the twin, and the leader was {fields['cause']}")
             case Note("clock", fields) if station >= GATEWAY_ID:
                 self._damage.see_clock(cast(float, fields["room_s"]) - cast(float, fields["local_s"]))
             case Append() if station < GATEWAY_ID:
@@ -301,7 +292,7 @@ class Trial:
 
 
 def play(schedule: Schedule) -> Verdict:
-    """A room with a standby is played again without the proxy's word, which may not reach it."""
+    """A room with a standby is played again without the proxy's word, which may not reach it. It then has no twin."""
     verdict = Trial(schedule).run()
     if verdict.broken or not schedule.standby_gateway:
         return verdict

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from micmesh.client.live import Client
 from micmesh.common import InputError
-from micmesh.lab.emulation.faults import OLD_DISK_S, InjectedFault, fault_schedule
+from micmesh.lab.emulation.faults import OLD_DISK_S, InjectedFault, fault_schedule, is_room
 from micmesh.lab.realtime.peers import Peers
 from micmesh.lab.realtime.programs import Site
 from micmesh.lab.realtime.stages import ProcessStage
@@ -41,14 +41,14 @@ class FaultInjector:
         self._stages = {stage.room: stage for stage in stages}
         self._peers = peers
         self._on_strike = on_strike
-        self._plans_read = Counter[Path]()  # bytes
+        self._logs_read = Counter[Path]()  # bytes
         self._group = asyncio.TaskGroup()
         self._tasks: set[asyncio.Task[None]] = set()
 
     @asynccontextmanager
     async def injecting(self) -> AsyncIterator[None]:
         placement = self._site.placement
-        urls = {room: placement.gateway_urls(room) for room in self._stages if room is not None}
+        urls = {room: placement.gateway_urls(room) for room in self._stages if is_room(room)}
         async with aiohttp.ClientSession() as session, self._group:
             self._gateways = Gateways(urls, placement.token, session)
             self._spawn(self._gateways.follow_the_leaders())
@@ -102,9 +102,13 @@ class FaultInjector:
             self._strike(stage, fault)
 
     def _strike(self, stage: ProcessStage, fault: Fault) -> InjectedFault:
-        if stage.room is not None:
-            self._read_plans(stage, stage.room)
-            stage.faults.observer.gateway = GATEWAY_ID + self._gateways.leader(stage.room)
+        if is_room(stage.room):
+            observer = stage.faults.observer
+            for entry in self._new_entries("plans", stage.room):
+                observer.see_plan(entry["node"], entry)
+            for entry in self._new_entries("clocks", stage.room) if fault.target == "time_master" else ():
+                observer.see_clock(entry["node"], entry)
+            observer.gateway = GATEWAY_ID + self._gateways.leader(stage.room)
         injected = stage.faults.aim(fault, self._site.time.now_s())
         landing_s = self._carry_out(injected) - injected.at_s
         landed = replace(injected, landing_s=landing_s, exiting_s=self._site.time.now_s() - injected.at_s)
@@ -156,18 +160,18 @@ class FaultInjector:
         await self.sleep_until(strikes_at_s + _COPY_KEPT_S)
         await asyncio.to_thread(stage.discard, copy)
 
-    def _read_plans(self, stage: ProcessStage, room: str) -> None:
+    def _new_entries(self, name: str, room: str) -> list[dict[str, Any]]:
+        """Returns what one of a room's logs has gained since the last call, in order of time."""
         entries = []
-        for path in ungathered(self._site.job.folder, "plans", room):
+        for path in ungathered(self._site.job.folder, name, room):
             with path.open("rb") as log:
-                log.seek(self._plans_read[path])
+                log.seek(self._logs_read[path])
                 whole_lines, _, _ = log.read().rpartition(b"\n")
-            self._plans_read[path] += len(whole_lines)
+            self._logs_read[path] += len(whole_lines)
             for line in whole_lines.splitlines():
                 with suppress(msgspec.DecodeError):
                     entries.append(msgspec.json.decode(line))
-        for entry in sorted(entries, key=itemgetter("at")):
-            stage.faults.observer.see_plan(entry["node"], entry)
+        return sorted(entries, key=itemgetter("at"))
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
         task = self._group.create_task(work)

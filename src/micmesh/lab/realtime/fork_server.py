@@ -10,6 +10,7 @@ import os
 import pickle
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import traceback
@@ -23,6 +24,8 @@ from micmesh.orphans import die_with_parent
 _ONE_THREAD = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 # Or glibc hands a head's working arrays back to the kernel after every frame, and faults them in again for the next.
 _KEEP_THE_HEAP = {"MALLOC_MMAP_THRESHOLD_": str(4 << 20), "MALLOC_TRIM_THRESHOLD_": str(32 << 20)}
+_GO = signal.SIGUSR1
+_SIZE, _MOST_PROGRAM_BYTES = struct.Struct("Q"), 1 << 30  # the file is sparse
 
 
 class Exit(NamedTuple):
@@ -43,6 +46,10 @@ class ForkServer:
                 command, stdin=subprocess.DEVNULL, pass_fds=[theirs.fileno()], env=environment
             )
         self._connection = Connection(ours.detach())
+
+    def fork_ahead(self, count: int) -> None:
+        """Forks go one by one, and take far longer on some machines. These wait for their programs from `start`."""
+        self._ask("fork_ahead", count)
 
     def start(self, program: Callable[[], object], log: Path) -> int:
         return int(self._ask("start", pickle.dumps(program), log))
@@ -68,6 +75,8 @@ class _Parent:
     def __init__(self, connection: Connection) -> None:
         self._connection = connection
         self._children: set[int] = set()
+        self._waiting: dict[int, int] = {}  # children that have no program yet, and where in `_programs` it will be
+        self._programs = os.memfd_create("programs")
 
     def serve(self) -> None:
         try:
@@ -82,7 +91,32 @@ class _Parent:
             for pid in self._children:
                 os.waitpid(pid, 0)
 
+    def fork_ahead(self, count: int) -> None:
+        parent = os.getpid()
+        signal.pthread_sigmask(signal.SIG_BLOCK, [_GO])
+        for _ in range(count):
+            offset = len(self._children) * _MOST_PROGRAM_BYTES
+            if (pid := os.fork()) == 0:
+                self._connection.close()
+                _live(parent, *self._await_a_program(parent, offset))
+            self._children.add(pid)
+            self._waiting[pid] = offset
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [_GO])
+
+    def _await_a_program(self, parent: int, offset: int) -> tuple[bytes, Path]:
+        die_with_parent(parent)
+        signal.sigwait([_GO])
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [_GO])
+        (size,) = _SIZE.unpack(os.pread(self._programs, _SIZE.size, offset))
+        program, log = pickle.loads(os.pread(self._programs, size, offset + _SIZE.size))
+        return program, log
+
     def start(self, program: bytes, log: Path) -> int:
+        if self._waiting:
+            (pid, offset), message = self._waiting.popitem(), pickle.dumps((program, log))
+            os.pwrite(self._programs, _SIZE.pack(len(message)) + message, offset)
+            os.kill(pid, _GO)
+            return pid
         parent = os.getpid()
         if (pid := os.fork()) == 0:
             self._connection.close()

@@ -13,7 +13,7 @@ from micmesh.lab.emulation.faults import InjectedFault
 from micmesh.lab.realtime.labtime import LabTime
 from micmesh.lab.realtime.placement import Placement
 
-_PATIENCE = aiohttp.ClientTimeout(total=2)
+_PATIENCE_S = 2.0
 _ASK_AGAIN_S = 0.2
 _TIME_PROBES = 16
 _LARGEST_SLEW_S = 0.0005
@@ -79,7 +79,7 @@ class Peers:
     async def _get(self, machine: int, path: str, kind: type[_Answer]) -> _Answer | None:
         url = f"{self._placement.lab_url(machine)}/v1/lab/{path}"
         try:
-            async with self._session.get(url, timeout=_PATIENCE) as response:
+            async with asyncio.timeout(_PATIENCE_S), self._session.get(url) as response:
                 if response.status == 401:
                     raise InputError(f"machine {machine} has another MICMESH_TOKEN than this one")
                 return msgspec.json.decode(await response.read(), type=kind)

@@ -58,8 +58,8 @@ class Placement:
         return [room for room, hosts in self.hosts.items() if self.me in hosts]
 
     def home(self, room: str | None) -> int:
-        """The machine with a room's relay, which also aims its faults. Machine 0 aims the archive's."""
-        return 0 if room is None else self.hosts[room][0]
+        """The machine with a room's relay, which also aims its faults. Machine 0 aims those of no room."""
+        return self.hosts.get(room or "", (0,))[0]
 
     def gateways_of(self, room: str) -> tuple[int, ...]:
         """The machines of a room's gateway and of its standby: by default its home, and the one after that."""

@@ -3,8 +3,8 @@
 import asyncio
 import json
 import secrets
+import signal
 import sys
-from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
@@ -16,8 +16,8 @@ from micmesh.lab.emulation.equipment import CLOSING_S
 from micmesh.lab.emulation.faults import WATCHDOG_S, InjectedFault
 from micmesh.lab.realtime.fault_injector import FaultInjector
 from micmesh.lab.realtime.peers import Peers
-from micmesh.lab.realtime.programs import Site, run_proxy, run_recorder
-from micmesh.lab.realtime.stages import ArchiveStage, ProcessStage, RoomStage
+from micmesh.lab.realtime.programs import Site, run_recorder
+from micmesh.lab.realtime.stages import ArchiveStage, ProcessStage, ProxyStage, RoomStage
 from micmesh.lab.realtime.supervisor import Role, Supervisor
 from micmesh.lab.runs.run_folder import Crash, Manifest, gather_logs
 
@@ -44,21 +44,22 @@ class Session:
         secret = (placement.token or "").encode() if len(placement.machines) > 1 else secrets.token_bytes()
         rooms = [room for room in site.job.scenario.rooms if room.name in placement.rooms_here]
         self._rooms = [RoomStage(supervisor, site, room, secret) for room in rooms]
-        self._stages: list[ProcessStage] = [archive, *self._rooms]
+        has_rejoined = len(manifest.machines.get(str(placement.me), {}).get("joined_at", ())) > 1
+        self._proxies = ProxyStage(supervisor, site, has_rejoined)
+        self._stages: list[ProcessStage] = [archive, self._proxies, *self._rooms]
         self.injector = FaultInjector(site, self._stages, peers, self._record_strike)
 
     def boot(self) -> None:
+        """What all rooms share starts first, while the machine is still idle."""
+        for proxy in self._proxies.roles:
+            self._proxies.start(proxy)
+        if self._site.placement.me == 0:
+            self._supervisor.start(Role("recorder"), lambda: partial(run_recorder, self._site))
         for room in self._rooms:
             room.tend_relay()
             room.start_bridge()
             for station in room.roles:
                 room.start(station)
-        placement = self._site.placement
-        has_rejoined = len(self._manifest.machines.get(str(placement.me), {}).get("joined_at", ())) > 1
-        for number in (number for number, host in enumerate(placement.proxy_hosts) if host == placement.me):
-            self._start_proxy(number, is_first_start=not has_rejoined)
-        if placement.me == 0:
-            self._supervisor.start(Role("recorder"), lambda: partial(run_recorder, self._site))
 
     async def run(self) -> bool:
         """Returns when the recording is over, and says whether it is whole."""
@@ -123,7 +124,9 @@ class Session:
                 await asyncio.sleep(_TEND_EVERY_S)
 
     def _exited(self, role: Role, code: int) -> None:
-        if code != 0:
+        places = [(stage.faults, victim) for stage in self._stages for victim in stage.victims_in(role)]
+        was_told_to = code == -signal.SIGTERM and any(faults.is_down(victim) for faults, victim in places)
+        if code != 0 and not was_told_to:
             log, last_lines = self._supervisor.log_of(role), self._supervisor.last_lines(role, code)
             crash = Crash(self._site.time.lab.unix_s(), str(role), log, last_lines)
             if all(earlier.log != crash.log for earlier in self._manifest.crashes):
@@ -132,21 +135,8 @@ class Session:
         if role.kind == "recorder":
             self._recording_failed = code != 0
             self._recording_ended.set()
-        elif (restart := self._restarter(role)) is not None:
-            self.injector.later(WATCHDOG_S, restart)
-
-    def _restarter(self, role: Role) -> Callable[[], None] | None:
-        for stage in self._stages:
-            for victim in (victim for victim, its_role in stage.roles.items() if its_role == role):
-                return partial(stage.faults.revive, victim)
-        return partial(self._start_proxy, role.number or 0) if role.kind == "door" else None
-
-    def _start_proxy(self, number: int, *, is_first_start: bool = False) -> None:
-        """Only one opens the meetings, and not once it may have lost its folder: a room may have been muted since."""
-        opens = number == 0 and (is_first_start or self._site.time.now_s() < 0)
-        self._supervisor.start(
-            Role("door", number=number or None), lambda: partial(run_proxy, self._site, number, opens)
-        )
+        for faults, victim in places:
+            self.injector.later(WATCHDOG_S, partial(faults.revive, victim))
 
     def _record_strike(self, injected: InjectedFault) -> None:
         self._manifest.faults.append(injected.record(self._site.time.started_at))

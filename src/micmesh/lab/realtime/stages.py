@@ -1,4 +1,4 @@
-"""Where faults meet processes: a room's stations and the archive's servers, as far as they are on this machine."""
+"""Where faults meet processes: a room's stations, the archive's servers and the proxies that are on this machine."""
 
 import hmac
 import os
@@ -12,11 +12,10 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from micmesh.archive.servers import server_command
 from micmesh.lab.emulation.channel import Conditions
-from micmesh.lab.emulation.faults import ARCHIVE_SERVERS, OLD_DISK_S, ActiveFaults, DiskFate
+from micmesh.lab.emulation.faults import ARCHIVE_SERVERS, OLD_DISK_S, PROXIES, ActiveFaults, DiskFate
 from micmesh.lab.realtime.placement import Placement
-from micmesh.lab.realtime.programs import RoomPrograms, Site, run_command
+from micmesh.lab.realtime.programs import RoomPrograms, Site, run_command, run_proxy
 from micmesh.lab.realtime.supervisor import Role, Supervisor
 from micmesh.lab.realtime.wire import Imposed, Port, RelayContact
 from micmesh.lab.scenario import Room, Scenario
@@ -27,20 +26,32 @@ class ProcessStage(ABC):
     """Victims that are on other machines are those machines' to strike, and are passed over here."""
 
     def __init__(
-        self, supervisor: Supervisor, scenario: Scenario, room: Room | None, roles: dict[int, Role], disks: Path
+        self,
+        supervisor: Supervisor,
+        scenario: Scenario,
+        room: str | None,
+        size: int,
+        roles: dict[int, Role],
+        disks: Path,
     ) -> None:
-        self.room = room.name if room else None
+        self.room = room
         self.roles = roles
-        self.faults = ActiveFaults(
-            scenario.seed, self.room, room.nodes if room else ARCHIVE_SERVERS, scenario.radio_in(room), self
-        )
+        radio = scenario.radio_in(next((each for each in scenario.rooms if each.name == room), None))
+        self.faults = ActiveFaults(scenario.seed, room, size, radio, self)
         self._supervisor = supervisor
         self._disks = disks
         self._copies: list[Path] = []  # for the faults to come, oldest first
 
+    def victims_in(self, role: Role) -> list[int]:
+        return [victim for victim, its_role in self.roles.items() if its_role == role]
+
     def start(self, victim: int) -> None:
         if victim in self.roles:
-            self._supervisor.start(self.roles[victim], partial(self._program, victim, self._disks / str(victim)))
+            self._supervisor.start(self.roles[victim], partial(self._program, victim, self._disk_of(victim)))
+
+    def terminate(self, victim: int) -> None:
+        if victim in self.roles:
+            self._supervisor.terminate(self.roles[victim])
 
     def send_sigkill(self, victims: Sequence[int]) -> None:
         self._supervisor.send_sigkill([self.roles[victim] for victim in victims if victim in self.roles])
@@ -50,9 +61,9 @@ class ProcessStage(ABC):
             return
         self._supervisor.kill(self.roles[victim])
         if disk != "kept":
-            shutil.rmtree(self._disks / str(victim), ignore_errors=True)
+            shutil.rmtree(self._disk_of(victim), ignore_errors=True)
         if disk == "old" and self._copies:
-            _copy_live(self._copies[0] / str(victim), self._disks / str(victim))
+            _copy_live(self._copies[0] / str(victim), self._disk_of(victim))
 
     def set_paused(self, victim: int, paused: bool) -> None:
         if victim in self.roles:
@@ -69,6 +80,9 @@ class ProcessStage(ABC):
         self._copies.remove(copy)
         shutil.rmtree(copy, ignore_errors=True)
 
+    def _disk_of(self, victim: int) -> Path:
+        return self._disks / str(victim)
+
     @abstractmethod
     def impose(self, conditions: Conditions) -> None: ...
 
@@ -83,7 +97,7 @@ class RoomStage(ProcessStage):
         roles = {node: Role("node", room.name, node) for node in placement.nodes_on(placement.me, room)}
         seats = [seat for seat, host in enumerate(placement.gateways_of(room.name)) if host == placement.me]
         roles = {GATEWAY_ID + seat: Role("gateway", room.name, seat or None) for seat in seats} | roles
-        super().__init__(supervisor, site.job.scenario, room, roles, site.disks / "rooms" / room.name)
+        super().__init__(supervisor, site.job.scenario, room.name, room.nodes, roles, site.disks / "rooms" / room.name)
 
         def derived(purpose: str) -> bytes:
             return hmac.digest(secret, f"{purpose} {room.name} {site.time.started_at}".encode(), "sha256")
@@ -121,7 +135,7 @@ class ArchiveStage(ProcessStage):
     def __init__(self, supervisor: Supervisor, scenario: Scenario, placement: Placement, disks: Path) -> None:
         hosts: Sequence[int] = placement.archive_hosts
         roles = {server: Role("archive", number=server) for server, host in enumerate(hosts) if host == placement.me}
-        super().__init__(supervisor, scenario, None, roles, disks / "archive")
+        super().__init__(supervisor, scenario, None, ARCHIVE_SERVERS, roles, disks / "archive")
         self._placement, self._hot_s = placement, scenario.archive_hot_s
 
     def restore(self) -> None:
@@ -135,12 +149,33 @@ class ArchiveStage(ProcessStage):
 
     def _program(self, victim: int, disk: Path) -> Callable[[], object]:
         placement, rooms = self._placement, list(self._placement.hosts)
-        if self._hot_s is None:
-            return partial(run_command, server_command(placement.archive[victim], disk, placement.token, rooms=rooms))
         servers = ",".join(f"{it.host}:{it.port}" for it in placement.archive)
         words = [sys.executable, "-m", "micmesh", "archive-server", str(victim), "--servers", servers, "--no-tls"]
-        words += ["--rooms", ",".join(rooms), "--disk", str(disk), "--hot-hours", str(self._hot_s / 3600)]
+        words += ["--rooms", ",".join(rooms), "--disk", str(disk)]
+        if self._hot_s is not None:
+            words += ["--hot-hours", str(self._hot_s / 3600)]
         return partial(_run_with_token, words, placement.token or "")
+
+
+class ProxyStage(ProcessStage):
+    def __init__(self, supervisor: Supervisor, site: Site, has_rejoined: bool) -> None:
+        hosts, me = site.placement.proxy_hosts, site.placement.me
+        roles = {number: Role("door", number=number or None) for number, host in enumerate(hosts) if host == me}
+        super().__init__(supervisor, site.job.scenario, PROXIES, len(hosts), roles, site.job.folder)
+        self._site = site
+        self._first_has_started = has_rejoined
+
+    def impose(self, conditions: Conditions) -> None:
+        """Proxies do not use the radio."""
+
+    def _disk_of(self, victim: int) -> Path:
+        return self._disks / (f"proxy-{victim}" if victim else "proxy")
+
+    def _program(self, victim: int, disk: Path) -> Callable[[], object]:
+        """Only one opens the meetings, and not once it may have lost its folder: a room may have been muted since."""
+        opens = victim == 0 and (not self._first_has_started or self._site.time.now_s() < 0)
+        self._first_has_started |= victim == 0
+        return partial(run_proxy, self._site, victim, opens)
 
 
 def _run_with_token(words: Sequence[str], token: str) -> None:

@@ -44,6 +44,10 @@ class Supervisor:
         ending = f"was ended by signal {-code} ({signal.strsignal(-code)})" if code < 0 else f"exited with {code}"
         return "\n".join([*lines[-_LAST_LINES:], f"{role} {ending}"])
 
+    def fork_ahead(self, count: int) -> None:
+        """So that the next so many start at once."""
+        self._fork_server.fork_ahead(count)
+
     def start(self, role: Role, make_program: Callable[[], Callable[[], object]]) -> None:
         if role not in self._pids:
             self._pids[role] = self._fork_server.start(make_program(), self._folder / self.log_of(role))
@@ -54,13 +58,23 @@ class Supervisor:
             if role in self._pids:
                 os.kill(self._pids[role], signal.SIGKILL)
 
+    def terminate(self, role: Role) -> None:
+        if role in self._pids:
+            os.kill(self._pids[role], signal.SIGTERM)
+
     def kill(self, role: Role) -> None:
         if role in self._pids:
             self._cpu_s[role] += self._fork_server.kill(self._pids.pop(role)).cpu_s
 
     def set_paused(self, role: Role, paused: bool) -> None:
-        if role in self._pids:
-            os.kill(self._pids[role], signal.SIGSTOP if paused else signal.SIGCONT)
+        """A proxy's children stop with it, or its copier would go on serving."""
+        if role not in self._pids:
+            return
+        which = signal.SIGSTOP if paused else signal.SIGCONT
+        os.kill(self._pids[role], which)
+        for child in psutil.Process(self._pids[role]).children() if role.kind == "door" else ():
+            with suppress(psutil.NoSuchProcess):
+                child.send_signal(which)
 
     def dismiss(self, *kinds: str) -> None:
         roles = [role for role in self._pids if role.kind in kinds]

@@ -16,6 +16,7 @@ from micmesh.lab.rooms.disturbances import Disturbances, amplitude
 from micmesh.lab.rooms.responses import Responses, speech_gains
 from micmesh.lab.rooms.spec import RoomSpec
 from micmesh.lab.rooms.staging import SPEECH_RMS
+from micmesh.lab.rooms.suppression import suppressed
 from micmesh.lab.scene.propagation import CHUNK, Spectra, chunk_of, summed, transform
 from micmesh.lab.scene.truth import Truth
 from micmesh.lab.scene.voices import Voices, across_sites, fixed_file
@@ -29,6 +30,7 @@ _VENT_SPECTRUM = signal.butter(1, (80, 500), "bandpass", fs=RATE_HZ, output="sos
 _LEVEL_TURNS = 3  # a talker's level at its nearest nodes is measured on this many turns
 _LEVEL_NODES = 2
 _SELF_NOISE_DB_SPL = (24, 36)  # at `mic_spread = 1`
+_SUPPRESSION_DB = (10, 25)
 
 # Faults, relative to a talker at its best microphone. A dead microphone has a gain of 0.
 _CLIPS_AT = 0.7
@@ -110,14 +112,27 @@ class Noise:
         hiss *= math.hypot(noise * math.sqrt(1 - _VENT_SHARE), speech * self_noise) + speech * _HISS_WHEN_NOISY * (
             "noisy" in faults
         )
-        recorded = voices + gain * (noise * math.sqrt(_VENT_SHARE) * vents + hiss)
+        if spread_db := self._truth.room.floor_spread_db:
+            hiss *= 10 ** (self._spec.random("floor", node).uniform(0, spread_db) / 20)
+        steady = gain * (noise * math.sqrt(_VENT_SHARE) * vents + hiss)
+        recorded = voices + steady
         for other in self._others:
             recorded += gain * speech * other.heard(node, mic)
         if "hum" in faults:
             recorded += gain * speech * _HUM * self._hum(node)
         if "clipping" in faults:
             recorded = recorded.clip(-gain * speech * _CLIPS_AT, gain * speech * _CLIPS_AT)
+        if depth_db := self._suppression_db(node):
+            recorded = suppressed(recorded, steady, depth_db)
         return np.asarray(recorded, np.float32)
+
+    def _suppression_db(self, node: int) -> float:
+        """Returns by how much the node turns its noise down, which is 0 unless it is one of the `suppressors`."""
+        room, random = self._truth.room, self._spec.random("suppressors")
+        if not room.suppressors:
+            return 0.0
+        ranks, depths_db = random.permutation(room.nodes), random.uniform(*_SUPPRESSION_DB, room.nodes)
+        return float(depths_db[node]) if ranks[node] < round(room.suppressors * room.nodes) else 0.0
 
     def _vents_at(self, mic: int, chunk: int, site: int) -> Samples:
         return chunk_of(summed(self._vents[chunk], self._vent_responses(site, mic)), self._taps)

@@ -72,8 +72,7 @@ class Job:
     clear: bool = False  # a second client records the clear signal
 
     def settings_in(self, room: Room) -> NodeSettings:
-        """A bridge leaves no late cards to survey."""
-        return replace(self.settings, card_delay_ms=0) if room.has_phones else self.settings
+        return replace(self.settings, is_bridged=room.has_phones)
 
     def manifest(self, started_at: float, *, virtual: bool) -> Manifest:
         scenario = msgspec.json.decode(msgspec.json.encode(self.scenario))

@@ -23,6 +23,7 @@ class VirtualClient:
         self._out_of_turn: dict[tuple[str, int], list[Event]] = {}  # rescued frames, each with its `saved`
         self._early_ends: dict[str, End] = {}
         self._ended_elsewhere: set[End] = set()
+        self._went_on_elsewhere: set[str] = set()  # streams of which it has missed frames
         self._epoch = -1
 
     def resume(self, history: Iterable[Event]) -> None:
@@ -49,6 +50,7 @@ class VirtualClient:
     def miss(self, events: Sequence[Event]) -> None:
         """What a gateway that it does not follow has published. Only those ends may come out of turn."""
         self._ended_elsewhere |= {event for event in events if isinstance(event, End)}
+        self._went_on_elsewhere |= {event.stream for event in events if isinstance(event, Frame)}
         self.resume(event for event in events if isinstance(event, Saved))  # the live API finds them in history
 
     def _tell_in_turn(self, is_rescuing: Callable[[], bool]) -> None:
@@ -64,7 +66,7 @@ class VirtualClient:
         if isinstance(event, Saved) and self.is_rescuing and term_of(event.stream) != self.term:
             self._waiting[event.stream][event.seq] = event
             return
-        if isinstance(event, End) and event in self._ended_elsewhere and self._next_seq[event.stream] <= event.seq:
+        if isinstance(event, End) and self._may_be_early(event) and self._next_seq[event.stream] <= event.seq:
             self._early_ends[event.stream] = event  # of a stream from the other side of a split, yet to be rescued
             return
         match event:
@@ -84,6 +86,9 @@ class VirtualClient:
         self._receive(event)
         if isinstance(event, Frame) and (end := self._early_ends.get(event.stream)) and end.seq == event.seq:
             self._deliver(self._early_ends.pop(event.stream))
+
+    def _may_be_early(self, end: End) -> bool:
+        return end in self._ended_elsewhere or end.stream in self._went_on_elsewhere
 
     def _lacks(self, event: Event) -> bool:
         match event:

@@ -1,5 +1,6 @@
 """A world with all that a run has: nodes, a gateway, an archive and a client. It still needs no folder."""
 
+import math
 from collections.abc import Callable
 from functools import partial
 
@@ -41,6 +42,7 @@ class VirtualRoom:
         self._receive = receive
         self._client = VirtualClient(self._hear)
         self._clear_client: VirtualClearClient | None = None
+        self._knows_of_no_erasure = False
 
     def record_clear(self, receive: Callable[[Event, float], None]) -> None:
         """Adds a client of the clear signal. Call it before the world runs."""
@@ -49,6 +51,10 @@ class VirtualRoom:
     def order_the_saved(self) -> None:
         """As the live API does. Otherwise a rescued frame's `saved` comes as soon as the gateway says it."""
         self._client.is_rescuing = lambda: bool(self.gateway and self.gateway.core.most_inherited())
+
+    def tell_of_no_erasure(self) -> None:
+        """As a real run's proxy tells each gateway at its start. Otherwise only the archive can."""
+        self._knows_of_no_erasure = True
 
     @property
     def gateway(self) -> HostedGateway | None:
@@ -66,6 +72,8 @@ class VirtualRoom:
             return self._make_node(boot)
         ledger = ledger_on(self.world.disks[boot.me], self.world)
         core = Gateway(self._name, boot.key, boot.random, boot.files, ledger, self._has_standby)
+        if self._knows_of_no_erasure:
+            core.listening.doubted_until_s = -math.inf
         if self._clear_client:
             self._clear_client.ask(core.clear)
         core.close(STARTED_AT + self._duration_s)

@@ -4,9 +4,10 @@ The gateway reads it, and fetches what no stream has carried. It also keeps the 
 at, and asks for those until they are told. So neither a lost datagram nor a dead coordinator loses any.
 """
 
+import math
 from bisect import bisect_right, insort
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from operator import attrgetter
 
 from micmesh.dsp.primitives.units import SLOT_S
@@ -42,6 +43,7 @@ class HearingLog:
         self._sketches = Counter[int]()  # by slot
         self.tracked_slot = 0  # the live tracker will look at no earlier slot
         self._wanted = range(0)  # of a second look
+        self._request = HearingsRequest(0)  # the gateway's last
         self._second_look: SecondLook | None = None
 
     @property
@@ -49,8 +51,13 @@ class HearingLog:
         """For a second look."""
         return bool(self._wanted or self._second_look)
 
+    @property
+    def is_awaited(self) -> bool:
+        """By the gateway's word, somebody waits for that look."""
+        return self._request.is_awaited
+
     def forget_voices(self) -> None:
-        if self._second_look and self._second_look.knows_voices:
+        if self._second_look and self._second_look.adopted:
             self._second_look = None
 
     def erase(self, first_slot: float, last_slot: float) -> None:
@@ -70,7 +77,7 @@ class HearingLog:
             self._blind_slot = max(self._blind_slot, window.start + REFRESH_SLOTS)
         self._sketches = Counter({it: n for it, n in self._sketches.items() if 0 < it - window.start < KEPT_SKETCHES})
         first = self._undetected.undecided_from(slot - REFRESH_SLOTS)
-        self._note(finder.news, streams, self._undetected)
+        self._note(finder.news, finder.places, streams, self._undetected)
         stop = min(self._undetected.undecided_from(slot), slot)
         if first < min(stop, self._blind_slot + WINDOW_SLOTS) and not finder.news.speech:
             self._seen -= [(first, stop)]  # it may go on from speech that only a second look will hear
@@ -81,11 +88,11 @@ class HearingLog:
         match heard.message:
             case PastSketches() as page if self._second_look:
                 self._second_look.add(heard.sender, page)
-            case HearingsRequest(from_slot, blind):
-                self._wanted = range(*blind)
-                self._tell(from_slot, self.tracked_slot)
+            case HearingsRequest() as request:
+                self._request, self._wanted = request, range(*request.blind)
+                self._tell(request.from_slot, self.tracked_slot)
                 self._tell_the_wanted()
-                self._forget_before(from_slot - KEPT_SKETCHES)
+                self._forget_before(request.settled_before_slot - KEPT_SKETCHES)
 
     def look_again(self, live: PlaceFinder, streams: Mapping[int, int | None], nodes: int, now_s: float) -> None:
         """Call it only with air and processor time to spare, or it would bring a jam back. `nodes` are those alive."""
@@ -98,23 +105,29 @@ class HearingLog:
         if not look or not look.tracked_slot <= slot <= look.tracked_slot + 2 * WINDOW_SLOTS:
             self._end_the_look()
             look = self._second_look = SecondLook(self._link, live, slot, self._own_sketch)
-        if (news := look.step(nodes - 1, now_s)) and news.slot > slot:
+        news = look.step(nodes - 1, self._request, now_s)
+        if news and news.slot > slot:
             self._seen |= [(slot, news.slot)]
-            self._soundless |= ((it, it + 1) for it in range(slot, news.slot) if it not in look.sounded)
+            self._soundless |= Moments([(slot, news.slot)]) - look.sounded
             if news.loud and news.loud.is_lone:  # nothing can show that it is no speech
                 news = news._replace(speech=[Speech(news.loud.voiced, 1.0, (news.loud.node,), None)], loud=None)
-            self._note(news, streams, look.undetected)
+            self._note(news, look.adopted, streams, look.undetected)
 
     def _end_the_look(self) -> None:
         look, self._second_look = self._second_look, None
         for hearing in look.undetected.follow(-1, (), None) if look else ():
             insort(self._hearings, hearing, key=_slot_of)
 
-    def _note(self, news: TrackNews, streams: Mapping[int, int | None], undetected: Undetected) -> None:
-        hearings = [
-            Hearing(news.slot, it.voiced, round(100 * it.chance), it.nodes, streams.get(it.track or 0) or 0)
-            for it in news.speech
-        ]
+    def _note(
+        self, news: TrackNews, tracks: Container[int], streams: Mapping[int, int | None], undetected: Undetected
+    ) -> None:
+        """`tracks` are those that the live tracker knows by the same serials."""
+        hearings = []
+        for speech in news.speech:
+            track = speech.track if speech.track and speech.track in tracks else 0
+            percent, stream = round(100 * speech.chance), streams.get(track) or 0
+            share_percent = round(100 * speech.share)
+            hearings.append(Hearing(news.slot, speech.voiced, percent, speech.nodes, stream, track, share_percent))
         for hearing in (*hearings, *undetected.follow(news.slot, hearings, news.loud)):
             insort(self._hearings, hearing, key=_slot_of)
 
@@ -143,7 +156,5 @@ class HearingLog:
 
     def _forget_before(self, slot: int) -> None:
         del self._hearings[: bisect_right(self._hearings, slot, key=_slot_of)]
-        if self._seen and self._seen.spans[0][1] < slot:
-            del self._seen.spans[0]
-        if self._soundless and self._soundless.spans[0][1] < slot:
-            del self._soundless.spans[0]
+        self._seen -= [(-math.inf, slot)]
+        self._soundless -= [(-math.inf, slot)]

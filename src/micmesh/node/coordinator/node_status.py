@@ -10,13 +10,12 @@ _NODES_A_DATAGRAM = 80
 
 
 def node_status_reports(members: Membership, tracker: PlaceFinder, now_s: float) -> list[NodeStatusReport]:
-    alive, places = members.alive(now_s), tracker.layout()
+    alive, places, faults = members.alive(now_s), tracker.layout(), tracker.faults
     scale = 100 / max([math.ulp(1), *(abs(along) for place in places.values() for along in place)])
     health = []
     for node, report in sorted(members.reports.items()):
         x, y = (round(scale * along) for along in places.get(node, (0, 0)))
-        is_faulty, is_desk = node in tracker.faulty, node == tracker.desk
-        health.append(NodeHealth(node, node in alive, is_faulty, report.drift_ppm, x, y, is_desk))
+        health.append(NodeHealth(node, node in alive, faults.get(node), report.drift_ppm, x, y, node == tracker.desk))
     kbps = sum(report.sent_kbps for node, report in members.reports.items() if node in alive)
     firsts = range(0, len(health), _NODES_A_DATAGRAM)
     return [NodeStatusReport(tuple(health[first : first + _NODES_A_DATAGRAM]), kbps) for first in firsts]

@@ -2,9 +2,10 @@
 
 from dataclasses import dataclass
 
+from micmesh.protocol.head_inputs import by_need
 from micmesh.protocol.messages import group_source
 from micmesh.protocol.plan import Group, Plan
-from micmesh.protocol.send_schedule import by_rank, group_offsets_s
+from micmesh.protocol.send_schedule import group_offsets_s
 
 _NODES = 24  # 16 would cost the filter a sixth less time, and 0.7 dB
 _LIGHT_NODES = 10  # about half the cost
@@ -23,23 +24,20 @@ class Assignment:
 
 # `danse` saves CPU, and is off since it gains less. `NodeSettings.danse` has the figures, and says when to turn it on.
 # See journal/danse-between-groups.md.
-def assignment_of(me: int, plan: Plan, light: bool = False, danse: bool = False) -> Assignment:
+def assignment_of(
+    me: int, plan: Plan, light: bool = False, danse: bool = False, are_filtered: bool = False
+) -> Assignment:
     staffed = [group for group in plan.groups if group.nodes]
     emits = tuple(group for group in staffed if group.head == me)
     standby_for = tuple(group for group in staffed if me in (group.standby, plan.partner_of(group.head)))
     if not emits and not standby_for:
         return Assignment()
-    # Every talker's reference, then this node's own group, then the other groups a rank at a time.
-    references = [group.reference for group in (*emits, *standby_for, *staffed)]
-    references += [group.room_reference for group in staffed if group.has_desk]
-    references += plan.pair
-    own = [node for group in staffed if me in group.nodes for node in group.nodes]
-    own += [node for group in emits for node in group.nodes[1:2]]
-    wanted = list(dict.fromkeys([me, *references, *own, *by_rank(plan)]))
+    references = {*(group.reference for group in staffed), *(group.room_reference for group in staffed), *plan.pair}
+    wanted = by_need(plan, me, are_filtered)
     if danse:
         members = {me, *(node for group in (*emits, *standby_for) for node in group.nodes)}
         wanted = [node for node in wanted if node in members or node in references]
         wanted = [group_source(it) if it in group_offsets_s(plan).keys() - members else it for it in wanted]
     return Assignment(
-        emits, standby_for, tuple(wanted[1 : max(_LIGHT_NODES if light else _NODES, 1 + len({*references}))])
+        emits, standby_for, tuple(wanted[1 : max(_LIGHT_NODES if light else _NODES, 1 + len(references))])
     )

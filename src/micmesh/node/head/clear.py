@@ -43,6 +43,10 @@ class ClearEmitter:
         self._spoke_in: dict[int, int] = {}  # by stream: the last slot with speech
         self._sent: dict[tuple[int, int], ClearFrame] = {}  # by stream and slot
 
+    @property
+    def is_wanted(self) -> bool:
+        return self._dereverberator is not None
+
     def hear_wish(self, wish: ClearWanted, room_s: float) -> None:
         self._wish, self._wished_at_s = wish, room_s
 

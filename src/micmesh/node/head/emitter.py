@@ -1,29 +1,33 @@
 """The end of a head's work: each estimate is judged by its stream's guard, and sent as a frame if that is safe."""
 
-from collections.abc import Set
+from collections.abc import Mapping, Set
 from dataclasses import replace
 from typing import NamedTuple
 
 from micmesh.dsp import codec
 from micmesh.dsp.guard import PLAIN_STEP_PER_FLOOR, Guard
 from micmesh.dsp.guard.decision import GuardDecision, fragile_ends, is_faint
+from micmesh.dsp.guard.judge import Judge, Verdict
+from micmesh.dsp.guard.view import Place, View, view_of
+from micmesh.dsp.identity.guesses import Guesses
 from micmesh.dsp.mwf.estimate import UNJUDGED, Estimate
+from micmesh.dsp.mwf.network import PASSTHROUGH, SILENCE
 from micmesh.dsp.mwf.separator import Separator
 from micmesh.node.head.assignment import Assignment
-from micmesh.node.head.doubts import MAYBE_SPEAKING, Doubts
 from micmesh.node.head.jitter_buffer import JitterBuffer
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages import (
     DeadReference,
     DetailRequest,
+    EndRequest,
     Frame,
     FrameRequest,
+    GuessReport,
     Message,
     Ready,
     Signal,
     Topic,
-    Unsure,
     inbox_topic,
 )
 from micmesh.protocol.plan import Group, Plan
@@ -32,6 +36,7 @@ from micmesh.protocol.rate_control import BITRATE_PROFILES
 from micmesh.protocol.send_schedule import by_rank
 from micmesh.protocol.timesync.timekeeper import Timekeeper
 
+_MAYBE_SPEAKING = 0.1
 _READY_EVERY_SLOTS = 16
 _DETAIL_EVERY_SLOTS = 10  # a request holds for over twice as long
 _FEW_REMOTE_REFERENCES = 2  # the air allows so many to send finely all the time, and so be ready for a turn's start
@@ -70,7 +75,10 @@ class Emitter:
         self._separator = separator
         self._floor = floor  # of this node's microphone, since it booted
         self._assignment = Assignment()
-        self._doubts = Doubts(plans, separator)
+        self._judge = Judge(settings.caution)
+        self._guesses = Guesses()
+        self._holders: Set[int] = frozenset()
+        self.view: View | None = None  # of the last frame
         self._guards: dict[int, Guard] = {}
         self._moves: dict[int, int] = {}
         self._asked_slots: dict[int, int] = {}  # when each reference was last asked for detail
@@ -82,21 +90,24 @@ class Emitter:
 
     def arrange(self, plan: Plan, assignment: Assignment) -> None:
         """A guard lasts as long as its track is among the assignment, and stays put."""
-        streams = {group.track: group.stream for group in self._assignment.groups}
         self._assignment, self._wanted_slots = assignment, {}
         if assignment.groups:
             self._forget_the_moved(plan)
-        tracks = [group.track for group in assignment.groups]
-        caution, silent_rests = self._settings.caution, self._settings.silent_rests
-        self._guards = {track: self._guards.get(track) or Guard(caution, silent_rests) for track in tracks}
-        for group in assignment.groups:
-            if streams.get(group.track, group.stream) != group.stream:
-                self._guards[group.track].begin_a_stream()
+        self._guards = {group.track: self._guards.get(group.track) or Guard() for group in assignment.groups}
+
+    @property
+    def node(self) -> int:
+        return self._link.me
+
+    def hear(self, report: GuessReport, sender: int) -> None:
+        """While a split heals, the other side's coordinator is heard too, and knows other streams."""
+        guesses, plan = Guesses(report.streams, report.tracks, report.table), self._plans.newest
+        if plan and sender == plan.coordinator and guesses.is_whole:
+            self._guesses = guesses
 
     def note_loudspeakers(self, holders: Set[int]) -> None:
         """`holders` are the tracks whose talkers speak through loudspeakers."""
-        for track, guard in self._guards.items():
-            guard.note_loudspeakers(bool(holders - {track}))
+        self._holders = holders
 
     def deliver(self, plan: Plan, slot: int, estimates: dict[int, Estimate], on_probation: bool) -> None:
         """A standby head's guard judges too, so that it knows the talker by the time that it matters."""
@@ -105,22 +116,25 @@ class Emitter:
         are_few = len(remote) <= _FEW_REMOTE_REFERENCES or (bool(plan.pair) and speaking <= _FEW_SPEAKING)
         partner = plan.partner_of(self._link.me)
         is_alone = partner is not None and self._has_fallen_silent(partner, plan, slot)
-        self._doubts.count_a_slot()
+        self.view = self._view(plan, slot, estimates)
+        verdicts = self._judge.judge(self.view)
         for group in self._assignment.groups:
             estimate, emits = estimates[group.track], group.head == self._link.me
+            verdict = verdicts.get(group.track, Verdict(SILENCE))
             if plan.inseparable and not group.is_candidate:  # the stream is everybody's
                 active = max(self._separator.speaking_chance(it.track) for it in plan.groups if it.nodes)
-                estimate = replace(estimate, outlook=None, active=active)
-            guard, doubt = self._guards[group.track], self._doubts.of(group)
-            guard.note_rivals(self._separator.rivals_chance(group.track) > 0.5)
-            decision = self._decide(group, slot, estimate, doubt.may_be_elsewhere)
-            if doubt.passes_the_gate and not (decision and decision.is_silent):
+                estimate, verdict = replace(estimate, outlook=None, active=active), Verdict(PASSTHROUGH)
+            guard = self._guards[group.track]
+            decision = self._decide(group, slot, estimate, verdict)
+            if verdict.option == PASSTHROUGH and verdict.silent_risk > 0.5:
+                # Its person probably speaks elsewhere. That opens the gate, but is too little to erase a moment by.
                 estimate = replace(estimate, active=max(estimate.active, UNJUDGED))
             is_published = not (on_probation or group.is_candidate)
-            if emits and is_published and guard.is_unsure:
-                self.reports.append(Unsure(group.track, group.stream, guard.is_mixed))
             if emits and is_published and self._has_heard_the_room(group, estimates[group.track]):
                 self.judged.append((group.stream, slot, round(100 * estimate.active)))
+                speaking_chance = verdict.turn if group.is_waiting else estimates[group.track].active
+                if verdict.is_spent and speaking_chance < UNJUDGED:
+                    self.reports.append(EndRequest(group.track, group.stream, verdict.is_mixed))
             if decision is None:  # the gateway will send a degraded frame
                 continue
             emits |= partner is not None and (is_alone or self._wanted_slots.get(group.stream) == slot)
@@ -132,7 +146,7 @@ class Emitter:
             is_learning = group.standby == self._link.me
             if is_learning and slot % _READY_EVERY_SLOTS == 0 and self._separator.is_mature(group.track):
                 self._link.send(inbox_topic(plan.coordinator), Ready(group.stream))
-            if emits and group.reference != self._link.me and (are_few or estimate.active > MAYBE_SPEAKING):
+            if emits and group.reference != self._link.me and (are_few or estimate.active > _MAYBE_SPEAKING):
                 self._ask_for_detail(group.reference, slot)
 
     def sent(self, slot: int) -> dict[int, bytes]:
@@ -158,6 +172,21 @@ class Emitter:
         # With DANSE, other heads depend on this one's members even while its own talker is silent.
         self._jitter_buffer.note_speech(self._settings.danse or has_speech)
 
+    def _view(self, plan: Plan, slot: int, estimates: Mapping[int, Estimate]) -> View:
+        """Returns what the guard may rely on, of every place in the plan."""
+        places = []
+        for group in plan.groups:
+            stream = None if group.is_candidate else group.stream
+            is_holder, age = group.track in self._holders, max(slot - group.born_slot, 0)
+            if group.nodes:
+                places.append(Place(group.track, stream, group.moves, group.waits_at, is_holder, group.has_desk, age))
+        reliable = {}
+        for group in self._assignment.groups:
+            estimate = estimates[group.track]
+            is_unreliable = estimate.reference is None or self._is_too_thin(group, estimate)
+            reliable[group.track] = replace(estimate, outlook=None) if is_unreliable else estimate
+        return view_of(places, self._guesses, reliable, self._separator)
+
     def _has_fallen_silent(self, partner: int, plan: Plan, slot: int) -> bool:
         """It may have died, and the plan that says so takes half a second."""
         if partner in plan.outside_heads:
@@ -170,19 +199,19 @@ class Emitter:
             self._emitted[judged.group.stream, judged.slot] = frame = self._frame(judged)
             self._link.send(Topic.FRAMES, frame)
 
-    def _decide(self, group: Group, slot: int, estimate: Estimate, elsewhere: bool) -> GuardDecision | None:
+    def _decide(self, group: Group, slot: int, estimate: Estimate, verdict: Verdict) -> GuardDecision | None:
         guard = self._guards[group.track]
         if estimate.reference is None:
-            return GuardDecision(None) if guard.may_mute(estimate, elsewhere) else None
+            return GuardDecision(None) if verdict.option == SILENCE else None
         if guard.lacks_its_reference(estimate) and group.head == self._link.me and not group.has_desk:
             self.reports.append(DeadReference(group.reference))
         if guard.lacks_its_reference(estimate) and (living := self._substitutes(group, slot)):
-            return guard.substitute(estimate, living[0], elsewhere)
+            return guard.substitute(verdict, living[0])
         if self._is_too_thin(group, estimate):
             estimate = replace(estimate, outlook=None)
         clearer = (node for node in group.nodes if (node, 0) in estimate.clearer)
         members = [node for node in clearer if self._jitter_buffer.fallback(node, slot)]
-        return guard.decide(estimate, elsewhere, members)
+        return guard.decide(estimate, verdict, members)
 
     def _substitutes(self, group: Group, slot: int) -> list[int]:
         """The members whose own signals it has for that frame, best first."""
@@ -261,5 +290,6 @@ class Emitter:
         used = {group.reference, *(node for node, _ in estimate.channels if decision.filtered)}
         nodes = tuple(node for node in group.nodes if node in used)
         borrowed = tuple(sorted(used - {*nodes}))
-        hints = *fragile_ends(decision), self._is_coarse(group, slot, decision, guard, coded), active_percent
+        is_degraded = decision.is_degraded or self._is_coarse(group, slot, decision, guard, coded)
+        hints = *fragile_ends(decision), is_degraded, active_percent
         return Frame(group.stream, slot, plan.epoch, group.reference, nodes, borrowed, coded, *hints)

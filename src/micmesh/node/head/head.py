@@ -20,12 +20,14 @@ from micmesh.node.head.jitter_buffer import JitterBuffer, channel_of
 from micmesh.node.head.overload import OverloadDetector
 from micmesh.node.head.voice_reporter import VoiceReporter
 from micmesh.node.head.waiting import WaitingStreams
+from micmesh.node.head.weight_reporter import WeightReporter
 from micmesh.node.settings import NodeSettings
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import (
     ClearWanted,
     FrameRequest,
     GroupSignalsRequest,
+    GuessReport,
     Message,
     Overloaded,
     Topic,
@@ -62,7 +64,7 @@ class Head:
         self._time = time
         self._snapshots = snapshots
         self._jitter_buffer = JitterBuffer(link)
-        self._danse = settings.danse
+        self._danse, self._are_filtered = settings.danse, settings.reports_weights
         self._separator = Separator(Network(trained_weights(self._danse)))
         self._fuser = GroupFuser(link, plans, self._jitter_buffer, self._separator)
         self._feed = DeskFeed(self._separator)
@@ -70,6 +72,7 @@ class Head:
         self._emitter = Emitter(link, plans, time, settings, self._jitter_buffer, self._separator, floor)
         self._clear = ClearEmitter(link, self._separator)
         self._voices = VoiceReporter()
+        self._weights = WeightReporter(self._separator, settings.reports_weights)
         self._own: dict[int, Samples] = {}
         self._plan: Plan | None = None
         self._assignment = Assignment()
@@ -95,6 +98,8 @@ class Head:
             self._emitter.cover(wanted)
         elif isinstance(wanted, GroupSignalsRequest):
             self._fuser.send_again(wanted.slots, self._time.room_s(heard.at_s))
+        elif isinstance(wanted, GuessReport):
+            self._emitter.hear(wanted, heard.sender)
         elif isinstance(wanted, ClearWanted):
             self._clear.hear_wish(wanted, self._time.room_s(heard.at_s))
         else:
@@ -120,6 +125,7 @@ class Head:
             self._began_s, self._due_s = room_s, (slot + 1) * SLOT_S + HEAD_DUE_S
             return now_s  # the frames go out before the filter learns from them
         if not self.overload.is_resting(room_s):
+            self._weights.measure()
             self._separator.learn()
             self._clear.learn()
             self._fuser.learn()
@@ -127,9 +133,12 @@ class Head:
         return now_s if self._voices.work() else math.inf
 
     def take_voice_reports(self) -> list[Message]:
-        """For the coordinator: how its talkers sound, which streams are to end, and which references have died."""
+        """For the coordinator: how its talkers sound, which streams are to end, and which references have died.
+
+        And for the members: the filters' weights.
+        """
         others, self._emitter.reports = self._emitter.reports, []
-        return [*self._voices.take(), *others]
+        return [*self._voices.take(), *others, *self._weights.take(self._clear.is_wanted)]
 
     def take_activity(self) -> list[tuple[int, int, int]]:
         """The stream, slot and `active_percent` of each frame that it has judged, even if it could not send it."""
@@ -142,6 +151,7 @@ class Head:
 
     def _shed(self, room_s: float) -> None:
         """Goes light if it is slow. Drops the slots that it is too late for, and all of them while it rests."""
+        self.overload.note_shortage(self._plans.starvation.is_room_starved)
         if self._due_s is not None and not self._rearranged:
             if self._plans.starvation.is_room_starved:  # it may be woken first, and still share its processor
                 self.overload.overslept()
@@ -176,7 +186,7 @@ class Head:
         newest = self._plans.newest
         if newest and newest.epoch != self._tuned_epoch:
             self.overload.set_competitors(len(newest.filterers) + len(newest.senders))
-            nodes = {*self._assignment.nodes, *assignment_of(self._link.me, newest, self._light, self._danse).nodes}
+            nodes = {*self._assignment.nodes, *self._assignment_in(newest).nodes}
             turns_s = {group_source(it): at_s for it, at_s in group_offsets_s(newest).items()}
             turns_s |= signal_offsets_s(newest)
             self._jitter_buffer.tune({node: turns_s.get(node, 0.0) for node in nodes})
@@ -237,6 +247,7 @@ class Head:
             it.reference for it in self._assignment.groups if plan.pair and estimates[it.track].active >= 0.5
         }
         self._voices.push(slot - 1, self._assignment, estimates)
+        self._weights.push(plan, self._assignment, estimates)
         if plan.from_slot < slot:
             self._emitter.deliver(plan, slot - 1, estimates, self.overload.on_probation)
             self._clear.take(slot - 1, self._assignment.emits, estimates, self._emitter.sent(slot - 1))
@@ -253,7 +264,7 @@ class Head:
 
     def _arrange(self, plan: Plan, microphones: int) -> None:
         me = self._link.me
-        self._plan, self._assignment, self._tuned_epoch = plan, assignment_of(me, plan, self._light, self._danse), -1
+        self._plan, self._assignment, self._tuned_epoch = plan, self._assignment_in(plan), -1
         self._emitter.arrange(plan, self._assignment)
         self._jitter_buffer.serves_all = me in plan.pair
         self._feed.arrange(*plan.feed)
@@ -266,8 +277,13 @@ class Head:
             self._separator.arrange([it for it in channels if it[0] != plan.feed[0]], talkers, wanted)
             self._aim()
 
+    def _assignment_in(self, plan: Plan) -> Assignment:
+        return assignment_of(self._link.me, plan, self._light, self._danse, self._are_filtered)
+
     def _aim(self) -> None:
         tracks = [group.track for group in self._plan.groups] if self._plan else []
         snapshots = {track: self._snapshots.get(track, b"") for track in tracks}
         self._separator.aim({track: paths_in(snapshot) for track, snapshot in snapshots.items()})
-        self._emitter.note_loudspeakers({track for track, snapshot in snapshots.items() if is_of_a_holder(snapshot)})
+        holders = {track for track, snapshot in snapshots.items() if is_of_a_holder(snapshot)}
+        self._emitter.note_loudspeakers(holders)
+        self._weights.has_loudspeakers = bool(holders)

@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence, Set
 
 from micmesh.dsp import codec
-from micmesh.dsp.codec.framing import pair
+from micmesh.dsp.codec.framing import pair, storable
 from micmesh.dsp.mwf.estimate import GROUP_MIC, Channel
 from micmesh.dsp.primitives.units import SLOT_S, Samples
 from micmesh.protocol.link import Heard, Link
@@ -147,7 +147,9 @@ class JitterBuffer:
         `nodes` come most needed first. There is no frame at all without the `vital` ones. The `speaking` ones among
         those are worth holding up all the other frames for.
         """
-        missing = {node: slots for node in nodes if (slots := self.missing(node, slot))}
+        came, lacked = self._signals[slot], {node for node, _ in self._lacking}
+        awaited = (node for node in nodes if node not in came or node in lacked)
+        missing = {node: slots for node in awaited if (slots := self.missing(node, slot))}
         if not missing:
             return None
         arrivals, end_s, is_talking = self._arrivals, (slot + 1) * SLOT_S, self._silent_slots < _HANGOVER_SLOTS
@@ -189,7 +191,10 @@ class JitterBuffer:
     def fallback(self, node: int, slot: int) -> bytes:
         """A node's own frame as its signals have it, coded. Empty if they make none."""
         blocks = [it.coded for it in self.signals(node, slot) if not (it.fused or it.smeared)]
-        return coded if len(blocks) == 2 and len(coded := pair(*blocks)) <= codec.MAX_BYTES else b""
+        try:
+            return storable(coded) if len(blocks) == 2 and len(coded := pair(*blocks)) <= codec.MAX_BYTES else b""
+        except ValueError:
+            return b""
 
     def take(self, slot: int, references: Collection[int] = ()) -> dict[Channel, Samples]:
         """The blocks of a slot that have come since they were last taken. A reference's counts only if it is plain."""

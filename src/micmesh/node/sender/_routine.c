@@ -116,11 +116,18 @@ static void send_signal(Routine *it, Whole slot, PyObject *block, double now_roo
     if (it->signal_sealing.owner && age_s < it->signals.oldest_s) {
         const bool is_asked = it->member._fine_slots && it->signals.may_be_fine;
         const double step = (is_asked ? tools.fine_step_per_floor : tools.step_per_floor) * floor->rms;
-        PyObject *coded = CALL(tools.encode, block, REAL(step), WHOLE(is_asked ? tools.fine_bytes : it->signals.target_bytes));
+        const BandFilter *by = &it->band_filter;
+        PyObject *target = WHOLE(is_asked ? tools.fine_bytes : it->signals.target_bytes), *filtered = Py_None;
+        if (by->owner && !it->member._fine_slots)
+            filtered = CALL(tools.encode_filtered, block, by->step_indices, by->is_narrow, by->must_match, REAL(tools.finest_share * step), target);
+        const bool is_filtered = filtered && filtered != Py_None;
+        PyObject *coded = is_filtered ? PyTuple_GET_ITEM(filtered, 0) : CALL(tools.encode, block, REAL(step), target);
         const Py_ssize_t size = coded ? PyBytes_Size(coded) : 0;
         PyObject *used = is_asked && size > 0 ? HOLD(PySequence_GetItem(tools.steps, (uint8_t)*PyBytes_AS_STRING(coded))) : NULL;
         PyObject *fine = TRUTH(used && PyFloat_AsDouble(used) <= tools.fine_slack * step && it->signals.is_steady);
-        PyObject *smeared = !is_asked && size >= tools.smeared_bytes ? CALL(tools.has_pre_echo, block, coded) : Py_False;
+        PyObject *smeared = Py_False;
+        if (is_filtered) smeared = PyTuple_GET_ITEM(filtered, 1);
+        else if (!is_asked && size >= tools.smeared_bytes) smeared = CALL(tools.has_pre_echo, block, coded);
         const double held_s = age_s - it->member.send_offset_s;
         const bool is_held = held_s > tools.punctual_s || slot == it->capture.overdue_slot || sound_late_s(it);
         const Whole held_ms = is_held ? fmin(fmax(nearbyint(1000 * held_s), 0), tools.most_held_ms) : 0;

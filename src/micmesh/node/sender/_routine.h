@@ -24,7 +24,8 @@ enum { READS, CHANGES };
     X(S, Whole, reach, READS) X(S, Whole, batch_slots, READS) X(S, Whole, most_held_ms, READS) \
     X(S, Whole, fine_bytes, READS) X(S, Whole, smeared_bytes, READS) X(S, Real, early_s, READS) \
     X(S, Real, retry_s, READS) X(S, Real, punctual_s, READS) X(S, Real, quiet_from_s, READS) \
-    X(S, Real, step_per_floor, READS) X(S, Real, fine_step_per_floor, READS) X(S, Real, fine_slack, READS)
+    X(S, Real, step_per_floor, READS) X(S, Real, fine_step_per_floor, READS) X(S, Real, fine_slack, READS) \
+    X(S, Object, encode_filtered, READS) X(S, Real, finest_share, READS)
 #define TERMS(X, S) \
     X(S, Real, from_s, READS) X(S, Real, until_s, READS) X(S, Real, last_sample, READS) X(S, Real, usual_late_s, READS) \
     X(S, Object, put_off, READS) X(S, Object, take_back, READS)
@@ -33,6 +34,7 @@ enum { READS, CHANGES };
     X(S, Object, macs, READS) X(S, Object, encrypt, READS)
 #define SIGNALS(X, S) \
     X(S, Real, oldest_s, READS) X(S, Whole, target_bytes, READS) X(S, Whole, may_be_fine, READS) X(S, Whole, is_steady, READS)
+#define BAND_FILTER(X, S) X(S, Object, step_indices, READS) X(S, Object, is_narrow, READS) X(S, Object, must_match, READS)
 #define SKETCHES(X, S) X(S, Object, report, READS) X(S, Object, sketch, READS) X(S, Whole, batches, READS)
 #define BEACONS(X, S) X(S, Object, beacon, READS) X(S, Whole, count, READS) X(S, Whole, sparse, READS)
 #define NODE(X, S) \
@@ -69,12 +71,13 @@ typedef struct {
     static Field S##_fields[] = {FIELDS(DESCRIBE, S){0}};
 PART(Tools, TOOLS) PART(Terms, TERMS) PART(Sealing, SEALING) PART(Signals, SIGNALS) PART(Sketches, SKETCHES)
 PART(Beacons, BEACONS) PART(Node, NODE) PART(Link, LINK) PART(Capture, CAPTURE) PART(Member, MEMBER)
-PART(Floor, FLOOR) PART(Sketcher, SKETCHER) PART(Master, MASTER) PART(Clock, CLOCK)
+PART(Floor, FLOOR) PART(Sketcher, SKETCHER) PART(Master, MASTER) PART(Clock, CLOCK) PART(BandFilter, BAND_FILTER)
 
 /* Each part of a routine, and in which attribute of which earlier part its owner is found. */
 #define PARTS(X) \
     X(Node, node, terms, node) X(Link, link, terms, link) X(Clock, clock, terms, clock) X(Capture, capture, terms, capture) \
     X(Signals, signals, terms, signals) X(Member, member, signals, member) X(Floor, floor, member, floor) \
+    X(BandFilter, band_filter, signals, band_filter) \
     X(Sealing, signal_sealing, signals, sealing) X(Sketches, sketches, terms, sketches) \
     X(Sketcher, sketcher, sketches, sketcher) X(Sealing, sketch_sealing, sketches, sealing) \
     X(Beacons, beacons, terms, beacons) X(Master, master, beacons, master) X(Sealing, beacon_sealing, beacons, sealing)

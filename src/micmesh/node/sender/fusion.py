@@ -16,10 +16,9 @@ from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Frame, Signal, Topic, signal_topic
 from micmesh.protocol.plan import Group, Plan
 from micmesh.protocol.plan_follower import PlanFollower
+from micmesh.protocol.send_schedule import FALLBACK_NODES
 from micmesh.protocol.station import Note
 
-# A group's first nodes send their first microphone: the reference, and its fallback and likely successor.
-PLAIN_NODES = 2
 _LAG_SLOTS = 3  # by the time that a block is cut, the frame of this many slots before has come
 _MOST_TARGET_SHARE = 0.5  # of the reference's power; a talker who has more is best served by the first microphone
 _HANGOVER_SLOTS = 16  # this long after the talker stops, the node unsubscribes from other nodes' signals
@@ -44,7 +43,7 @@ class Fuser:
         plan, me = self._plans.newest, self._link.me
         plans = [each for each in (self._plans.at(slot - 1), plan) if each]
         memberships = [(each, group) for each in plans for group in each.groups if me in group.nodes]
-        if not memberships or any(me in group.nodes[:PLAIN_NODES] for _, group in memberships):
+        if not memberships or any(me in group.nodes[:FALLBACK_NODES] for _, group in memberships):
             self.rest()
             return None
         self._join(*memberships[-1])

@@ -53,6 +53,8 @@ _routine.equip(
         retry_s=capture_buffer.RETRY_S,
         in_band_rms=_codec.in_band_rms,
         encode=_codec.encode,
+        encode_filtered=_codec.encode_filtered,
+        finest_share=member.FINEST_SHARE,
         steps=[codec.step_of(bytes([first_byte])) for first_byte in range(256)],
         step_per_floor=member.STEP_PER_FLOOR,
         fine_step_per_floor=codec.FINE_STEP_PER_FLOOR,

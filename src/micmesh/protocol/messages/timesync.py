@@ -26,12 +26,18 @@ class RateCorrection(Struct, array_like=True, frozen=True):
     ppm: CrystalPpm
 
 
-class Beacon(Wire, frozen=True, tag=0):
+class _Followed(Wire, frozen=True, kw_only=True):
+    """Its field comes last in every kind of beacon, so that a station of another version can still read the rest."""
+
+    followers: Annotated[int, Meta(ge=0, le=2**16)] = 0  # that its master has lastingly had; the most prevail
+
+
+class Beacon(_Followed, frozen=True, tag=0):
     """The time master's count as it sent this."""
 
     count_s: CountSeconds
     time_base: Annotated[int, Meta(ge=0, lt=2**32)]  # a random name for this count, drawn by its first master
-    rate_std_ppb: Annotated[int, Meta(ge=0, le=10**9)]  # of its rate against the first master's; the least prevails
+    rate_std_ppb: Annotated[int, Meta(ge=0, le=10**9)]  # of its rate against the first master's. See `Claim`.
     delay_us: Microseconds | None  # the radio's least delay, once round trips have shown it
     correction: RateCorrection | None = None
 

@@ -25,6 +25,7 @@ class Topic(IntEnum):
     PATHS = 10  # the snapshots of talkers who are speaking, several times a second: only heads need them so often
     ECHOES = 11  # for the time master, which need not wake for them
     RECORDS = 12  # replication that asks for no ack, and so need not wake the keepers
+    WEIGHTS = 13  # from heads, for members, who need not wake for them
     CLEAR = 20  # the clear signal's frames, for the gateway alone
     CLEAR_WANTED = 21  # for heads
     PROBES = 24  # this and the next only during a check-up

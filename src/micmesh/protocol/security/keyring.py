@@ -1,5 +1,6 @@
 """All the keys that one station holds for one room: its own, the room key, and the roster's public keys."""
 
+import hashlib
 import math
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -8,6 +9,7 @@ from micmesh.protocol.plan import GATEWAY_ID
 from micmesh.protocol.security.identity import Identity
 from micmesh.protocol.security.roster import Roster
 
+MAC_BYTES = 4  # a forger must guess on the air, where it gets some 5,000 tries a second: one success in ten days
 SWITCH_AFTER_S = 3.0  # time for a new room key to reach every member before anyone sends with it
 _PUT_OFF_S = 3.0  # at the most, by later keys
 _FORGET_AFTER_S = 8.0
@@ -54,7 +56,14 @@ class Keyring:
             self._pair_keys[public_key] = self.identity.derive_shared(public_key, b"link")
         return self._pair_keys[public_key]
 
+    def keyed_mac(self, station: int) -> hashlib.blake2s:
+        """Returns a MAC under the `pair_key` that has been given no data. Copy it to use it."""
+        if (mac := self._keyed_macs.get(station)) is None:
+            mac = self._keyed_macs[station] = hashlib.blake2s(key=self.pair_key(station), digest_size=MAC_BYTES)
+        return mac
+
     def _list(self, roster: Roster) -> None:
         self.roster = roster
         self.public_keys = {GATEWAY_ID: roster.gateway} | {each.node: each.public_key for each in roster.members}
         self._pair_keys: dict[bytes, bytes] = {}
+        self._keyed_macs: dict[int, hashlib.blake2s] = {}  # by station

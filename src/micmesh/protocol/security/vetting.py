@@ -15,11 +15,14 @@ from micmesh.protocol.messages import (
     LastPlan,
     Listening,
     LogRequest,
+    LoudnessRequest,
     Message,
     Outdated,
     RecordsRequest,
     ReplicaSet,
     Replicate,
+    RollCall,
+    RoomSoundRequest,
     Takeover,
 )
 from micmesh.protocol.messages.checkup import Checkup
@@ -36,9 +39,12 @@ GATEWAY_ONLY = (
     HighestEpoch,
     Listening,
     LogRequest,
+    LoudnessRequest,
     RecordsRequest,
     ReplicaSet,
     Replicate,
+    RollCall,
+    RoomSoundRequest,
     Takeover,
 )
 NAMING_EPOCHS = (Heartbeat, HighestEpoch, LastPlan, Outdated)  # `is_allowed` reads no other message's content

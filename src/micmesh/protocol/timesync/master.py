@@ -6,7 +6,6 @@ from itertools import islice
 from random import Random
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.protocol.link import Link, Sealing
@@ -30,11 +29,13 @@ _EARLY_S = 3e-3  # by which an echo must come before it was sent, to show that a
 _FEWEST_EARLY, _EARLY_SHARE = 2, 1 / 3  # of the followers. One alone may lie, or have had its own clock set ahead
 _FEWEST_HELD = 2  # followers. One alone may have a driver that holds what it receives
 _HELD_DELAY_S = 0.5e-3  # of a hop over Wi-Fi, which no round trip can show while multicast is held
-_ALONE_S, _ALONE_PPB = 120.0, 200_000  # with no echo for so long, it claims a rate less sure than any stand-in's
+_CENSUS_S = 10.0  # in which each follower sends several echoes
+_CENSUSES = 3  # a follower counts once it has been in so many, since rivals whose counts changed might both give way
+_UNCOUNTED = 1  # followers that a new master claims, so that it prevails over one that is known to be alone
 
 
 class Claim(Struct, frozen=True, order=True):
-    """Who is a master. Of two with the same time base, the lesser prevails."""
+    """Who is a master. Of two with the same time base and as many followers, the lesser prevails."""
 
     rate_std_ppb: int
     station: int
@@ -45,11 +46,18 @@ class Claim(Struct, frozen=True, order=True):
         return cls(beacon.rate_std_ppb, sender, beacon.time_base)
 
     def beacon(
-        self, count_s: float, delay_s: float | None, correction: RateCorrection | None, hold_s: float = 0
+        self,
+        count_s: float,
+        delay_s: float | None,
+        correction: RateCorrection | None,
+        hold_s: float = 0,
+        followers: int = 0,
     ) -> Beacon:
         delay_us = None if delay_s is None else round(delay_s * 1e6)
         fields = count_s, self.time_base, self.rate_std_ppb, delay_us, correction
-        return HeldBeacon(*fields, round(1000 * hold_s)) if hold_s else Beacon(*fields)
+        if hold_s:
+            return HeldBeacon(*fields, round(1000 * hold_s), followers=followers)
+        return Beacon(*fields, followers=followers)
 
 
 class BeaconTerms(Struct, frozen=True):
@@ -67,6 +75,8 @@ class TimeMaster:
         self, link: Link, claim: Claim, delay_s: float | None, correction: RateCorrection | None, now_s: float
     ) -> None:
         self.claim = claim
+        self.followers = _UNCOUNTED  # the fewest in its last censuses
+        self._censuses = deque([_UNCOUNTED] * _CENSUSES, maxlen=_CENSUSES)
         self.correction = correction
         self.hold = Hold()
         self._held_at_s: dict[int, float] = {}  # by follower: when it last told of a hold
@@ -77,7 +87,7 @@ class TimeMaster:
         self._trips: deque[tuple[float, float]] = deque()  # when each ended, and how long it took
         self._echoed_at_s: dict[int, float] = {}  # by follower
         self._early_at_s: dict[int, float] = {}  # the same, for echoes that came before they were sent
-        self.began_s = self._due_s = self._followed_at_s = now_s
+        self.began_s = self._due_s = self._counted_at_s = now_s
         self._topic = Topic.TIME  # of the next beacon
         self._counts = _DENSE, _SPARSE  # of beacons in a slot: all, and those on the sparse topic
         self._delay_due_s = self._delay_held_at_s = now_s
@@ -95,7 +105,7 @@ class TimeMaster:
         trip_s = clock.count_s(at_s) - echo.count_s
         if -_DELAY_SLACK_S < trip_s < 2:
             self._trips.append((at_s, max(trip_s, 0.0)))
-        self._echoed_at_s[sender] = self._followed_at_s = at_s
+        self._echoed_at_s[sender] = at_s
         ahead_s = echo.ahead_us * 1e-6 if isinstance(echo, CoastingEcho) else 0.0
         if trip_s - ahead_s < -_EARLY_S:
             self._early_at_s[sender] = at_s
@@ -120,9 +130,9 @@ class TimeMaster:
         return early >= max(_FEWEST_EARLY, _EARLY_SHARE * echoed)
 
     def step(self, now_s: float, clock: CountClock, is_starved: bool = False) -> float:
-        if self._echoed_at_s and now_s > self._followed_at_s + _ALONE_S:  # or its return would step the room's time
-            self.claim = replace(self.claim, rate_std_ppb=min(self.claim.rate_std_ppb + _ALONE_PPB, 10**9))
-            self._followed_at_s = math.inf
+        if now_s >= self._counted_at_s + _CENSUS_S:
+            self._censuses.append(sum(at_s > self._counted_at_s for at_s in self._echoed_at_s.values()))
+            self.followers, self._counted_at_s = min(self._censuses), now_s
         if self.hold.at(now_s):
             self.delay_s, self._poll = min(self.delay_s or math.inf, _HELD_DELAY_S), DriftPoll()
             self._trips.clear()
@@ -139,13 +149,13 @@ class TimeMaster:
     def beat(self, now_s: float, clock: CountClock) -> float:
         """Only sends a beacon if one is due, and returns when the next is."""
         if now_s >= self._due_s:
-            told = self.delay_s, self.correction, self.hold.at(now_s)
+            told = self.delay_s, self.correction, self.hold.at(now_s), self.followers
             self._link.send_stamped(self._topic, lambda at_s: self.claim.beacon(clock.count_s(at_s), *told), now_s)
             self._schedule(now_s, corrected_s(clock.count_s(now_s), self.correction) % SLOT_S)
         return self._due_s
 
     def terms(self) -> BeaconTerms:
-        beacon = self.claim.beacon(0, self.delay_s, self.correction)
+        beacon = self.claim.beacon(0, self.delay_s, self.correction, followers=self.followers)
         return BeaconTerms(self, self._link.sealing(Topic.TIME), beacon, *self._counts)
 
     @property

@@ -46,6 +46,7 @@ class Bulletin(Struct, array_like=True):
     posters_change: str | None = None
     posters_snapshot: str | None = None
     reaches_the_gateway: bool = True
+    is_private: bool = False  # the open meeting
     made_at_s: float = field(default_factory=time.monotonic)
 
 
@@ -122,7 +123,8 @@ class _Hall:
                 if is_new and (not it.knows_the_links if is_a_link else it.must_wait):
                     raise RefusalError(503, "this code cannot be checked just now; try again, or ask for a new one")
                 if is_a_link and not it.links[code.decode()]:
-                    raise RefusalError(409, "this meeting is private or not on the poster, so it needs its own code")
+                    why = "private" if it.is_private else "not on the poster"
+                    raise RefusalError(409, f"this meeting is {why}, so it needs its own code")
                 return room
         raise RefusalError(401, "no open meeting has this code")
 

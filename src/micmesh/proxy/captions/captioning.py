@@ -158,6 +158,7 @@ class Captioning:
             posters_change.decode() if posters_change else None,
             poster.snapshot().decode() if POSTER in links else None,
             liaison.report is not None,
+            bool(meeting and meeting.is_private),
         )
 
     def _log_attendees(self, room: RoomCaptions, meeting: MeetingView, count: int) -> None:

@@ -25,6 +25,7 @@ from micmesh.proxy.copier import messages
 from micmesh.proxy.copier.answer import rewritten
 from micmesh.proxy.copier.lateness import LateMarker
 from micmesh.proxy.copier.messages import BEAT_EVERY_S, Channel, Message
+from micmesh.proxy.copier.splice import Splice
 from micmesh.web.certificate import server_context
 from micmesh.web.chatter import Chatter
 from micmesh.web.handshake import Turnstile
@@ -48,6 +49,8 @@ class _End(asyncio.Protocol):
         self._held, self._allowed_until_s = b"", math.inf
         self._is_asked = self._is_full = False
         self._unreported_bytes = 0
+        self._splice: Splice | None = None  # only a client has one
+        self._is_served = False  # its present gateway has accepted it
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -78,8 +81,17 @@ class _End(asyncio.Protocol):
         if self._ends.pop(self._number, None):
             self._channel.send(messages.Lost(self._number))
         if self._other:
-            self._other.close(flushes=True)
+            self._other.lose_the_other()
         self.transport = self.opening = self._other = self._pass_on = None  # which leaves no cycle to collect
+
+    def lose_the_other(self) -> None:
+        if self._splice and self._splice.can_go_on and self.transport and not self.transport.is_closing():
+            self._other = None
+            self._release()
+            self._channel.send(messages.Stranded(self._number, self._is_served))
+            self._is_served = False
+        else:
+            self.close(flushes=True)
 
     def read(self) -> None:
         self._is_asked = True
@@ -107,34 +119,61 @@ class _End(asyncio.Protocol):
             self.opening.cancel()
 
     def join(self, gateway: "_End", asked: messages.Join) -> None:
-        marker = LateMarker(asked.ahead_s, time.monotonic())
-        self._other, self._pass_on = gateway, partial(self._pass_on_chatter, gateway, Chatter())
-        gateway._other, gateway._pass_on = self, partial(gateway._pass_on_the_head, self, asked.may_switch, marker)
-        gateway.write(asked.request)
+        self._splice = Splice(asked.request) if asked.splices else None
+        self._pass_on = partial(self._pass_on_chatter, Chatter())
+        self.ask(gateway, asked.ahead_s, asked.request, asked.may_switch)
         self._release()
-        gateway._release()
 
-    def _pass_on_chatter(self, gateway: "_End", chatter: Chatter, data: bytes) -> None:
-        if chatter.allows(len(data)):
-            gateway.write(data)
+    def ask(self, gateway: "_End", ahead_s: float, request: bytes = b"", may_switch: bool = True) -> None:
+        """Sends the gateway the client's request, or its splice's."""
+        marker = LateMarker(ahead_s, time.monotonic())
+        self._other = gateway
+        gateway._other, gateway._pass_on = self, partial(gateway._pass_on_the_head, self, may_switch, marker)
+        gateway.write(self._splice.request() if self._splice else request)
+        if self._is_full:
+            gateway._let_read(False)
         else:
+            gateway._release()
+
+    def _pass_on_chatter(self, chatter: Chatter, data: bytes) -> None:
+        try:
+            if not chatter.allows(len(data)):
+                raise ValueError("the client says too much")
+            passed = self._splice.to_gateway(data) if self._splice else data
+        except ValueError:
             self.close(flushes=False)
+            return
+        if self._other:
+            self._other.write(passed)
 
     def _pass_on_the_head(self, client: "_End", may_switch: bool, marker: LateMarker, data: bytes) -> None:
         self._held += data
-        if answer := rewritten(self._held, may_switch=may_switch):
-            (status, begun), self._held, self._pass_on = answer, b"", client.write
-            self._channel.send(messages.Answered(self._number, status))
-            head, gap, rest = begun.partition(b"\r\n\r\n")
+        if not (answer := rewritten(self._held, may_switch=may_switch)):
+            return
+        (status, begun), self._held, self._pass_on = answer, b"", client.write
+        self._channel.send(messages.Answered(self._number, status))
+        head, gap, rest = begun.partition(b"\r\n\r\n")
+        has_switched, splice = status == HTTPStatus.SWITCHING_PROTOCOLS, client._splice
+        if not (splice and splice.is_open):
             client.write(head + gap)
-            if status == HTTPStatus.SWITCHING_PROTOCOLS:
-                self._pass_on = partial(client._write_marked, marker)
-            self._pass_on(rest)
-            if not begun:
-                client.close(flushes=True)
+        elif not has_switched:
+            self._pass_on = None
+            (self if status == HTTPStatus.SERVICE_UNAVAILABLE else client).close(flushes=True)
+            return
+        if has_switched:
+            self._pass_on, client._is_served = partial(client._write_marked, marker), True
+            self.write(splice.accepted() if splice else b"")
+        self._pass_on(rest)
+        if not begun:
+            client.close(flushes=True)
 
     def _write_marked(self, marker: LateMarker, data: bytes) -> None:
-        self.write(marker.passed(data, time.monotonic()))
+        try:
+            passed = self._splice.to_client(data) if self._splice else data
+        except ValueError:
+            self.close(flushes=False)
+        else:
+            self.write(marker.passed(passed, time.monotonic()))
 
     def _release(self) -> None:
         held, self._held = self._held, b""
@@ -182,12 +221,19 @@ class _Copier:
                     end.allow(message.until_s)
                 case messages.Close():
                     end.close(flushes=message.flushes)
-        if isinstance(message, messages.Join):
-            client, gateway = self._ends.get(message.connection), self._ends.get(message.gateway)
-            if client and gateway:
-                client.join(gateway, message)
-            elif survivor := client or gateway:
-                survivor.close(flushes=False)
+        if isinstance(message, messages.Join | messages.Rejoin):
+            self._join(message)
+
+    def _join(self, asked: messages.Join | messages.Rejoin) -> None:
+        client, gateway = self._ends.get(asked.connection), self._ends.get(asked.gateway)
+        if client and gateway and isinstance(asked, messages.Join):
+            client.join(gateway, asked)
+        elif client and gateway:
+            client.ask(gateway, asked.ahead_s)
+        elif client:
+            client.lose_the_other()
+        elif gateway:
+            gateway.close(flushes=False)
 
     def _take(self, asked: messages.Open) -> None:
         def opened(opening: asyncio.Task[None]) -> None:

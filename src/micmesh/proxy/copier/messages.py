@@ -48,6 +48,14 @@ class Join(_About):
     request: bytes
     may_switch: bool  # the client has asked for a WebSocket
     ahead_s: float  # see `LateMarker`
+    splices: bool = False  # if the gateway is lost, keep the client, and say that it is `Stranded`
+
+
+class Rejoin(_About):
+    """Resume a `Stranded` client at that gateway."""
+
+    gateway: int
+    ahead_s: float
 
 
 class Allow(_About):
@@ -72,11 +80,19 @@ class Answered(_About):
     status: int
 
 
+class Stranded(_About):
+    """A client has lost its gateway, and waits for a `Rejoin` or a `Close`."""
+
+    was_served: bool  # that gateway had accepted it
+
+
 class Lost(_About):
     pass
 
 
-Message: TypeAlias = Beat | Open | Read | Data | Close | Join | Allow | Opened | Written | Answered | Lost
+Message: TypeAlias = (
+    Beat | Open | Read | Data | Close | Join | Rejoin | Allow | Opened | Written | Answered | Stranded | Lost
+)
 
 _decode = msgspec.msgpack.Decoder(Message).decode
 

@@ -39,6 +39,13 @@ class Copier:
         self._sockets: socket.socket
         self._watchdog: Watchdog
 
+    @property
+    def connections(self) -> int:
+        return len(self._transports)
+
+    def holds(self, transport: asyncio.Transport) -> bool:
+        return isinstance(transport, CopiedTransport) and self._transports.get(transport.number) is transport
+
     async def run(self) -> None:
         while True:
             try:

@@ -23,6 +23,7 @@ class CopiedTransport(asyncio.Transport):
         super().__init__(about | ({"sslcontext": True} if has_tls else {}))  # by which aiohttp knows the scheme
         self.number = number
         self.is_settled = asyncio.Event()  # it is open, or never will be
+        self.strandings = asyncio.Queue[messages.Stranded]()  # at most one, since each waits for a `rejoin`
         self._socket, self._channel = shared, channel
         self._protocol = asyncio.Protocol()
         self._answered: Callable[[int], None] | None = None
@@ -72,10 +73,15 @@ class CopiedTransport(asyncio.Transport):
         may_switch: bool,
         answered: Callable[[int], None],
         ahead_s: float = math.inf,
+        splices: bool = False,
     ) -> None:
         """See `Join`. `answered` is given the status of the gateway's answer."""
         gateway._answered = answered
-        self._channel.send(messages.Join(self.number, gateway.number, request, may_switch, ahead_s))
+        self._channel.send(messages.Join(self.number, gateway.number, request, may_switch, ahead_s, splices))
+
+    def rejoin(self, gateway: "CopiedTransport", ahead_s: float) -> None:
+        """See `Rejoin`."""
+        self._channel.send(messages.Rejoin(self.number, gateway.number, ahead_s))
 
     def allow(self, until_s: float) -> None:
         """See `Allow`."""
@@ -92,6 +98,8 @@ class CopiedTransport(asyncio.Transport):
                 self._count(-message.count)
             case messages.Answered():
                 self._report(message.status)
+            case messages.Stranded():
+                self.strandings.put_nowait(message)
             case messages.Lost():
                 asyncio.get_running_loop().call_soon(self._lose)  # after its last data
 

@@ -16,10 +16,11 @@ from micmesh.archive import spans
 from micmesh.archive.moments import Speech, SpeechFinder
 from micmesh.archive.stores import Servers
 from micmesh.archive.tiers.texts import Text
+from micmesh.archive.track_remarks import RemarkFinder, TrackRemarks
 from micmesh.archive.union import Sight
 from micmesh.client.lines import Vocabulary
 from micmesh.common import InputError
-from micmesh.events import Frame, plan_id_of
+from micmesh.events import End, Frame, plan_id_of
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import take_of, term_of_take
 from micmesh.orders.verdict import FRAME_S, touched_by
@@ -44,6 +45,8 @@ _PEAK, _MOST_GAIN = 0.7, 100
 class Found(Speech):
     disowned: list[Moment] = msgspec.field(default_factory=list)  # staff have said that these words are another's
     lacking: str = ""  # why they may have spoken at other moments too
+    spared_track: list[Moment] = msgspec.field(default_factory=list)  # see `track_remarks`
+    doubted_track: list[Moment] = msgspec.field(default_factory=list)  # the part of that which a person must settle
 
 
 class _Job(Struct):
@@ -137,7 +140,7 @@ async def find_speech(
 ) -> Found:
     """It reads all that is not gone, since it takes whatever it is not given for the talker's speech."""
     servers.sight, servers.meeting = "all", meeting
-    finder, verdicts = SpeechFinder(), await servers.orders(room)
+    finder, remark_finder, verdicts = SpeechFinder(), RemarkFinder(), await servers.orders(room)
 
     def is_wanted(stream: str) -> bool:
         return family in (None, verdicts.ledger.family(term_of_take(take_of(stream))))
@@ -147,10 +150,12 @@ async def find_speech(
         async for event in spans.events_to_search(servers, room, span):
             if isinstance(event, spans.Span):
                 finder.lose(event.start, event.stop)
-            elif not isinstance(event, Frame):
+            elif isinstance(event, End):
                 finder.end(event)
             elif is_wanted(event.stream):
-                finder.receive(event)
+                remark_finder.receive(event)
+                if isinstance(event, Frame):
+                    finder.receive(event)
     except spans.MayLackError as error:
         lacking = str(error)
     erased = [touched_by(it[:2]) for stream in filter(is_wanted, streams) for it in verdicts.gone(stream)]
@@ -158,7 +163,21 @@ async def find_speech(
     given, disowned = await reassigned() if reassigned else ([], [])
     speech = finder.speech_of_talker(streams, span.start, span.stop, talkers, erased, disowned)
     speech.guessed = (Moments(speech.guessed) | given).spans
-    return Found(**msgspec.structs.asdict(speech), disowned=disowned, lacking=lacking)
+    found = Found(**msgspec.structs.asdict(speech), disowned=disowned, lacking=lacking)
+    _spare(remark_finder.remarks(finder.likeness({*map(plan_id_of, streams)})), found)
+    return found
+
+
+def _spare(remarks: TrackRemarks, found: Found) -> None:
+    """Notes in `found` what the erasure spares of the room track.
+
+    Where the talker's own stream is missing, every stream would be erased. There no voice clears a remark, since they
+    may have spoken beneath it, and a person decides for all streams at once.
+    """
+    unsaved = ((remarks.doubted | remarks.cleared) & found.moments) - found.spoken
+    found.guessed = (unsaved | found.guessed).spans
+    found.doubted_track = (remarks.doubted - found.moments).spans
+    found.spared_track = (unsaved | ((remarks.doubted | remarks.cleared) - found.moments)).spans
 
 
 def _servers(job: _Job) -> Servers:

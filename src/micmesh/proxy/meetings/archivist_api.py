@@ -63,6 +63,9 @@ class ArchivistApi:
         meeting = await self._meeting_api.find_afresh(request)
         await self._meetings.of(meeting.room).liaison.await_saving(meeting)
         meeting = await self._meeting_api.settle_for_reading(meeting, request[ATTEMPT].grant)
+        if meeting.state == "closed":  # or else its page and its export would each transcribe it
+            await self._library.await_completion(meeting)
+            meeting = await self._meeting_api.settle_for_reading(meeting, request[ATTEMPT].grant)
         try:
             return await self._exporter.send(request, meeting, self._watch(request, meeting))
         finally:

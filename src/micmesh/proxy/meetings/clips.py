@@ -20,7 +20,10 @@ import numpy as np
 from msgspec import Struct
 
 from micmesh.archive import spans
+from micmesh.archive.room_track import TrackReader
+from micmesh.archive.segment import TrackFrame
 from micmesh.archive.stores import Servers
+from micmesh.archive.summary import FRAME_S
 from micmesh.archive.union import Sight
 from micmesh.children import child
 from micmesh.common import RATE_HZ, InputError, Samples, to_pcm16
@@ -123,11 +126,22 @@ def _main(urls: Sequence[str]) -> None:
             runner.run(_answer(servers, msgspec.json.decode(line, type=Clip)))
 
 
+async def _as_frames(recorded: AsyncIterator[spans.Kept | TrackFrame]) -> AsyncIterator[Frame]:
+    """A doubt may be of the room track too. Its frames are numbered by their time, since it may have holes."""
+    reader, first_at = TrackReader(), None
+    async for each in recorded:
+        if isinstance(each, spans.Kept):
+            yield each.frame
+        elif frame := reader.read(each):
+            first_at = first_at or frame.captured_at
+            yield msgspec.structs.replace(frame, seq=round((frame.captured_at - first_at) / FRAME_S))
+
+
 async def _answer(servers: Servers, clip: Clip) -> None:
     servers.meeting, servers.sight = clip.meeting, clip.sight
     try:
-        kept = spans.kept_of(servers, clip.room, clip.span, missing := spans.Missing())
-        answer = _Answer(await cut(clip, (it.frame async for it in kept)))
+        recorded = spans.recorded_of(servers, clip.room, clip.span, missing := spans.Missing())
+        answer = _Answer(await cut(clip, _as_frames(recorded)))
         if missing.is_short or any(it.stream in clip.streams for it in missing.because("damaged")):
             raise InputError("some of that sound is damaged, or on an archive server that did not answer")
     except InputError as error:

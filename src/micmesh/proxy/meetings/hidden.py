@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from micmesh.events import plan_id_of
 from micmesh.orders.facts import Clock, Forget, Voice
-from micmesh.orders.takes import take_of
+from micmesh.orders.takes import is_room_track, take_of
 from micmesh.orders.verdict import SLIVER_S, Cover, Piece, Take, touched_by
 from micmesh.proxy.meetings.liaison import CUT_AFTER_S
 from micmesh.proxy.meetings.room import Room
@@ -27,6 +27,8 @@ def hidden_in(room: Room, meeting: MeetingView) -> list[Hidden]:
     spoken = {take_of(it.stream) for it in meeting.facts.all(Voice)}
     for take, piece in pieces:
         for cover in (*take.erased, *piece.covers, *(it for _, it in take.held)):
+            if is_room_track(cover.only):  # which has no captions
+                continue
             if cover.verdict.kind != "searched" and _counts(room, take, piece, cover, newest_term, spoken):
                 spans = map(
                     touched_by, cover.places & [(piece.span[0], min(piece.span[1], _resumed(room, piece, cover)))]

@@ -3,20 +3,23 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
-from functools import partial
+from itertools import product
 
 from msgspec.structs import replace
 
 from micmesh import vital
+from micmesh.orders.confirmed_floors import inherited_floors
 from micmesh.orders.exchange import Peer, Reply
-from micmesh.orders.facts import LAST, Placement
+from micmesh.orders.facts import LAST, Clock, Placement
 from micmesh.orders.ledger import DRIFT
 from micmesh.orders.meeting import SHOWN
 from micmesh.orders.takes import term_of_take
 from micmesh.protocol.messages.listening import MOST_SPANS
 from micmesh.protocol.timing import SPOOL_S
+from micmesh.proxy.meetings.leaders_clock import LeadersClock
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.stalls import Stalls
 from micmesh.proxy.meetings.view import CONFIRMED, SAVED, MeetingView
@@ -62,8 +65,10 @@ class Liaison:
         self._gateways = gateways
         places = len(gateways.terms(room.name)) if room.name in gateways else 0
         self._each = [_Gateway(Peer(room.ledger)) for _ in range(places)]
+        self._tellings: set[asyncio.Task[bool]] = set()
         self._started_at_s = self._credited_at_s = time.monotonic()
         self._is_overdue = False  # the open meeting is about to be closed
+        self._waiting_stops = 0
         self._credit = float(_CREDIT)
         self._saved_until_s = -math.inf  # on the steady clock
 
@@ -91,8 +96,14 @@ class Liaison:
 
     @property
     def is_fresh(self) -> bool:
-        """If not, this proxy may have been frozen while another carried out the request that it now reads."""
-        return self._leader is not None and time.monotonic() - self._leader.heard_at_s < FRESH_S
+        """If not, this proxy may have been frozen while another carried out the request that it now reads.
+
+        A slow gateway's word is over a second old before the next comes, though the proxy has never stood still.
+        """
+        if self._leader is None:
+            return False
+        allowed_s = FRESH_S if self.stalls.is_draining else FRESH_S + _TELL_EVERY_S
+        return time.monotonic() - self._leader.heard_at_s < allowed_s
 
     @property
     def is_cut_off(self) -> bool:
@@ -100,7 +111,7 @@ class Liaison:
 
     @property
     def lacks_a_gateway(self) -> bool:
-        """One does not answer. It may have taken a start with the archive, and passed it on to the nodes near it."""
+        """One does not answer. It may have taken a start, and passed it on to the nodes near it."""
         return not all(it.is_in_touch for it in self._each)
 
     @property
@@ -167,6 +178,15 @@ class Liaison:
         ages_s = map(self.room.ledger.age_s, meeting.facts.enders(meeting.facts.listens[-1]))
         return max(ages_s, default=0) > CONFIRM_WITHIN_S and not self.is_in_effect(meeting)
 
+    @contextmanager
+    def about_to_stop(self) -> Iterator[None]:
+        """Vouches for no listening while a stop waits, or the gateway would leave the sound of that wait in doubt."""
+        self._waiting_stops += 1
+        try:
+            yield
+        finally:
+            self._waiting_stops -= 1
+
     async def run(self, pacer: Pacer) -> None:
         async with vital.alongside(
             self.stalls.run(), *(self._keep_telling(at, pacer) for at in range(len(self._each)))
@@ -174,8 +194,16 @@ class Liaison:
             await asyncio.Future()
 
     async def tell(self) -> bool:
-        """Whether the gateway that leads now has all the orders, and this proxy all of its."""
-        return self._leader is not None and await self._tell(self._gateways.leader(self.room.name))
+        """Whether the gateway that leads now has all the orders, and this proxy all of its.
+
+        It waits for a silent leader only until another has taken over.
+        """
+        if len(self._each) < 2:
+            return self._leader is not None and await self._tell(0)
+        name = self.room.name
+        takeover = self._gateways.next_takeover(name)
+        is_told = await vital.first_of(self._tell(self._gateways.leader(name)), takeover.wait())
+        return await self._tell(self._gateways.leader(name)) if takeover.is_set() else is_told
 
     async def tell_all(self) -> list[bool]:
         """Whether each of them now has all the orders."""
@@ -215,6 +243,7 @@ class Liaison:
         Only a leader publishes, and a standby whose leader is silent may wait for minutes before it leads.
         """
         give_up_at_s = time.monotonic() + CONFIRM_WITHIN_S
+        self._begin_telling_the_standbys()
         while await self.tell() or await self._tell_a_standby():
             if self._awaits_a_leader:
                 if time.monotonic() > give_up_at_s + _TAKEOVER_S:
@@ -235,6 +264,11 @@ class Liaison:
         was_told = self._leader is not None and self._leader.told_at >= room.hiding_at
         return (is_plain and ((is_shared and was_told) or not room.hiding_at)) or await self.tell()
 
+    def has_briefed_since(self, since_s: float) -> bool:
+        """Whether the leader has had all that it must withhold, by an exchange that began after that time."""
+        leader = self._leader
+        return leader is not None and leader.heard_at_s > since_s and leader.told_at >= self.room.hiding_at
+
     async def await_saving(self, meeting: MeetingView) -> None:
         """Gives the last sound of a meeting that has just stopped a moment to reach the archive."""
         give_up_at_s = time.monotonic() + _SAVED_WITHIN_S
@@ -251,6 +285,13 @@ class Liaison:
             is_settled = await self._tell(at)
             await asyncio.sleep(_TELL_EVERY_S if is_settled and self.report and self.report.leads else _TELL_AGAIN_S)
 
+    def _begin_telling_the_standbys(self) -> None:
+        """A twin takes over long before a silent leader is given up. No answer waits for one that is silent itself."""
+        for at, gateway in enumerate(self._each):
+            if gateway is not self._leader:
+                self._tellings.add(telling := asyncio.create_task(self._tell(at)))
+                telling.add_done_callback(self._tellings.discard)
+
     async def _tell_a_standby(self) -> bool:
         return any([await self._tell(at) for at in self._gateways.standbys(self.room.name)] if self._each else ())
 
@@ -258,12 +299,18 @@ class Liaison:
         """The leader's clients may still get frames while the proxy's requests do not get through. So they are cut."""
         gateway, name, wanted_at = self._each[at], self.room.name, self.room.ledger.version
         is_urgent = gateway is self._leader and gateway.told_at < self.room.hiding_at > 0
-        cut: Callable[[], None] = partial(self._gateways.cut_clients, name) if is_urgent else lambda: None
+
+        def cut() -> None:
+            if is_urgent and gateway is self._leader:
+                self._gateways.cut_clients(name)
+
         cutting = asyncio.get_running_loop().call_later(CUT_AFTER_S, cut)
         try:
             for _ in range(_ROUNDS):
-                vouched = self._vouched(gateway)
+                vouched, asked_at_s = self._vouched(gateway), time.monotonic()
                 if not await self._exchange(at, vouched):
+                    if self.stalls.has_stood_still_since(asked_at_s):  # so the gateway may have had no time to answer
+                        continue
                     break
                 if gateway.told_at >= wanted_at and gateway.peer.is_in_step and vouched == self._vouched(gateway):
                     return True
@@ -289,6 +336,8 @@ class Liaison:
         unmuted = report.unmuted_nodes | (report.unheard_nodes if self.lacks_a_gateway else {})
         gateway.report = replace(report, orders=None, unmuted_nodes=unmuted)
         gateway.ahead_s = report.now - time.monotonic()
+        if report.leads:
+            room.leaders_clock = LeadersClock.told(report.term, report.now, asked_at_s)
         gateway.told_at = gateway.told_at if is_same else -1
         self._take(gateway, report.orders, receipt)
         if gateway.peer.is_in_step:
@@ -319,6 +368,7 @@ class Liaison:
             room.notes.keep(latest.id, CONFIRMED + latest.label)
         if report.leads:
             room.assign_channels(report.live_streams)
+            self._place_the_confirmed_stops(report.term)
             self._follow_saving(report)
 
     def close_if_overdue(self) -> None:
@@ -333,6 +383,18 @@ class Liaison:
         if self._is_overdue and time.monotonic() > self._started_at_s + _UNCOUNTED_S:
             room.giver.presume(meeting.facts, closes=True, date=last.date + last.for_s)
             self.on_closed(meeting.id)
+
+    def _place_the_confirmed_stops(self, term: int) -> None:
+        """Gives them floors on that leader's clock, in each meeting of which it may yet fetch sound."""
+        room = self.room
+        ids = room.unsaved | {start.meeting for start in room.ledger.ranked[-1:]}
+        for meeting in filter(None, map(room.view, sorted(ids))):
+            clocks = meeting.facts.all(Clock)
+            if len(clocks) < 2:  # the gateway that obeyed them still leads
+                continue
+            confirmed = [listen for listen in meeting.facts.listens if CONFIRMED + listen.label in meeting.notes]
+            for clock, listen in product(meeting.facts.where(Clock, "term", term), confirmed):
+                room.ledger.add(*inherited_floors(room.ledger, listen, clock))
 
     def _follow_saving(self, report: ListeningReport) -> None:
         room, until = self.room, min(it for it in (report.now, report.behind_from, report.owed_from) if it is not None)
@@ -354,6 +416,8 @@ class Liaison:
         """An order that it did not give itself may have been ended, for all but the archive knows."""
         live = self.room.ledger.live
         if live is None or gateway.report is None or self._is_overdue or not self.room.seals.is_genuine(live):
+            return ""
+        if self._waiting_stops:
             return ""
         is_checked = self.has_read_the_archive or time.monotonic() > self._started_at_s + _CHECK_WITHIN_S
         is_followed = gateway.told_at >= 0

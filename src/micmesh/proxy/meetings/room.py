@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from micmesh.archive.moments import AFTER_S, BEFORE_S
 from micmesh.events import is_nameless, plan_id_of
 from micmesh.orders import doubts
+from micmesh.orders.countersigning import Countersigner
 from micmesh.orders.facts import (
     FIRST,
     LAST,
@@ -37,6 +38,7 @@ from micmesh.outputs.desk import CHANNELS
 from micmesh.proxy.access.tokens import Grant
 from micmesh.proxy.meetings import stamps
 from micmesh.proxy.meetings.index import Index
+from micmesh.proxy.meetings.leaders_clock import LeadersClock
 from micmesh.proxy.meetings.notes import Notes, Seals
 from micmesh.proxy.meetings.room_file import RoomFile
 from micmesh.proxy.meetings.view import CHANNEL, CODE, DAY_S, EXPIRING, LINK, REQUEST, TITLE, MeetingView
@@ -60,19 +62,22 @@ class Room:
         self.name, self.seals, self.notes = name, seals, Notes(seals)
         self.ledger = self.notes.ledger = Ledger(lambda: time.monotonic(), self.notes.accepts)
         self.file = RoomFile(path, self.ledger)
+        self.seal_key_file = path.with_suffix(".sealkey")
         self.verdicts = Verdicts(self.ledger)
         self.giver = Giver(self.ledger, secrets.token_hex(4), lambda: time.time(), seals.sealed, self.note_request)
+        self._countersigner = Countersigner(self.ledger, self.giver, lambda note: seals.read(note) is not None)
         self.on_erasing: Callable[[], None] = lambda: None
         self.stopped_at = 0  # the ledger's version when it last gained a stop
         self.erasing_at: dict[str, int] = {}  # likewise by meeting, for the facts that take back its past
         self.unsaved: set[str] = set()  # the meetings that `is_saving`
         self.index = Index()
+        self.leaders_clock: LeadersClock | None = None
         self.own_code = ""  # the last that this process has made
         self._views: dict[str, MeetingView] = {}
         self._counts: dict[str, tuple[int, int]] = {}  # by meeting, of those two kinds of fact
         self._requests: dict[str, str] = {}  # by key, the document in which any proxy has carried that out
         self._followed_at = 0
-        self.giver.recall(self._exact_age_s)
+        self.giver.recall(self._exact_age_s, self.file.reached)
         if self.file.is_a_copy and self.current:  # every holder that knew its code to be withdrawn may be gone
             self.replace_code(self.current.id)
         self.follow()
@@ -81,6 +86,7 @@ class Room:
         """Call it after each change of the ledger."""
         ledger, is_erasing = self.ledger, False
         self.giver.place()
+        self._countersigner.follow()
         self.notes.outbid_the_forged()
         self.notes.seal_anew(ledger.changed_since(self._followed_at))
         for meeting in map(ledger.meeting, ledger.changed_since(self._followed_at)):
@@ -153,13 +159,16 @@ class Room:
         if key or order:
             self.notes.keep(id, REQUEST + key + (f"/{order.id}" if order else ""), text)
 
-    def stop(self, meeting: MeetingView | None, key: str, *, closes: bool, id: str = "") -> None:
-        """With no meeting, see `Giver.stop_whatever_listens`."""
+    def stop(self, meeting: MeetingView | None, key: str, *, closes: bool, id: str = "", waited_s: float = 0.0) -> Stop:
+        """For a person, who asked so long ago. With no meeting, see `Giver.stop_whatever_listens`."""
         if meeting:
-            stop = self.giver.stop(meeting.facts, closes=closes, date=max(self.dates))
+            stop = self.giver.stop(meeting.facts, closes=closes, date=max(self.dates), waited_s=waited_s)
         else:
-            stop = self.giver.stop_whatever_listens(id, closes=closes, date=max(self.dates))
+            stop = self.giver.stop_whatever_listens(id, closes=closes, date=max(self.dates), waited_s=waited_s)
+        if self.leaders_clock:
+            self.ledger.add(self.leaders_clock.ceiling_of(stop))
         self.note_request(stop.meeting, key, stop, stamps.stamp(self.ledger.age_s(stop)))
+        return stop
 
     def _exact_age_s(self, stop: Stop) -> float | None:
         key = self.ledger.meeting(stop.meeting).request_keys.get(stop.id, "")
@@ -255,6 +264,7 @@ class Room:
         kept = {it.cause for it in meeting.facts.all(Release)}
         whole = {plan for it in meeting.facts.all(Forget) if it.within is None for plan in it.plans}
         doubted = {it.plan for it in meeting.facts.all(Suspect) if it.id not in kept} - whole
+        doubted |= talker.remarks
         named = named or [it for it in talker.streams if not talker.is_guessed and plan_id_of(it) not in doubted]
         runs = {run_of(it): take_of(it) for it in talker.streams if it in named}
         unsure = {plan_id_of(it) for it in talker.streams if run_of(it) not in runs}

@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from micmesh.client.languages import tidy_tags
 from micmesh.client.lines import Vocabulary
 from micmesh.common import InputError, printable
 from micmesh.proxy.meetings.view import LANGUAGES, POSTER, PRIVATE, TITLE, WORDS
@@ -36,8 +37,9 @@ class Settings(Struct, forbid_unknown_fields=True):
             raise RefusalError(400, "the title has nothing that can be shown")
         if self.retention_days == 0:
             raise RefusalError(400, NO_RETENTION)
-        languages, words = _distinct([it.lower() for it in self.languages or ()]), _distinct(self.words or [])
+        words = _distinct(self.words or [])
         try:
+            languages = tidy_tags(_distinct(self.languages or []))
             Vocabulary(Vocabulary.languages if self.languages is None else languages, words)
         except InputError as error:
             raise RefusalError(400, str(error)) from None

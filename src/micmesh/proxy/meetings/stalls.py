@@ -22,6 +22,16 @@ class Stalls:
         finally:
             self._ticked_at_s = math.inf
 
+    @property
+    def is_draining(self) -> bool:
+        """Whether a request that is read now may have waited while this process stood still."""
+        self._look()
+        return time.monotonic() < self._ended_s + _DRAINED_S
+
+    def has_stood_still_since(self, since_s: float) -> bool:
+        self._look()
+        return self._ended_s > since_s
+
     def may_have_waited(self, read_at_s: float, at_s: float) -> bool:
         """Whether a request that was read then may have been waiting at that time. Both are on the steady clock."""
         self._look()

@@ -5,12 +5,14 @@ import re
 import unicodedata
 from collections.abc import Mapping
 from functools import cached_property
+from typing import Literal
 
 from msgspec import Struct
 
 from micmesh.client.lines import Vocabulary
-from micmesh.events import called, plan_id_of
-from micmesh.orders.facts import FIRST, LAST, Erase, Extent, Forget, Order, Placement, Retention, Voice
+from micmesh.events import FIRST_NAMELESS_NUMBER, called, plan_id_of
+from micmesh.orders.facts import FIRST, LAST, Erase, Extent, Forget, Order, Placement, Retention, Stop, Voice
+from micmesh.orders.lifting import is_asked_for
 from micmesh.orders.meeting import REQUEST as REQUEST
 from micmesh.orders.meeting import SAVED as SAVED
 from micmesh.orders.meeting import Meeting
@@ -41,6 +43,7 @@ class ListedTalker(Struct, omit_defaults=True):
     channel: int | None = None  # of the outputs
     erased_at: float | None = None  # all that they said before this is erased
     is_guessed: bool = False
+    remark_at: float | None = None  # when a nameless remark began
 
 
 class MeetingView:
@@ -58,6 +61,15 @@ class MeetingView:
     def is_shown_on(self, kind: str) -> bool:
         """By that one of the room's links. Whoever has once been in the room may have kept the poster's."""
         return not self.is_private and (kind != POSTER or self.is_for_the_poster)
+
+    @property
+    def muted_because(self) -> Literal["asked", "crossed"] | None:
+        """Whether somebody muted this very listening, or it yielded to an order that may have been the later."""
+        if self.state != "muted":
+            return None
+        listen = self.facts.listens[-1]
+        is_asked = any(is_asked_for(stop) and stop.has_seen(listen) for stop in self.facts.all(Stop))
+        return "asked" if is_asked else "crossed"
 
     @cached_property
     def generation(self) -> int:
@@ -140,9 +152,17 @@ class MeetingView:
 
     @cached_property
     def listed_talkers(self) -> dict[int, ListedTalker]:
+        began_at = {voice.stream: voice.began_at for voice in self.facts.all(Voice)}
         return {
-            number: ListedTalker(it.streams, it.name, self.channels.get(number), self.erased_at(it), it.is_guessed)
-            for number, it in self.talkers.items()
+            number: ListedTalker(
+                talker.streams,
+                talker.name,
+                self.channels.get(number),
+                self.erased_at(talker),
+                talker.is_guessed,
+                began_at[talker.streams[0]] if number >= FIRST_NAMELESS_NUMBER else None,
+            )
+            for number, talker in self.talkers.items()
         }
 
     @cached_property

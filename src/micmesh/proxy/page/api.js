@@ -1,6 +1,6 @@
 // The proxy's API, as docs/reference/http-api.md describes it.
 
-import { fetchFromAny, watchProxy } from "./failover.js";
+import { allProxies, fetchFromAny, watchProxy } from "./failover.js";
 import { notify } from "./parts.js";
 import { openSocket } from "./socket.js";
 
@@ -111,12 +111,13 @@ export async function order(path, method, body, options) {
   }
 }
 
+const withToken = (path) => `/v1/${path}${localStorage.token ? `?token=${encodeURIComponent(localStorage.token)}` : ""}`;
+
 // Keeps a WebSocket open until the function that this returns is called. That has a `send` too.
 export function follow(path, onMessage, expectsMessages = undefined) {
-  const query = localStorage.token ? `?token=${encodeURIComponent(localStorage.token)}` : "";
   let close, retry;
   const connect = () => {
-    close = openSocket(`/v1/${path}${query}`, onMessage, (hasMoved) => (retry = setTimeout(connect, hasMoved ? 0 : RECONNECT_MS)), expectsMessages);
+    close = openSocket(withToken(path), onMessage, (hasMoved) => (retry = setTimeout(connect, hasMoved ? 0 : RECONNECT_MS)), expectsMessages);
   };
   connect();
   const stop = () => {
@@ -126,8 +127,31 @@ export function follow(path, onMessage, expectsMessages = undefined) {
   return Object.assign(stop, { send: (message) => close.send(message) });
 }
 
-export function parseEvent(data) {
-  if (typeof data === "string") return JSON.parse(data);
+// A room's frames, from two proxies at once if the venue has them. It takes the first copy of each, as client/merge.py does.
+export function followFrames(path, onFrame, expectsFrames) {
+  const [free, nextSeqs, never] = [[...allProxies], new Map(), new AbortController().signal];
+  const take = (data) => {
+    if (typeof data === "string") return;
+    const frame = parseFrame(data);
+    if (frame.seq < (nextSeqs.get(frame.stream) ?? 0)) return;
+    nextSeqs.set(frame.stream, frame.seq + 1);
+    onFrame(frame);
+  };
+  const keepOpen = () => {
+    let close, retry;
+    const connect = () => {
+      const origin = free.shift();
+      const onLost = () => (free.push(origin), (retry = setTimeout(connect, RECONNECT_MS)));
+      close = openSocket(withToken(path), take, onLost, expectsFrames, { origin, left: never });
+    };
+    connect();
+    return () => (clearTimeout(retry), close());
+  };
+  const stops = allProxies.slice(0, 3).map(keepOpen); // the page's own address may be another name for one of the two
+  return () => stops.forEach((stop) => stop());
+}
+
+function parseFrame(data) {
   const newline = new Uint8Array(data).indexOf(10);
   const frame = JSON.parse(new TextDecoder().decode(data.slice(0, newline)));
   frame.pcm = data.byteLength > newline + 1 ? new Int16Array(data.slice(newline + 1)) : new Int16Array(frame.samples);

@@ -2,7 +2,7 @@
 
 import { order } from "./api.js";
 import { askPerson } from "./controls.js";
-import { element, isSomeone, sentence, talkerName } from "./parts.js";
+import { element, isSomeone, numberedName, sentence, talkerName } from "./parts.js";
 
 function field(label, tag, properties) {
   const [part, input] = [element("label", label, properties.type === "checkbox" ? "" : "field"), element(tag)];
@@ -28,6 +28,12 @@ async function patch(path, before, after, conditions) {
   if (changed.length) await order(path, "PATCH", { ...Object.fromEntries(changed), ...conditions });
 }
 
+// Ticking either box clears the other.
+export function excludeEachOther(one, other) {
+  one.onchange = () => (other.checked &&= !one.checked);
+  other.onchange = () => (one.checked &&= !other.checked);
+}
+
 export function changeSettings(path, meeting) {
   const fields = [
     field("Title", "input", { name: "title", value: meeting.title, maxLength: 200, required: true, dir: "auto" }),
@@ -35,10 +41,11 @@ export function changeSettings(path, meeting) {
     field("Languages, such as en, de, zh", "input", { name: "languages", value: meeting.languages.join(", "), required: true }),
     field("Names and terms for the captions, one on each line", "textarea", { name: "words", value: meeting.words.join("\n"), rows: 5, dir: "auto" }),
     field("Private: the room’s screen, overlay and poster do not show it", "input", { name: "isPrivate", type: "checkbox", checked: meeting.private }),
-    field("On the poster: whoever has ever scanned it can read along", "input", { name: "poster", type: "checkbox", checked: meeting.poster }),
+    field("On the poster: whoever has ever scanned it can read along", "input", { name: "poster", type: "checkbox", checked: meeting.poster && !meeting.private }),
   ];
+  excludeEachOther(...fields.slice(-2).map((part) => part.lastChild));
   return askAndSave("The meeting’s settings", "Save", fields, ({ title, days, languages, words, isPrivate, poster }) =>
-    patch(path, meeting, {
+    patch(path, { ...meeting, poster: meeting.poster && !(meeting.private && isPrivate.checked) }, {
       title: title.value,
       retention_days: days.value ? Number(days.value) : meeting.retention_days,
       languages: languages.value.split(/[\s,;]+/).filter(Boolean),
@@ -54,7 +61,9 @@ export function correctLine(path, meeting, line, number) {
   const fields = [field("Words; leave it empty to take the line out", "textarea", { name: "text", value: line.text, rows: 4, maxLength: 2000, dir: "auto" }),
     field("Spoken by", "select", { name: "talker" })];
   const talkers = Object.entries(meeting.talkers).filter((it) => !(it[1].erased_at || isSomeone(it)) || Number(it[0]) === number);
-  const options = [...talkers.map((it) => [talkerName(it), it[0]]), ["Someone", 0]];
+  const hasANamesake = (talker) => talkers.some((other) => other !== talker && talkerName(other) === talkerName(talker));
+  const nameOf = (talker) => (hasANamesake(talker) || isSomeone(talker) ? numberedName(talker) : talkerName(talker));
+  const options = [...talkers.map((talker) => [nameOf(talker), talker[0]]), ["Someone", 0]];
   fields[1].lastChild.append(...options.map(([name, its]) => new Option(name, its, false, Number(its) === number)));
   fields[0].onkeydown = (event) => {
     if (event.key !== "Enter" || event.isComposing) return;

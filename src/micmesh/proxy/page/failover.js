@@ -13,6 +13,7 @@ let current = location.origin;
 let stay = new AbortController(); // aborted when the current proxy is left
 let checking;
 
+export const allProxies = all;
 export const hasOthers = all.length > 1;
 export const currentProxy = () => ({ origin: current, left: stay.signal });
 

@@ -2,7 +2,7 @@
 
 import { ask, escaped, follow, order } from "./api.js";
 import { askPerson, hideUnlessInUse, keyed, on, showList } from "./controls.js";
-import { changeSettings } from "./editing.js";
+import { changeSettings, excludeEachOther } from "./editing.js";
 import { hasOthers, newKey } from "./failover.js";
 import { may } from "./frame.js";
 import { Invitation } from "./invitation.js";
@@ -11,12 +11,17 @@ import { element, notify, say, stateOf } from "./parts.js";
 
 const MOST_NAMED = 5;
 const PROMPT_MS = 250;
+const CROSSED = "The start crossed an order that was given elsewhere. Press Unmute to listen.";
 const ZERO_DAYS = "0 days would erase the meeting as soon as it ends. To keep it for good, give 36500. To keep nothing, give 1 and delete it afterwards.";
 
 function describeMeeting(meeting, status) {
   const known = { open: "Listening", muted: "Muted", closed: "Not listening" }[stateOf(meeting, status)];
   const off = status.nodes.filter((node) => node.off).length;
-  if (known) return off && known === "Muted" ? `Muted, with ${off} marked as off` : known;
+  if (known === "Muted") {
+    const muted = off ? `Muted, with ${off} marked as off` : known;
+    return meeting.muted_because === "crossed" ? `${muted}. ${CROSSED}` : muted;
+  }
+  if (known) return known;
   if (!meeting) return "No meeting is open";
   if (meeting.state === "open") {
     return meeting.nodes === 0 ? "Open, but the room has no nodes to listen with" : "Open, but the room is not heard";
@@ -40,6 +45,7 @@ export class MeetingBar {
       title.setCustomValidity(title.value.trim() ? "" : "Give the meeting a title.");
       days.setCustomValidity(days.valueAsNumber === 0 ? ZERO_DAYS : "");
     };
+    excludeEachOther(form.elements.isPrivate, form.elements.poster);
     on(form, () => this.#open(form));
     // Two buttons that never move, so that neither a double click nor a colleague's click undoes a mute.
     // Mute is never busy: an earlier press may still be waiting for its answer.
@@ -59,6 +65,7 @@ export class MeetingBar {
     this.#find(".controls").hidden = !isOpen;
     say(this.#find(".controls h2"), meeting?.title ?? "");
     this.#find(".private").hidden = !meeting?.private;
+    this.#find(".on-poster").hidden = !meeting?.poster || meeting.private;
     this.#find("[data-do=unmute]").disabled = meeting?.state !== "muted";
     this.#showSilent(status.nodes.filter(({ node, alive }) => !alive && meeting?.unmuted_nodes[node]));
     this.#invitation.closeUnlessOf(isOpen && meeting);

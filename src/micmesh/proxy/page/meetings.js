@@ -2,11 +2,14 @@
 
 import { ask } from "./api.js";
 import { keyed, on, showList } from "./controls.js";
+import { findMeetings } from "./dates.js";
 import { enter, may } from "./frame.js";
 import { element, fromTemplate, isSomeone, meetingFacts, say, talkerName } from "./parts.js";
 import { marked, wordsOf } from "./search.js";
 
 const RETRY_MS = 2000;
+const FOLLOW_MS = 5000;
+const RESTS_FOR_EACH_MS = 50;
 const TYPING_MS = 300; // a search of the transcripts waits for a pause
 
 const [search, empty, list, said] = ["input", ".empty", "ol", "#said"].map((selector) => document.querySelector(selector));
@@ -44,14 +47,27 @@ async function searchTranscripts(words) {
   if (earlier === found) showSaid({ ...latest, meetings: [...earlier.meetings, ...latest.meetings] });
 }
 
+function showMeetings(meetings) {
+  showList(list, keyed(meetings, ({ id }) => id), makeCard, showCard);
+  Object.assign(empty, { hidden: meetings.length > 0, textContent: "No meeting was found." });
+  showSaid(found);
+}
+
+// Follows what others open, change and delete. A long list is asked for less often.
+async function keepFollowing() {
+  const words = search.value, beganAt = performance.now();
+  const meetings = document.hidden ? null : await findMeetings(words).catch(() => null);
+  if (meetings && words === search.value) showMeetings(meetings);
+  setTimeout(keepFollowing, Math.max(FOLLOW_MS, RESTS_FOR_EACH_MS * (performance.now() - beganAt)));
+}
+
 async function refresh(words) {
   if (words !== search.value) return;
   try {
-    const { meetings } = await ask(`meetings?q=${encodeURIComponent(words)}`);
+    const meetings = await findMeetings(words);
     if (words !== search.value) return;
-    showList(list, keyed(meetings, ({ id }) => id), makeCard, showCard);
-    Object.assign(empty, { hidden: meetings.length > 0, textContent: "No meeting was found." });
-    showSaid({ meetings: [] });
+    found = { meetings: [] };
+    showMeetings(meetings);
     await new Promise((resolve) => setTimeout(resolve, TYPING_MS));
     await searchTranscripts(words);
   } catch (error) {
@@ -64,4 +80,6 @@ await enter();
 on(said.querySelector("button"), () => searchTranscripts(search.value));
 search.oninput = () => refresh(search.value);
 addEventListener("pageshow", ({ persisted }) => persisted && refresh(search.value)); // by the Back button
+document.addEventListener("visibilitychange", () => document.hidden || refresh(search.value)); // its quotes too
 refresh(search.value);
+setTimeout(keepFollowing, FOLLOW_MS);

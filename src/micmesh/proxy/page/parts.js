@@ -100,6 +100,12 @@ export const isSomeone = ([number, { name }]) => !name && number >= FIRST_NAMELE
 
 export const talkerName = (talker) => talker[1].name || (isSomeone(talker) ? "Someone" : `Talker ${talker[0]}`);
 
+// For a list in which two may have one name.
+export function numberedName([number, talker]) {
+  if (number >= FIRST_NAMELESS_NUMBER) return `${talkerName([number, talker])} (remark ${number})`;
+  return talker.name ? `${talker.name} (talker ${number})` : talkerName([number, talker]);
+}
+
 // It does not say whether the room is muted, since only the room's page knows if that is borne out.
 export function meetingFacts({ room, opened_at, closed_at, expires_at, erasing, doubt }) {
   const length = closed_at ? `${Math.ceil((closed_at - opened_at) / 60)} min` : "not ended";

@@ -3,10 +3,26 @@
 const PROCESSING = ["echoCancellation", "noiseSuppression", "autoGainControl", "voiceIsolation"];
 const LEAST_GAP_S = 0.1; // a block's timestamp is too uneven to show a shorter one
 
+// Browsers say which microphone is built in only by its name. Apple translates all of that but the model.
+// A Mac also lists the iPhone in its owner's pocket, and has no touch screen.
+const BUILT_IN = /macbook|built-?in|internal|integrated|speakerphone/i, APPLE_HANDHELD = /iphone|ipad/i;
+const isBuiltIn = (label) => BUILT_IN.test(label) || (navigator.maxTouchPoints > 1 && APPLE_HANDHELD.test(label));
+
+async function open(constraints) {
+  const unprocessed = Object.fromEntries(PROCESSING.map((it) => [it, false]));
+  const stream = await navigator.mediaDevices.getUserMedia({ audio: { ...unprocessed, ...constraints } });
+  return stream.getAudioTracks()[0];
+}
+
+// Left to itself, a phone may take the earbuds in its owner's ears. Names are shown only once a microphone is open.
 export async function openMicrophone() {
   if (navigator.audioSession) navigator.audioSession.type = "play-and-record";
-  const stream = await navigator.mediaDevices.getUserMedia({ audio: Object.fromEntries(PROCESSING.map((it) => [it, false])) });
-  return stream.getAudioTracks()[0];
+  const chosen = await open({});
+  const devices = await navigator.mediaDevices.enumerateDevices();
+  const builtIn = devices.find(({ kind, label }) => kind === "audioinput" && isBuiltIn(label));
+  if (!builtIn) return chosen;
+  chosen.stop(); // a phone opens only one at a time
+  return open({ deviceId: { exact: builtIn.deviceId } }).catch(() => open({}));
 }
 
 export const isProcessed = (track) => PROCESSING.some((it) => track.getSettings()[it]);

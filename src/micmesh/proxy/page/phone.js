@@ -135,6 +135,7 @@ async function lend() {
       if (!signal.aborted) stop("The microphone was taken away from this page.");
     };
     [sessionStorage.isLending, localStorage.called] = [true, form.called.value];
+    say("microphone", `Microphone: ${track.label || "this browser does not say which"}`);
     show("starting");
     stayAwake(track, signal);
     document.addEventListener("visibilitychange", () => document.hidden || stayAwake(track, signal), { signal });

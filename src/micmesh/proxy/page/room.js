@@ -1,6 +1,6 @@
 // One room: its figures, its nodes, and a lane for each talker.
 
-import { escaped, follow, order, parseEvent } from "./api.js";
+import { escaped, follow, followFrames, order } from "./api.js";
 import { keyed, showList } from "./controls.js";
 import { CaptionFeed } from "./feed.js";
 import { may } from "./frame.js";
@@ -36,7 +36,7 @@ export class RoomView {
     this.#path = `rooms/${encodeURIComponent(room)}`;
     this.#map = new NodeMap(this.#find(".map"), (node) => this.#choose(node));
     this.#bar = new MeetingBar(this.#find(".meeting"), room);
-    this.#stopLive = follow(`${this.#path}/live`, (data) => this.#receive(parseEvent(data)), () => this.#hasTalkers);
+    this.#stopLive = followFrames(`${this.#path}/live`, (frame) => this.#receive(frame), () => this.#hasTalkers);
     this.#drawing = setInterval(() => this.#draw(), DRAW_MS);
     const actions = {
       "listen-node": () => this.#hear({ kind: "raw", node: this.#chosen }),
@@ -100,7 +100,7 @@ export class RoomView {
       node.name,
       node.off ? "marked as off" : !node.alive ? "not heard" : streams.some(({ head }) => head === node.node) ? "head" : sends ? "member" : "spare",
       node.node === coordinator && "coordinator",
-      node.faulty && "faulty microphone",
+      node.faulty && `faulty microphone (${node.fault})`,
       node.desk && "mixing desk",
       `drift ${node.drift_ppm} ppm`,
     ];
@@ -138,7 +138,6 @@ export class RoomView {
   }
 
   #receive(event) {
-    if (event.type !== "frame") return;
     const db = levelDb(event.pcm);
     this.#loudestDb = Math.max(db, this.#loudestDb - (db > 0 ? LOUDEST_FADES_DB : 0));
     if (event.captured_at > this.#newest.at) this.#newest = { at: event.captured_at, seen: performance.now() };

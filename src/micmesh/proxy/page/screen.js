@@ -8,12 +8,14 @@ import { openSocket } from "./socket.js";
 const MOST_LINES = 30;
 const RECONNECT_MS = 2000;
 const QUIET_MS = 7000; // after which an overlay clears
+const LOST = "The connection was lost. Trying again…";
 
 const [title, state, words] = ["h1", "header p", "main div"].map((selector) => document.querySelector(selector));
 const asked = new URLSearchParams(location.hash.slice(1));
 const path = `/v1/rooms/${encodeURIComponent(asked.get("room"))}/captions?token=${encodeURIComponent(asked.get("token"))}`;
 const feed = new CaptionFeed();
 let quietTimer;
+let refusal; // why the last try was refused, if it was
 let cleared = new Set(); // the lines that an overlay has cleared
 
 const keyOf = ([, start, text]) => `${start} ${text}`;
@@ -36,6 +38,7 @@ function clear() {
 }
 
 function show(message) {
+  refusal = undefined;
   if (message.reset && document.body.matches(".quiet")) clear();
   for (const [old, line] of message.revised) if (cleared.has(keyOf(old))) cleared.add(keyOf(line));
   const lines = feed.lines.filter((it) => !cleared.has(keyOf(it)));
@@ -52,10 +55,11 @@ function show(message) {
 function connect() {
   openSocket(path, (data) => show(feed.apply(data)), async (hasMoved) => {
     if (hasMoved) return connect();
-    state.textContent = "The connection was lost. Trying again…";
+    if (!refusal) state.textContent = LOST;
     const answer = await fetchFromAny(path, { signal: AbortSignal.timeout(4 * RECONNECT_MS) }).catch(() => null);
-    const refusal = { 401: "This link does not work. It may have been revoked.", 409: "This meeting is private." }[answer?.status];
-    if (refusal) [title.textContent, state.textContent] = ["Captions", refusal];
+    refusal = { 401: "This link does not work. It may have been revoked.", 409: "This meeting is private." }[answer?.status];
+    if (refusal) title.textContent = "Captions";
+    state.textContent = refusal ?? LOST;
     draw([]); // no erasure could reach them
     setTimeout(connect, RECONNECT_MS);
   });

@@ -9,8 +9,7 @@ const CHECK_EVERY_MS = 500;
 // Calls `onLost` once, when the socket closes or stays silent while `expectsMessages()` holds.
 // Its argument says whether the page has moved on to another proxy.
 // Returns a function that closes the socket without that call, and whose `send` sends a message if it is open.
-export function openSocket(path, onMessage, onLost, expectsMessages = () => true) {
-  const { origin, left } = currentProxy();
+export function openSocket(path, onMessage, onLost, expectsMessages = () => true, { origin, left } = currentProxy()) {
   const socket = new WebSocket(`${origin.replace("http", "ws")}${path}`);
   let quietSince = Date.now(); // unlike a timer, the date runs on while a phone sleeps
   let isWanted = true;

@@ -7,6 +7,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
 
@@ -14,23 +15,37 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from micmesh import vital
 from micmesh.common import IDEMPOTENCY_KEY, MALFORMED, InputError, room_secret
 from micmesh.orders.exchange import MOST_DOCUMENT_BYTES
 from micmesh.proxy.files import read_file, write_through
-from micmesh.web.access import RefusalError, UnansweredError
+from micmesh.proxy.routing.term_line import ANSWER_WITHIN_S, NoLineError, term_line
+from micmesh.web.access import KEPT_OPEN, RefusalError, UnansweredError
 from micmesh.web.status import ListeningReport, Telling
+from micmesh.web.term_news import TermNews
 
 T = TypeVar("T")
 
-_ANSWER_WITHIN = aiohttp.ClientTimeout(total=0.8)
-_CHANGE_WITHIN = aiohttp.ClientTimeout(total=10)
+_CHANGE_WITHIN_S = 10.0
 _MOST_ANSWER_BYTES = 2**20
 _POLL_EVERY_S = 0.15
+_CALM_POLL_EVERY_S = 0.5  # on a line, while both answer. A standby believes the proxy's word for 1 s
 _STEPS_DOWN_S = 2.0
-_NOTED_WITHIN_S = 0.5
 _WATCH_EVERY_S = 1.0
 _SERVED_WITHIN_S = 2.0
 _REFUSAL_HOLDS_S = 2 * _POLL_EVERY_S
+
+
+@dataclass
+class _Watch:
+    """What the proxy remembers while it asks one of a room's two gateways for its term."""
+
+    room: str
+    index: int
+    url: URL
+    alone_since_s: float = math.inf  # it has led since then, and the gateway that the proxy follows has not
+    told: tuple[int, int] = (0, 0)  # the term that it was last told to give way to, and its own at that time
+    has_news: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class Gateways:
@@ -50,6 +65,8 @@ class Gateways:
         self._followed_terms: dict[str, int] = {}
         self._absent: set[tuple[str, int]] = set()
         self._connections = defaultdict[str, list[asyncio.Transport]](list)
+        self._takeovers = defaultdict[str, asyncio.Event](asyncio.Event)  # by room, for its next one
+        self._watches: dict[str, list[_Watch]] = {}
         self._secret = secret
         self._session = session
         self._served_until_s: dict[str, float] = {}  # on the monotonic clock, by its leader's last report
@@ -58,6 +75,7 @@ class Gateways:
         self._file, self._writing = file, asyncio.Lock()
         self._notes: set[asyncio.Task[None]] = set()
         self._noted = _read(file, dict[str, tuple[int, int]])  # by room, a term and its gateway's place
+        self._written = dict(self._noted)
         for room, (term, index) in self._noted.items():
             if index in range(len(self._urls.get(room, ()))):
                 self._followed_terms[room], self._leaders[room] = term, index
@@ -84,6 +102,15 @@ class Gateways:
         if room not in self._urls:
             raise RefusalError(404, f"there is no room {room!r}; the rooms are {', '.join(self._urls)}")
         return self._urls[room][self._leaders[room]]
+
+    def standby_url(self, room: str) -> URL | None:
+        """None unless the room has a standby that answers."""
+        places = self.standbys(room) if room in self._urls else ()
+        return next((self._urls[room][at] for at in places if (room, at) not in self._absent), None)
+
+    def next_takeover(self, room: str) -> asyncio.Event:
+        """It is set when the proxy next follows another of the room's gateways."""
+        return self._takeovers[room]
 
     def former_urls(self, room: str) -> list[URL]:
         """Of a room that has been removed."""
@@ -122,7 +149,11 @@ class Gateways:
     async def follow_the_leaders(self) -> None:
         """Runs until it is cancelled, if any room has a standby."""
         rooms = [room for room, urls in self._urls.items() if len(urls) > 1]
-        polls = (self._poll(room, index) for room in rooms for index in range(len(self._urls[room])))
+        self._watches = {}
+        for room in rooms:
+            urls = (url.joinpath("v1", "rooms", room, "term") for url in self._urls[room])
+            self._watches[room] = [_Watch(room, index, url) for index, url in enumerate(urls)]
+        polls = (self._poll(watch) for watches in self._watches.values() for watch in watches)
         await asyncio.gather(*polls, *map(self._watch, rooms))
 
     def headers(self, room: str) -> dict[str, str]:
@@ -142,7 +173,7 @@ class Gateways:
         server = f"the {'bridge' if to else 'gateway'} of room {room!r}"
         url = (to or self.url(room)).joinpath("v1", "rooms", room, *resource)
         try:
-            status, answer = await self._exchange(method, room, url, body, _CHANGE_WITHIN, key)
+            status, answer = await self._exchange(method, room, url, body, _CHANGE_WITHIN_S, key)
         except (aiohttp.ClientError, TimeoutError) as error:
             if method == "GET" or isinstance(error, aiohttp.ClientConnectorError):
                 raise RefusalError(503, f"{server} does not answer; try again") from None
@@ -171,32 +202,70 @@ class Gateways:
         url = gateway.joinpath("v1", "rooms", room, "orders")
         return await self._ask("PUT", room, url, ListeningReport, telling) is not None
 
-    async def _poll(self, room: str, index: int) -> None:
+    async def _poll(self, watch: _Watch) -> None:
+        """Asks by plain requests until the gateway has answered, and then on a line for as long as that lasts."""
+        may_have_a_line = True
+        while True:
+            asked_at_s = time.monotonic()
+            term = await self._ask("GET", watch.room, watch.url % self._news_for(watch).query(), int)
+            await self._take_term(watch, term)
+            if term is None:
+                may_have_a_line = True
+            elif may_have_a_line:
+                try:
+                    with suppress(aiohttp.ClientError, OSError):
+                        await self._poll_on_a_line(watch)
+                except NoLineError:
+                    may_have_a_line = False
+            await asyncio.sleep(asked_at_s + _POLL_EVERY_S - time.monotonic())
+
+    async def _poll_on_a_line(self, watch: _Watch) -> None:
+        room, headers = watch.room, self.headers(watch.room) | {KEPT_OPEN: "1"}
+        async with term_line(self._session.connector, watch.url, headers, watch.has_news.set) as line:
+            taken = None
+            while line.is_open:
+                watch.has_news.clear()
+                is_told = line.term not in (taken, None)  # a takeover waits for no round trip
+                term = line.term if is_told else await line.ask(self._news_for(watch))
+                taken = line.term
+                await self._take_term(watch, term)
+                is_calm = watch.alone_since_s == math.inf and not self.lacks_standby(room)
+                with suppress(TimeoutError):
+                    await vital.within(watch.has_news.wait(), _CALM_POLL_EVERY_S if is_calm else _POLL_EVERY_S)
+
+    def _news_for(self, watch: _Watch) -> TermNews:
+        room, now_s = watch.room, time.monotonic()
+        others = [url.origin() for at, url in enumerate(self._urls[room]) if at != watch.index]
+        refused_at_s = min(self._refused_at_s.get(other, -math.inf) for other in others)
+        return TermNews(
+            served=now_s < self._served_until_s[room] and watch.index != self._leaders[room],
+            down=now_s < refused_at_s + _REFUSAL_HOLDS_S,
+            other=str(others[0]),
+        )
+
+    async def _take_term(self, watch: _Watch, term: int | None) -> None:
         """A gateway that wakes after it was replaced soon steps down. One that goes on alone is told to.
 
         It then starts again with a new term, so that no client goes back to older streams and lower epochs.
         """
-        terms, url = self._terms[room], self._urls[room][index].joinpath("v1", "rooms", room, "term")
-        others = [it.origin() for at, it in enumerate(self._urls[room]) if at != index]
-        alone_polls, told = 0, (0, 0)  # the term that it was last told to give way to, and its own at that time
-        while True:
-            is_served = time.monotonic() < self._served_until_s[room] and index != self._leaders[room]
-            refused_at_s = min(self._refused_at_s.get(it, -math.inf) for it in others)
-            news = {"served": is_served, "down": time.monotonic() < refused_at_s + _REFUSAL_HOLDS_S}
-            term = await self._ask("GET", room, url % {word: 1 for word, holds in news.items() if holds}, int)
-            terms[index] = term or 0
-            (self._absent.add if term is None else self._absent.discard)((room, index))
-            alone_polls = (alone_polls + 1) * (terms[index] > terms[self._leaders[room]])
-            is_newest = terms[index] > self._followed_terms[room]
-            if not is_newest and alone_polls > _STEPS_DOWN_S / _POLL_EVERY_S:
-                # A wrong clock may make its new term lower too.
-                has_given_way = told[0] == self._followed_terms[room] and told[1] != term
-                told = self._followed_terms[room], terms[index]
-                is_newest = has_given_way or not await self._tell_to_give_way(room, url)
-            self._followed_terms[room] = terms[index] if is_newest else self._followed_terms[room]
-            if is_newest:
-                await self._follow(room, index)
-            await asyncio.sleep(_POLL_EVERY_S)
+        room, index, terms = watch.room, watch.index, self._terms[watch.room]
+        terms[index] = term or 0
+        if term is None:
+            self._absent.add((room, index))
+            for other in (other for other in self._watches[room] if other is not watch):
+                other.has_news.set()
+        else:
+            self._absent.discard((room, index))
+        is_alone = terms[index] > terms[self._leaders[room]]
+        watch.alone_since_s = min(watch.alone_since_s, time.monotonic()) if is_alone else math.inf
+        is_newest = terms[index] > self._followed_terms[room]
+        if not is_newest and time.monotonic() > watch.alone_since_s + _STEPS_DOWN_S:
+            # A wrong clock may make its new term lower too.
+            has_given_way = watch.told[0] == self._followed_terms[room] and watch.told[1] != term
+            watch.told = self._followed_terms[room], terms[index]
+            is_newest = has_given_way or not await self._tell_to_give_way(room, watch.url)
+        if is_newest:
+            self._follow(room, index, terms[index])
 
     async def _watch(self, room: str) -> None:
         """A standby that is cut off from its leader and the archive learns only here that the room is being served."""
@@ -207,34 +276,35 @@ class Gateways:
                 self._served_until_s[room] = time.monotonic() + _SERVED_WITHIN_S - silent_s
             await asyncio.sleep(_WATCH_EVERY_S)
 
-    async def _follow(self, room: str, index: int) -> None:
-        """It notes that before any client gets a frame of the new term. A full or stuck disk stops no takeover."""
-        self._noted[room] = self._followed_terms[room], index
+    def _follow(self, room: str, index: int, term: int) -> None:
+        """It does not wait for its file: an earlier gateway refuses a client that has had a later one's frames."""
+        self._followed_terms[room], self._noted[room] = term, (term, index)
         self._notes.add(noting := asyncio.create_task(self._note()))
         noting.add_done_callback(self._notes.discard)
-        await asyncio.wait([noting], timeout=_NOTED_WITHIN_S)
-        if (index := self._noted[room][1]) != self._leaders[room]:
+        if index != self._leaders[room]:
             self._leaders[room] = index
             self.cut_clients(room)
+            self._takeovers.pop(room, asyncio.Event()).set()
 
     async def _note(self) -> None:
         async with self._writing:
-            if self._file:
+            if self._file and (noted := dict(self._noted)) != self._written:
                 with suppress(OSError):
-                    await write_through(self._file, msgspec.json.encode(self._noted))
+                    await write_through(self._file, msgspec.json.encode(noted))
+                    self._written = noted
 
     async def _tell_to_give_way(self, room: str, url: URL) -> bool:
         """False if the gateway is of a version that does not know this request."""
         url /= str(self._followed_terms[room])
         try:
-            return (await self._exchange("PUT", room, url, None, _ANSWER_WITHIN))[0] != 404
+            return (await self._exchange("PUT", room, url, None, ANSWER_WITHIN_S))[0] != 404
         except (aiohttp.ClientError, TimeoutError):
             return True
 
     async def _ask(self, method: str, room: str, url: URL, kind: type[T], body: object = None) -> T | None:
         data = None if body is None else msgspec.json.encode(body)
         try:
-            status, answer = await self._exchange(method, room, url, data, _ANSWER_WITHIN)
+            status, answer = await self._exchange(method, room, url, data, ANSWER_WITHIN_S)
             return msgspec.json.decode(answer, type=kind) if status == 200 else None
         except (aiohttp.ClientError, TimeoutError, *MALFORMED) as error:
             if isinstance(error, aiohttp.ClientConnectorError) and error.errno == errno.ECONNREFUSED:
@@ -242,14 +312,16 @@ class Gateways:
             return None
 
     async def _exchange(
-        self, method: str, room: str, url: URL, data: bytes | None, within: aiohttp.ClientTimeout, key: str = ""
+        self, method: str, room: str, url: URL, data: bytes | None, within_s: float, key: str = ""
     ) -> tuple[int, bytes]:
         """A stolen gateway must not send the proxy elsewhere, or fill the memory that all rooms share."""
-        headers = self.headers(room) | ({IDEMPOTENCY_KEY: key} if key else {})
-        async with self._session.request(
-            method, url, data=data, headers=headers, timeout=within,
-            allow_redirects=False, auto_decompress=False,
-        ) as answer:  # fmt: skip
+        headers = self.headers(room) | {KEPT_OPEN: "1"} | ({IDEMPOTENCY_KEY: key} if key else {})
+        async with (
+            asyncio.timeout(within_s),  # aiohttp's own can swallow a cancellation
+            self._session.request(
+                method, url, data=data, headers=headers, allow_redirects=False, auto_decompress=False
+            ) as answer,
+        ):
             most_bytes = MOST_DOCUMENT_BYTES if url.name == "orders" else _MOST_ANSWER_BYTES
             if answer.content_length is None or answer.content_length > most_bytes:
                 raise aiohttp.ClientPayloadError

@@ -1,23 +1,23 @@
-"""Admits a listener, connects to the room's gateway, and leaves the two to the copier."""
+"""Admits a listener, connects to the room's gateway, and leaves the two to the copier.
+
+In a room with a standby it stays at hand, and connects the listener to the next gateway after a takeover.
+"""
 
 import asyncio
 import math
 import re
-import socket
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from functools import partial
 
-from yarl import URL
-
-from micmesh.client.probing import probed
-from micmesh.names import reaching
+from micmesh import vital
 from micmesh.proxy.access.admission import Admission, Attempt
 from micmesh.proxy.access.tokens import Grant
-from micmesh.proxy.copier.process import Copier
+from micmesh.proxy.copier.pool import Copiers
 from micmesh.proxy.copier.transport import CopiedTransport
 from micmesh.proxy.meetings.venue import Meetings
+from micmesh.proxy.routing.dialler import HOLD_S, Dialler
 from micmesh.proxy.routing.gateways import Gateways
 from micmesh.proxy.routing.slow_readers import SlowReaders
 from micmesh.web.access import RefusalError
@@ -27,9 +27,7 @@ from micmesh.web.server import HUNG_UP, limit_buffers
 _OWN_SOUND = re.compile(r"/v1/rooms/[^/]+/(meetings/[^/]+/talkers/[^/]+/audio|outputs/[^/]+\.ogg)")
 _FOR_A_GATEWAY = re.compile(r"/v1/rooms/[^/]+/(?:live|(?P<source>stream|node)s/[\w-]+/pcm)")
 _PASSED_ON = re.compile(r"connection|upgrade|sec-websocket-[a-z]+", re.IGNORECASE)
-HOLD_S = 3.0  # a client that comes while its gateway restarts is held, and served as soon as the gateway is up
-_CONNECT_WITHIN_S = 0.5
-_RETRY_S = 0.05
+_REJOINS_APART_S = 0.05
 _RECHECK_S = 0.5
 _ALLOWED_S = 2.0  # with the second that a proxy may take to hear of a revocation, that is `WORD_LASTS_S`
 
@@ -43,14 +41,14 @@ class Router:
         meetings: Meetings,
         admission: Admission,
         slow_readers: SlowReaders,
-        copier: Copier,
+        copiers: Copiers,
         own: Callable[[], asyncio.Protocol],
     ) -> None:
         self._gateways = gateways
         self._meetings = meetings
         self._admission = admission
         self._slow_readers = slow_readers
-        self._copier = copier
+        self._copiers = copiers
         self._own = own
 
     async def handle(self, connection: Connection, head: Head) -> None:
@@ -71,24 +69,27 @@ class Router:
             if source:  # a client of all streams waits for the room to listen
                 self._admission.require_listening(room)
             history = self._admission.history(attempt.grant, room)
-            client = await self._copier.take_client(connection)
-            upstream = await self._connect(room)
+            copier, client = await self._copiers.take_client(connection)
+            dialler = Dialler(room, self._gateways, self._meetings, copier)
+            upstream = await dialler.connect()
         except (RefusalError, OSError, asyncio.CancelledError) as failure:
             self._admission.answered(attempt, failure.status if isinstance(failure, RefusalError) else HUNG_UP)
             raise
         if client.is_closing():
             upstream.abort()
             return
-        for transport in (client, upstream):
-            limit_buffers(transport)
+        limit_buffers(client)
         self._slow_readers.watch(room, connection)
         may_switch = head.headers.get("Upgrade", "").lower() == "websocket"
         request = self._head_for(head, history, room) + head.rest
-        rooms_lead_s = self._meetings.of(room).liaison.ahead_s
-        ahead_s = math.inf if rooms_lead_s is None else time.monotonic() - time.time() - rooms_lead_s
-        client.join(upstream, request, may_switch, partial(self._admission.answered, attempt), ahead_s)
+        has_a_standby = room in self._gateways and bool(self._gateways.standbys(room))
+        splices = may_switch and has_a_standby and source != "node" and not head.rest  # a node's signal has no places
+        answered = partial(self._admission.answered, attempt)
+        client.join(upstream, request, may_switch, answered, self._clock_ahead_s(room), splices)
         if attempt.grant:
-            self._close_when_lapsed(attempt.grant, upstream)
+            self._close_when_lapsed(attempt.grant, client, upstream)
+        if splices:  # this task is cancelled when the client has gone
+            await self._keep_splicing(client, dialler, room, attempt.grant)
 
     def _head_for(self, head: Head, history: dict[str, str], room: str) -> bytes:
         """It is made afresh, so the gateway sees neither the client's token nor a limit that the client wrote."""
@@ -98,41 +99,37 @@ class Router:
         target = head.url.without_query_params("token").raw_path_qs
         return "\r\n".join([f"GET {target} HTTP/1.1", *map(": ".join, passed.items()), "", ""]).encode("latin-1")
 
-    def _close_when_lapsed(self, grant: Grant, upstream: CopiedTransport) -> None:
+    def _close_when_lapsed(self, grant: Grant, client: CopiedTransport, upstream: CopiedTransport) -> None:
         """The client then reconnects, and is told why it is refused. While the proxy cannot tell, its sound waits."""
         try:
             self._admission.require_current(grant)
         except RefusalError:
+            client.close()
             upstream.abort()
         if not upstream.is_closing():
             upstream.allow(0.0 if self._admission.may_be_revoked(grant) else time.monotonic() + _ALLOWED_S)
-            asyncio.get_running_loop().call_later(_RECHECK_S, self._close_when_lapsed, grant, upstream)
+            asyncio.get_running_loop().call_later(_RECHECK_S, self._close_when_lapsed, grant, client, upstream)
 
-    async def _connect(self, room: str) -> CopiedTransport:
-        problem = "does not answer"
-        try:
-            async with asyncio.timeout(HOLD_S):
-                while True:
-                    gateway = self._gateways.url(room)
-                    with suppress(OSError), ExitStack() as unless_ready:
-                        async with asyncio.timeout(_CONNECT_WITHIN_S):  # its machine may be gone, and a standby lead
-                            upstream = await self._open(gateway)
-                        unless_ready.callback(upstream.abort)
-                        self._gateways.tie(room, upstream)
-                        is_briefed = gateway == self._gateways.url(room) and await self._meetings.brief(room)
-                        if is_briefed and not upstream.is_closing():
-                            unless_ready.pop_all()
-                            return upstream
-                        problem = "has yet to learn what it must withhold"
-                    await asyncio.sleep(_RETRY_S)
-        except TimeoutError:
-            raise RefusalError(503, f"the gateway of room {room!r} {problem}; try again") from None
+    async def _keep_splicing(self, client: CopiedTransport, dialler: Dialler, room: str, grant: Grant | None) -> None:
+        """Gives the client another gateway whenever it loses one. If there is none for it in time, it is closed."""
+        give_up_at_s = rejoined_at_s = -math.inf
+        with suppress(RefusalError):
+            async with vital.alongside(dialler.keep_a_spare()):
+                while stranding := await client.strandings.get():
+                    if stranding.was_served:
+                        give_up_at_s = time.monotonic() + HOLD_S
+                    if (early_s := rejoined_at_s + _REJOINS_APART_S - time.monotonic()) > 0:
+                        await asyncio.sleep(early_s)
+                    if time.monotonic() > give_up_at_s:
+                        break
+                    upstream = await dialler.connect(give_up_at_s - time.monotonic())
+                    if grant:
+                        self._close_when_lapsed(grant, client, upstream)
+                    client.rejoin(upstream, self._clock_ahead_s(room))
+                    rejoined_at_s = time.monotonic()
+        client.close()
 
-    async def _open(self, gateway: URL) -> CopiedTransport:
-        """It is probed when quiet: a machine that loses power closes nothing, and a browser cannot ping to find out."""
-        assert gateway.host and gateway.port
-        async with reaching(gateway.host) as address:
-            with socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET) as dialled:
-                probed(dialled).setblocking(False)
-                await asyncio.get_running_loop().sock_connect(dialled, (address, gateway.port))
-                return await self._copier.take_gateway(dialled.dup(), gateway.host if gateway.scheme == "https" else "")
+    def _clock_ahead_s(self, room: str) -> float:
+        """See `LateMarker`."""
+        rooms_lead_s = self._meetings.of(room).liaison.ahead_s
+        return math.inf if rooms_lead_s is None else time.monotonic() - time.time() - rooms_lead_s

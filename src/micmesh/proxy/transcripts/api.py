@@ -60,7 +60,7 @@ class TranscriptApi:
                 await _or_unavailable(self._library.give_up(meeting))
                 await self._note(meeting, key)
         it, grant = await _or_unavailable(self._library.complete(meeting)), request[ATTEMPT].grant
-        lines, is_lacking = it.script.lines, it.lacking_since_s < math.inf
+        lines, is_lacking = _attributed(it.script, meeting), it.lacking_since_s < math.inf
         is_lacking |= not it.is_growing and bool(meeting.facts.all(Unheard))
         is_saving = meeting.state == "closed" and meeting.is_saving
         answer = {
@@ -92,7 +92,7 @@ class TranscriptApi:
 
         script = await _or_unavailable(corrected(), "the correction is not saved: ")
         await self._note(meeting, key)
-        return json_response(_detailed(script.corrected(id), script))
+        return json_response(_detailed(script.attributed(script.corrected(id), meeting.names), script))
 
     async def _note(self, meeting: MeetingView, key: str) -> None:
         """So that no proxy carries that request out again."""
@@ -118,7 +118,7 @@ class TranscriptApi:
             if meeting := room.view(id):
                 before = meeting.opened_at
                 try:
-                    lines = (await self._library.read(meeting)).script.lines
+                    lines = _attributed((await self._library.read(meeting)).script, meeting)
                 except InputError:
                     lines, is_whole = [], False
                 is_withheld = id in custodian.doubts or custodian.is_overdue(meeting) or meeting.facts.is_deleted
@@ -137,6 +137,10 @@ class TranscriptApi:
                 with suppress(InputError):  # it is then still owed
                     await self._library.complete(meeting)
         return bool(owed)
+
+
+def _attributed(script: Script, meeting: MeetingView) -> list[Line]:
+    return [script.attributed(line, meeting.names) for line in script.lines]
 
 
 def _corrections(meeting: MeetingView, id: str, change: _Change) -> list[Correction]:

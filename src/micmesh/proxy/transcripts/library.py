@@ -252,6 +252,13 @@ class Library:
             if not room.fresh(meeting).facts.is_deleted:
                 await self.complete(room.fresh(meeting))
 
+    async def await_completion(self, meeting: MeetingView) -> None:
+        """Returns once a closed meeting's sound has been recognised, or that has failed. All who ask share one job."""
+        with suppress(InputError):  # whoever then reads the transcript meets the same problem, and reports it
+            transcript = await self.complete(meeting)
+            while transcript.is_growing and self._is_current(transcript):
+                await asyncio.sleep(_TEND_EVERY_S)
+
     async def _keep_completing(self) -> None:
         while True:
             it, owed, held = await self._owed.get()

@@ -37,6 +37,7 @@ class Line(Caption):
     sources: tuple[Source, ...] = ()  # of a final line
     revision: int = 0
     generation: int = 0  # how often its meeting had been transcribed again when its run began; -1 if not known
+    is_uncompared: bool = False  # it is anybody's, and its run knew of no other run's line of that moment
 
     @property
     def run(self) -> str:
@@ -76,6 +77,13 @@ class Line(Caption):
             return False
         shorter_s = min(sum(it.last - it.first + FRAME_S for it in line.sources) for line in (self, other))
         return shared_s > min(SHARED_S, shorter_s / 2)
+
+    def may_double(self, earlier: "Line") -> bool:
+        """Returns whether this may have the words that an earlier run was reading from another stream."""
+        if not (self.is_uncompared and earlier.is_uncompared and earlier.run < self.run):
+            return False
+        is_another_stream = plan_id_of(self.stream) != plan_id_of(earlier.stream)
+        return is_another_stream and seconds_of(self.moments & earlier.moments) > SHARED_S
 
     def shared_s(self, other: "Line") -> float:
         """Of one talker's sound, with a line of another run."""

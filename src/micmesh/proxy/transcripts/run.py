@@ -16,6 +16,7 @@ from micmesh.orders.verdict import FRAME_S, every_stream_of
 from micmesh.proxy.transcripts.lines import ANYBODYS, Line, Read, read_of
 
 _RENAMED_AMONG = 5000  # of the last lines
+_ABREAST_S = 0.5  # by which one live stream may trail another
 
 
 class Run:
@@ -25,15 +26,22 @@ class Run:
         self._ids = (f"{run}-{number}" for number in count(1))
         self.read, self._generation = skipped or read, generation
         self._read_of: dict[str, Moments] = {}  # by stream
-        self._worded_before = {key: Moments(its) for key, its in read.items()}
+        self._worded_before = {key: Moments(its) for key, its in read.items() if key.endswith("-*")}  # by `PLAN-*`
         self._anybodys = Moments(read.get(ANYBODYS, ()))
+        self._awaited = dict(self._worded_before)  # the part of that whose frames this run has yet to be given
+        self._postponed: set[tuple[int, float]] = set()  # those of the skipped frames that a later run must read
         self._skipped: set[tuple[int, float]] = set()  # frames by plan id and place, which stitching does not change
         self._unsettled = defaultdict[str, list[float]](list)  # by stream, in order: the other frames' places
         self._worded: set[tuple[str, float]] = set()  # those of them that a line has
         self._lines: dict[str, Line] = {}  # by their captions' ids
 
+    def await_nothing(self) -> None:
+        """For a run that gets every surviving frame in order of capture, and so has no cause to postpone any."""
+        self._awaited = {}
+
     def note(self, frame: Frame) -> None:
         """Each one as it was published, before the recogniser gets it."""
+        self._stop_awaiting(frame)
         if frame.stream not in self._read_of:
             self._read_of[frame.stream] = read_of(frame.stream, self.read)
         is_read = frame.captured_at in self._read_of[frame.stream]
@@ -42,8 +50,24 @@ class Run:
         if not is_read:
             insort(self._unsettled[frame.stream], frame.captured_at)
 
+    def _stop_awaiting(self, frame: Frame) -> None:
+        talker = every_stream_of(plan_id_of(frame.stream))
+        around = frame.captured_at - _ABREAST_S, frame.captured_at + _ABREAST_S
+        if talker in self._awaited and self._awaited[talker].overlap(*around):
+            self._awaited[talker] -= [around]
+
     def is_read(self, frame: Frame) -> bool:
-        return (plan_id_of(frame.stream), frame.captured_at) in self._skipped
+        """Returns whether the recogniser must leave a stitched frame out.
+
+        An unjudged frame may have the words of an earlier run's line, and only that line's frames can show it. Until
+        they have come it is postponed: it goes into no line and no silence, so that the transcript reads it later.
+        """
+        place = plan_id_of(frame.stream), frame.captured_at
+        may_repeat_a_line = frame.is_anybodys and any(frame.captured_at in spans for spans in self._awaited.values())
+        if may_repeat_a_line and place not in self._skipped:
+            self._skipped.add(place)
+            self._postponed.add(place)
+        return place in self._skipped
 
     def is_worded(self, frame: Frame) -> bool:
         """By an earlier run. A silence does not count, since another microphone may have heard more."""
@@ -61,10 +85,17 @@ class Run:
                 sources += _sources(stream, its)
         if not caption.text:  # its frames are in no line and no silence, and so are still owed
             return Line(**vars(caption))
-        line = self._lines[caption.id] = self._numbered(caption, sources)
+        is_uncompared = not (caption.sure or self._knows_a_line_beside(caption))
+        line = self._lines[caption.id] = replace(self._numbered(caption, sources), is_uncompared=is_uncompared)
         if len(self._lines) > _RENAMED_AMONG:
             del self._lines[next(iter(self._lines))]
         return line
+
+    def _knows_a_line_beside(self, caption: Caption) -> bool:
+        """Returns whether an earlier run's line of another talker, which this run was told of, overlaps that one."""
+        own = every_stream_of(plan_id_of(caption.stream))
+        others = (spans for talker, spans in self._worded_before.items() if talker != own)
+        return any(spans.overlap(caption.start, caption.end) for spans in others)
 
     def renamed(self, renaming: Renaming) -> list[Line]:
         """That line anew, if this changes it."""
@@ -78,7 +109,8 @@ class Run:
         sources = list[Source]()
         for stream, places in [*self._unsettled.items()]:
             settled = places[: bisect_right(places, until - FRAME_S)]
-            sources += _sources(stream, [at for at in settled if (stream, at) not in self._worded])
+            wordless = [at for at in settled if (stream, at) not in self._worded]
+            sources += _sources(stream, [at for at in wordless if (plan_id_of(stream), at) not in self._postponed])
             self._worded -= {(stream, at) for at in settled}
             del places[: len(settled)]
             if not places:

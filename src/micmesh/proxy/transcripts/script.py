@@ -8,13 +8,13 @@ own line, so any other reading is emptied by them.
 import math
 from bisect import bisect_left, insort
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import cached_property
 from typing import NamedTuple
 
 from micmesh.archive.tiers.texts import LONGEST_S, Text
-from micmesh.events import plan_id_of
+from micmesh.events import SOMEONE, is_nameless, plan_id_of
 from micmesh.orders.spans import Moments
 from micmesh.orders.takes import take_of
 from micmesh.orders.verdict import FRAME_S
@@ -93,6 +93,15 @@ class Script:
     def lines(self) -> list[Line]:
         """Corrected, in order, and with those that staff have emptied."""
         return sorted((self._applied(it) for it in self._chosen if it.stream), key=lambda it: (it.start, it.id))
+
+    def attributed(self, line: Line, names: Mapping[str, str] | None = None) -> Line:
+        """Returns a corrected line, as its stream's if that is a remark which has been named, merged or linked.
+
+        `names` are the meeting's, by stream. With none, the caller calls a remark that has no name Someone itself.
+        """
+        has_a_talker = names is None or names.get(line.stream, SOMEONE) != SOMEONE
+        is_by_its_stream = is_nameless(line.stream) and "voice" not in self._in_force(line.id)
+        return replace(line, sure=True) if has_a_talker and is_by_its_stream else line
 
     @property
     def edited(self) -> list[Line]:
@@ -190,7 +199,7 @@ class Script:
         A line that is given up stands until its sound has been read again, since that sound may be lost.
         """
         given_up = self.given_up
-        standing = [it for it in self.heard.values() if it.id not in given_up]
+        standing = self._with_doubles_provisional([it for it in self.heard.values() if it.id not in given_up])
         standing += (replace(it, provisional=True) for it in self.heard.values() if it.id in given_up and it.stream)
         kept, finally_read = list[Line](), read_by(it for it in standing if not it.provisional)
 
@@ -205,6 +214,13 @@ class Script:
             if not any(it.repeats(line) for it in _beside(line, kept)):
                 insort(kept, line, key=_start)
         return kept + [it for it in standing if not it.stream]
+
+    def _with_doubles_provisional(self, lines: list[Line]) -> list[Line]:
+        """Returns those lines, with each that may double another as provisional, so that the two are compared."""
+        uncompared = sorted((line for line in lines if line.is_uncompared and not line.provisional), key=_start)
+        doubles = {line.id for line in uncompared if any(map(line.may_double, _beside(line, uncompared)))}
+        doubles = {id for id in doubles if not (self._own(id, "text") or self._own(id, "voice"))}
+        return [replace(line, provisional=True) if line.id in doubles else line for line in lines]
 
 
 def _is_read_anew(line: Line, skipped: Moments) -> bool:

@@ -62,7 +62,7 @@ async def whole_transcript(
             with suppress(InputError):  # they are made again when they are next needed
                 keeps = await store.add_texts(room, [it.packed() for it in lines if not it.provisional])
     missing.unread = own.unread or missing.unread  # the caller counts the gaps as it reads the sound
-    cut = (it.within(span.start, span.stop) for it in script.lines)
+    cut = (script.attributed(line).within(span.start, span.stop) for line in script.lines)
     return [it for it in cut if it.text or (it.voice and it.start < it.end)]  # with no words, it still moves its sound
 
 
@@ -135,6 +135,7 @@ async def recognised(
     except NoModelError as error:
         missing.unread = str(error)
         return
+    run.await_nothing()
     stitcher = Stitcher((await spans.talkers_of(store, room, span)).takeovers)
 
     def hear(stitched: list[Event]) -> None:
@@ -164,6 +165,8 @@ async def _unannounced(servers: Servers, room: str, span: Span, read: Read) -> l
         return read_of(stream, read) | verdicts.unserved(stream, span.start, span.stop)
 
     def is_owed(it: Label) -> bool:
+        if it.is_of_the_room_track:
+            return False
         unread = (stream for stream in it.audible if not done(stream).overlap(it.earliest, it.latest + TOUCH_S))
         return any(servers.meeting in (None, verdicts.meeting_of(stream, it.latest)) for stream in unread)
 

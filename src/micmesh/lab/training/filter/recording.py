@@ -17,6 +17,7 @@ import numpy as np
 from micmesh.common import RATE_HZ, Floats
 from micmesh.dsp.codec.framing import frame_start_s
 from micmesh.dsp.guard.decision import GuardDecision
+from micmesh.dsp.guard.judge import Verdict
 from micmesh.dsp.mwf.estimate import Estimate
 from micmesh.dsp.mwf.network import EVIDENCE, PASSTHROUGH, SILENCE
 from micmesh.dsp.primitives.units import BLOCK, Samples
@@ -44,7 +45,6 @@ class _Seen(NamedTuple):
     slot: int
     reference: int
     estimate: Estimate
-    elsewhere: bool
 
 
 def record_seed(folder: Path, sounds: Sounds, recipe: Calibration, seed: int) -> Path | None:
@@ -73,10 +73,10 @@ def _run(job: Job) -> list[list[_Seen]]:
     streams: defaultdict[int, dict[int, _Seen]] = defaultdict(dict)
 
     class Tapped(Emitter):
-        def _decide(self, group: Group, slot: int, estimate: Estimate, elsewhere: bool) -> GuardDecision | None:
+        def _decide(self, group: Group, slot: int, estimate: Estimate, verdict: Verdict) -> GuardDecision | None:
             if group.head == self._link.me and estimate.reference is not None and not group.is_candidate:
-                streams[group.stream][slot] = _Seen(slot, group.reference, estimate, elsewhere)
-            return super()._decide(group, slot, estimate, elsewhere)
+                streams[group.stream][slot] = _Seen(slot, group.reference, estimate)
+            return super()._decide(group, slot, estimate, verdict)
 
     with patch("micmesh.node.head.head.Emitter", Tapped):
         run_virtual(job)
@@ -136,7 +136,6 @@ def _judge(frames: list[_Seen], truth: Truth, true_time: _TrueTime) -> Recorded 
         np.array([each.outlook.evidence if each.outlook else np.zeros(EVIDENCE) for each in estimates], np.float16),
         active,
         _energy(heard) / np.array([each.usual_energy for each in estimates]),
-        np.array([frame.elsewhere for frame in frames]),
         heard_energy,
         errors,
         margins_db,

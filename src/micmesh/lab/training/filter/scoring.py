@@ -9,11 +9,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from micmesh.dsp.guard.policy import Policy
 from micmesh.dsp.mwf.estimate import Outlook
 from micmesh.dsp.mwf.network import FILTERED, PASSTHROUGH, SILENCE, Network
 from micmesh.dsp.primitives.units import SLOT_S, Floats
 from micmesh.lab.check.signals import Indices, Mask
+from micmesh.lab.training.filter.solo import SoloGuard
 
 _LEAST_FRAMES = 78  # 5 s, behind a figure
 _TAIL_FRAMES = 9  # after a turn, which do not count as leak
@@ -29,7 +29,6 @@ class Recorded(NamedTuple):
     evidence: NDArray[np.float16]  # zeros where the frame was not filtered
     active: Floats
     energy: Floats  # the reference's, over the talker's usual energy there
-    elsewhere: Mask
     heard: Floats  # the reference's energy
     errors: Floats  # (frame, option)
     margins_db: Floats  # (frame, option), over the best microphone that the option names
@@ -64,7 +63,7 @@ def table(rooms: Sequence[Sequence[Recorded]], weights: Mapping[str, Floats], ca
     judged = [[*zip(room, outlooks(room, weights), strict=True)] for room in rooms]
     lines = [" ".join(f"{name:>17}" for name in ("caution", *Score._fields))]
     for caution in cautions:
-        found = score([[(stream, choices(stream, each, Policy(caution))) for stream, each in room] for room in judged])
+        found = score([[(stream, choices(stream, each, caution)) for stream, each in room] for room in judged])
         lines.append(" ".join(f"{round(figure, 2):17g}" for figure in (caution, *found)))
     return "\n".join(lines)
 
@@ -81,9 +80,9 @@ def outlooks(streams: Sequence[Recorded], weights: Mapping[str, Floats]) -> list
     return found
 
 
-def choices(stream: Recorded, outlooks: Sequence[Outlook | None], policy: Policy) -> Indices:
-    frames = outlooks, stream.active.tolist(), stream.energy.tolist(), stream.elsewhere.tolist()
-    return np.array([*map(policy.choose, *frames)])
+def choices(stream: Recorded, outlooks: Sequence[Outlook | None], caution: float) -> Indices:
+    frames = outlooks, stream.active.tolist(), stream.energy.tolist()
+    return np.array([verdict.option for verdict in map(SoloGuard(caution).verdict, *frames)])
 
 
 def score(rooms: Sequence[Sequence[tuple[Recorded, Indices]]]) -> Score:

@@ -1,0 +1,1 @@
+"""What a leader announces to its room, and when. Its lease is renewed by those announcements that are heard."""

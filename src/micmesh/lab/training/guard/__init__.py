@@ -1,0 +1,1 @@
+"""Records rooms in the whole mesh, and trains and scores the guard on what its heads were told."""

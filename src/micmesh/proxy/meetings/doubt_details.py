@@ -1,0 +1,20 @@
+"""A doubt in parts, from which a page words it with its own times and names."""
+
+from msgspec import Struct
+
+from micmesh.orders.doubts import Doubt
+from micmesh.orders.verdict import FRAME_S
+from micmesh.proxy.meetings.view import MeetingView
+
+
+class DoubtDetails(Struct):
+    start: float  # Unix times
+    stop: float
+    reason: str  # it follows "this sound"
+    talkers: list[int]  # whose streams have sound in it
+
+
+def details_of(doubt: Doubt, meeting: MeetingView) -> DoubtDetails:
+    streams = set(doubt.streams)
+    talkers = [number for number, talker in meeting.talkers.items() if streams.intersection(talker.streams)]
+    return DoubtDetails(doubt.places[0], doubt.places[1] + FRAME_S, doubt.reason, talkers)

@@ -1,0 +1,136 @@
+"""The one rule by which a frame goes out filtered, silent or as its microphone."""
+
+import numpy as np
+import pytest
+
+from micmesh.dsp.guard.choice import LEDGER, Outlooks, Prices
+from micmesh.dsp.guard.judge import Verdict, verdicts_on
+from micmesh.dsp.mwf.network import FILTERED, PASSTHROUGH, SILENCE
+
+OWN_VOICE, ANOTHER_VOICE = [0.02, 0.8, 0.2], [1e-3, 1e-3, 1.0]  # the errors of the three options
+
+
+class Stream:
+    def __init__(self, spoken_frames=100, caution=1.0, age=0):
+        self._age = age
+        self._ledger, self._prices = np.zeros(1, LEDGER), Prices(caution=caution)
+        for _ in range(spoken_frames):
+            assert self.send([1e-5, 0.9, 1], OWN_VOICE).option == FILTERED
+
+    def send(self, chances, errors, level=1.0, is_judged=True, is_waiting=False) -> Verdict:
+        row = chances, np.log(errors), is_judged, level, level, self._age, True, is_waiting
+        return self.judge(row)
+
+    def judge(self, row) -> Verdict:
+        return verdicts_on(Outlooks(*(np.array([field]) for field in row)), self._ledger, self._prices)[0]
+
+    def hears_another(self, risk, level=1.0) -> Verdict:
+        return self.send([risk, risk, risk], ANOTHER_VOICE, level)
+
+
+@pytest.mark.parametrize("level", [0.01, 1, 100, 3000])
+@pytest.mark.parametrize("spoken_frames", [0, 1000])
+def test_a_frame_at_a_high_risk_is_never_silence_however_loud_and_however_much_has_leaked(level, spoken_frames):
+    stream = Stream(spoken_frames)
+    assert {stream.hears_another(0.51, level).option for _ in range(300)} == {PASSTHROUGH}
+
+
+def test_a_microphone_that_probably_carries_somebody_else_is_marked_and_the_persons_own_is_not():
+    covering = Stream().hears_another(0.05)
+    assert (covering.option, covering.is_degraded) == (PASSTHROUGH, True)
+    own = Stream().send([0.2, 0.9, 0.99], OWN_VOICE)
+    assert (own.option, own.is_degraded) == (PASSTHROUGH, False)
+
+
+def test_another_voice_is_muted_when_that_is_safe():
+    assert Stream().hears_another(1e-4).option == SILENCE
+
+
+def test_a_small_risk_opens_a_stream_only_if_little_sound_would_come_in():
+    assert [Stream().hears_another(0.015, level).option for level in (0.02, 20)] == [PASSTHROUGH, SILENCE]
+
+
+def test_a_stream_that_has_let_in_much_other_sound_takes_more_risk_to_keep_the_next_out():
+    stream = Stream()
+    options = [stream.hears_another(0.03).option for _ in range(300)]
+    assert (options[0], options[-1]) == (PASSTHROUGH, SILENCE)
+
+
+def test_a_stream_that_has_said_little_lets_in_less():
+    def frames_let_in(stream):
+        return sum(stream.hears_another(0.05).option == PASSTHROUGH for _ in range(300))
+
+    assert frames_let_in(Stream(10)) < frames_let_in(Stream(1000)) / 10
+
+
+@pytest.mark.parametrize("level", [3, 30])
+@pytest.mark.parametrize("risk", [0.1, 0.3, 0.7])
+def test_a_stream_is_spent_within_seconds_of_a_risk_that_it_cannot_afford_to_cover(risk, level):
+    stream = Stream(20)
+    verdicts = [stream.hears_another(risk, level) for _ in range(30)]
+    assert verdicts[-1].is_spent
+
+
+@pytest.mark.parametrize("risk", [0.05, 0.1, 0.3])
+def test_it_is_spent_before_other_sound_outweighs_its_own(risk):
+    stream = Stream(20)
+    first = next(verdict for _ in range(300) if (verdict := stream.hears_another(risk, 3)).is_spent)
+    assert not first.is_mixed
+
+
+def test_it_is_so_though_its_person_may_be_speaking_and_so_it_bears_no_burden():
+    stream = Stream()
+    verdicts = [stream.send([0.6, 0.6, 0.99], ANOTHER_VOICE) for _ in range(200)]
+    assert any(verdict.is_spent and not verdict.is_mixed for verdict in verdicts)
+
+
+@pytest.mark.parametrize(("spoken_frames", "age"), [(1000, 0), (0, 1000)], ids=["its old head", "a new head"])
+def test_a_stream_that_has_said_much_covers_a_risk_of_six_in_a_hundred(spoken_frames, age):
+    assert Stream(spoken_frames, age=age).hears_another(0.06, level=4).option == PASSTHROUGH
+
+
+def test_a_stream_that_had_to_let_in_more_than_its_own_is_mixed():
+    assert Stream(20).hears_another(0.7, 100).is_mixed
+
+
+@pytest.mark.parametrize(("spoken_frames", "risk", "level"), [(20, 1e-3, 30), (20, 0.3, 0.01), (1000, 0.3, 3)])
+def test_a_stream_goes_on_if_silence_is_safe_or_it_can_afford_to_cover(spoken_frames, risk, level):
+    stream = Stream(spoken_frames)
+    assert not any(stream.hears_another(risk, level).is_spent for _ in range(50))
+
+
+@pytest.mark.parametrize(
+    ("is_waiting", "risk", "is_spent"), [(True, 0.03, True), (True, 1e-3, False), (False, 0.03, False)]
+)
+def test_a_stream_that_waits_does_not_cover_the_newcomer_in_its_seat_for_long(is_waiting, risk, is_spent):
+    stream = Stream(spoken_frames=2000)
+    verdicts = [stream.send([risk] * 3, ANOTHER_VOICE, is_judged=False, is_waiting=is_waiting) for _ in range(190)]
+    assert verdicts[-1].is_spent == is_spent
+
+
+def test_a_new_head_does_not_take_an_old_stream_for_one_that_has_said_nothing():
+    def is_spent(age):
+        stream = Stream(0, age=age)
+        return any(stream.hears_another(0.3).is_spent for _ in range(30))
+
+    assert (is_spent(0), is_spent(1000)) == (True, False)
+
+
+def test_a_new_head_that_has_yet_to_hear_the_person_does_not_take_a_quiet_frame_for_their_level():
+    stream = Stream(0)
+    for energy in [1.0] * 10 + [1e-4] * 10:  # such a head's levels are all 1
+        row = [0.6] * 3, np.log(ANOTHER_VOICE), True, 1.0, energy, 1000, False, False
+        assert not stream.judge(row).is_spent
+
+
+def test_a_frame_that_the_filter_could_not_judge_is_never_filtered():
+    assert Stream().send([0, 0.9, 1], OWN_VOICE, is_judged=False).option == PASSTHROUGH
+    assert Stream().send([0, 1e-4, 1e-4], OWN_VOICE, is_judged=False).option == SILENCE
+
+
+def test_with_no_caution_the_least_error_goes_out_at_any_risk():
+    assert Stream(caution=0).send([0.9, 0.9, 1], OWN_VOICE).option == FILTERED
+
+
+def test_even_with_no_caution_a_lone_microphone_is_not_muted_while_its_person_may_speak():
+    assert Stream(0, caution=0).send([0, 0.4, 0.45], OWN_VOICE, level=5, is_judged=False).option == PASSTHROUGH

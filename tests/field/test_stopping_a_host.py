@@ -1,0 +1,49 @@
+"""Staff close the day's last meeting, and stop `micmesh host` at once (NS5)."""
+
+import io
+import json
+import signal
+import zipfile
+from urllib.request import ProxyHandler, Request, build_opener
+
+import pytest
+
+from tests.field.cards import needs_cards
+from tests.field.powered_host import MEETINGS, URL
+from tests.field.test_power_and_full_disks import hear_until_saved, host  # noqa: F401
+from tests.stored.venue import until
+
+pytestmark = [pytest.mark.slow, pytest.mark.whole_room, needs_cards]
+# A gateway that is told a little late has published frames that reach past the close. See docs/internals/orders.md.
+AT_THE_CLOSE = {f"Silent in the export, as deleted: {count} frames" for count in (1, 2)}
+
+
+def summary_of_the_export(token, meeting):
+    url = f"{URL}/v1/{'/'.join(MEETINGS)}/{meeting}/export?files=streams"
+    request = Request(url, headers={"Authorization": f"Bearer {token}"})
+    with build_opener(ProxyHandler({})).open(request, timeout=90) as answer:
+        packed = zipfile.ZipFile(io.BytesIO(answer.read()))
+    return json.loads(packed.read(next(name for name in packed.namelist() if name.endswith("export.json"))))
+
+
+def hold_a_meeting_that_the_cards_record_whole(host):  # noqa: F811
+    """Returns just after its close. A meeting in which a card has dropped sound has a true gap, so another is held."""
+    while True:
+        slips = host.count_slips()
+        meeting = host.ask("POST", *MEETINGS, title="The last", retention_days=30)["id"]
+        hear_until_saved(host)
+        host.ask("POST", *MEETINGS, meeting, "close")
+        if host.count_slips() == slips:
+            return meeting
+
+
+@pytest.mark.parametrize("by", [signal.SIGINT, signal.SIGTERM], ids=["Ctrl-C", "SIGTERM"])
+def test_a_meeting_is_whole_though_its_host_was_stopped_just_after_the_close(host, by):  # noqa: F811
+    meeting = hold_a_meeting_that_the_cards_record_whole(host)
+    host.stop(by=by)
+
+    host.start()
+    host.await_the_room()
+    until("the saving", lambda: not host.ask("GET", *MEETINGS, meeting, "transcript")["saving"])
+    summary = summary_of_the_export(host.token, meeting)
+    assert summary["whole"] and {*summary["missing"]} <= AT_THE_CLOSE

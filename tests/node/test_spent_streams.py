@@ -1,0 +1,138 @@
+"""A stream that can be neither silent nor open ends, and is linked to its successor only where that is safe."""
+
+import math
+from itertools import count
+
+import numpy as np
+import pytest
+
+from micmesh.dsp import codec
+from micmesh.dsp.identity.guesses import Guesses
+from micmesh.dsp.identity.talkers import Talkers
+from micmesh.dsp.primitives.units import SLOT_S
+from micmesh.node.coordinator.coordinator import Coordinator
+from micmesh.node.head.head import Head
+from micmesh.node.settings import NodeSettings
+from micmesh.protocol.link import Heard
+from micmesh.protocol.messages import EndRequest, GuessReport, Signal
+from micmesh.protocol.plan import Group, Plan
+from micmesh.protocol.plan_follower import PlanFollower
+from micmesh.protocol.snapshots import Snapshots
+from tests.dsp import toy_room
+from tests.dsp.test_talkers import ANN, BOB, CAT, FIRST, SECOND, THIRD, Room
+from tests.node.test_coordinator import ME, SEAT, TrueTime, hear
+from tests.node.test_guessing_head import COORDINATOR, groups_of, three_people
+from tests.node.test_head import NODES, TALKERS
+from tests.node.toy_room import ToyRoom
+from tests.protocol.bare_link import BareLink
+
+FIRST_TURNS_END = 44  # the slot after which others speak
+
+
+def streams_asked_to_end(groups: list[Group], guesses: Guesses, others_gain: float) -> set[int]:
+    link, room = BareLink(0), toy_room.room(TALKERS, NODES)
+    plans = PlanFollower(link)
+    plans.adopt(Plan(1, 0, COORDINATOR, tuple(groups)))
+    head = Head(link, plans, TrueTime(link), {}, NodeSettings(), codec.NoiseFloor())
+    head.receive(Heard(COORDINATOR, GuessReport(*guesses), 0))
+    for slot in range(100):
+        now_s = (slot + 1) * SLOT_S + 0.01
+        blocks = room.mics[:, slot] * np.float32(others_gain if slot > FIRST_TURNS_END else 1)
+        for node in range(1, NODES):
+            head.receive(Heard(node, Signal(slot, codec.encode(blocks[node], 2e-3)), now_s))
+        head.hear(slot, blocks[:1])
+        while (now_s := head.step(now_s)) < math.inf:
+            pass
+    return {report.stream for report in head.take_voice_reports() if isinstance(report, EndRequest)}
+
+
+@pytest.mark.parametrize(("may_be_hers", "others_gain", "ends"), [(True, 8, True), (True, 1, False), (False, 8, False)])
+def test_a_head_asks_to_end_a_stream_whose_person_may_be_a_voice_that_would_fill_it(
+    may_be_hers: bool, others_gain: float, ends: bool
+) -> None:
+    room = three_people()
+    anns, groups = room.streams[1], groups_of(room)
+    if may_be_hers:
+        room.talk({2: ANN}, 1)
+    assert (anns in streams_asked_to_end(groups, room.talkers.guesses, others_gain)) == ends
+
+
+def a_leaver_and_a_newcomer() -> Room:
+    """Cat has taken Ann's seat, and Ann's stream waits."""
+    room = Room()
+    for track, voice in (1, BOB), (2, ANN), (1, BOB), (2, CAT):
+        room.talk({track: voice})
+        room.slot += 300
+    assert room.talkers.waiting == {SECOND: 2}
+    return room
+
+
+def test_a_head_asks_to_end_a_waiting_stream_too(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("micmesh.dsp.guard.judge.are_spent", lambda ledgers, _: np.ones(len(ledgers), bool))
+    room = a_leaver_and_a_newcomer()
+    groups = [*groups_of(room), Group(SECOND, 0, (NODES - 1,), 0, track=20, waits_at=2)]
+    assert SECOND in streams_asked_to_end(groups, room.talkers.guesses, 1)
+
+
+def test_a_waiting_stream_ends_while_the_newcomer_speaks_and_its_talker_is_linked_if_they_return() -> None:
+    room = a_leaver_and_a_newcomer()
+    room.talk({2: CAT}, 1, pauses=False)
+    room.talkers.end(20, SECOND, is_mixed=False)
+    assert (room.streams, room.talkers.waiting) == ({1: FIRST, 2: THIRD}, {})
+    room.talk({2: CAT})
+    room.talk({3: ANN})
+    assert [*room.talkers.links] == [(room.streams[3], SECOND)]
+
+
+@pytest.mark.parametrize(("slots", "is_its_head", "ends"), [(70, True, False), (110, False, False), (110, True, True)])
+def test_the_coordinator_ends_a_silent_talkers_stream_at_its_heads_word(
+    slots: int, is_its_head: bool, ends: bool
+) -> None:
+    link, room = BareLink(ME), ToyRoom(9)
+    room.talk(0.5, 5.5, SEAT)
+    plans = PlanFollower(link)
+    coordinator = Coordinator(link, plans, TrueTime(link), Snapshots(link), 0)
+    for slot in range(slots):
+        hear(coordinator, room, slot)
+    (group,) = plans.newest.published
+    request = EndRequest(group.track, group.stream, False)
+    coordinator.receive(Heard(group.head + (not is_its_head), request, slots * SLOT_S))
+    hear(coordinator, room, slots)
+    assert (group.stream in plans.newest.ended) == ends
+
+
+def after_anns_stream_has_ended(is_mixed: bool = False) -> Room:
+    room = Room()
+    room.holders = frozenset({1, 2})
+    room.talk({1: ANN})
+    room.talk({2: BOB})
+    room.talkers.end(1, FIRST, is_mixed)
+    room.talk({2: BOB}, 2, pauses=False)
+    assert room.streams == {2: SECOND}
+    return room
+
+
+@pytest.mark.parametrize("is_mixed", [False, True])
+def test_their_next_turn_is_linked_to_it_unless_it_was_mostly_other_sound(is_mixed: bool) -> None:
+    room = after_anns_stream_has_ended(is_mixed)
+    room.talk({1: ANN})
+    assert (room.streams, [*room.talkers.links]) == ({1: THIRD, 2: SECOND}, [(THIRD, FIRST)] * (not is_mixed))
+
+
+def test_under_loudspeakers_the_place_alone_links_nobody() -> None:
+    room = after_anns_stream_has_ended()
+    room.talk({1: CAT}, 1, reported=False)
+    assert room.streams[1] == THIRD
+    room.talk({1: CAT}, pauses=False)
+    assert not room.talkers.links
+
+
+def test_nor_does_it_for_a_new_coordinator_who_cannot_know_how_the_stream_ended() -> None:
+    room = after_anns_stream_has_ended()
+    before, room.talkers = room.talkers, Talkers(count(THIRD).__next__)
+    room.talkers.adopt(2, SECOND, room.slot)
+    for talker in before.known:
+        room.talkers.recall(before.snapshot(talker))
+    room.talk({1: CAT}, 1, reported=False)
+    room.talk({1: CAT}, pauses=False)
+    assert (room.streams, [*room.talkers.links]) == ({1: THIRD, 2: SECOND}, [])
