@@ -5,7 +5,7 @@
 
 import importlib
 
-__version__ = "0.4.1"
+__version__ = "0.5.0"
 
 # Each is imported when it is first used, so that a node loads none of them. Type checkers read __init__.pyi.
 _HOMES = {
