@@ -44,6 +44,7 @@ class Room:
         self._table = Table(self._file, None, self.bridge)
         for it in self.phones:
             it.device = self._table.add(it.name)
+            it.device.heard_at_s = BEGINS_S + self.tick / 200  # the table has read the machine's clock
             node = SimpleNamespace(name=it.name, is_revoked=False, pipe=it.ends[1], needed_from_s=math.inf)
             node.listening, node.label, node.gateway_ahead_s = lambda _: self.span, "", None
             it.device.seat(node)
