@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: micmesh
-  version: "0.3"
+  version: "0.5.0"
   description: >
     The reverse proxy's API. live-api.md describes the messages on the WebSockets, and access.md which role may do what.
     Times are Unix seconds.
