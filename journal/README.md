@@ -5,6 +5,9 @@ rival was built and lost, the file names the commit that still holds it. Figures
 they were measured on; the current ones are in [docs/figures.md](../docs/figures.md). Each page's first line says whether it is
 current, or names the page that replaced it.
 
+The commits between f19b7a90 (version 0.4.1) and 17097e7d were squashed into 8b4900a2 and 17097e7d. The pages of that round still name them, and git no longer
+knows those names. Their code is that of 17097e7d, or an earlier form of it.
+
 ## Ten pages to read first
 
 1. [tracker.md](tracker.md): how talkers are found, and why one textbook method beat 163 conditions.

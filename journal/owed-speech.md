@@ -3,7 +3,7 @@
 # Speech that no stream has carried is owed
 
 **The problem.** Sound was kept only once somebody had been recognised. A quarter of all short remarks were in no export ([SP1](bugs/SP1-a-short-remark-was-in-no-stream.md)),
-and `talkers_missing` could not see it. `lab/check/remarks.py` now looks for each 128 ms of a remark by its sound. `micmesh check` does not use it yet.
+and `talkers_missing` could not see it. `lab/check/remarks.py` now looks for each 128 ms of a remark by its sound. `micmesh check` did not use it at first. It now does, and reports `remarks_missing`.
 
 | Option | Outcome |
 |---|---|
