@@ -22,6 +22,7 @@ class Order(NamedTuple):
     asked_at: float
     answered_at: float
     is_confirmed: bool
+    read_by: float = -math.inf  # when the proxy had surely had the time to read it
 
 
 @dataclass
@@ -93,13 +94,14 @@ def _contents(record: Record) -> Iterator[Breach]:
 
 
 def _mutes(record: Record) -> Iterator[Breach]:
-    """A client may hear the room live until the order has been answered."""
+    """A client may hear the room live until the order has been answered. No proxy obeys what it has yet to read."""
     for order, until in record.pauses():
         kind = "confirmed mute" if order.is_confirmed else "unconfirmed mute"
+        given_at, known_at = max(order.asked_at + _ORDER_TAKES_S, order.read_by), order.answered_at + _ORDER_TAKES_S
         for client, got in record.got.items():
             for at, frame in got:
-                since = order.asked_at if at > order.answered_at + _ORDER_TAKES_S else order.answered_at
-                if isinstance(frame, Frame) and since + _ORDER_TAKES_S < frame.captured_at < until - _ORDER_TAKES_S:
+                since = given_at if at > known_at else known_at
+                if isinstance(frame, Frame) and since < frame.captured_at < until - _ORDER_TAKES_S:
                     what = "kept" if client == "archive" else f"heard by {client}"
                     yield f"{kind} {what}", record.when(frame.captured_at)
 

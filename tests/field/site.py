@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import os
 import shutil
 import ssl
@@ -104,13 +105,20 @@ class Site(Machines):
         path = ["rooms", ROOM, "meetings", *([] if action == "open" else ["latest", action])]
         asked_at = self.record.now()
         body = {"title": "Board", "retention_days": 30} if action == "open" else None
+        pinging = asyncio.create_task(self._ping_behind_a_request())
         try:
             answer = await client.request("POST", *path, body=body)
         except InputError as error:
             answer = {"error": str(error)}
-        self.record.orders.append(Order(action, asked_at, self.record.now(), bool(answer.get("confirmed"))))
+        finally:
+            pinging.cancel()
+        answered_at = self.record.now()
+        read_by = pinging.result() if pinging.done() else answered_at
+        self.record.orders.append(Order(action, asked_at, answered_at, bool(answer.get("confirmed")), read_by))
         self.say(
-            action, {key: answer[key] for key in ("error", "state", "confirmed", "unmuted_nodes") if key in answer}
+            action,
+            {key: answer[key] for key in ("error", "state", "confirmed", "unmuted_nodes") if key in answer},
+            f"read within {read_by - asked_at:.2f} s",
         )
         return answer
 
@@ -180,6 +188,19 @@ class Site(Machines):
         await asyncio.gather(*self._tasks, return_exceptions=True)
         logs = (self.log(node) for node in self.nodes if (self.folder / f"{node}.log").exists())
         self.record.slips = [json.loads(it)["at"] for log in logs for it in log.splitlines() if "slipped" in it]
+
+    async def _ping_behind_a_request(self) -> float:
+        """Returns when the proxy had answered a ping that left after a request that has just been begun.
+
+        That takes milliseconds, unless this process or the proxy gets no processor. The first ping runs level with the
+        request, so it takes two.
+        """
+        with suppress(aiohttp.ClientError, OSError):
+            for _ in range(2):
+                async with aiohttp.ClientSession() as session, session.get(f"{self.door}/ping"):
+                    pass
+            return self.record.now()
+        return -math.inf
 
     async def _run_on_the_archive(self, command: str, *options: str) -> None:
         process = await asyncio.create_subprocess_exec(
