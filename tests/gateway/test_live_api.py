@@ -304,6 +304,7 @@ async def fuzz(requests: int, seed: int) -> None:
     room.begin("1")
     async with room.serving(inner), proxy({"aspen": inner.url}, outer):
         following = asyncio.create_task(everything(outer.url))
+        await until_connected(room)
         for _ in range(requests // 200):
             room.advance()
             await asyncio.gather(*(attack(port, mangle(random)) for port in [inner.port, outer.port] * 100))
