@@ -270,6 +270,24 @@ def test_a_power_cut_in_an_outage_takes_under_one_and_a_half_seconds(after_s: fl
         assert any(cut_at - 1.5 < it.captured_at < cut_at and not it.lost for it, _ in room.frames)
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("after_s", [pytest.param(1, marks=_UNWRITTEN), 5])
+def test_the_last_words_before_a_close_in_a_jam_outlast_a_power_cut(after_s: float) -> None:
+    """The gateway runs, so the nodes write nothing until it is 6 s behind."""
+    with StubbedRoom(talkers=2) as room:
+        staff = listening_from_boot(room)
+        room.run(9)
+        room.strike(do="radio", kbps=150, for_s=3 + after_s)
+        room.run(3)
+        staff.close()
+        closed_at = room.now
+        room.run(after_s)
+        room.strike(do="kill", target="any", count=6, for_s=1)
+        room.strike(do="kill", target="gateway", for_s=3)
+        room.run(40)
+        assert any(closed_at - 0.5 < it.captured_at < closed_at and not it.lost for it, _ in room.frames)
+
+
 def test_clients_know_a_nameless_stream_by_its_id() -> None:
     assert all(is_nameless(f"{nameless_id(slot, node)}-a-x") for slot in (0, 2**24, 2**39) for node in (0, 1022))
     assert not any(map(is_nameless, (f"{next_serial(0, GATEWAY_ID - 1, -1)}-a-x", "7", "no id")))
