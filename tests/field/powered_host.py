@@ -19,6 +19,7 @@ from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from urllib.error import HTTPError
 from urllib.request import ProxyHandler, Request, build_opener
 
 import numpy as np
@@ -171,8 +172,19 @@ class PoweredHost:
         """Returns the stream and the seq of each frame in the meeting's export."""
         url = f"{URL}/v1/{'/'.join(MEETINGS)}/{meeting}/export?gate=off&files=streams"
         request = Request(url, headers={"Authorization": f"Bearer {self.token}"})
-        with build_opener(ProxyHandler({})).open(request, timeout=90) as answer:
-            packed = zipfile.ZipFile(io.BytesIO(answer.read()))
+
+        def download() -> bytes:
+            """Only a 503 is repeated. The archive's servers restart when a full disk has room again."""
+            try:
+                with build_opener(ProxyHandler({})).open(request, timeout=90) as answer:
+                    return answer.read()
+            except OSError as error:
+                assert isinstance(error, HTTPError), error
+                with error:
+                    assert error.code == 503, error.read()
+                raise
+
+        packed = zipfile.ZipFile(io.BytesIO(until("the export", download)))
         lines = packed.read(next(name for name in packed.namelist() if name.endswith("provenance.jsonl")))
         return {(frame["stream"], frame["seq"]) for frame in map(json.loads, lines.splitlines())}
 
