@@ -9,7 +9,7 @@ import msgspec
 from micmesh.common import MALFORMED
 from micmesh.gateway.stamps import stop_stamp
 from micmesh.orders.facts import Listen, Stop
-from micmesh.orders.ledger import DRIFT, Ledger
+from micmesh.orders.ledger import Ledger
 from micmesh.orders.lifting import lifting
 from micmesh.protocol.link import Link
 from micmesh.protocol.messages.listening import MOST_ANNOUNCED_STOPS, HeldStop, StopId
@@ -72,7 +72,7 @@ class HeldStops:
         """Whether the stop's ceiling lies before the floor of a start that a person asked for in that meeting."""
         ledger = self._ledger
         meeting = ledger.meeting(live.meeting)
-        ceiling = now_s - ledger.age_s(stop) * (1 - DRIFT)
+        ceiling = ledger.latest_place(stop, now_s)
         unmutes = (start for start in meeting.all(Listen) if start.id in meeting.request_keys)
         return any(ceiling < ledger.floor(start, term) for start in (meeting.listens[0], *unmutes))
 

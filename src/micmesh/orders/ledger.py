@@ -65,6 +65,7 @@ class Ledger:
     def __init__(self, steady_s: Callable[[], float], accepts: Callable[[Fact], bool] = lambda _: True) -> None:
         """It merges only the facts that it `accepts`."""
         self.steady_s = steady_s
+        self.present: Callable[[], float] | None = None  # a gateway's own clock, if that runs on during a step
         self.notary = Notary()
         self.version = 0  # rises with each change of the facts
         self.changed: dict[str, int] = {}  # by document, in the order of the versions that last changed them
@@ -165,6 +166,16 @@ class Ledger:
     def age_s(self, fact: Fact) -> float:
         now_s = self.steady_s()
         return max(now_s - self._born_s.get(fact.meeting, {}).get(fact.id, now_s), 0.0)
+
+    def latest_place(self, order: Order, now: float) -> float:
+        """Returns a place after which the order was surely not given, on the clock that has lately read `now`.
+
+        A process can stand still between reading that clock and an age. So the clock is read again after the age.
+        """
+        age_s = self.age_s(order) * (1 - DRIFT)
+        if self.present is None:
+            return now - age_s
+        return min(max(self.present(), now) - age_s, now)
 
     def known_for_s(self, fact: Listen | Stop | Mark | Extent) -> float:
         """Returns for how long this process has held the fact. Unlike an age, no other holder can overstate that."""

@@ -32,7 +32,7 @@ from micmesh.orders.facts import (
     Withhold,
     bounded,
 )
-from micmesh.orders.ledger import DRIFT, IN_STEP_S, Ledger
+from micmesh.orders.ledger import IN_STEP_S, Ledger
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import UNLABELLED, UNORDERED, is_room_track, label_of, take_for, take_of, term_of_take
 from micmesh.orders.talkers import number_for
@@ -259,7 +259,7 @@ class Recorder:
 
     def _ceiling(self, order: Order, now: float) -> float:
         self._learnt_at.setdefault(order.id, now)
-        at = now - self._ledger.age_s(order) * (1 - DRIFT)
+        at = self._ledger.latest_place(order, now)
         if at < self._ceilings.get(order.id, math.inf) - _CLOSE_S / 4:
             self._ceilings[order.id] = at
         return self._ceilings[order.id]
