@@ -12,5 +12,6 @@ A head that takes over in a rest stays new until its talker's next turn, which m
 **Fix.** A new head takes the least risk until its rest has opened for 1 s with no turn, and then 4.8%.
 
 **Test.** The rule that mended it went with [the learned choice](../one-learned-choice.md). `tests/dsp/test_choice.py::test_it_is_spent_before_other_sound_outweighs_its_own` now bounds what a stream lets in.
+`tests/node/test_under_loudspeakers.py::test_a_head_that_has_not_heard_the_questioner_keeps_the_amplified_answer_out_too` asks it of the shipped nets.
 
 **Cost.** A turn that the filter misses after such a second is muted at up to 4.8% risk. [The figures](../fixes.md#the-fourth-batch) have what that cost in replays.
