@@ -35,6 +35,26 @@ def test_a_frame_at_a_high_risk_is_never_silence_however_loud_and_however_much_h
     assert {stream.hears_another(0.51, level).option for _ in range(300)} == {PASSTHROUGH}
 
 
+_A7 = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A7: a loud voice is muted at a risk of up to a half"
+)
+
+
+@pytest.mark.parametrize("level", [0.01, 1, 16, pytest.param(100, marks=_A7)])
+@pytest.mark.parametrize("spoken_frames", [40, 1000])
+def test_no_other_voice_makes_a_stream_take_a_risk_of_one_in_five(level, spoken_frames):
+    assert Stream(spoken_frames).hears_another(0.2, level).option == PASSTHROUGH
+
+
+@pytest.mark.parametrize("risk", [0.06, 0.3])
+@pytest.mark.parametrize("age", [1000, pytest.param(0, marks=_A7)], ids=["an old stream", "a new stream"])
+def test_a_head_that_has_not_heard_its_person_does_not_mute_a_loud_frame_at_a_risk(risk, age):
+    stream = Stream(0, age=age)
+    for _ in range(20):
+        stream.hears_another(1e-7)
+    assert stream.hears_another(risk, level=16).option == PASSTHROUGH
+
+
 def test_a_microphone_that_probably_carries_somebody_else_is_marked_and_the_persons_own_is_not():
     covering = Stream().hears_another(0.05)
     assert (covering.option, covering.is_degraded) == (PASSTHROUGH, True)
@@ -134,3 +154,8 @@ def test_with_no_caution_the_least_error_goes_out_at_any_risk():
 
 def test_even_with_no_caution_a_lone_microphone_is_not_muted_while_its_person_may_speak():
     assert Stream(0, caution=0).send([0, 0.4, 0.45], OWN_VOICE, level=5, is_judged=False).option == PASSTHROUGH
+
+
+@pytest.mark.parametrize("level", [9, 25])
+def test_a_voice_that_is_far_louder_than_a_short_turn_is_muted_at_once_at_a_risk_of_three_in_a_hundred(level):
+    assert Stream(40).hears_another(0.03, level).option == SILENCE
