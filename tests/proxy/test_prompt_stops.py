@@ -1,4 +1,4 @@
-"""A stop is confirmed at the first try, and within a second. Tests on the real clock cannot ask that."""
+"""A start or a stop is taken at the first try, and promptly. Tests on the real clock cannot ask that."""
 
 import asyncio
 from functools import partial
@@ -15,6 +15,8 @@ from tests.proxy.virtual_venue import ROOM, VirtualVenue, _Gateways
 
 pytestmark = pytest.mark.virtual
 
+OPENING = {"title": "Board", "retention_days": 30, "hours": 12}
+
 
 @pytest.mark.parametrize("action", ["mute", "close"])
 @pytest.mark.parametrize(("sync_s", "within_s"), [(0.01, 0.1), (3600, 1.0)], ids=["well", "stuck"])
@@ -30,6 +32,42 @@ def test_a_stop_is_confirmed_in_time_whatever_the_gateways_disk_does(
         asked_s = venue.elapsed_s
         assert await venue.order("POST", f"/{action}", meeting=venue.orders.current.id) == 200
         assert venue.answer["confirmed"] and venue.elapsed_s < asked_s + within_s
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("after_s", [0, 0.3, 30], ids=lambda after_s: f"{after_s} s after the stop")
+@pytest.mark.parametrize("stop", ["mute", "close"], ids=["an unmute", "an opening"])
+@pytest.mark.parametrize(("sync_s", "within_s"), [(0.01, 0.1), (3600, 1.5)], ids=["well", "stuck"])
+def test_a_start_is_taken_at_the_first_try_whatever_the_gateways_disk_does(
+    after_s: float, stop: str, sync_s: float, within_s: float, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A start takes three exchanges, and a stuck disk holds each up for 0.4 s."""
+    routes = partial(listening_routes, save=partial(asyncio.sleep, sync_s))
+    monkeypatch.setattr("tests.proxy.virtual_venue.listening_routes", routes)
+    venue = VirtualVenue(tmp_path)
+
+    async def story() -> None:
+        await begin(venue)
+        assert await venue.switch(stop) == 200
+        await asyncio.sleep(after_s)
+        assert not listens(venue)
+        asked_s = venue.elapsed_s
+        start = venue.switch("unmute") if stop == "mute" else venue.order("POST", "/meetings", OPENING)
+        assert await start == 200
+        assert listens(venue) and venue.elapsed_s < asked_s + within_s
+
+    venue.play(story)
+
+
+def test_a_rooms_first_meeting_is_opened_at_the_first_try(tmp_path: Path) -> None:
+    venue = VirtualVenue(tmp_path)
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        asked_s = venue.elapsed_s
+        assert await venue.order("POST", "/meetings", OPENING) == 200
+        assert listens(venue) and venue.elapsed_s < asked_s + 0.1
 
     venue.play(story)
 
