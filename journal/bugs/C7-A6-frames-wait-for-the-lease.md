@@ -32,6 +32,7 @@ One part of the rule is wrong: a gateway cannot always use an archive that it re
 
 **Test.** `tests/gateway/test_lease.py`. The expected failures are `::test_no_frame_waits_however_many_slots_are_lost_while_no_node_can_be_asked`
 and `::test_no_frame_waits_for_an_archive_that_came_back_while_no_node_heard_the_gateway`.
+A third is `::test_no_short_wait_for_the_lease_in_a_jam_becomes_a_long_one`: with seed 4 a frame waits 40 ms for the lease, becomes overdue, and leaves as a fallback after 0.56 s.
 
 **Cost.** Each step over a lost slot gives the talker a new stream id, with a plain link, and that slot comes after later ones. A new field in an announcement, and one in a server's state. If the archive fails within 2 s of the gateway, a takeover has a plain link, and is up to 1 s later.
 `benchmarks/waiting.py` gave these figures at d13e6eb and after, each the mean of two seeds. They are of 10 s of a stubbed room, with a fault in the first five.

@@ -33,10 +33,11 @@ def worst_delay_s(room: StubbedRoom, since: float) -> float:
 
 
 @contextmanager
-def waits_for_the_lease(room: StubbedRoom) -> Iterator[list[float]]:
+def waits_for_the_lease(room: StubbedRoom, counts_fallbacks: bool = True) -> Iterator[list[float]]:
     """For how long each frame waited to reach the client, once it had been chosen and the one before it had.
 
-    A frame that becomes overdue is dropped, and chosen again once a fallback has come. The time between does not count.
+    A frame that becomes overdue is dropped, and chosen again once a fallback has come. `counts_fallbacks` is
+    whether the time between is part of its wait.
     """
     waits_s, chosen_at, first = list[float](), dict[tuple[str, int], float](), len(room.frames)
     push, got_at = StreamPlayout._push, {frame.stream: at for frame, at in room.frames}
@@ -48,8 +49,9 @@ def waits_for_the_lease(room: StubbedRoom) -> Iterator[list[float]]:
         return push(playout, version)
 
     def stepping(playout: StreamPlayout, now_s: float, sound_ends_s: float) -> float:
-        for seq in range(playout.published.seq, playout._next.seq) if playout._is_overdue(now_s) else ():
-            dropped_at[playout.stream, seq] = room.now
+        if playout._is_overdue(now_s) and not counts_fallbacks:
+            for seq in range(playout.published.seq, playout._next.seq):
+                dropped_at[playout.stream, seq] = room.now
         return step(playout, now_s, sound_ends_s)
 
     with patch.object(StreamPlayout, "_push", pushing), patch.object(StreamPlayout, "step", stepping):
@@ -73,15 +75,30 @@ def test_no_frame_is_withheld_while_the_gateway_hears_a_microphone_and_the_archi
         assert_all_is_saved(room)
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("seed", [4, 8])
-def test_a_burst_of_frames_in_a_jam_does_not_wait_for_the_keepers_answers_to_get_through(seed: int) -> None:
+def longest_wait_in_a_jam_s(seed: int, counts_fallbacks: bool) -> float:
     with StubbedRoom(nodes=8, talkers=1, seed=seed) as room:
         room.run(4)
-        with waits_for_the_lease(room) as waits_s:
+        with waits_for_the_lease(room, counts_fallbacks) as waits_s:
             room.strike(do="radio", kbps=300, for_s=8)
             room.run(12)
-        assert max(waits_s) < ON_TIME_S
+    return max(waits_s)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("seed", "counts_fallbacks"), [(4, False), (8, True)])
+def test_a_burst_of_frames_in_a_jam_does_not_wait_for_the_keepers_answers_to_get_through(
+    seed: int, counts_fallbacks: bool
+) -> None:
+    assert longest_wait_in_a_jam_s(seed, counts_fallbacks) < ON_TIME_S
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="C7: a frame that the lease made overdue awaits a fallback"
+)
+def test_no_short_wait_for_the_lease_in_a_jam_becomes_a_long_one() -> None:
+    for seed in range(4, 34):
+        assert longest_wait_in_a_jam_s(seed, counts_fallbacks=True) < ON_TIME_S
 
 
 @pytest.mark.slow
