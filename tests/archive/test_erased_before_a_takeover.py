@@ -49,6 +49,15 @@ def test_a_stream_that_every_server_has_lost_does_not_pass_for_erased(erased_s, 
     assert gaps_in_history((BEGAN_AT - 200, BEGAN_AT - 200 + erased_s), 20, is_listed) == ["damaged"]
 
 
+@pytest.mark.parametrize("erased_s", [10, 100])
+def test_nor_does_it_when_nothing_dates_the_stream_and_it_would_fit_into_an_erasure(erased_s):
+    link = BEGAN_AT + 300, SameTalker("aspen", "7-b", "7-a", takeover=True, from_seq=FRAMES)
+    records, _ = Collator("aspen", -math.inf).collate(
+        [link], Summary(), page_of(link[0]), lambda _: [(BEGAN_AT, BEGAN_AT + erased_s, "deleted")]
+    )
+    assert [event.why for _, event in records if isinstance(event, Gap)] == ["damaged"]
+
+
 @pytest.mark.parametrize(("earlier_s", "why"), [(0, "deleted"), (100, "damaged")])
 def test_its_successors_first_frame_shows_whether_the_erasure_took_it(earlier_s, why):
     ended_at = BEGAN_AT + FRAMES * FRAME_S

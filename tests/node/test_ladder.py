@@ -107,8 +107,10 @@ def test_late_spares_do_not_stop_punctual_senders_and_the_shortage_ends_with_the
             members.note(Heard(node, Sketches(0, (b"",), 0, 0, 0, late_ms=late_ms), now_s))
         room.lateness = gauge.read(members, range(3), 0.0, now_s)
         room.update(PLAN, now_s)
+        if now_s < 30:
+            assert room.shortage == Shortage.STARVED
         if 15 < now_s < 30:
-            assert (room.shortage, room.limits) == (Shortage.STARVED, limits)
+            assert room.limits == limits
         assert now_s < 36 or (room.shortage, room.limits) == (Shortage.NONE, Limits(2))
 
 
