@@ -14,4 +14,5 @@ a second search looked at those new places. The stream was erased by then, so it
 
 **Cost.** In that case a person has more to settle.
 
-**Test.** `tests/life/test_life.py::test_a_story_with_two_proxies_a_standby_and_splits_keeps_every_promise[11]`. It meets this by its seed, and no scripted story does.
+**Test.** `tests/proxy/test_stranded_sound.py::test_a_second_search_keeps_the_doubt_about_a_talker_of_whom_the_first_found_no_frame`, which serves that sound without the fix.
+`tests/life/test_life.py::test_a_story_with_two_proxies_a_standby_and_splits_keeps_every_promise[11]` meets it by its seed.
