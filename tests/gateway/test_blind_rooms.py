@@ -38,6 +38,7 @@ from tests.speech import voice
 pytestmark = pytest.mark.virtual
 
 _REFRESH = stubs._ScriptedFinder.refresh
+_AUDIO = stubs._ScriptedHead._audio
 
 
 @pytest.fixture(autouse=True)
@@ -349,19 +350,24 @@ class FinderOfSpeech(PlaceFinder):
         super().add(node, slot, real_sketches(mark == b"stranger")[node][(slot - self.first_slot) % 400])
 
 
+def never_muted(head, group, slot):
+    """The known talker speaks all through those sketches."""
+    return _AUDIO(head, group, slot) or _AUDIO(head, group, slot + 16)
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    ("finder", "loses_coordinator"),
-    [(FinderOfMarks, False), (FinderOfSpeech, False), (FinderOfMarks, True)],
+    ("finder", "killed", "for_s"),
+    [
+        (FinderOfMarks, None, 0),
+        (FinderOfSpeech, None, 0),
+        (FinderOfMarks, "coordinator", 5),
+        (FinderOfSpeech, "gateway", 1),
+    ],
 )
 def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is_as_loud_and_near(
-    finder, loses_coordinator
+    finder, killed, for_s
 ):
-    def never_muted(head, group, slot):
-        """The known talker speaks all through those sketches."""
-        return audio(head, group, slot) or audio(head, group, slot + 16)
-
-    audio = stubs._ScriptedHead._audio
     with (
         StubbedRoom(talkers=1) as room,
         patch.object(second_look, "PlaceFinder", finder),
@@ -372,9 +378,24 @@ def test_a_talker_who_speaks_only_in_a_jam_has_a_stream_though_a_known_talker_is
             jam(room, 12)
             room.run(8)
             room.run(0.5)  # a node sketches a block up to a batch after it has recorded it
-        if loses_coordinator:
-            room.strike(do="kill", target="coordinator", for_s=5)
+        if killed:
+            room.strike(do="kill", target=killed, for_s=for_s)
         room.run(50)
         assert len(times_by_talker(room)) == 2
         _, later = sorted(times_by_talker(room), key=min)
         assert 6 < min(later) < 10 and 14 < max(later) < 17 and not holes_s(later)
+
+
+@pytest.mark.slow
+def test_a_known_talker_gets_no_second_stream_from_the_nodes_that_hear_them_less_well() -> None:
+    """The real tracker takes the second look, and all six nodes have that talker's voice."""
+    with (
+        StubbedRoom(talkers=1) as room,
+        patch.object(second_look, "PlaceFinder", FinderOfSpeech),
+        patch.object(FinderOfSpeech, "refresh", autospec=True, side_effect=PlaceFinder.refresh) as looks,
+        patch.object(stubs._ScriptedHead, "_audio", never_muted),
+    ):
+        room.run(6)
+        jam(room, 12)
+        room.run(58.5)
+        assert looks.call_count > 20 and len(times_by_talker(room)) == 1
