@@ -30,7 +30,8 @@ def test_the_export_and_the_transcript_tell_of_a_gap(url: str, tmp_path: Path) -
             meeting = await client.request("POST", *LATEST, "close")
             await transcript(client, 1, whole=True)
             assert await is_exported_whole(client)
-            room.ledger.add(Unheard(meeting["id"], room.orders.term, time.time() - 40, time.time() - 30))
+            closed_at = meeting["closed_at"]
+            room.ledger.add(Unheard(meeting["id"], room.orders.term, closed_at - 40, closed_at - 30))
             async with asyncio.timeout(30):
                 while (answer := await client.request("GET", *LATEST, "transcript"))["whole"]:
                     await asyncio.sleep(0.1)
