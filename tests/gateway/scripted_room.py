@@ -18,6 +18,7 @@ from micmesh.archive.exchange import Original, Record, Request
 from micmesh.archive.history import IsSpared, Page, pages_for_a_gateway, read_summary_at
 from micmesh.archive.summary import Summary
 from micmesh.archive.writer import Writer
+from micmesh.devices.ledger_file import LedgerFile
 from micmesh.dsp.primitives.units import BLOCK, SLOT_S
 from micmesh.events import End, Event, Frame, Groups, SameTalker, Saved, digest, to_audio
 from micmesh.gateway.api.fleet import FleetApi
@@ -346,10 +347,17 @@ def free_access(token: str | None = None) -> Access:
     return Access(port=reserved_port(), token=token)
 
 
+async def until_written() -> None:
+    """Returns when no thread is writing a ledger. Until the next `await`, its file can be copied or replaced."""
+    name = LedgerFile._save.__qualname__
+    while saves := [task for task in asyncio.all_tasks() if getattr(task.get_coro(), "__qualname__", "") == name]:
+        await asyncio.wait(saves)
+
+
 @asynccontextmanager
 async def proxy(gateways: dict[str, str], access: Access, **settings: Any) -> AsyncIterator[None]:
     """Unless `settings` for the `Venue` say otherwise, each room has a meeting open, as in the lab."""
-    state = TemporaryDirectory(ignore_cleanup_errors=True)  # a thread may still be saving its orders
+    state = TemporaryDirectory(ignore_cleanup_errors=True)  # a thread may still be writing its index
     defaults: dict[str, Any] = {"state": Path(state.name), "archive_urls": ["nats://127.0.0.1:1"], "lab_opens_at": 1.0}
     task = asyncio.create_task(serve_proxy(Venue(gateways, **defaults | settings), access))
     while not task.done():
@@ -364,6 +372,7 @@ async def proxy(gateways: dict[str, str], access: Access, **settings: Any) -> As
     finally:
         task.cancel()
         await asyncio.wait([task])
+        await until_written()  # as a process does before it exits
         state.cleanup()
         if not task.cancelled():
             task.result()

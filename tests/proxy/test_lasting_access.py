@@ -20,7 +20,7 @@ from micmesh.proxy.meetings.notes import Seals, key_from
 from micmesh.proxy.meetings.rooms import Rooms
 from micmesh.web.access import Access
 from tests.archive.servers import TOKEN, Servers
-from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, venue
+from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy, until_written, venue
 from tests.proxy.knowledge import with_an_archive
 from tests.proxy.test_access import MAY, SECRET, status, token
 from tests.proxy.test_meetings import until
@@ -33,8 +33,9 @@ def door(room: ScriptedRoom, state: Path, servers: Servers) -> AbstractAsyncCont
     return venue(room, SECRET, state=state, archive_urls=servers.urls, archive_token=TOKEN, lab_opens_at=None)
 
 
-def back_up(state: Path, backup: Path) -> None:
-    shutil.copytree(state, backup, ignore=shutil.ignore_patterns("*-journal"))
+async def back_up(state: Path, backup: Path) -> None:
+    await until_written()
+    shutil.copytree(state, backup, ignore=shutil.ignore_patterns("*.draft", "*-journal"))
 
 
 def wipe(room: ScriptedRoom) -> None:
@@ -76,7 +77,7 @@ def test_a_code_is_held_back_after_a_restore_and_outlasts_what_only_looks_like_o
             owner = Client(access.url, SECRET)
             await owner.request("POST", *_MEETINGS, body={"title": "Board", "retention_days": 30})
             code = (await owner.request("GET", *_MEETINGS, "current", "invitation"))["code"]
-            back_up(state, backup := tmp_path / "backup")
+            await back_up(state, backup := tmp_path / "backup")
             if change != "a chmod":
                 await owner.request("POST", *_MEETINGS, "current", "invitation")
             await asyncio.sleep(_TIME_TO_WRITE_S)
@@ -101,6 +102,7 @@ def test_a_revocation_on_a_full_disk_is_written_once_there_is_room(tmp_path: Pat
     async def story() -> int:
         async with venue(room := ScriptedRoom(), SECRET, state=tmp_path) as access:
             link = await issue(access.url)
+            await until_written()
             (in_the_way := tmp_path / "orders/aspen.sqlite-journal").mkdir()
             if await status(access.url, f"DELETE tokens/{link['id']}", SECRET) != 503:
                 pytest.fail("the write was meant to fail")
@@ -117,7 +119,7 @@ async def revoked_and_restored(servers: Servers, folder: Path, servers_away: int
     """The status that a token gets from a proxy whose folder is from before its revocation."""
     async with door(room := ScriptedRoom("fir"), folder / "state", servers) as access:
         link = await issue(access.url)
-        back_up(folder / "state", folder / "backup")
+        await back_up(folder / "state", folder / "backup")
         await Client(access.url, SECRET).request("DELETE", "tokens", link["id"])
         await asyncio.sleep(_TIME_TO_WRITE_S)
     wipe(room)
@@ -158,7 +160,7 @@ def test_while_the_archive_is_away_an_old_folder_serves_only_new_tokens_and_mute
             while not (await owner.request("GET", *_MEETINGS, "current"))["talkers"]:
                 await asyncio.sleep(0.1)
             await owner.request("PATCH", *_MEETINGS, "current", "talkers", "1", body={"name": "Byron"})
-            back_up(state, tmp_path / "restored")
+            await back_up(state, tmp_path / "restored")
         state.rename(tmp_path / "snapshot")  # so it keeps its inodes
         async with door(room, state, servers) as access:
             await Client(access.url, SECRET).request("DELETE", "tokens", link["id"])
@@ -199,7 +201,7 @@ def test_a_code_that_was_replaced_does_not_come_back_with_a_restored_folder(serv
             owner = Client(access.url, SECRET)
             await owner.request("POST", *_MEETINGS, body={"title": "Board", "retention_days": 30})
             leaked = await owner.request("GET", *_MEETINGS, "current", "invitation")
-            back_up(tmp_path / "state", tmp_path / "backup")
+            await back_up(tmp_path / "state", tmp_path / "backup")
             await owner.request("POST", *_MEETINGS, "current", "invitation")
             await asyncio.sleep(_TIME_TO_WRITE_S)
         wipe(room)
@@ -228,7 +230,7 @@ def test_what_was_withdrawn_while_the_archive_was_away_does_not_come_back_with_a
             owner, link = Client(access.url, SECRET), await issue(access.url)
             await owner.request("POST", *_MEETINGS, body={"title": "Board", "retention_days": 30})
             code = (await owner.request("GET", *_MEETINGS, "current", "invitation"))["code"]
-            back_up(state, tmp_path / "backup")
+            await back_up(state, tmp_path / "backup")
         async with venue(room, SECRET, state=state, lab_opens_at=None) as access:  # with no archive
             await withdraw_with_no_archive(access.url, link)
         if is_wiped:
@@ -259,7 +261,7 @@ def test_with_no_archive_a_folder_that_shows_no_restore_brings_back_no_token_and
             owner, link, other = Client(access.url, SECRET), await issue(access.url), await issue(access.url)
             await owner.request("POST", *_MEETINGS, body={"title": "Board", "retention_days": 30})
             code = (await owner.request("GET", *_MEETINGS, "current", "invitation"))["code"]
-        back_up(state, tmp_path / "since")
+        await back_up(state, tmp_path / "since")
         async with venue(room, SECRET, state=tmp_path / "since", lab_opens_at=None) as access:
             await withdraw_with_no_archive(access.url, link)
         room.restart()

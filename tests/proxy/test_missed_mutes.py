@@ -22,7 +22,7 @@ from micmesh.proxy.meetings import liaison
 from micmesh.proxy.routing.gateways import Gateways
 from micmesh.web.status import Telling
 from tests.cable import Cable, cable
-from tests.gateway.scripted_room import ScriptedRoom, free_access, live_room, proxy, venue
+from tests.gateway.scripted_room import ScriptedRoom, free_access, live_room, proxy, until_written, venue
 from tests.gateway.staff import ScriptedStaff
 from tests.proxy.knowledge import blindly
 from tests.proxy.test_meetings import CURRENT, Archive, archive, opening, say, until
@@ -287,6 +287,7 @@ def test_an_open_meeting_in_a_folder_switches_no_node_on_until_the_archive_has_v
     async def story() -> None:
         async with venue(room := live_room(), state=tmp_path, lab_opens_at=None) as access:
             id = (await opening(Client(access.url)))["id"]
+            await until_written()
             backup = (path := tmp_path / "orders/aspen.sqlite").read_bytes()
             if since == "closed":
                 await Client(access.url).request("POST", *CURRENT, "close")
@@ -332,6 +333,7 @@ def test_the_close_that_an_old_folder_remembers_hides_and_erases_no_later_meetin
                 await opening(client := Client(access.url))
                 await say(room, stream)
                 await client.request("POST", *CURRENT, "close")
+                await until_written()
                 saved = saved or {path: path.read_bytes() for path in tmp_path.glob("orders/*")}
         for path, backup in saved.items():
             path.write_bytes(backup)

@@ -18,7 +18,7 @@ from micmesh.proxy.access import tokens
 from micmesh.proxy.meetings.rooms import Rooms
 from tests.archive.fir import MEETINGS, door, frames_in, store, this_machines_clock, true_clock
 from tests.archive.servers import TOKEN, Servers
-from tests.gateway.scripted_room import ScriptedRoom, live_room, meeting, venue
+from tests.gateway.scripted_room import ScriptedRoom, live_room, meeting, until_written, venue
 from tests.gateway.staff import ScriptedStaff
 from tests.proxy.earlier import Meeting, kept_on_disk
 from tests.proxy.test_access import SECRET
@@ -75,6 +75,7 @@ def test_a_meeting_that_was_open_in_the_backup_is_deleted_alone(servers: Servers
         room, state, backup = live_room("fir"), tmp_path / "state", tmp_path / "backup"
         async with door(room, servers, state) as access:
             monday = await hold(client := Client(access.url), room, servers, "701")
+            await until_written()
             shutil.copytree(state, backup, ignore=shutil.ignore_patterns("*.draft", "*-journal"))
             closed_at = (await client.request("POST", *MEETINGS, "current", "close"))["closed_at"]
             await hold(client, room, servers, "702")
