@@ -1108,3 +1108,43 @@ At e1097ae3 the whole rooms took 661 s, where they had taken 445 and 478, and tw
 |---|---|---|---|
 | `field/test_power_and_full_disks.py`, deleting on a full disk | Every repeat of the deletion was told that there is no such meeting. The first answer was not logged. It was probably a 503 that stood. | That answer ends the wait, but only after one that said that the deletion may stand. The meeting must be there before, and unlisted after. | **Easier:** on that path nothing shows that the sweep ended while the disk was full. |
 | `phones/test_restarted_host.py` | The last 1.8 s of the backlog were withheld, as made with a phone that may have been in another room. So there was no export. | Such a doubt within the backlog is settled, and its frames do not count toward the 4 s that must be served. | **Easier:** that doubt had failed the test. It was needless, and its cause was not traced. The failed run's disks pass, with 89 frames. The reader also asked for a check of no doubt with cores to spare, which was not added. |
+
+## The debts of 0.5, paid
+
+Somebody who had made none of those changes put the old demands back, in tests that read no real clock. The new forms have had no second reader.
+
+| What had got easier | Now |
+|---|---|
+| Nothing asked that the shipped net keeps out an amplified voice | `node/test_under_loudspeakers.py` plays a presenter and a questioner to a real head. The stream must have 80% of the question's energy and under 1% of the answer's, also under a head that never heard the question. It has 99.7% and none, with each of the three kernels. |
+| The guard's bound on silence | `dsp/test_choice.py` has the old bounds again. 20% holds for a voice up to 12 dB over the person's, and 6% for a new head of an old stream. **They fail** 20 dB over, and in a stream that has said nothing: four expected failures of A7. |
+| No test that a start is taken at the first try | `proxy/test_prompt_stops.py` asks it of a first opening, a later one and an unmute. The limit is 0.1 s, and 1.5 s with a stuck disk. That was first guessed at 1 s, as for a stop; a start takes three exchanges of 0.4 s. |
+| `gateway/test_lease.py` | The old measure is back for the three faults and for seed 8, which pass. **Seed 4 fails by it,** with 0.56 s, and is an expected failure of C7. That seed also keeps its test by the newer measure. |
+| `gateway/test_blind_rooms.py` | A stranger as loud as a known talker is played with a restart again, and a known talker whom all nodes hear gets no second stream. Both use the real tracker. The jam of 140 s already had its old demand, under JD1. |
+| `orders/test_limits.py` | WK38's first form is back, in `archive/test_erased_before_a_takeover.py`. Both cases pass, though one had been an expected failure. |
+| `node/test_starvation.py`, now in `node/test_ladder.py` | A room with late spares must be starved from the first moment again. The longer rests between tries stay, as the ladder's design. |
+| CV5 was met only by one seed | `proxy/test_stranded_sound.py` scripts it, and serves the sound with the fix taken out. It has a planted bug. |
+
+**Seen on the way.** The mark of loudspeakers does not make the net stricter. With no guesses from the coordinator, a stream that had yet to hear its person let in 54 to 93% of the presenter's energy with the mark, and 28 to 67% without it, in nine toy rooms.
+With the guesses it let in none. So the test shows that the voice stays out, and not that the mark is the reason.
+
+[The ten checks](#ten-checks-that-had-got-easier-since-7da82d50) were looked up again, by reading.
+
+| Check | Is it back? |
+|---|---|
+| `test_union.py`, `test_leaders.py`, `test_enrolment.py` | Yes, as expected failures of KN45, T11 and N161 |
+| `test_catch_up.py`; seed 11 of the blind rooms | Yes, and they must pass |
+| `test_guard.py`, in doubt | It had gone again, with the hand rules. `dsp/test_choice.py` now asks that both levels are muted at once at that risk, and they are. The net gives the risk, so there is no doubt to set. |
+| The explorer's closing | Yes, 25 s. The outage that must fail it is now 540 s, and nothing is asked of 450 s. |
+| `audit/chair.py`, `lab/check/truth.py`, `@blindly` | In part, as their rows say. Nothing more was done. |
+
+## Chance failures, before the release of 0.5
+
+The reader wrote none of these changes, and judged them by reading unless a row says otherwise.
+
+| Check | Verdict |
+|---|---|
+| `phones/test_backlogs.py` sets when its phones were last heard | As strict. That had been the machine's uptime. |
+| `field/judge.py`, a mute counts from when the proxy could read it | **Easier, of need,** by the time that two pings take behind the order, if that is over 0.1 s. A proxy that blocked its own loop before it dated the mute would be excused too. |
+| `gateway/test_live_api.py` connects its listener before the malformed requests | As strict for what it judges. It no longer asks that a first handshake beats 200 strangers, which was a race. |
+| `lab/test_real_run.py`, a process that ends while the paused one is sought | As strict |
+| `field/powered_host.py` asks again for an export that got 503 | **Easier:** any 503 is repeated, for up to 90 s. The export is judged as before. No failure had shown the need. |
