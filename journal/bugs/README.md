@@ -104,7 +104,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 842
+## Fixed: 844
 
 | Id | What happened |
 |---|---|
@@ -165,6 +165,8 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [CI1](CI1-a-close-that-waited-kept-that-wait.md) | A close kept what was said while it waited for a slow gateway |
 | [CI2](CI2-a-reload-looked-like-a-dead-server.md) | A server that reloaded its accounts looked dead, or as if the token were wrong |
 | [CI3](CI3-a-gateway-vouched-for-new-servers.md) | After a restore, an old token worked on the word of a gateway |
+| [CI4](CI4-a-late-login-looked-like-a-silent-server.md) | A server whose login was a moment late counted as silent |
+| [CI5](CI5-a-deletion-passed-over-a-server-that-came-back.md) | `archive delete` succeeded, and left the sound on a server that had just come back |
 | [CL1](CL1-a-refused-correction-was-made.md) | A correction that was refused as not saved was made |
 | [CL2](CL2-the-rooms-page-kept-words.md) | The room's page kept words that were taken out |
 | [CL3](CL3-german-was-read-as-english.md) | `archive export` read a German meeting as English |

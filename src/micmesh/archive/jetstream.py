@@ -54,6 +54,15 @@ class RoomArchive:
         """When a server last came back, or infinity while too few answer."""
         return self.union.returned_at if len(self.union.views) >= self.union.majority else math.inf
 
+    async def connect_to_all(self) -> None:
+        """Waits for every login, however late, but for that of a server whose last one failed.
+
+        Without this, a server that lets it in a moment after the other two counts as silent.
+        """
+        logins = [replica.dial() for replica in self.replicas if not replica.has_failed_to_connect]
+        if pending := [login for login in logins if login]:
+            await asyncio.wait(pending)
+
     def pages_since(self, since: float, is_spared: IsSpared | None = None) -> AsyncGenerator[Page, None]:
         """For a gateway's clients, from a Unix time to the present. Raises ArchiveUnreachableError."""
         return pages_for_a_gateway(self.union, self._room, since, is_spared)

@@ -51,6 +51,7 @@ class NatsConnection:
         self.machine = ""  # once it has connected, the same for servers that share a kernel, and so a clock
         self.problem = ""  # the last failure
         self.has_other_format = self.lacks_tls = self.is_shut_out = False
+        self.has_failed_to_connect = False  # at its last attempt
         self._names = {} if names is None else names
         self._has_room = bool(room)
         self._login: dict[str, Any] = login(token, room) if token else {}
@@ -110,6 +111,7 @@ class NatsConnection:
                 if was_reset or "authorization" in str(error).lower():
                     await asyncio.sleep(_RELOADS_WITHIN_S)
                     error = await self._try_to_connect()
+            self.has_failed_to_connect = error is not None
             if error:
                 self._note(error)
         finally:
@@ -131,7 +133,7 @@ class NatsConnection:
             if (first := self._names.setdefault(boot, self.name)) != self.name:
                 raise ValueError(f"{self.name} is the same server as {first}")
             if self._has_room:
-                await self._refuse_a_log(client.jetstream(timeout=TIMEOUT_S))
+                await _across_a_reload(self._refuse_a_log, client.jetstream(timeout=TIMEOUT_S))
             name = client._server_info.get("server_name", "")
             self.machine, self._has_mover = name.removesuffix(WITH_A_MOVER), name.endswith(WITH_A_MOVER)
             self._client, self.boot = client, boot

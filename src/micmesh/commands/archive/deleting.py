@@ -153,6 +153,11 @@ def _cut_to(extent: Extent, asked: Span, saved_until: float) -> Moment:
 
 async def _tell_of_the_silent(servers: Servers, room: str, what_is_left: str) -> int:
     """The exit status of an order that the others have carried out."""
-    if silent := await servers.silent(room):
+    silent = await servers.silent(room)
+    if not silent and servers.unswept_servers[room]:  # one has come back since
+        await servers.sweep(room)
+        if servers.unswept_servers[room]:
+            silent = ["One of the servers"]
+    if silent:
         warn(f"{', '.join(silent)} does not answer, and {what_is_left}, until a gateway or `scrub` reaches it.")
     return int(bool(silent))

@@ -1,0 +1,61 @@
+"""A server that lets a command in later than the other two, or only at a later try, is not called silent."""
+
+import asyncio
+
+import pytest
+
+from micmesh.archive.nats_connection import NatsConnection
+from micmesh.archive.stores import Servers as Archivist
+from micmesh.upgrade.moving import move_to_the_stores
+from tests.archive.fir import archive_command
+from tests.archive.servers import TOKEN
+from tests.archive.tiered import TieredServers, record
+
+pytestmark = pytest.mark.slow
+
+
+def before_each_login(url, monkeypatch, hindrance):
+    """The coroutine `hindrance` returns the error with which that login fails, if any."""
+    try_to_connect = NatsConnection._try_to_connect
+
+    async def hindered(connection):
+        error = await hindrance() if connection.name == url else None
+        return error or await try_to_connect(connection)
+
+    monkeypatch.setattr(NatsConnection, "_try_to_connect", hindered)
+
+
+def test_what_needs_every_server_waits_for_a_late_login(servers, monkeypatch):
+    record(servers.urls, seconds=3)
+    before_each_login(servers.urls[0], monkeypatch, lambda: asyncio.sleep(0.5))
+    archivist = Archivist(servers.urls, TOKEN)
+    assert asyncio.run(archivist.scrub("fir", repair=False)).servers == 3
+    assert not asyncio.run(archivist.silent("fir"))
+    asyncio.run(archivist.sweep("fir"))
+    assert not archivist.unswept_servers["fir"]
+
+
+def test_a_deletion_sweeps_a_server_that_is_back_before_it_ends(servers, monkeypatch):
+    async def time_out_until_swept():
+        return None if sweeps else TimeoutError()
+
+    async def counted(archivist, room, sweep=Archivist.sweep):
+        sweeps.append(await sweep(archivist, room))
+
+    segments, sweeps = record(servers.urls, seconds=3), []
+    before_each_login(servers.urls[0], monkeypatch, time_out_until_swept)
+    monkeypatch.setattr(Archivist, "sweep", counted)
+    assert archive_command("delete", servers, "--all", "--yes") == 0
+    assert not servers.files_with(segments[1].body[-1000:])
+
+
+def test_an_upgrade_moves_the_sound_though_a_login_timed_out(tmp_path, monkeypatch):
+    async def time_out_once():
+        return errors.pop() if errors else None
+
+    errors, said = [TimeoutError()], []
+    with TieredServers(tmp_path) as servers:
+        record(servers.urls, seconds=3)
+        before_each_login(servers.urls[0], monkeypatch, time_out_once)
+        asyncio.run(move_to_the_stores(servers.urls, TOKEN, "fir", said.append))
+        assert said[-1] == "fir: its sound is in the store" and servers.objects(0)
