@@ -5,6 +5,7 @@ import shutil
 import socket
 import subprocess
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 import nats
@@ -13,6 +14,7 @@ from nats.aio.client import Client
 from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.servers import ServerAddress, Supervision, login, server_command
+from tests.orphans import await_the_end_of, children_of
 from tests.ports import reserved_port
 
 TOKEN = "let-me-in"
@@ -35,8 +37,10 @@ class Servers:
 
     def kill(self, index: int, *, wipe: bool = False) -> None:
         process = self.processes.pop(index)
+        children = children_of(process)
         process.kill()
         process.wait()
+        await_the_end_of(children)
         if wipe:
             shutil.rmtree(self.folder / str(index))
 
@@ -47,14 +51,10 @@ class Servers:
 
     async def listening(self) -> None:
         for index in self.processes:
-            while True:
-                try:
-                    socket.create_connection(("127.0.0.1", self._addresses[index].port)).close()
-                    break
-                except OSError:
-                    if self.processes[index].poll() is not None:  # some connection had taken its port meanwhile
-                        self.start(index)
-                    await asyncio.sleep(0.02)
+            while not is_listening(self._addresses[index].port):
+                if self.processes[index].poll() is not None:  # some connection had taken its port meanwhile
+                    self.start(index)
+                await asyncio.sleep(0.02)
 
     async def connect(self, url: str, room: str) -> Client:
         """Straight to one server, in a room's account."""
@@ -76,6 +76,12 @@ class Servers:
 
     def files_with(self, needle: bytes) -> list[Path]:
         return [path for path in self.folder.rglob("*") if path.is_file() and needle in path.read_bytes()]
+
+
+def is_listening(port: int) -> bool:
+    with suppress(OSError), socket.create_connection(("127.0.0.1", port)):
+        return True
+    return False
 
 
 async def write_all(archive: RoomArchive, requests: Iterable[Request]) -> None:

@@ -8,7 +8,9 @@ import subprocess
 import sys
 import time
 from contextlib import aclosing, contextmanager, suppress
+from functools import partial
 from random import Random
+from urllib.parse import urlsplit
 
 import obstore.store
 import pytest
@@ -18,7 +20,7 @@ from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.tiers.opening import open_keys
 from micmesh.events import End, Frame, Saved, digest
 from tests.archive.memory_store import unsealed
-from tests.archive.servers import TOKEN, Servers, write_all
+from tests.archive.servers import TOKEN, Servers, is_listening, write_all
 from tests.ports import reserved_port
 
 BEGINS_AT = 1_700_006_400.0 - 480  # two blocks before a midnight
@@ -92,21 +94,44 @@ class TieredServers(Servers):
 
 
 def record(urls, stream="7-1-x", start=BEGINS_AT, seconds=1200, token=TOKEN):
-    """A large frame of noise each second, so that ten minutes fill two of NATS's files. Gives the segments by seq."""
+    """A large frame of noise each second, so that ten minutes fill two of NATS's files. Gives the segments by seq.
+
+    Every server that runs gets all of them, in order. No gateway follows to catch one up, and which files a mover
+    may take depends on what is in each.
+    """
 
     async def write():
         archive, random, segments = RoomArchive(urls, "fir", token, lambda: at), Random(stream), {}
+        for replica in archive.replicas:
+            await _connect_if_it_runs(replica)
+            replica.put = partial(_put_if_it_runs, replica)
         for seq in range(seconds):
             at, audio = start + seq, random.randbytes(28_000)
             signed = digest(stream, seq, 1, (1,), 1, False, audio)
             frame = Frame("fir", stream, seq, 1, (1,), (), 1, False, False, 14_000, signed, at, at, audio)
             events = frame, Saved("fir", stream, seq, frame.digest, (1, 2)), End("fir", stream, seq)
             await write_all(archive, [Request(1, tuple((at, it) for it in events[: 2 + (seq == seconds - 1)]))])
+            await asyncio.gather(*archive._writes)
             segments[seq] = next(reversed(archive.writer.spares.values()))
         await archive.aclose()
         return segments
 
     return asyncio.run(write())
+
+
+async def _connect_if_it_runs(replica):
+    while not replica.is_connected and is_listening(urlsplit(replica.name).port):
+        await (replica.dial() or asyncio.sleep(0.05))
+        if replica.is_shut_out or "authorization" in replica.problem.lower():
+            return
+
+
+async def _put_if_it_runs(replica, segment):
+    while (is_taken := await type(replica).put(replica, segment)) is None and not replica.is_shut_out:
+        await _connect_if_it_runs(replica)
+        if not replica.is_connected:
+            break
+    return is_taken
 
 
 def eventually(condition, within_s=120):

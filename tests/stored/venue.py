@@ -30,6 +30,7 @@ from micmesh.client import Client
 from micmesh.devices.keys import read_identity
 from micmesh.events import Frame, Saved
 from micmesh.protocol.security.identity import fingerprint
+from tests.orphans import await_the_end_of, children_of
 from tests.ports import reserved_port, reserved_radio_port
 from tests.stored import sound
 
@@ -108,9 +109,11 @@ class Venue(ExitStack):
 
     def kill(self, *names):
         for process in [self.processes.pop(name) for name in names]:
+            children = children_of(process)
             with suppress(ProcessLookupError):
                 os.killpg(process.pid, signal.SIGKILL)
             process.wait()
+            await_the_end_of(children)
             process.stdin.close()
 
     def start_the_archive(self, *options):
