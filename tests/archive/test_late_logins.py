@@ -1,17 +1,17 @@
 """A server that lets a command in later than the other two, or only at a later try, is not called silent."""
 
 import asyncio
+import time
 
 import pytest
 
+from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.nats_connection import NatsConnection
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.upgrade.moving import move_to_the_stores
 from tests.archive.fir import archive_command
 from tests.archive.servers import TOKEN
 from tests.archive.tiered import TieredServers, record
-
-pytestmark = pytest.mark.slow
 
 
 def before_each_login(url, monkeypatch, hindrance):
@@ -25,6 +25,7 @@ def before_each_login(url, monkeypatch, hindrance):
     monkeypatch.setattr(NatsConnection, "_try_to_connect", hindered)
 
 
+@pytest.mark.slow
 def test_what_needs_every_server_waits_for_a_late_login(servers, monkeypatch):
     record(servers.urls, seconds=3)
     before_each_login(servers.urls[0], monkeypatch, lambda: asyncio.sleep(0.5))
@@ -35,6 +36,7 @@ def test_what_needs_every_server_waits_for_a_late_login(servers, monkeypatch):
     assert not archivist.unswept_servers["fir"]
 
 
+@pytest.mark.slow
 def test_a_deletion_sweeps_a_server_that_is_back_before_it_ends(servers, monkeypatch):
     async def time_out_until_swept():
         return None if sweeps else TimeoutError()
@@ -49,6 +51,7 @@ def test_a_deletion_sweeps_a_server_that_is_back_before_it_ends(servers, monkeyp
     assert not servers.files_with(segments[1].body[-1000:])
 
 
+@pytest.mark.slow
 def test_an_upgrade_moves_the_sound_though_a_login_timed_out(tmp_path, monkeypatch):
     async def time_out_once():
         return errors.pop() if errors else None
@@ -59,3 +62,17 @@ def test_an_upgrade_moves_the_sound_though_a_login_timed_out(tmp_path, monkeypat
         before_each_login(servers.urls[0], monkeypatch, time_out_once)
         asyncio.run(move_to_the_stores(servers.urls, TOKEN, "fir", said.append))
         assert said[-1] == "fir: its sound is in the store" and servers.objects(0)
+
+
+def test_a_clients_own_pause_makes_no_server_late():
+    async def answer_after_a_pause():
+        await asyncio.sleep(0)
+        time.sleep(0.2)  # as a collection of garbage does
+        for _ in range(10):
+            await asyncio.sleep(0)
+        return True
+
+    async def story():
+        return await RoomArchive((), "fir")._race({0: answer_after_a_pause()}, lambda _: 0.15)
+
+    assert asyncio.run(story()) == {0: True}

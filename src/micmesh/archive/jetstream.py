@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from asyncio import FIRST_COMPLETED
+from asyncio import ALL_COMPLETED, FIRST_COMPLETED
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import Any, TypeVar
 
@@ -19,6 +19,7 @@ from micmesh.orders.ledger import Ledger
 T = TypeVar("T")
 
 _STRAGGLER_S = 0.15  # at first use, how long the last server is waited for once a majority has connected
+_STEP_S = 0.05
 
 
 class RoomArchive:
@@ -76,7 +77,7 @@ class RoomArchive:
         await asyncio.gather(*self._writes, return_exceptions=True)
         if not self._is_lent:
             if self._calls:
-                await asyncio.wait(self._calls, timeout=_STRAGGLER_S)
+                await wait_awake(self._calls, _STRAGGLER_S)
             for call in self._calls:
                 call.cancel()
             await asyncio.gather(*(replica.close() for replica in self.replicas))
@@ -97,8 +98,8 @@ class RoomArchive:
         _keep(tasks.values(), self._calls)
         while pending := [it for it in tasks.values() if not it.done()]:
             wait_s = patience_s({server: it.result() for server, it in tasks.items() if it.done()})
-            timeout_s = None if math.isinf(wait_s) or (unfinished is None and self._has_old_views) else wait_s
-            if timeout_s == 0 or not (await asyncio.wait(pending, timeout=timeout_s, return_when=FIRST_COMPLETED))[0]:
+            timeout_s = math.inf if unfinished is None and self._has_old_views else wait_s
+            if not await wait_awake(pending, timeout_s, FIRST_COMPLETED):
                 _keep(pending, set() if unfinished is None else unfinished)
                 break
         return {server: it.result() for server, it in tasks.items() if it.done()}
@@ -114,9 +115,24 @@ class RoomArchive:
         while dialling and sum(replica.is_connected for replica in self.replicas) < self.union.majority:
             _, dialling = await asyncio.wait(dialling, return_when=asyncio.FIRST_COMPLETED)
         if dialling and is_first_use:
-            await asyncio.wait(dialling, timeout=_STRAGGLER_S)
+            await wait_awake(dialling, _STRAGGLER_S)
         self._is_first_use = False
         return await call
+
+
+async def wait_awake(tasks: Iterable[asyncio.Future[Any]], timeout_s: float, until: str = ALL_COMPLETED) -> bool:
+    """Returns whether all the tasks have ended in time or, with FIRST_COMPLETED, whether any has.
+
+    A pause of this process counts as one short step, since a server is not late while nobody reads its answer.
+    """
+    pending = set(tasks)
+    while timeout_s > 0:
+        step_s = None if math.isinf(timeout_s) else min(timeout_s, _STEP_S)
+        done, pending = await asyncio.wait(pending, timeout=step_s, return_when=until)
+        if not pending or (done and until == FIRST_COMPLETED):
+            return True
+        timeout_s -= _STEP_S
+    return False
 
 
 def _keep(tasks: Iterable[asyncio.Future[Any]], kept: set[asyncio.Future[Any]]) -> None:
