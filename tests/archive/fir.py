@@ -16,7 +16,7 @@ from micmesh.archive.stores import Servers as Archivist
 from micmesh.commands.cli import main
 from micmesh.events import Event, Frame
 from micmesh.web.access import Access
-from tests.archive.servers import TOKEN, Servers, write_all
+from tests.archive.servers import TOKEN, Servers, connected, write_all
 from tests.gateway.scripted_room import ScriptedRoom, venue
 
 MEETINGS = "rooms", "fir", "meetings"
@@ -29,7 +29,7 @@ def opened(urls: list[str]) -> aclosing[RoomArchive]:
 async def store(servers: Servers, requests: list[Request]) -> None:
     """By a gateway that then dies."""
     await servers.listening()
-    async with opened(servers.urls) as archive:
+    async with connected(servers.urls) as archive:
         await write_all(archive, requests)
 
 
@@ -53,7 +53,7 @@ async def fill_with(servers: Servers, requests: list[Request]) -> list[Segment]:
     """Returns the segments that hold frames."""
     await store(servers, requests)
     await catch_up(servers)
-    async with opened(servers.urls) as archive:
+    async with connected(servers.urls) as archive:
         replica, segments = archive.replicas[0], []
         async for page in archive.union.pages(0, 2**40):
             for handle, label in (await replica.labels(page) or {}).items():

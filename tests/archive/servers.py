@@ -4,8 +4,8 @@ import asyncio
 import shutil
 import socket
 import subprocess
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Iterable
+from contextlib import aclosing, asynccontextmanager, suppress
 from pathlib import Path
 
 import nats
@@ -82,6 +82,14 @@ def is_listening(port: int) -> bool:
     with suppress(OSError), socket.create_connection(("127.0.0.1", port)):
         return True
     return False
+
+
+@asynccontextmanager
+async def connected(urls: list[str], room: str = "fir", token: str = TOKEN) -> AsyncIterator[RoomArchive]:
+    """For a test that counts on every server. An archive that is merely opened starts without one that is late."""
+    async with aclosing(RoomArchive(urls, room, token)) as archive:
+        await archive.connect_to_all()
+        yield archive
 
 
 async def write_all(archive: RoomArchive, requests: Iterable[Request]) -> None:

@@ -20,6 +20,7 @@ from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.meeting_file import MeetingFile
 from micmesh.archive.nats_replica import NatsReplica
+from micmesh.archive.pace import patiently
 from micmesh.archive.segment import Segment
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.client import Client
@@ -36,12 +37,11 @@ from tests.archive.fir import (
     dated,
     door,
     fill_with,
-    opened,
     store,
     stored,
     true_clock,
 )
-from tests.archive.servers import TOKEN, Servers, write_all
+from tests.archive.servers import TOKEN, Servers, connected, write_all
 from tests.gateway.scripted_room import ScriptedRoom, meeting, venue
 from tests.proxy.earlier import Meeting, Talker, kept_on_disk
 
@@ -49,8 +49,9 @@ Printed = pytest.CaptureFixture[str]
 
 
 def lose_everywhere(servers: Servers, segments: list[Segment]) -> None:
+    @patiently
     async def remove() -> None:
-        async with opened(servers.urls) as it:
+        async with connected(servers.urls) as it:
             await it.union.look()
             for segment in segments:
                 for server, labels in (await it.union.listing(segment.label.page)).items():
@@ -240,7 +241,7 @@ def test_scrub_does_not_pass_a_server_that_it_has_failed_to_repair(servers: Serv
 def test_a_segment_with_no_frames_that_is_damaged_on_every_server_is_not_passed(servers: Servers, action: str) -> None:
     async def spoil_one() -> None:
         label = replace((await fill_with(servers, meeting("fir").requests))[0].label, name=b"a link")
-        async with opened(servers.urls) as it:
+        async with connected(servers.urls) as it:
             await it.union.look()
             assert all([await replica.put(Segment(label, b"rot")) for replica in it.replicas])
 

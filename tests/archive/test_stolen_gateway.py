@@ -7,14 +7,12 @@ The second half is the other side of that: what people have ordered is still car
 import asyncio
 import json
 import time
-from contextlib import aclosing
 
 import nats
 import pytest
 from msgspec.structs import replace
 
 from micmesh.archive import stores, texts
-from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.segment import Contents, Segment, _checksum
 from micmesh.archive.servers import gateway_token, login
 from micmesh.archive.tiers import notes
@@ -29,7 +27,7 @@ from micmesh.orders.giver import Giver
 from micmesh.orders.ledger import Ledger
 from micmesh.orders.notary import KeyHolder
 from micmesh.orders.verdict import Verdicts
-from tests.archive.servers import TOKEN
+from tests.archive.servers import TOKEN, connected
 from tests.archive.tiered import TieredServers, record
 
 pytestmark = pytest.mark.slow
@@ -60,7 +58,7 @@ class Room:
         await self.owner.share("fir")
 
     def as_the_gateway(self):
-        return aclosing(RoomArchive(self.urls, "fir", STOLEN))
+        return connected(self.urls, token=STOLEN)
 
     async def write_as_the_gateway(self, *facts, age_s=0.0):
         (await self.gateway.orders("fir")).ledger.add(*facts, age_s=age_s)
@@ -69,7 +67,7 @@ class Room:
     async def frames_on_disk(self):
         """The true ones, in any copy of either tier, whatever a reader would be given."""
         copies = self.servers.segments_in(self.servers.in_folders())
-        async with aclosing(RoomArchive(self.urls, "fir", self.servers.token)) as archive:
+        async with connected(self.urls, token=self.servers.token) as archive:
             async for page in archive.union.pages(0, 2**40, hot=True):
                 for replica in archive.replicas:
                     for handle, label in (await replica.labels(page)).items():
@@ -281,7 +279,7 @@ def test_no_copy_takes_the_place_of_a_true_one_in_the_store(tmp_path, forge):
 def test_a_gateway_copies_a_text_to_a_server_that_lacks_it_and_replaces_none(tmp_path):
     async def story():
         text = Text("line", 1, b"true", (Source(f"7-{TAKE}", room.start, room.start + 1),))
-        async with aclosing(RoomArchive(room.urls, "fir", TOKEN)) as archive:
+        async with connected(room.urls) as archive:
             assert await archive.union.movers.ask([0], AddTexts(text.hour, [text]))
         with pytest.raises(InputError, match="may only copy"):
             await stores.Servers(room.urls, STOLEN, 0).add_texts("fir", [replace(text, version=2, body=b"false")])

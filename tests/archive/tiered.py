@@ -7,7 +7,7 @@ import shutil
 import subprocess
 import sys
 import time
-from contextlib import aclosing, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from random import Random
 from urllib.parse import urlsplit
@@ -17,10 +17,11 @@ import pytest
 
 from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.pace import patiently
 from micmesh.archive.tiers.opening import open_keys
 from micmesh.events import End, Frame, Saved, digest
 from tests.archive.memory_store import unsealed
-from tests.archive.servers import TOKEN, Servers, is_listening, write_all
+from tests.archive.servers import TOKEN, Servers, connected, is_listening, write_all
 from tests.ports import reserved_port
 
 BEGINS_AT = 1_700_006_400.0 - 480  # two blocks before a midnight
@@ -85,8 +86,9 @@ class TieredServers(Servers):
     def hot_pages(self):
         """How many each server has in NATS."""
 
+        @patiently
         async def count():
-            async with aclosing(RoomArchive(self.urls, "fir", self.token)) as archive:
+            async with connected(self.urls, token=self.token) as archive:
                 counts = [await archive.union.counts(day) for day in await archive.union.days()]
             return [sum(len(it.get(server, ())) for it in counts) for server in range(3)]
 

@@ -1,19 +1,19 @@
 """A deleted meeting's title leaves the disks of real servers, as its sound does."""
 
 import asyncio
-from contextlib import aclosing
 from unittest.mock import AsyncMock, patch
 
 import msgspec
 import pytest
 
 from micmesh.archive import nats_replica
-from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.pace import patiently
 from micmesh.archive.replica import Filed
 from micmesh.archive.stores import Servers
 from micmesh.orders.facts import Note
 from micmesh.proxy.meetings.rooms import Rooms
 from micmesh.proxy.meetings.view import TITLE
+from tests.archive.servers import connected
 from tests.stored.venue import ARCHIVE_SECRET, ASPEN, SECRET, SERVERS, Venue, until
 
 
@@ -29,9 +29,17 @@ def new_proxy(venue, name):
 
 
 def share(venue, room):
+    """With all three servers, as a proxy does by staying connected and sharing again."""
+
+    @patiently
+    async def with_all():
+        async with servers.staying_connected():
+            assert not await servers.silent(ASPEN)
+            await servers.share(ASPEN)
+
     servers = Servers(venue.archive.split(","), ARCHIVE_SECRET)
     servers.hold(ASPEN, room.ledger)
-    asyncio.run(servers.share(ASPEN))
+    asyncio.run(with_all())
     return room
 
 
@@ -71,9 +79,10 @@ def test_servers_that_have_each_document_in_one_part_lose_no_title_and_overwrite
     old = (room := new_proxy(venue, "proxy")).open("The budget", 30, None)
     room.giver.stop(old.facts, closes=True)
 
+    @patiently
     async def store_in_one_part():
         filed, packed = Filed(0, room.ledger.meeting(old.id).digest), msgspec.msgpack.encode(room.ledger.export(old.id))
-        async with aclosing(RoomArchive(venue.archive.split(","), ASPEN, ARCHIVE_SECRET)) as archive:
+        async with connected(venue.archive.split(","), ASPEN, ARCHIVE_SECRET) as archive:
             await archive.union.look()
             for server, view in archive.union.views.items():
                 assert await archive.replicas[server].put_orders(view.boot, old.id, filed, packed)
