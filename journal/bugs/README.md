@@ -104,7 +104,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 844
+## Fixed: 845
 
 | Id | What happened |
 |---|---|
@@ -631,6 +631,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [PH1](PH1-a-phone-takes-only-its-first-channel.md) | A phone's page took only the first channel |
 | [PH2](PH2-a-device-gets-anothers-node.md) | After a restart a device could get another's node |
 | [PH3](PH3-a-new-talker-is-taken-for-a-slip.md) | A new talker is taken for a phone's slip |
+| [PH5](PH5-a-syllable-put-a-backlogs-end-in-doubt.md) | A syllable put the end of a backlog in doubt |
 | [PR1](PR1-a-stall-moved-an-erasure-back.md) | A gateway that stalled moved an erasure back, and the talker's last words were served |
 | [Q1](Q1-a-deletion-took-the-next-meeting.md) | `archive delete --all` destroyed what the room said next |
 | [Q2](Q2-a-restored-meeting-ended-too-early.md) | A restored meeting was deleted with 200, and its sound stayed |

@@ -222,6 +222,25 @@ async def test_nor_is_their_backlog_in_doubt_if_every_phone_brings_it(room, rest
     assert not any(np.isnan(served(it, 7, 30)).any() for it in room.phones)
 
 
+@pytest.mark.parametrize("closed_at_s", [16.1, 16.4])
+@asynchronous
+async def test_nor_is_its_end_if_the_close_leaves_only_a_syllable_in_the_last_segment(room, closed_at_s):
+    """That segment begins at 15.36 s, just before the talker pauses. The sound ends 0.3 s before the close."""
+    keys = {"nodes": 3, "talkers": 1, "size_m": [5, 4, 3], "rt60_s": 0.3}
+    scene = Scene.load(render(parse({"duration_s": 20, "room": [keys]}))["aspen"])
+    sounds = np.array([scene.mic(seat, 0, scene.samples) for seat in range(3)])
+    sounds = 0.3 * np.roll(sounds, round(0.3 * RATE_HZ), axis=1) / np.abs(sounds).max()
+    for phone, seat in zip(room.phones, (0, 1, 2, 2), strict=True):
+        phone.sound = np.tile(sounds[seat], 2)
+    await room.run_until(8)
+    await room.run_until(closed_at_s, away=room.phones)
+    room.span = BEGINS_S, BEGINS_S + closed_at_s
+    await room.run_until(18, away=room.phones)
+    room.start_a_bridge()
+    await room.run_until(28)
+    assert not any(np.isnan(served(phone, 7, closed_at_s - 0.4)).any() for phone in room.phones)
+
+
 @pytest.mark.parametrize("stallers", [1, 4])
 @asynchronous
 async def test_a_stall_that_loses_samples_in_an_outage_costs_only_those(room, stallers):

@@ -76,6 +76,8 @@ class Vetting:
             self._witnesses[start] = witnesses
         if len(sounds) < 3 and not is_backlog:
             return {it: Place.ELSEWHERE if it in self._past.left else Place.HERE for it in sounds}
+        if is_backlog and not kept:
+            witnesses = _whole_segment_ending_with(sounds, company, start)
         clarities = clarities_of(witnesses)
         found = {it: is_out for it, is_out in self._past.judge(witnesses, clarities).items() if it in sounds}
         alone = {it for it in found if found[it]} - self._past.left
@@ -114,6 +116,16 @@ class Vetting:
             alone = (min(party) for party in parties if len(party) == 1)
             places |= {it: Place.ELSEWHERE for it in alone if places[it] is Place.UNPROVED}
         return places
+
+
+def _whole_segment_ending_with(sounds: Mapping[int, Samples], company: list[Device], start: int) -> dict[int, Samples]:
+    """Returns a segment's length of each device's sound, up to the last sample that any of them has.
+
+    A stop may leave only a syllable in a backlog's last segment, and that is too little for devices to match.
+    """
+    length = 1 + max(int(np.flatnonzero(~np.isnan(sound))[-1]) for sound in sounds.values())
+    first = start + length - SEGMENT
+    return {device.number: device.sound(first, SEGMENT) for device in company if device.number in sounds}
 
 
 def _is_a_rustle(party: set[int], sounds: Mapping[int, Samples]) -> bool:
