@@ -5,15 +5,19 @@ import re
 import secrets
 import time
 from copy import copy
+from http import HTTPStatus
 from itertools import count
+from ssl import SSLContext
 from typing import Any
+from urllib.error import HTTPError
+from urllib.request import HTTPSHandler, ProxyHandler, Request, build_opener
 
 from micmesh.client import Client
 from micmesh.client.failover import UnavailableError
 from micmesh.common import IDEMPOTENCY_KEY, TRY_NUMBER
 
 _GIVE_UP_S = 30
-_PASSING = re.compile("does not answer|try again")
+_PASSING = re.compile("does not answer|is silent|try again")
 
 
 class PatientClient(Client):
@@ -34,6 +38,20 @@ class PatientClient(Client):
                 if not _PASSING.search(str(refusal)) or time.monotonic() > give_up_at_s:
                     raise
             await asyncio.sleep(0.3)
+
+
+def fetch(request: Request | str, tls: SSLContext | None = None) -> bytes:
+    """Returns the body of a plain request's answer. It repeats only a 503, and raises any other refusal at once."""
+    give_up_at_s, opener = time.monotonic() + _GIVE_UP_S, build_opener(ProxyHandler({}), HTTPSHandler(context=tls))
+    while True:
+        try:
+            with opener.open(request) as answer:
+                return bytes(answer.read())
+        except HTTPError as refusal:
+            if refusal.code != HTTPStatus.SERVICE_UNAVAILABLE or time.monotonic() > give_up_at_s:
+                raise
+            refusal.close()
+        time.sleep(0.3)
 
 
 async def run_with_no_stall_for(seconds: float) -> None:

@@ -5,8 +5,10 @@ import os
 import shutil
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cache
+
+import psutil
 
 _CLONE_NEWNET = 0x40000000
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -80,6 +82,15 @@ def inside(namespace: int) -> Iterator[None]:
 def current() -> int:
     """A descriptor of this thread's network, which keeps it alive until it is closed."""
     return os.open("/proc/thread-self/ns/net", os.O_RDONLY)
+
+
+def part_of(pid: int, word: str) -> psutil.Process | None:
+    """Returns the child of `micmesh host` that has that word in its command. Others may end while it looks."""
+    for process in psutil.Process(pid).children():
+        with suppress(psutil.Error):
+            if word in process.cmdline():
+                return process
+    return None
 
 
 def ip(*commands: str) -> None:

@@ -18,7 +18,7 @@ from micmesh.devices import multicast
 from micmesh.devices.multicast import DEFAULT_PORT, LOBBY, MulticastRadio
 from micmesh.protocol.station import Send, Tune
 from micmesh.proxy.programs import MICMESH
-from tests.field.hosts import current, inside, ip, loopback, why_no_namespaces
+from tests.field.hosts import current, inside, ip, loopback, part_of, why_no_namespaces
 from tests.lab.tiny_runs import wait_until
 
 KEY = os.urandom(32)
@@ -209,7 +209,7 @@ def test_the_host_outlives_a_gateway_that_cannot_restart_and_that_needs_no_netwo
             ip("link delete eth0")
             secret = key.read_bytes()
             key.write_text("damaged")
-            next(it for it in psutil.Process(host.pid).children() if "gateway" in it.cmdline()).kill()
+            part_of(host.pid, "gateway").kill()
             wait_until(lambda: has_logged("is not a key", 1))
             key.write_bytes(secret)
             wait_until(lambda: has_logged('"listening"', 2))
@@ -229,7 +229,7 @@ def test_the_hosts_link_works_at_its_second_proxy_while_the_first_hangs(tmp_path
     with psutil.Popen(command, stdout=subprocess.PIPE, text=True) as host:
         try:
             token = next(line for line in host.stdout if "#token=" in line).partition("=")[2].strip()
-            next(it for it in host.children() if str(tmp_path / "proxy") in it.cmdline()).suspend()
+            part_of(host.pid, str(tmp_path / "proxy")).suspend()
             wait_until(lambda: rooms() == ["main"])
         finally:
             host.terminate()

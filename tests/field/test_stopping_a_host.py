@@ -4,13 +4,14 @@ import io
 import json
 import signal
 import zipfile
-from urllib.request import ProxyHandler, Request, build_opener
+from urllib.request import Request
 
 import pytest
 
 from tests.field.cards import needs_cards
 from tests.field.powered_host import MEETINGS, URL
 from tests.field.test_power_and_full_disks import hear_until_saved, host  # noqa: F401
+from tests.patience import fetch
 from tests.stored.venue import until
 
 pytestmark = [pytest.mark.slow, pytest.mark.whole_room, needs_cards]
@@ -21,8 +22,7 @@ AT_THE_CLOSE = {f"Silent in the export, as deleted: {count} frames" for count in
 def summary_of_the_export(token, meeting):
     url = f"{URL}/v1/{'/'.join(MEETINGS)}/{meeting}/export?files=streams"
     request = Request(url, headers={"Authorization": f"Bearer {token}"})
-    with build_opener(ProxyHandler({})).open(request, timeout=90) as answer:
-        packed = zipfile.ZipFile(io.BytesIO(answer.read()))
+    packed = zipfile.ZipFile(io.BytesIO(fetch(request)))
     return json.loads(packed.read(next(name for name in packed.namelist() if name.endswith("export.json"))))
 
 

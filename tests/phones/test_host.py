@@ -32,9 +32,13 @@ NAME = "<img src=x onerror=alert(1)>"
 
 
 async def devices(room, *words):
+    """Runs `micmesh devices`, and again while it is told that nothing was done and to try again."""
     how = {"env": os.environ | {"MICMESH_TOKEN": room.token}, "capture_output": True, "text": True}
-    done = await asyncio.to_thread(subprocess.run, [*MICMESH, "devices", *words], **how)
-    return done.stdout + done.stderr
+    async with asyncio.timeout(GIVE_UP_S):
+        while True:
+            done = await asyncio.to_thread(subprocess.run, [*MICMESH, "devices", *words], **how)
+            if "try again" not in done.stderr or "may have done" in done.stderr:
+                return done.stdout + done.stderr
 
 
 async def keep_from_giving_way(room):
@@ -119,7 +123,7 @@ async def test_the_hosts_own_card_joins_the_devices_and_all_outlast_a_killed_bri
         await room.shows("devices", send_sound(3))
         members = {it["fingerprint"] for it in (await room.ask("GET", "fleet"))["members"]}
 
-        next(it for it in psutil.Process(room.process.pid).children() if "bridge" in it.cmdline()).kill()
+        hosts.part_of(room.process.pid, "bridge").kill()
         await eventually(lambda: "bridge has stopped" in room.said)
         await room.shows("devices", send_sound(3))
         assert {it["fingerprint"] for it in (await room.ask("GET", "fleet"))["members"]} == members and len(

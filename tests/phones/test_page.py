@@ -101,8 +101,8 @@ async def test_a_microphone_on_the_second_channel_is_heard(tmp_path, script):
         await phone.cue(np.stack([0 * TONE, TONE], axis=1))
         await phone.press("Lend my microphone")
         await phone.shows("listening")
-        await it.hears(token := await phone.page.evaluate("localStorage.token"), 50)
-        assert max(piece.std() for piece in it.of(token).values()) > 2000
+        token = await phone.page.evaluate("localStorage.token")
+        await eventually(lambda: any(piece.std() > 2000 for piece in it.of(token).values()))
 
 
 WITH_EARBUDS = """if (navigator.mediaDevices) {

@@ -10,7 +10,6 @@ from contextlib import closing, suppress
 from zipfile import ZipFile
 
 import numpy as np
-import psutil
 import pytest
 
 from micmesh import vital
@@ -101,14 +100,6 @@ async def exported_frames(room, id, cut_off_at, doubted):
     return [it["captured_at"] for it in map(json.loads, lines) if "captured_at" in it and not it.get("lost")]
 
 
-def part(room, name):
-    for process in psutil.Process(room.process.pid).children():
-        with suppress(psutil.Error):
-            if name in process.cmdline():
-                return process
-    return None
-
-
 @asynchronous
 async def test_a_backlog_from_before_a_confirmed_close_is_served_and_nothing_later_is_sent(tmp_path):
     async def frames_with_the_backlog():
@@ -141,7 +132,7 @@ async def test_a_backlog_from_before_a_confirmed_close_is_served_and_nothing_lat
             await room.shows(f"meetings/{id}", lambda it: it["confirmed"])
 
         async with host(tmp_path, "--microphone=none") as room:
-            with suspended([await eventually(lambda: part(room, "gateway"))]):
+            with suspended([await eventually(lambda: hosts.part_of(room.process.pid, "gateway"))]):
                 await asyncio.sleep(8)
             for phone in phones:
                 phone.connect()
