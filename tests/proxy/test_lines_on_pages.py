@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+import time
 from contextlib import asynccontextmanager
 
 import pytest
@@ -26,6 +27,7 @@ async def fed(kind):
         links = (await Client(access.url, SECRET).request("PUT", "rooms", "aspen", "links", kind))["links"]
         sockets, titles = [], iter(range(1000))
         await page.clock.install()
+        await page.clock.pause_at(time.time() + 3600)  # a moment that has passed is refused
         await page.route_web_socket(re.compile("/captions"), lambda it: sockets.append(it))
         await page.goto(links[kind]["url"])
 
@@ -34,7 +36,6 @@ async def fed(kind):
             socket.send(json.dumps({"edition": "a", "meeting": {"title": title}, "lines": lines, **more}))
             await until(page, f"document.querySelector('h1').textContent === {title!r}")
 
-        await page.clock.pause_at(await page.evaluate("Date.now() / 1000") + 1)
         yield page, send
 
 
