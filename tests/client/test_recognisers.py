@@ -69,6 +69,8 @@ def service():
 @pytest.mark.slow
 def test_whisper_from_a_folder_or_the_hub_reads_and_times_real_speech(tmp_path, monkeypatch):
     """It is one test, so that the smallest model is fetched once."""
+    for name in ("HF_HUB_ETAG_TIMEOUT", "HF_HUB_DOWNLOAD_TIMEOUT"):  # the environment's may outlast the test's limit
+        monkeypatch.setattr(models.constants, name, 30)
     try:
         with online():
             fetch(TINY, published := tmp_path / "my modèl")
