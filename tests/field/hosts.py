@@ -5,7 +5,7 @@ import os
 import shutil
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import cache
 
 import psutil
@@ -35,7 +35,7 @@ def why_no_namespaces() -> str | None:
     try:
         with switch(), host(1):
             return None
-    except (OSError, subprocess.CalledProcessError) as error:
+    except OSError as error:
         return f"network namespaces need root, veth and bridges: {error}"
 
 
@@ -60,11 +60,13 @@ def switch() -> Iterator[None]:
 @contextmanager
 def host(number: int) -> Iterator[None]:
     """What is started inside this runs on a new host of the `switch`, 192.0.2.NUMBER on its eth0."""
-    with _new_namespace() as outside:
-        ip(f"link add eth0 type veth peer name port{number} netns {outside}")
-        ip(f"address add 192.0.2.{number}/24 dev eth0", "link set eth0 up", "route add default via 192.0.2.254")
-        yield
-    ip(f"link set port{number} master switch up")
+    with ExitStack() as held:
+        with _new_namespace() as outside:
+            held.callback(os.close, current())  # or a host with no process would vanish, and its port with it
+            ip(f"link add eth0 type veth peer name port{number} netns {outside}")
+            ip(f"address add 192.0.2.{number}/24 dev eth0", "link set eth0 up", "route add default via 192.0.2.254")
+            yield
+        ip(f"link set port{number} master switch up")
 
 
 @contextmanager
@@ -94,4 +96,7 @@ def part_of(pid: int, word: str) -> psutil.Process | None:
 
 
 def ip(*commands: str) -> None:
-    subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True, capture_output=True)
+    """Raises OSError with what `ip` has said."""
+    done = subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, capture_output=True)
+    if done.returncode:
+        raise OSError(f"ip {'; '.join(commands)}: {done.stderr.strip()}")
