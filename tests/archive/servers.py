@@ -4,18 +4,23 @@ import asyncio
 import shutil
 import socket
 import subprocess
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import aclosing, asynccontextmanager, suppress
 from pathlib import Path
+from typing import TypeVar
 
 import nats
 from nats.aio.client import Client
 
+from micmesh.archive import stores
 from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
+from micmesh.archive.pace import patiently
 from micmesh.archive.servers import ServerAddress, Supervision, login, server_command
 from tests.orphans import await_the_end_of, children_of
 from tests.ports import reserved_port
+
+T = TypeVar("T")
 
 TOKEN = "let-me-in"
 
@@ -90,6 +95,18 @@ async def connected(urls: list[str], room: str = "fir", token: str = TOKEN) -> A
     async with aclosing(RoomArchive(urls, room, token)) as archive:
         await archive.connect_to_all()
         yield archive
+
+
+class ThoroughArchivist(stores.Servers):
+    """Each request waits for every server that runs, for a test that then looks into one of them."""
+
+    async def _ask(self, room: str, request: Callable[[RoomArchive], Awaitable[T]]) -> T:
+        @patiently
+        async def with_all(archive: RoomArchive) -> T:
+            await archive.connect_to_all()
+            return await request(archive)
+
+        return await super()._ask(room, with_all)
 
 
 async def write_all(archive: RoomArchive, requests: Iterable[Request]) -> None:

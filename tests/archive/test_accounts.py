@@ -2,7 +2,6 @@
 
 import asyncio
 import signal
-from contextlib import aclosing
 
 import nats
 import pytest
@@ -11,7 +10,7 @@ from micmesh.archive import stores
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.servers import gateway_token, login
 from micmesh.common import InputError
-from tests.archive.servers import TOKEN, Servers, write_all
+from tests.archive.servers import TOKEN, Servers, connected, write_all
 from tests.gateway.scripted_room import meeting
 
 
@@ -58,7 +57,7 @@ def test_a_server_keeps_answering_while_it_reloads_its_accounts(servers: Servers
 
     async def story() -> None:
         await servers.listening()
-        async with aclosing(RoomArchive(servers.urls, "aspen", TOKEN)) as archive:
+        async with connected(servers.urls, "aspen") as archive:
             await write_all(archive, meeting("aspen").requests[:1])
             replica, reloading = archive.replicas[0], asyncio.create_task(reload())
             while not reloading.done():

@@ -37,6 +37,13 @@ def test_what_needs_every_server_waits_for_a_late_login(servers, monkeypatch):
 
 
 @pytest.mark.slow
+def test_a_room_that_only_a_late_server_has_is_listed(servers, monkeypatch):
+    record(servers.urls[:1], seconds=1)
+    before_each_login(servers.urls[0], monkeypatch, lambda: asyncio.sleep(0.5))
+    assert asyncio.run(Archivist(servers.urls, TOKEN).rooms()) == ["fir"]
+
+
+@pytest.mark.slow
 def test_a_deletion_sweeps_a_server_that_is_back_before_it_ends(servers, monkeypatch):
     async def time_out_until_swept():
         return None if sweeps else TimeoutError()

@@ -27,7 +27,7 @@ from micmesh.orders.giver import Giver
 from micmesh.orders.ledger import Ledger
 from micmesh.orders.notary import KeyHolder
 from micmesh.orders.verdict import Verdicts
-from tests.archive.servers import TOKEN, connected
+from tests.archive.servers import TOKEN, ThoroughArchivist, connected
 from tests.archive.tiered import TieredServers, record
 
 pytestmark = pytest.mark.slow
@@ -41,7 +41,7 @@ class Room:
 
     def __init__(self, servers, dated_ahead_s=-60.0):
         self.servers, self.urls, self.start = servers, servers.urls, time.time() + dated_ahead_s
-        self.owner, self.gateway = stores.Servers(self.urls, TOKEN, 10), stores.Servers(self.urls, STOLEN, 10)
+        self.owner, self.gateway = (ThoroughArchivist(self.urls, token, 10) for token in (TOKEN, STOLEN))
         self.skipped_s = 0.0  # by the owner's steady clock
         self.owner.hold("fir", Ledger(lambda: time.monotonic() + self.skipped_s))
         asyncio.run(self._hold_the_meetings())
@@ -302,7 +302,7 @@ async def restart(room, token, *, as_an_earlier_version_left_them=False):
             (room.servers.disk(index) / "seals.key").unlink()
     room.servers.token = token
     await room.servers.restart(0, 1, 2)
-    room.owner, room.gateway = (stores.Servers(room.urls, it, 30) for it in (token, gateway_token(token, "fir")))
+    room.owner, room.gateway = (ThoroughArchivist(room.urls, it, 30) for it in (token, gateway_token(token, "fir")))
     while await room.gateway.silent("fir"):
         await asyncio.sleep(0.2)
 

@@ -27,7 +27,7 @@ from micmesh.client import Client
 from micmesh.common import InputError
 from micmesh.events import Frame
 from tests.archive.fir import MEETINGS, archive_command, catch_up, dated, door, fill_with, opened, stored
-from tests.archive.servers import TOKEN, Servers, write_all
+from tests.archive.servers import TOKEN, Servers, connected, write_all
 from tests.gateway import scripted_room
 from tests.gateway.scripted_room import ScriptedRoom, meeting
 from tests.proxy.earlier import Meeting, kept_on_disk
@@ -66,7 +66,7 @@ def stores(urls: list[str], requests: list[Request]) -> int:
     """How many are stored before one is refused."""
 
     async def count() -> int:
-        async with opened(urls) as archive:
+        async with connected(urls) as archive:
             for number, request in enumerate(requests):
                 for _ in range(3):  # on a busy machine a server may be late
                     if (await archive.writer.exchange(request)).stored:

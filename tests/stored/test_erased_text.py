@@ -9,11 +9,10 @@ import pytest
 from micmesh.archive import nats_replica
 from micmesh.archive.pace import patiently
 from micmesh.archive.replica import Filed
-from micmesh.archive.stores import Servers
 from micmesh.orders.facts import Note
 from micmesh.proxy.meetings.rooms import Rooms
 from micmesh.proxy.meetings.view import TITLE
-from tests.archive.servers import connected
+from tests.archive.servers import ThoroughArchivist, connected
 from tests.stored.venue import ARCHIVE_SECRET, ASPEN, SECRET, SERVERS, Venue, until
 
 
@@ -29,17 +28,9 @@ def new_proxy(venue, name):
 
 
 def share(venue, room):
-    """With all three servers, as a proxy does by staying connected and sharing again."""
-
-    @patiently
-    async def with_all():
-        async with servers.staying_connected():
-            assert not await servers.silent(ASPEN)
-            await servers.share(ASPEN)
-
-    servers = Servers(venue.archive.split(","), ARCHIVE_SECRET)
+    servers = ThoroughArchivist(venue.archive.split(","), ARCHIVE_SECRET)
     servers.hold(ASPEN, room.ledger)
-    asyncio.run(with_all())
+    asyncio.run(servers.share(ASPEN))
     return room
 
 

@@ -24,6 +24,7 @@ _ASK_AGAIN_AFTER_S = 0.1
 async def move_to_the_stores(urls: Sequence[str], token: str | None, room: str, say: Callable[[str], None]) -> None:
     """It only asks the movers, so it may be stopped at any point. Raises InputError."""
     async with aclosing(RoomArchive(urls, room, token)) as archive:
+        await archive.connect_to_all()
         await _reach_every_server(archive.union, room)
         servers, said_at_s, give_up_at_s = [*range(len(archive.replicas))], -math.inf, math.inf
         while servers:
