@@ -11,10 +11,10 @@ A gateway that began to lead 19 s later had written a ceiling of 101.72 s for th
 and the earliest ceiling stands. An erasure reaches only to its ceiling, so what the talker had said in that time was neither withheld nor destroyed. A freeze of seconds would have let out seconds.
 The run did not record the stall itself. Nothing else that we found puts a ceiling below its floor on one clock.
 
-The places of mutes and unmutes came from the same subtraction, and so did the proof by which a held stop is lifted.
+The places of mutes and unmutes came from the same subtraction, and so did a meeting's hours, and the proof by which a held stop is lifted.
 
 **Fix.** The gateway reads its clock again after the age (`Ledger.latest_place`). A stall can now only make a ceiling later, and never later than the step's beginning. On virtual time nothing changes.
 
 **Test.** `tests/orders/test_stalled_gateway.py`.
 
-**Cost.** One reading of the clock for each order in a step. A stall can still end a meeting with set hours early by its length.
+**Cost.** One reading of the clock for each order in a step.
