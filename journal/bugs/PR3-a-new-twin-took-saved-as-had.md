@@ -1,0 +1,14 @@
+# PR3: A new twin passed over `saved` events of a client that resumed with `from=` alone
+
+State: open
+
+Found by: [the independent check of the promises](../promises-0.5.md), with seed 751001.
+
+**How it showed.** A client left while it lacked eight `saved` of each of two streams. The standby then became the twin, and took over. The client resumed 4.9 s later, and was sent `saved` only from its next frame on. It got the others at a later resume. No frame was missed.
+
+**Cause.** For 5 s after a takeover a twin serves the leader's streams as its own. For its own streams a gateway works out from memory which `saved` such a client has had. A mirror that began after the client left
+counts all that was saved before its beginning as had, and the client's position is then final, so the archive is never asked. A client that gives `saved=`, as the Python client does, is not affected.
+
+**Tried.** Marking the mirror as trimmed up to its beginning is not enough to pass the test.
+
+**Test.** `tests/gateway/test_found_by_the_promise_check.py::test_a_client_that_left_before_the_mirror_began_gets_every_saved_from_the_twin`, an expected failure. It passes if the standby is not restarted.

@@ -1,0 +1,45 @@
+"""Bugs that the check of the promises for 0.5 found, on virtual time. See journal/promises-0.5.md."""
+
+import asyncio
+
+import pytest
+
+from micmesh.events import Frame, Saved
+from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from tests.gateway.served_room import Reader, ServedRoom
+
+pytestmark = [pytest.mark.slow, pytest.mark.virtual]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PR2: it waits for only 3 s")
+def test_a_labs_room_does_not_close_before_its_second_look() -> None:
+    with StubbedRoom(nodes=4, talkers=1) as room:
+        room.run(4)
+        room.strike(do="radio", kbps=100, for_s=20)
+        room.run(20)
+        room.gateway.close(closed_at := room.now)
+        while not room.gateway.finished and room.now < closed_at + 60:
+            room.run(0.25)
+        assert room.gateway.finished
+        assert room.gateway.owed_from > closed_at - 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PR3: a twin takes earlier `saved` as had")
+def test_a_client_that_left_before_the_mirror_began_gets_every_saved_from_the_twin() -> None:
+    async def story() -> None:
+        reader = Reader(only_from=True)
+        with ServedRoom([reader], nodes=4, talkers=1, standby_gateway=True, loss=0) as room:
+            await room.serve(3)
+            room.strike(do="pause", target="archive", count=3, for_s=1)
+            await room.serve(0.8)
+            reader.leave()
+            had = {(event.stream, event.seq) for event in reader.got if isinstance(event, Frame)}
+            room.strike(do="kill", target="standby", for_s=1)
+            await room.serve(6)
+            room.strike(do="kill", target="gateway")
+            await room.serve(8)
+            reader.leave()
+        saved = {(event.stream, event.seq) for event in reader.got if isinstance(event, Saved)}
+        assert had <= saved
+
+    asyncio.run(story())
