@@ -1118,7 +1118,7 @@ Somebody who had made none of those changes put the old demands back, in tests t
 | Nothing asked that the shipped net keeps out an amplified voice | `node/test_under_loudspeakers.py` plays a presenter and a questioner to a real head. The stream must have 80% of the question's energy and under 1% of the answer's, also under a head that never heard the question. It has 99.7% and none, with each of the three kernels. |
 | The guard's bound on silence | `dsp/test_choice.py` has the old bounds again. 20% holds for a voice up to 12 dB over the person's, and 6% for a new head of an old stream. **They fail** 20 dB over, and in a stream that has said nothing: four expected failures of A7. |
 | No test that a start is taken at the first try | `proxy/test_prompt_stops.py` asks it of a first opening, a later one and an unmute. The limit is 0.1 s, and 1.5 s with a stuck disk. That was first guessed at 1 s, as for a stop; a start takes three exchanges of 0.4 s. |
-| `gateway/test_lease.py` | The old measure is back for the three faults and for seed 8, which pass. **Seed 4 fails by it,** with 0.56 s, and is an expected failure of C7. That seed also keeps its test by the newer measure. |
+| `gateway/test_lease.py` | The old measure is back for the three faults and for seed 8, which pass. **Seed 4 fails by it,** with 0.56 s, and is an expected failure of C7. That seed also keeps its test by the newer measure. It is the only one of seeds 4 to 33 that fails, so the expected failure goes on to rooms whose lease is made to lapse, of which 3 in 10 do. |
 | `gateway/test_blind_rooms.py` | A stranger as loud as a known talker is played with a restart again, and a known talker whom all nodes hear gets no second stream. Both use the real tracker. The jam of 140 s already had its old demand, under JD1. |
 | `orders/test_limits.py` | WK38's first form is back, in `archive/test_erased_before_a_takeover.py`. Both cases pass, though one had been an expected failure. |
 | `node/test_starvation.py`, now in `node/test_ladder.py` | A room with late spares must be starved from the first moment again. The longer rests between tries stay, as the ladder's design. |
@@ -1148,3 +1148,9 @@ The reader wrote none of these changes, and judged them by reading unless a row 
 | `gateway/test_live_api.py` connects its listener before the malformed requests | As strict for what it judges. It no longer asks that a first handshake beats 200 strangers, which was a race. |
 | `lab/test_real_run.py`, a process that ends while the paused one is sought | As strict |
 | `field/powered_host.py` asks again for an export that got 503 | **Easier:** any 503 is repeated, for up to 90 s. The export is judged as before. No failure had shown the need. |
+| `archive/tiered.py` gives every running server every segment; helpers wait for each login | Another workload, and no assertion changed. These tests no longer meet a late or lagging server by chance. `test_late_logins.py` scripts a late one. |
+| `archive/servers.py` and `stored/venue.py` wait until a killed server's child has gone | As strict. After 10 s they go on, so one that outlives its parent is still met. |
+| `stored/test_erased_text.py` shares its orders with all three servers | Stricter: none may be silent. |
+| `patience.py`, `field/test_guide.py`, `field/test_stopping_a_host.py`, `micmesh devices` in `phones/` | **Easier in time:** plain requests repeat any 503 for 30 s, and "is silent" is repeated too. A revoked link that gets a 200 still fails at once, and the export is still judged once. The guide's export has its whole limit, where it had 10 s. |
+| `phones/test_page.py`, the second channel | As strict. It waits for the tone, where it looked in the first 50 pieces. |
+| `field/hosts.py`, `part_of`; a process that is gone before it is killed | As strict |

@@ -10,6 +10,7 @@ import pytest
 
 from micmesh.archive.replica import UNANNOUNCED
 from micmesh.events import End, Frame
+from micmesh.gateway.failover.lease import Lease
 from micmesh.gateway.playout.stream import StreamPlayout
 from micmesh.lab.emulation.memory_archive import at_once
 from micmesh.lab.fuzz.promises import ON_TIME_S
@@ -97,8 +98,16 @@ def test_a_burst_of_frames_in_a_jam_does_not_wait_for_the_keepers_answers_to_get
     strict=True, raises=AssertionError, reason="C7: a frame that the lease made overdue awaits a fallback"
 )
 def test_no_short_wait_for_the_lease_in_a_jam_becomes_a_long_one() -> None:
-    for seed in range(4, 34):
-        assert longest_wait_in_a_jam_s(seed, counts_fallbacks=True) < ON_TIME_S
+    """One room in thirty meets this by itself. Three in ten do if the lease lapses for 0.15 s of each second."""
+
+    def lapsing(lease: Lease, stream: str, seq: int, now_s: float) -> bool:
+        return now_s % 1 > 0.15 and permits(lease, stream, seq, now_s)
+
+    permits = Lease.permits
+    assert longest_wait_in_a_jam_s(4, counts_fallbacks=True) < ON_TIME_S
+    with patch.object(Lease, "permits", lapsing):
+        for seed in range(1, 31):
+            assert longest_wait_in_a_jam_s(seed, counts_fallbacks=True) < ON_TIME_S
 
 
 @pytest.mark.slow
