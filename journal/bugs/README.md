@@ -106,7 +106,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 845
+## Fixed: 846
 
 | Id | What happened |
 |---|---|
@@ -698,6 +698,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [R92](R92-no-saved-for-frames-that-were-searched.md) | A client that resumes during an erasure's search misses some `saved` |
 | [R93](R93-a-takeover-in-a-page-that-was-never-stored.md) | A successor's frames were stored, and its takeover was not |
 | [R201](R201-sealed-names-in-the-servers-files.md) | An erased name stays, sealed, in the archive servers' files |
+| [RE1](RE1-told-to-empty-a-later-archive.md) | A command that was too old advised emptying the archive |
 | [RI1](RI1-a-suppressor-condemned-its-neighbours.md) | A microphone that suppressed its noise got the others set aside |
 | [RI2](RI2-small-rooms-lost-to-the-louder-microphone.md) | With few microphones, `separate` did worse than opening the louder one |
 | [RI3](RI3-a-rate-that-changes-partway.md) | A file whose true rate changed partway gave a talker several files |
