@@ -40,6 +40,7 @@ from tests.stored.venue import until
 URL, ROOM, NODES = "http://127.0.0.1:8700", "main", 5
 MEETINGS = "rooms", ROOM, "meetings"
 _UPTIME_AT_THE_START_S = 15
+_EXPORT_HANGS_S = 600  # it transcribes at the lowest priority, so it has only what others leave
 _AT_A_TERMINAL = "env", "--default-signal=INT"  # a shell's background job, as a test may be, ignores Ctrl-C
 _BOOT = 'mount -o loop "$1" "$2" && mount --bind "$3" /proc/sys/kernel/random/boot_id && shift 3 && exec "$@"'
 
@@ -176,7 +177,7 @@ class PoweredHost:
         def download() -> bytes:
             """Only a 503 is repeated. The archive's servers restart when a full disk has room again."""
             try:
-                with build_opener(ProxyHandler({})).open(request, timeout=90) as answer:
+                with build_opener(ProxyHandler({})).open(request, timeout=_EXPORT_HANGS_S) as answer:
                     return answer.read()
             except OSError as error:
                 assert isinstance(error, HTTPError), error
