@@ -1,17 +1,20 @@
 """`micmesh host` keeps its stops and its saved sound through power cuts that drop unsynced writes, and a full disk."""
 
 import asyncio
+import secrets
 import time
 from contextlib import aclosing, suppress
 
 import pytest
 
-from micmesh.client.failover import UnconfirmedError
-from micmesh.common import InputError
+from micmesh.client import Client
+from micmesh.client.failover import UnavailableError, UnconfirmedError
+from micmesh.client.live import UnreachableError
+from micmesh.common import IDEMPOTENCY_KEY
 from micmesh.events import Frame, Saved
 from tests.field import hosts
 from tests.field.cards import needs_cards
-from tests.field.powered_host import MEETINGS, ROOM, PoweredHost
+from tests.field.powered_host import MEETINGS, ROOM, URL, PoweredHost
 from tests.stored.venue import until
 
 pytestmark = [pytest.mark.slow, pytest.mark.whole_room, needs_cards]
@@ -63,34 +66,24 @@ def open_a_meeting(host):
     return host.ask("POST", *MEETINGS, title="Board", retention_days=30)["id"]
 
 
-def once_taken(host, method, *path):
-    """Repeats the request until it is taken, as the documents ask."""
+def once_taken(host, method, *path, key="", or_kept=False):
+    """Repeats the request under one key while it gets no answer or a 503, as the documents ask.
+
+    With `or_kept`, a 503 that says that the order stands will do.
+    """
+    client = Client(URL, host.token)
+    client._headers[IDEMPOTENCY_KEY] = key or secrets.token_hex(16)
 
     def attempt():
         try:
-            return host.ask(method, *path)
-        except InputError as error:
+            return asyncio.run(client.request(method, *path))
+        except (UnavailableError, UnreachableError) as error:
+            print(method, *path, "was refused:", error)
+            if or_kept and isinstance(error, UnconfirmedError) and error.stands:
+                return True
             raise OSError(error) from None
 
     return until(f"an answer to {method} {path}", attempt)
-
-
-def delete(host, id):
-    """A deletion that is answered 503 may stand, and its repeat then finds no meeting."""
-    assert host.ask("GET", *MEETINGS, id)["state"] == "closed"
-    may_stand = False
-
-    def attempt():
-        nonlocal may_stand
-        try:
-            return host.ask("DELETE", *MEETINGS, id)
-        except InputError as error:
-            if may_stand and "there is no meeting" in str(error):
-                return True
-            may_stand |= isinstance(error, UnconfirmedError)
-            raise OSError(error) from None
-
-    until("the deletion", attempt)
 
 
 def test_power_cuts_undo_no_mute_take_no_saved_frame_and_put_none_in_doubt(host):
@@ -114,6 +107,8 @@ def test_on_a_full_disk_a_close_holds_and_the_host_starts_for_reading_and_deleti
     old = open_a_meeting(host)
     hear_until_saved(host)
     host.ask("POST", *MEETINGS, old, "close")
+    # What is still pending at a power cut is put in doubt if another meeting has followed, and no deletion takes that.
+    until("its last sound", lambda: not host.ask("GET", *MEETINGS, old)["saving"])
     id = open_a_meeting(host)
     saved = hear_until_saved(host)
     host.fill_the_disk()
@@ -125,7 +120,10 @@ def test_on_a_full_disk_a_close_holds_and_the_host_starts_for_reading_and_deleti
     shown = host.ask("GET", *MEETINGS, id)
     assert (shown["state"], shown["doubt"]) == ("closed", None) and not hears_new_sound(host)
 
-    delete(host, old)
+    assert host.ask("GET", *MEETINGS, old)["state"] == "closed"
+    # So short a meeting may free too little to note that it has been swept. See journal/site-races.md.
+    once_taken(host, "DELETE", *MEETINGS, old, key="the deletion", or_kept=True)
     assert [meeting["id"] for meeting in host.ask("GET", "meetings")["meetings"]] == [id]
     host.free_the_disk()
+    assert once_taken(host, "DELETE", *MEETINGS, old, key="the deletion")["id"] == old
     assert saved <= host.exported(id)
