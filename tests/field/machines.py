@@ -28,6 +28,7 @@ _RULES = """table bridge cuts {
     ip protocol tcp iifname . oifname @tcp_cut drop
   }
 }"""
+_HEAL = "flush set bridge cuts udp_cut\nflush set bridge cuts tcp_cut"
 _WITH_RESOLVER = "unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/resolv.conf && exec "$@"'
 MORTAL = "setpriv", "--pdeathsig", "KILL"  # the command that follows does not outlive the test
 
@@ -113,15 +114,23 @@ class Machines(ExitStack):
 
     def cut(self, these: Iterable[str], those: Sequence[str], kinds: str = "udp tcp", one_way: bool = False) -> None:
         """The radio is UDP, and the wired network is TCP. With `one_way`, `these` still hear `those`."""
+        _nft(self._rules_of_a_cut(these, those, kinds, one_way))
+
+    def heal(self) -> None:
+        self.say("heal")
+        _nft(_HEAL)
+
+    def heal_all_but(self, these: Iterable[str], those: Sequence[str]) -> None:
+        """In one step, so that no packet crosses between those two sides."""
+        self.say("heal, but for this")
+        _nft(f"{_HEAL}\n{self._rules_of_a_cut(these, those, 'udp tcp', one_way=False)}")
+
+    def _rules_of_a_cut(self, these: Iterable[str], those: Sequence[str], kinds: str, one_way: bool) -> str:
         pairs = [(one, other) for one in these for other in those if one != other]
         self.say("cut", kinds, *dict(pairs), "->" if one_way else "<->", *those)
         pairs += [] if one_way else [(other, one) for one, other in pairs]
         elements = ",".join({f'"port{_number(one)}" . "port{_number(other)}"' for one, other in pairs})
-        _nft("\n".join(f"add element bridge cuts {kind}_cut {{ {elements} }}" for kind in kinds.split()))
-
-    def heal(self) -> None:
-        self.say("heal")
-        _nft("flush set bridge cuts udp_cut\nflush set bridge cuts tcp_cut")
+        return "\n".join(f"add element bridge cuts {kind}_cut {{ {elements} }}" for kind in kinds.split())
 
     def _signal(self, number: signal.Signals, machines: Sequence[str]) -> None:
         self.say(number.name, *machines)

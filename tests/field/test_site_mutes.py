@@ -48,8 +48,7 @@ def test_what_the_other_gateway_saves_of_a_mute_is_erased_though_it_never_answer
 
 async def start_on_the_larger_side(site: Site, action: str, old: list[str], new: list[str]) -> None:
     """The old leader hears too few nodes to take a start. So the proxy reaches the other, while the split stays."""
-    site.heal()
-    site.cut(old, new)
+    site.heal_all_but(old, new)
     assert "error" not in await site.order(action, insists=True)
 
 
