@@ -13,6 +13,8 @@ from micmesh.events import End, Event, Frame, Gap, Groups, SameTalker, Saved
 E = TypeVar("E", bound=Event)
 Breach: TypeAlias = tuple[str, object]  # its kind, and the case
 
+HIDDEN = "not in history", "no frame of history has", "never sent to the resuming client"  # in the kinds of breaches
+
 _ORDER_TAKES_S = 0.1  # to reach the proxy
 _MOST_REPEATED = 16  # frames, at a takeover
 
@@ -76,6 +78,11 @@ def broken(record: Record, *kinds: str) -> list[str]:
     lines = {kind: f"{kind}: {len(its)}, {its[0]} .. {its[-1]}" for kind, its in cases.items()}
     print(*(f"BROKEN {line}" for line in lines.values()), sep="\n")
     return [line for kind, line in lines.items() if not kinds or any(it in kind for it in kinds)]
+
+
+def has_sent_the_archive(record: Record) -> bool:
+    """Whether history and the resuming client have all that was read from the archive."""
+    return not any(words in kind for kind, _ in _saving(record) for words in HIDDEN)
 
 
 def _key(event: Frame | Saved) -> tuple[str, int]:

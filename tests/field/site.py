@@ -25,7 +25,7 @@ from micmesh.client import Client
 from micmesh.common import InputError, room_secret
 from micmesh.devices.keys import fingerprint_of, read_identity
 from micmesh.events import Event, Frame, from_message
-from tests.field.judge import Order, Record
+from tests.field.judge import Order, Record, has_sent_the_archive
 from tests.field.machines import MORTAL, Machines, address
 from tests.patience import PatientClient
 
@@ -36,6 +36,7 @@ S = TypeVar("S", bound="Site")
 
 _MICMESH = sys.executable, "-m", "micmesh"
 _LONGEST_STORY_S = 360
+_HOLE_WAITS_S = 60  # for keepers to fill it, and the frames behind it wait too
 
 
 class Site(Machines):
@@ -175,10 +176,14 @@ class Site(Machines):
             await asyncio.sleep(5)
             if 0 < frames == len(self.record.of("history", Frame)):
                 break
-        reading.cancel()
         if span := await spans.held(store := Servers(self.urls, ARCHIVE_SECRET), ROOM):
             async for frame, _ in spans.frames_of(store, ROOM, spans.Span(span.start, span.stop + 1)):
                 self.record.note("archive", frame)
+        give_up_at = self.record.now() + _HOLE_WAITS_S
+        while until_saved and not has_sent_the_archive(self.record) and self.record.now() < give_up_at:
+            self.say("the clients lack some of the archive")
+            await asyncio.sleep(5)
+        reading.cancel()
         await self._run_on_the_archive("export", "--out", str(self.folder / "export"))
         await self._run_on_the_archive("verify")
 

@@ -5,13 +5,11 @@ from pathlib import Path
 
 import pytest
 
-from tests.field.judge import broken
+from tests.field.judge import HIDDEN, broken
 from tests.field.machines import needs_machines
 from tests.field.site import Site, play
 
 pytestmark = [pytest.mark.slow, pytest.mark.whole_room, needs_machines]
-
-_HIDDEN = "not in history", "no frame of history has", "never sent to the resuming client"
 
 
 async def cut_the_power_of_the_side_that_took_over(site: Site) -> None:
@@ -27,7 +25,7 @@ async def cut_the_power_of_the_side_that_took_over(site: Site) -> None:
 
 def test_a_room_is_heard_after_the_side_that_took_it_over_has_lost_power(tmp_path: Path) -> None:
     assert not broken(
-        play(cut_the_power_of_the_side_that_took_over, tmp_path), "events: not live again", *_HIDDEN, "crash"
+        play(cut_the_power_of_the_side_that_took_over, tmp_path), "events: not live again", *HIDDEN, "crash"
     )
 
 
@@ -41,4 +39,4 @@ def test_epochs_do_not_fall_when_the_proxy_loses_the_newer_leader(tmp_path: Path
         site.heal()
         await site.finish(25, until_saved=True)
 
-    assert not broken(play(story, tmp_path), "epoch falls", "after its stream was taken over", *_HIDDEN, "crash")
+    assert not broken(play(story, tmp_path), "epoch falls", "after its stream was taken over", *HIDDEN, "crash")
