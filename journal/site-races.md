@@ -19,14 +19,15 @@ With every answer printed, the deletion turned out to end in four ways:
 | The answer | Seen | Cause | Now |
 |---|---|---|---|
 | 200 or 202 | Mostly | | |
-| 503, "an erasure is noted, and waits", until the disk is freed | 2 times | See below | The test takes it. The same key must get 200 or 202 once there is room. |
+| 503, "an erasure is noted, and waits", until the disk is freed | 4 times in about 16 | See below | The test takes it. The same key must get 200 or 202 once there is room. |
 | 503, "some is only withheld", for good | Once | The meeting was still `saving` when the disk filled. The rest was fetched after the power cut, on a new clock and with another meeting behind it, so it was put in doubt, as [the internals](../docs/internals/orders.md#sound-is-named-by-its-take) say. | The test waits until it is saved. That takes 3 to 4 s, and the next meeting had given it about 5. |
 | 503, "the archive does not answer", for good | 2 times, only after a second filling | The host makes its reserve anew only once a minute, so the disk had no byte free. That is the cost that [NS2](bugs/NS2-the-host-did-not-start-on-a-full-disk.md) names. | The test fills the disk in only one round. |
 
 The third would have failed the test, eased or not.
 
-In the second, one stuck archive was read. It had the deletion, and no stream of the meeting was left on the server that was listed. It also had a new segment of 115 kB from the other meeting's backlog, and no server had taken the note that it was swept.
-So saving had taken more room than a meeting of 40 frames frees. The answer is true, and errs on the safe side, but the person is never told that it is done while the disk stays full.
+In the second, three stuck archives were read. In each, the server that was listed had none of the meeting's talkers left. One archive had the deletion but no note of its sweep, and two had not yet taken the deletion itself.
+In each, the last segment was one of 53 to 115 kB, among the other meeting's. So that backlog seems to have carried the servers further past their limit than a meeting of 40 frames frees.
+The answer is true, and errs on the safe side. But in the one case that was watched for 90 s, the person was never told that it was done while the disk stayed full. Once it was freed, that took about 2 s.
 **That is not mended.** NATS has one limit for sound and orders alike. Whether a meeting of real length can end so was not tried.
 
 ## The rest
@@ -47,7 +48,7 @@ The 76 frames that one loaded run lost before a close are in [KN18](bugs/KN18-so
 
 - **That the proxy forgets a deletion's key with its meeting.** It does not.
 - **That loop devices had run out,** when those tests skipped. All three workers had mounted theirs.
-- **That a deletion can be asked to end while the disk is full.** That would have failed about one run in seven.
+- **That a deletion can be asked to end while the disk is full.** That would have failed about one run in four.
 
 ## What is left
 
