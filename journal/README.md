@@ -188,6 +188,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [quick-tests.md](quick-tests.md) | Which tests `make test` runs, and how the slow ones share the cores. |
 | [old-words.md](old-words.md) | The words of the pages up to version 0.2. |
 | [ci-lanes.md](ci-lanes.md) | CI's lanes, and how its workers are kept apart. |
+| [site-races.md](site-races.md) | Races in the tests of sites, power cuts and the lab. |
 | [stalls.md](stalls.md) | Tests on the real clock have the machine in turn, and are tried on one that stalls. |
 
 ## Replaced
