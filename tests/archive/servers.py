@@ -25,6 +25,18 @@ T = TypeVar("T")
 TOKEN = "let-me-in"
 
 
+def rereading(read):
+    """NATS or a mover may remove a file after it has been listed, and then the listing is made again."""
+
+    def reread(*arguments):
+        for _ in range(20):
+            with suppress(FileNotFoundError):
+                return read(*arguments)
+        return read(*arguments)
+
+    return reread
+
+
 class Servers:
     def __init__(self, folder: Path, allowed_bytes: int | None = None) -> None:
         self._allowed_bytes = allowed_bytes
@@ -79,8 +91,18 @@ class Servers:
         )
         path.write_bytes(data)
 
+    @rereading
     def files_with(self, needle: bytes) -> list[Path]:
         return [path for path in self.folder.rglob("*") if path.is_file() and needle in path.read_bytes()]
+
+
+@rereading
+def copy_while_in_use(folder: Path, copy: Path) -> Path:
+    shutil.rmtree(copy, ignore_errors=True)
+    try:
+        return shutil.copytree(folder, copy)
+    except shutil.Error as error:
+        raise FileNotFoundError from error
 
 
 def is_listening(port: int) -> bool:

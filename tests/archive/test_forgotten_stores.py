@@ -11,6 +11,7 @@ from micmesh.archive.tiers.keyring import share_keys
 from micmesh.archive.tiers.objects import Keys
 from tests.archive.fir import archive_command
 from tests.archive.memory_store import MemoryStore
+from tests.archive.servers import copy_while_in_use, rereading
 from tests.archive.tiered import AT_ONCE, TieredServers, eventually, record
 
 
@@ -59,6 +60,7 @@ def test_no_deletion_ends_while_a_wiped_server_has_forgotten_its_store(tmp_path,
         assert run(*words)
         return str(big) in "".join(capsys.readouterr())
 
+    @rereading
     def stored_bytes():
         return sum(it.stat().st_size for it in big.glob("fir/*/[0-9]*"))
 
@@ -114,7 +116,7 @@ def test_a_store_is_missed_though_another_server_was_given_a_copy_of_it(tmp_path
         record(servers.urls, seconds=660)
         assert eventually(lambda: any(big.glob("fir/*/[0-9]*")) and archive_command("scrub", servers) == 0)
         assert eventually(lambda: len([*big.glob("id_*")]) == 2)
-        start_anew(1, shutil.copytree(big, tmp_path / "copy"))
+        start_anew(1, copy_while_in_use(big, tmp_path / "copy"))
         assert eventually(lambda: archive_command("scrub", servers) == 0)
         eventually(lambda: asyncio.run(is_told_from_the_copy()), 30)
         start_anew(0, big if keeps_its_store else None)

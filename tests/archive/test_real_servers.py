@@ -3,7 +3,6 @@
 import asyncio
 import math
 import select
-import shutil
 import signal
 import socket
 from pathlib import Path
@@ -30,7 +29,7 @@ from micmesh.orders.facts import ROOM, Erase
 from micmesh.web.alarms import Alarm, Alarms
 from tests.archive.erasures import covers, delete
 from tests.archive.fir import catch_up, fill_with, opened, store, stored
-from tests.archive.servers import TOKEN, Servers, write_all
+from tests.archive.servers import TOKEN, Servers, copy_while_in_use, write_all
 from tests.gateway.scripted_room import meeting
 
 MEETING = meeting("fir")
@@ -116,7 +115,7 @@ def test_two_servers_that_lack_saved_audio_take_new_audio_but_do_not_answer_for_
 ) -> None:
     async def story() -> None:
         await store(servers, REQUESTS[:20])
-        shutil.copytree(servers.folder / "1", servers.folder / "old")
+        copy_while_in_use(servers.folder / "1", servers.folder / "old")
         servers.kill(0)
         await store(servers, REQUESTS[20:40])
         servers.kill(2)

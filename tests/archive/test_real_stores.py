@@ -20,7 +20,7 @@ from micmesh.events import Frame
 from micmesh.gateway.archive_care import caring
 from micmesh.web.alarms import Alarm, Alarms
 from tests.archive.fir import archive_command, opened, stored
-from tests.archive.servers import TOKEN
+from tests.archive.servers import TOKEN, rereading
 from tests.archive.tiered import AT_ONCE, BEGINS_AT, Seaweed, TieredServers, eventually, record
 
 
@@ -36,6 +36,7 @@ def span(start_s, stop_s):
     return "--start", stamp(BEGINS_AT + start_s), "--stop", stamp(BEGINS_AT + stop_s)
 
 
+@rereading
 def traces(servers, segments):
     """The seqs whose bytes are in any of NATS's files."""
     files = b"".join(it.read_bytes() for it in servers.folder.glob("*/*/jetstream/**/*") if it.is_file())

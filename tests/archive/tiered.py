@@ -21,24 +21,12 @@ from micmesh.archive.pace import patiently
 from micmesh.archive.tiers.opening import open_keys
 from micmesh.events import End, Frame, Saved, digest
 from tests.archive.memory_store import unsealed
-from tests.archive.servers import TOKEN, Servers, connected, is_listening, write_all
+from tests.archive.servers import TOKEN, Servers, connected, is_listening, rereading, write_all
 from tests.ports import reserved_port
 
 BEGINS_AT = 1_700_006_400.0 - 480  # two blocks before a midnight
 AT_ONCE = "--hot-hours", 0.0003
 S3_SECRETS = {"AWS_ACCESS_KEY_ID": "only-for-tests", "AWS_SECRET_ACCESS_KEY": "only-for-tests-too"}
-
-
-def rereading(read):
-    """A mover may replace an object after it has been listed, and then the listing is made again."""
-
-    def reread(*arguments):
-        for _ in range(20):
-            with suppress(FileNotFoundError):
-                return read(*arguments)
-        return read(*arguments)
-
-    return reread
 
 
 class TieredServers(Servers):

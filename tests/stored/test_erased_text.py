@@ -12,7 +12,7 @@ from micmesh.archive.replica import Filed
 from micmesh.orders.facts import Note
 from micmesh.proxy.meetings.rooms import Rooms
 from micmesh.proxy.meetings.view import TITLE
-from tests.archive.servers import ThoroughArchivist, connected
+from tests.archive.servers import ThoroughArchivist, connected, rereading
 from tests.stored.venue import ARCHIVE_SECRET, ASPEN, SECRET, SERVERS, Venue, until
 
 
@@ -34,6 +34,7 @@ def share(venue, room):
     return room
 
 
+@rereading
 def files_with_the_title(venue, meeting):
     (sealed,) = (it.sealed for it in meeting.facts.all(Note) if it.key == TITLE)
     return [it for it in venue.folder.glob("archive-*/jetstream/**/*") if it.is_file() and sealed in it.read_bytes()]

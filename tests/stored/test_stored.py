@@ -22,6 +22,7 @@ from micmesh import durable
 from micmesh.archive.nats_replica import NatsReplica
 from micmesh.devices.ledger_file import LedgerFile
 from micmesh.upgrade.rooms import Upgrade
+from tests.archive.servers import rereading
 from tests.stored.moving import move_everything
 from tests.stored.sound import BEN
 from tests.stored.venue import ASPEN, BIRCH, CEDAR, GATEWAYS, MEETINGS, NODES, REVOKED, Venue, facts_in, lasting, until
@@ -274,6 +275,7 @@ def _of(meeting, frames):
     return _within(frames, (meeting["opened_at"], meeting["closed_at"] or float("inf")), 0)
 
 
+@rereading
 def _contents(folder):
     """Of every file, and of whatever in it zlib can unpack. It cannot see into the keepers' encrypted files."""
     pieces = []
