@@ -9,7 +9,7 @@ Found by: CI, in `tests/stored/test_stored.py`
 **Cause.** Once two servers had let a command in, the third got 0.15 s more. A busy machine can take longer, and so can a server that reloads, which an upgrade brings about ([CI2](CI2-a-reload-looked-like-a-dead-server.md)). The upgrade's last step looked only once.
 CI left no log that tells which of the two it was.
 
-**Fix.** What needs all three servers waits for each one's login, unless its last one failed. The upgrade's last step tries for 10 s, whatever fails. A login's own first question is asked again if it meets a reload.
+**Fix.** What needs all three servers waits for each one's login, unless its last one failed. So does a reader, if the other two cannot vouch for the third. The upgrade's last step tries for 10 s, whatever fails. A login's own first question is asked again if it meets a reload.
 A pause of the client itself, as for garbage or by its host, no longer uses up the short time that a third server is given.
 
 **Cost.** With a frozen server, each such request of a command takes 1.5 s and not 0.15 s. An upgrade tells of a broken store 10 s later.

@@ -5,12 +5,13 @@ import time
 
 import pytest
 
+from micmesh.archive.exchange import Request
 from micmesh.archive.jetstream import RoomArchive
 from micmesh.archive.nats_connection import NatsConnection
 from micmesh.archive.stores import Servers as Archivist
 from micmesh.upgrade.moving import move_to_the_stores
-from tests.archive.fir import archive_command
-from tests.archive.servers import TOKEN
+from tests.archive.fir import archive_command, frames_in, opened
+from tests.archive.servers import TOKEN, write_all
 from tests.archive.tiered import TieredServers, record
 
 
@@ -41,6 +42,19 @@ def test_a_room_that_only_a_late_server_has_is_listed(servers, monkeypatch):
     record(servers.urls[:1], seconds=1)
     before_each_login(servers.urls[0], monkeypatch, lambda: asyncio.sleep(0.5))
     assert asyncio.run(Archivist(servers.urls, TOKEN).rooms()) == ["fir"]
+
+
+@pytest.mark.slow
+def test_sound_that_only_a_late_server_has_is_read(servers, monkeypatch):
+    async def begin_without_it():
+        async with opened(servers.urls[1:]) as archive:
+            await write_all(archive, [Request(1)])
+        await asyncio.to_thread(record, servers.urls[1:], "8-1-x", time.time() + 120, 2)
+
+    record(servers.urls[:1], seconds=3)
+    asyncio.run(begin_without_it())
+    before_each_login(servers.urls[0], monkeypatch, lambda: asyncio.sleep(0.5))
+    assert asyncio.run(frames_in(servers)) == 5
 
 
 @pytest.mark.slow

@@ -29,7 +29,7 @@ from micmesh.orders.facts import ROOM, Erase
 from micmesh.web.alarms import Alarm, Alarms
 from tests.archive.erasures import covers, delete
 from tests.archive.fir import catch_up, fill_with, opened, store, stored
-from tests.archive.servers import TOKEN, Servers, copy_while_in_use, write_all
+from tests.archive.servers import TOKEN, Servers, connected, copy_while_in_use, write_all
 from tests.gateway.scripted_room import meeting
 
 MEETING = meeting("fir")
@@ -45,7 +45,7 @@ def test_a_connection_that_is_reset_just_before_a_write_counts_as_a_silent_serve
     """uvloop raises that for a transport that has closed."""
 
     async def story() -> None:
-        async with opened(servers.urls) as archive:
+        async with connected(servers.urls) as archive:
             await write_all(archive, REQUESTS[:5])
             closed, replica = AsyncMock(side_effect=RuntimeError("the handler is closed")), archive.replicas[0]
             while not replica.is_connected:
@@ -65,7 +65,7 @@ def test_a_connection_that_is_reset_just_before_a_write_counts_as_a_silent_serve
 def test_wiping_one_server_and_then_killing_another_loses_nothing(servers: Servers, wiped: int, killed: int) -> None:
     async def story() -> None:
         await catch_up(servers)
-        async with opened(servers.urls) as archive:
+        async with connected(servers.urls) as archive:
             await write_all(archive, REQUESTS[:20])
             servers.kill(wiped, wipe=True)
             await write_all(archive, REQUESTS[20:40])
@@ -101,7 +101,7 @@ def test_a_listing_whose_consumer_has_gone_is_not_taken_for_whole(servers, monke
 
     async def story():
         await store(servers, REQUESTS[:20])
-        async with opened(servers.urls) as reader:
+        async with connected(servers.urls) as reader:
             page = await anext(reader.union.last_pages(1))
             monkeypatch.setattr(Client, "publish", publish)
             assert await reader.replicas[0].labels(page) is None
@@ -124,7 +124,7 @@ def test_two_servers_that_lack_saved_audio_take_new_audio_but_do_not_answer_for_
             (servers.folder / "old").rename(servers.folder / "1")
         await servers.restart(0, 1)  # the two are a majority, and neither has requests 20 to 39
         await store(servers, REQUESTS[40:])
-        async with opened(servers.urls) as reader:
+        async with connected(servers.urls) as reader:
             with pytest.raises(ArchiveUnreachableError, match="silent"):
                 await anext(History(reader.union, "fir").pages())
             assert not (await anext(reader.pages_since(0))).is_sure
@@ -140,7 +140,7 @@ def test_two_gateways_that_store_the_same_frames_in_any_order_across_a_frozen_se
     servers: Servers, frozen: int
 ) -> None:
     async def story() -> None:
-        async with opened(servers.urls) as first, opened(servers.urls) as second:
+        async with connected(servers.urls) as first, connected(servers.urls) as second:
             await write_all(first, REQUESTS[:5])
             servers.processes[frozen].send_signal(signal.SIGSTOP)
             await asyncio.gather(write_all(first, REQUESTS[5:40]), write_all(second, REQUESTS[:9:-1]))
@@ -153,7 +153,7 @@ def test_two_gateways_that_store_the_same_frames_in_any_order_across_a_frozen_se
 @pytest.mark.slow
 def test_a_gateway_refills_three_servers_that_were_wiped_together(servers: Servers) -> None:
     async def story() -> None:
-        async with opened(servers.urls) as archive:
+        async with connected(servers.urls) as archive:
             await write_all(archive, REQUESTS[:30])
             for index in range(3):
                 servers.kill(index, wipe=True)
@@ -256,7 +256,7 @@ def test_forty_thousand_erased_moments_are_kept(servers: Servers) -> None:
 
     async def story() -> None:
         await store(servers, REQUESTS)
-        async with opened(servers.urls) as archive:
+        async with connected(servers.urls) as archive:
             await delete(archive.union, moments)
         assert (await Archivist(servers.urls, TOKEN).orders("fir")).ledger.meeting(ROOM).all(Erase) == [moments]
         frames = [it for it in await stored(servers.urls) if isinstance(it, Frame)]
@@ -301,7 +301,7 @@ def test_a_server_in_memory_answers_as_a_real_one(servers: Servers) -> None:
 
     async def story() -> None:
         await servers.listening()
-        async with opened(servers.urls[:1]) as real:
+        async with connected(servers.urls[:1]) as real:
             await real.union.look()
             assert await dialogue(real.replicas[0]) == await dialogue(memory.open("fir").replicas[0])
 

@@ -19,8 +19,8 @@ from micmesh.archive.tiers.requests import Status
 from micmesh.events import Frame
 from micmesh.gateway.archive_care import caring
 from micmesh.web.alarms import Alarm, Alarms
-from tests.archive.fir import archive_command, opened, stored
-from tests.archive.servers import TOKEN, rereading
+from tests.archive.fir import archive_command, stored
+from tests.archive.servers import TOKEN, connected, rereading
 from tests.archive.tiered import AT_ONCE, BEGINS_AT, Seaweed, TieredServers, eventually, record
 
 
@@ -141,7 +141,7 @@ def test_servers_share_a_bucket_and_save_while_it_is_away(tmp_path, capsys):
 @pytest.mark.whole_room
 def test_a_gateway_raises_the_alarms_and_refills_a_wiped_server_without_nats(tmp_path):
     async def care_until(condition):
-        async with opened(servers.urls) as archive, caring(archive, alarms := Alarms()), asyncio.timeout(150):
+        async with connected(servers.urls) as archive, caring(archive, alarms := Alarms()), asyncio.timeout(150):
             while not condition(archive.union, alarms.current(time.time())):
                 await archive.writer.exchange(Request(1))
                 await asyncio.sleep(0.2)

@@ -64,6 +64,14 @@ class RoomArchive:
         if pending := [login for login in logins if login]:
             await asyncio.wait(pending)
 
+    async def connect_to_enough(self) -> None:
+        """As `connect_to_all`, unless two servers can vouch for the third. Raises ArchiveUnreachableError."""
+        if all(replica.is_connected for replica in self.replicas):
+            return
+        await self.union.look()
+        if not self.union.is_sure:
+            await self.connect_to_all()
+
     def pages_since(self, since: float, is_spared: IsSpared | None = None) -> AsyncGenerator[Page, None]:
         """For a gateway's clients, from a Unix time to the present. Raises ArchiveUnreachableError."""
         return pages_for_a_gateway(self.union, self._room, since, is_spared)
