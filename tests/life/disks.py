@@ -21,7 +21,7 @@ from micmesh.archive.union import ArchiveUnreachableError
 from micmesh.events import Frame
 from micmesh.lab.emulation.memory_archive import MemoryReplica, MemoryServer, at_once
 from micmesh.orders.ledger import Document
-from tests.archive.servers import TOKEN, Servers
+from tests.archive.servers import TOKEN, Servers, rereading
 from tests.life.machines import HERE, ROOM, SERVERS, Machines
 
 T = TypeVar("T")
@@ -162,6 +162,7 @@ class RealServer(Server):
         self.is_on = False
         self.switch_on()
 
+    @rereading
     def traces(self) -> frozenset[Key]:
         files = b"".join(path.read_bytes() for path in self._folder.rglob("*") if path.is_file())
         return self.holdings().frames.union(*(_frames_in(it) for it in self._sent if it.body in files))
