@@ -7,9 +7,11 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from micmesh.client.failover import UnavailableError
+from micmesh.client.live import UnreachableError
 from micmesh.commands import host_stop
 
 SILENT = UnavailableError("nothing was done: the gateway of room 'main' does not answer")
+LATE = UnreachableError("cannot reach micmesh at http://127.0.0.1:8700 (no answer)")
 SAVING, SAVED = {"saving": True}, {"saving": False}
 
 
@@ -25,5 +27,11 @@ def test_it_asks_again_until_the_meeting_is_saved(answers, monkeypatch):
     assert stop(answers, monkeypatch) == (True, len(answers))
 
 
-def test_a_gateway_that_never_answers_holds_it_up_only_briefly(monkeypatch):
-    assert stop(repeat(SILENT), monkeypatch) == (True, 5)
+@pytest.mark.parametrize("answers", [[LATE, SAVING, SAVED], [SAVING, *[LATE] * 20, SAVING, SAVED]])
+def test_so_it_does_if_the_proxy_itself_is_late_or_restarts(answers, monkeypatch):
+    assert stop(answers, monkeypatch) == (True, len(answers))
+
+
+@pytest.mark.parametrize("failure", [SILENT, LATE])
+def test_a_server_that_never_answers_holds_it_up_only_briefly(failure, monkeypatch):
+    assert stop(repeat(failure), monkeypatch) == (True, 5)

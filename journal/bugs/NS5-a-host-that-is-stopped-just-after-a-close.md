@@ -11,8 +11,10 @@ The streams had all the speech, and the room track lacked at most its last half 
 
 **Fix.** At SIGTERM or Ctrl-C the host first waits while its last meeting is muted or closed, and not yet saved (`commands/host_stop.py`). Its parts have process groups of their own, so that Ctrl-C does not reach them.
 At first one late answer of the gateway ended that wait, as [stalls](../stalls.md) showed. It now asks again (`tests/test_host_stop.py`).
+So did one answer of the proxy that took over 5 s, or a proxy that was restarting. If that was the first answer, the host even ended as if all were saved. It now asks again then too.
 
 **Cost.** Such a stop takes as long as the saving, and at most 30 s. A second signal ends the wait. If the meeting is not saved by then, the host says so and exits with 1.
+With a proxy that hangs, a stop takes 25 s.
 A stop in an open meeting is still a crash, and the export names that gap.
 
 **Test.** `tests/field/test_stopping_a_host.py`, which sends Ctrl-C to the host's whole group.

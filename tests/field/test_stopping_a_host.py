@@ -38,9 +38,10 @@ def hold_a_meeting_that_the_cards_record_whole(host):  # noqa: F811
 
 
 @pytest.mark.parametrize("by", [signal.SIGINT, signal.SIGTERM], ids=["Ctrl-C", "SIGTERM"])
-def test_a_meeting_is_whole_though_its_host_was_stopped_just_after_the_close(host, by):  # noqa: F811
+def test_a_meeting_is_whole_though_its_host_was_stopped_just_after_the_close(host, by, tmp_path):  # noqa: F811
     meeting = hold_a_meeting_that_the_cards_record_whole(host)
     host.stop(by=by)
+    print((tmp_path / "said").read_text()[-300:])  # whether it has waited, and whether it gave up
 
     host.start()
     host.await_the_room()

@@ -8,6 +8,7 @@ from contextlib import suppress
 from micmesh import vital
 from micmesh.client import Client
 from micmesh.client.failover import UnavailableError
+from micmesh.client.live import UnreachableError
 from micmesh.commands.host_parts import say
 from micmesh.common import InputError
 
@@ -30,16 +31,16 @@ async def await_the_saving(owner: Callable[[], Client], room: str, signals: asyn
     is_saving = False
 
     async def ask_whether_it_is_saving() -> bool:
-        """On a busy machine the gateway may answer the proxy too late."""
+        """On a busy machine the gateway or the proxy may answer too late."""
         for _ in range(_MOST_TRIES):
-            with suppress(UnavailableError):
+            with suppress(UnavailableError, UnreachableError):
                 return bool((await owner().request("GET", "rooms", room, "meetings", "latest"))["saving"])
             await asyncio.sleep(_ASK_EVERY_S)
         return is_saving
 
     async def watch() -> None:
         nonlocal is_saving
-        with suppress(InputError):  # there is no meeting, or no proxy to ask
+        with suppress(InputError):  # there is no meeting
             while await ask_whether_it_is_saving():
                 if not is_saving:
                     say("Waiting for the meeting's last seconds to be saved. Ctrl-C stops at once.")
