@@ -1150,7 +1150,10 @@ The reader wrote none of these changes, and judged them by reading unless a row 
 | `field/powered_host.py` asks again for an export that got 503 | **Easier:** any 503 is repeated, for up to 90 s. The export is judged as before. No failure had shown the need. |
 | `archive/tiered.py` gives every running server every segment; helpers wait for each login | Another workload, and no assertion changed. These tests no longer meet a late or lagging server by chance. `test_late_logins.py` scripts a late one. |
 | `archive/servers.py` and `stored/venue.py` wait until a killed server's child has gone | As strict. After 10 s they go on, so one that outlives its parent is still met. |
-| `stored/test_erased_text.py` shares its orders with all three servers | Stricter: none may be silent. |
+| `stored/test_erased_text.py` and `archive/test_stolen_gateway.py` use an archivist that waits for every server | As strict: they then look into each server. A real archivist may leave a late one to the gateway. |
 | `patience.py`, `field/test_guide.py`, `field/test_stopping_a_host.py`, `micmesh devices` in `phones/` | **Easier in time:** plain requests repeat any 503 for 30 s, and "is silent" is repeated too. A revoked link that gets a 200 still fails at once, and the export is still judged once. The guide's export has its whole limit, where it had 10 s. |
 | `phones/test_page.py`, the second channel | As strict. It waits for the tone, where it looked in the first 50 pieces. |
 | `field/hosts.py`, `part_of`; a process that is gone before it is killed | As strict |
+| `field/hosts.py` holds a host's network until its port is on the switch | Stricter: the probe can no longer fail by chance, and so skip tests. |
+| `proxy/test_lines_on_pages.py` stops the page's clock before it loads | As strict |
+| `client/test_recognisers.py` gives the model hub 30 s | No assertion changed. A hub that is slower now makes it skip, which `.ci/skips.txt` allows. |
