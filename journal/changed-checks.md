@@ -1157,3 +1157,7 @@ The reader wrote none of these changes, and judged them by reading unless a row 
 | `field/hosts.py` holds a host's network until its port is on the switch | Stricter: the probe can no longer fail by chance, and so skip tests. |
 | `proxy/test_lines_on_pages.py` stops the page's clock before it loads | As strict |
 | `client/test_recognisers.py` gives the model hub 30 s | No assertion changed. A hub that is slower now makes it skip, which `.ci/skips.txt` allows. |
+| `field/site.py` reads history on for up to 60 s, until it has what the archive had | **Easier in time,** of need: a hole may hold frames back for that minute. The tests of mutes do not wait, and now judge more of history. |
+| `field/test_site_mutes.py` heals and cuts in one step | As strict. No packet can now cross in between, which is the story's premise. |
+| `field/test_power_and_full_disks.py`, deleting on a full disk | Stricter in that the deletion must end with a 200 under its own key, and only a 503 or no answer is repeated. **Easier** in two ways. That 200 is asked only once the disk has room, and the old meeting must be saved before the next opens. So the test no longer meets a meeting that is still saving when the disk fills. |
+| `field/powered_host.py` gives an export 600 s, where it had 90 | Easier in time. No document promises that time. |
