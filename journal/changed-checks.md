@@ -1161,3 +1161,10 @@ The reader wrote none of these changes, and judged them by reading unless a row 
 | `field/test_site_mutes.py` heals and cuts in one step | As strict. No packet can now cross in between, which is the story's premise. |
 | `field/test_power_and_full_disks.py`, deleting on a full disk | Stricter in that the deletion must end with a 200 under its own key, and only a 503 or no answer is repeated. **Easier** in two ways. That 200 is asked only once the disk has room, and the old meeting must be saved before the next opens. So the test no longer meets a meeting that is still saving when the disk fills. |
 | `field/powered_host.py` gives an export 600 s, where it had 90 | Easier in time. No document promises that time. |
+| `proxy/test_gaps.py` dates its gap from the close | As strict. It had drifted out of the meeting on a slow machine. |
+| Tests stop, copy and restore a proxy only between its ledger's writes | As strict. A real process waits for that write too. A backup that is torn by a write is no longer met by chance. |
+| `archive/test_real_servers.py`, `test_real_stores.py`, `test_supervisor.py` and `test_accounts.py` wait for each login | No assertion changed. |
+| Scans and copies of a live server's folder begin again if a file vanishes | As strict. The whole folder is read anew. |
+
+The same reader looked for harm in the fixes of [PR1](bugs/PR1-a-stall-moved-an-erasure-back.md), [CI4](bugs/CI4-a-late-login-looked-like-a-silent-server.md), [CI5](bugs/CI5-a-deletion-passed-over-a-server-that-came-back.md) and [PH5](bugs/PH5-a-syllable-put-a-backlogs-end-in-doubt.md), and found no loss, leak or hang.
+PR1's subtraction was also in the ceiling of a meeting's start, and that is mended. It remains in two places that write no fact: `gateway/listening.py` and `gateway/record/reconciler.py`.
