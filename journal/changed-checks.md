@@ -1165,6 +1165,7 @@ The reader wrote none of these changes, and judged them by reading unless a row 
 | Tests stop, copy and restore a proxy only between its ledger's writes | As strict. A real process waits for that write too. A backup that is torn by a write is no longer met by chance. |
 | `archive/test_real_servers.py`, `test_real_stores.py`, `test_supervisor.py` and `test_accounts.py` wait for each login | No assertion changed. |
 | Scans and copies of a live server's folder begin again if a file vanishes | As strict. The whole folder is read anew. |
+| `test_host_stop.py` | Stricter: a proxy that never answers is a second case. The host waits at most 30 s, as before. |
 
 The same reader looked for harm in the fixes of [PR1](bugs/PR1-a-stall-moved-an-erasure-back.md), [CI4](bugs/CI4-a-late-login-looked-like-a-silent-server.md), [CI5](bugs/CI5-a-deletion-passed-over-a-server-that-came-back.md) and [PH5](bugs/PH5-a-syllable-put-a-backlogs-end-in-doubt.md), and found no loss, leak or hang.
 PR1's subtraction was also in the ceiling of a meeting's start, and that is mended. It remains in two places that write no fact: `gateway/listening.py` and `gateway/record/reconciler.py`.
