@@ -2,9 +2,10 @@
 
 State: open
 
-Found by: [the independent check of the promises](../promises-0.5.md), with seed 751001.
+Found by: [the independent check of the promises](../promises-0.5.md), with seeds 751001 and 751003.
 
-**How it showed.** In two rooms that were short of processor time, every client was closed with code 1000. From 2 to 18 s later the gateway stored three nameless remarks, of 48 frames in all. No client had them. The archive does.
+**How it showed.** In four rooms, every client was closed with code 1000, and from 2 to 18 s later the gateway stored more nameless remarks: eight in all, of 125 frames. No client had them. The archive does.
+Two of the rooms were short of processor time. The other two had had a long outage or jam.
 
 **Cause.** A gateway that must exit gives up on the record after 3 s in which no stream has got on and no more of the coordinator's log has been read (`_LAST_WORDS_S`). A second look that waits, or that finds nothing for a while, is neither.
 The gateway then closes its clients, but looks on for as long as the run lets it live. Only a lab's room closes so. A true meeting is not called saved until the look is over.

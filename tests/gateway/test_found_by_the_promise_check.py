@@ -1,10 +1,11 @@
 """Bugs that the check of the promises for 0.5 found, on virtual time. See journal/promises-0.5.md."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
-from micmesh.events import Frame, Saved
+from micmesh.events import Frame, SameTalker, Saved
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from tests.gateway.served_room import Reader, ServedRoom
 
@@ -43,3 +44,21 @@ def test_a_client_that_left_before_the_mirror_began_gets_every_saved_from_the_tw
         assert had <= saved
 
     asyncio.run(story())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PR4: an announced end goes without its link")
+def test_a_takeover_with_no_frames_is_stored_though_the_announcement_had_space_only_for_its_end() -> None:
+    def only_ends(told, _):
+        return [frontier for frontier in told if frontier.has_ended]
+
+    with StubbedRoom(nodes=8, talkers=1) as room, patch("micmesh.gateway.announcing.progress._filling", only_ends):
+        room.run(4)
+        room.strike(do="pause", target="gateway", for_s=0.9)
+        room.run(0.88)
+        room.strike(do="kill", target="gateway", for_s=0.33, disk="empty")
+        room.strike(do="kill", target="archive", count=3, for_s=12)
+        room.run(5)
+        (link,) = (event for event, _ in room.notices if isinstance(event, SameTalker) and event.takeover)
+        room.strike(do="kill", target="gateway", for_s=2.2)
+        room.run(16)
+        assert link in room.archived()
