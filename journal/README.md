@@ -178,7 +178,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [attacks.md](attacks.md) | Others tried to break those fixes: what broke, what held, and what was not tried. |
 | [fixes.md](fixes.md) | What those fixes did to the sound, in 40 paired rooms. |
 | [promise-checks.md](promise-checks.md) | The independent check of the promises: every run, with each broken promise and its bug. |
-| [promises-0.5.md](promises-0.5.md) | The same check of version 0.5, with its new promises. |
+| [promises-0.5.md](promises-0.5.md) | That check for 0.5, with the room track and the twin. No saved frame was lost, and no run was clean. |
 | [changed-checks.md](changed-checks.md) | Every check that changed was reviewed, in three rounds. Most weakened ones are restored; the rest are listed. |
 | [floods.md](floods.md) | No flood makes a frame late, and one kind still slows a mute. |
 | [hostile-clients.md](hostile-clients.md) | Attendees get a process of their own, every client gets a share, and a background job that dies ends its process. |
@@ -188,6 +188,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [quick-tests.md](quick-tests.md) | Which tests `make test` runs, and how the slow ones share the cores. |
 | [old-words.md](old-words.md) | The words of the pages up to version 0.2. |
 | [ci-lanes.md](ci-lanes.md) | CI's lanes, and how its workers are kept apart. |
+| [chance-failures-of-hosts.md](chance-failures-of-hosts.md) | Why tests of `micmesh host` and of phones failed by chance. |
 | [site-races.md](site-races.md) | Races in the tests of sites, power cuts and the lab. |
 | [stalls.md](stalls.md) | Tests on the real clock have the machine in turn, and are tried on one that stalls. |
 
