@@ -101,4 +101,9 @@ So resuming a client at the new leader seems to grow slower as a room gains a hi
 
 Its first form had faults of its own. It matched the track by the greatest product and not the best fit, in all frequencies, and in pauses, for which the codec spends few bits. It also counted nameless remarks as a takeover's late frames.
 
-No record of a rolling upgrade has been judged yet.
+**Two versions in one room held.** `python -m benchmarks.rolling_upgrade` ran once at af7ce890, and replaced 13 programs during a meeting. Of 4,166 frames none was late and 34 were degraded, and its judge found no breach.
+It has six nodes, no other fault and no mute, and it and its judge are by the system's own authors.
+
+## Not covered
+
+No run has the changes that came after af7ce890. The venue's audit, the stories and an upgrade from 0.4.1 were not played, nor was the project's own strict judge.
