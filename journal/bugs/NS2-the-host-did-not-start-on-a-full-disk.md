@@ -1,6 +1,6 @@
 # NS2: The host did not start on a full disk
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of faults, on a real host whose disk was ext4 in a file
 
@@ -15,5 +15,9 @@ That let the host start with no byte free, but NATS then took no order, so nothi
 
 A restart on a full disk loses what was said since it filled, which no disk could take: 8 s in one run, which the export named as a gap. With room made and no restart, the same meeting was whole.
 So the manual now says to remove the reserve by hand. A deletion was then taken after 12 s, with no restart.
+
+**What is left.** While the disk stays full, the deletion of a very short meeting can stay at 503, "an erasure is noted, and waits". That came 4 times in about 16, with a meeting of about 40 frames.
+The answer is true, and the same request succeeds about 2 s after room is made. NATS has one limit for sound and orders alike, and the meeting seems to free too little for the deletion, or the note of its sweep, to be written. That cause is inferred from three stuck archives: see [site-races.md](../site-races.md). A meeting of real length was not tried.
+The test below takes that answer, and then demands success once there is room. No expected failure holds the old demand, since nothing yet brings this about every time.
 
 **Test.** `tests/field/test_power_and_full_disks.py::test_on_a_full_disk_a_close_holds_and_the_host_starts_for_reading_and_deleting`

@@ -29,7 +29,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [Y72](Y72-frames-with-no-keeper-go-with-every-disk.md) | Frames that no keeper had are lost with the gateway's disk and all the servers' |
 | [YP5](YP5-named-inputs-after-an-upgrade.md) | After an upgrade, a named input can still get a revoked node |
 
-## Partly fixed: 57
+## Partly fixed: 58
 
 | Id | What happened |
 |---|---|
@@ -60,6 +60,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [L12](L12-over-4-mbps-for-a-second.md) | A room can offer over 4,000 kbps in its worst second |
 | [N134](N134-a-dropout-lowers-the-floor.md) | One microphone that was faint for a second took away the gain of all talkers |
 | [N161](N161-withdrawn-in-an-outage-and-restored.md) | A code that was replaced while the archive was away came back with a restore |
+| [NS2](NS2-the-host-did-not-start-on-a-full-disk.md) | The host did not start on a full disk |
 | [O142](O142-a-noise-gate-degraded-most-frames.md) | Behind noise gates most frames were degraded |
 | [O143](O143-one-of-two-talkers-lost-in-an-outage.md) | Of two people who spoke at once in an outage, one was often not captioned |
 | [O221](O221-a-run-that-ends-just-after-a-long-outage.md) | A run of the lab that ends just after a long outage lacks that outage's sound |
@@ -107,7 +108,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 846
+## Fixed: 845
 
 | Id | What happened |
 |---|---|
@@ -505,7 +506,6 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [N510](N510-a-clip-outlived-its-erasure.md) | A clip that was being downloaded arrived whole after its talker's erasure |
 | [N520](N520-a-plan-went-back-at-a-second-resume.md) | A client without `epoch=` got an older plan at its second resume |
 | [NS1](NS1-a-full-disk-undid-a-stop.md) | On a full disk, a restart of the host undid a mute or a close |
-| [NS2](NS2-the-host-did-not-start-on-a-full-disk.md) | The host did not start on a full disk |
 | [NS3](NS3-a-close-after-a-boot-put-earlier-sound-in-doubt.md) | A close just after a boot put earlier sound in doubt |
 | [NS5](NS5-a-host-that-is-stopped-just-after-a-close.md) | A host that is stopped just after a close leaves a gap in that meeting |
 | [O1](O1-an-empty-signal-ended-a-head.md) | An empty signal ended a head |
