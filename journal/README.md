@@ -189,6 +189,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [old-words.md](old-words.md) | The words of the pages up to version 0.2. |
 | [ci-lanes.md](ci-lanes.md) | CI's lanes, and how its workers are kept apart. |
 | [chance-failures-of-hosts.md](chance-failures-of-hosts.md) | Why tests of `micmesh host` and of phones failed by chance. |
+| [proxy-races.md](proxy-races.md) | Races in the tests of the proxy, the pages and the client. |
 | [site-races.md](site-races.md) | Races in the tests of sites, power cuts and the lab. |
 | [stalls.md](stalls.md) | Tests on the real clock have the machine in turn, and are tried on one that stalls. |
 
