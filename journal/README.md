@@ -190,6 +190,8 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [ci-lanes.md](ci-lanes.md) | CI's lanes, and how its workers are kept apart. |
 | [chance-failures-of-hosts.md](chance-failures-of-hosts.md) | Why tests of `micmesh host` and of phones failed by chance. |
 | [proxy-races.md](proxy-races.md) | Races in the tests of the proxy, the pages and the client. |
+| [chance-failures.md](chance-failures.md) | CI failed by chance through races, and not load. |
+| [figures-0.5.md](figures-0.5.md) | Every run behind the figures of version 0.5, and the figures of the builds before it. |
 | [site-races.md](site-races.md) | Races in the tests of sites, power cuts and the lab. |
 | [stalls.md](stalls.md) | Tests on the real clock have the machine in turn, and are tried on one that stalls. |
 
