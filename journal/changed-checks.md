@@ -1125,7 +1125,7 @@ Somebody who had made none of those changes put the old demands back, in tests t
 | CV5 was met only by one seed | `proxy/test_stranded_sound.py` scripts it, and serves the sound with the fix taken out. It has a planted bug. |
 
 **Seen on the way.** The mark of loudspeakers does not make the net stricter. With no guesses from the coordinator, a stream that had yet to hear its person let in 54 to 93% of the presenter's energy with the mark, and 28 to 67% without it, in nine toy rooms.
-With the guesses it let in none. So the test shows that the voice stays out, and not that the mark is the reason.
+With the guesses it let in none. So the test shows that the voice stays out, and not that the mark is the reason. All three cases fail if the head ignores the guesses, and none if the net is told of no rival.
 
 [The ten checks](#ten-checks-that-had-got-easier-since-7da82d50) were looked up again, by reading.
 
