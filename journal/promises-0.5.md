@@ -5,7 +5,7 @@
 It is [the same check](promise-checks.md) as before, by somebody who wrote none of the system. It sees 56 promises. The four seeds were written down beforehand, and every run is on this page.
 
 **No run was clean.** No saved frame was lost or changed, nothing was heard or kept from a mute, and no process crashed.
-It found four new bugs. [PR1](bugs/PR1-a-stall-moved-an-erasure-back.md) let out 0.2 s of an erased talker, and is fixed. The other three lose no sound, and are open.
+It found four new bugs. [PR1](bugs/PR1-a-stall-moved-an-erasure-back.md) let out 0.2 s of an erased talker, and is fixed. The other three lose no sound. Of those, [PR3](bugs/PR3-a-new-twin-took-saved-as-had.md) is fixed too.
 
 The aim was to break only P12, P13 and P15, P10 where no gateway could publish, and P24 where faults took every copy. **That aim is missed.**
 

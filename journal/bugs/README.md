@@ -5,7 +5,7 @@ A bug that was found twice has two ids. Letters A to L are of the review of 0b20
 What is open or partly fixed is in the [known issues](../../docs/known-issues.md), worst first.
 A page names its test as it was when the bug was fixed. Those of old folders, replaced proxies and stepped clocks are now [stories](../life.md).
 
-## Open: 19
+## Open: 18
 
 | Id | What happened |
 |---|---|
@@ -22,7 +22,6 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [O350](O350-withheld-early-by-every-clock.md) | Sound that every clock dated too early is withheld before the room's retention is over |
 | [PH4](PH4-a-round-trip-gets-phones-left-out.md) | On uneven Wi-Fi, the wait for an answer costs phones half their gain |
 | [PR2](PR2-a-room-closed-before-its-second-look.md) | A lab's room told its clients that they had everything, and then found more speech |
-| [PR3](PR3-a-new-twin-took-saved-as-had.md) | A new twin passed over `saved` events of a client that resumed with `from=` alone |
 | [PR4](PR4-an-announced-end-lost-its-link.md) | A takeover with no frames was forgotten, since an announcement had space only for its end |
 | [Q600](Q600-published-frames-never-get-their-saved.md) | Some published frames never get their `saved` after three faults at once |
 | [VO1](VO1-a-like-voice-is-taken-for-a-leak.md) | A newcomer who sounds like somebody who is speaking is taken for a leak |
@@ -108,7 +107,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 845
+## Fixed: 846
 
 | Id | What happened |
 |---|---|
@@ -636,6 +635,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [PH3](PH3-a-new-talker-is-taken-for-a-slip.md) | A new talker is taken for a phone's slip |
 | [PH5](PH5-a-syllable-put-a-backlogs-end-in-doubt.md) | A syllable put the end of a backlog in doubt |
 | [PR1](PR1-a-stall-moved-an-erasure-back.md) | A gateway that stalled moved an erasure back, and the talker's last words were served |
+| [PR3](PR3-a-new-twin-took-saved-as-had.md) | A new twin passed over `saved` events of a client that resumed with `from=` alone |
 | [Q1](Q1-a-deletion-took-the-next-meeting.md) | `archive delete --all` destroyed what the room said next |
 | [Q2](Q2-a-restored-meeting-ended-too-early.md) | A restored meeting was deleted with 200, and its sound stayed |
 | [Q3](Q3-a-backup-switched-the-microphones-on.md) | A backup switched the microphones on after a confirmed close |

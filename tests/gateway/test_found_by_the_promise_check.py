@@ -1,12 +1,14 @@
 """Bugs that the check of the promises for 0.5 found, on virtual time. See journal/promises-0.5.md."""
 
 import asyncio
+import math
 from unittest.mock import patch
 
 import pytest
 
 from micmesh.events import Frame, SameTalker, Saved
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
+from micmesh.lab.fuzz.stubs import ScriptedTalker
 from tests.gateway.served_room import Reader, ServedRoom
 
 pytestmark = [pytest.mark.slow, pytest.mark.virtual]
@@ -25,7 +27,6 @@ def test_a_labs_room_does_not_close_before_its_second_look() -> None:
         assert room.gateway.owed_from > closed_at - 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PR3: a twin takes earlier `saved` as had")
 def test_a_client_that_left_before_the_mirror_began_gets_every_saved_from_the_twin() -> None:
     async def story() -> None:
         reader = Reader(only_from=True)
@@ -40,6 +41,49 @@ def test_a_client_that_left_before_the_mirror_began_gets_every_saved_from_the_tw
             room.strike(do="kill", target="gateway")
             await room.serve(8)
             reader.leave()
+        saved = {(event.stream, event.seq) for event in reader.got if isinstance(event, Saved)}
+        assert had <= saved
+
+    asyncio.run(story())
+
+
+def test_a_client_that_left_before_the_mirrors_first_saved_gets_every_saved_from_the_twin() -> None:
+    async def story() -> None:
+        reader = Reader(only_from=True)
+        with ServedRoom([reader], nodes=4, talkers=1, standby_gateway=True, loss=0) as room:
+            await room.serve(3)
+            room.strike(do="pause", target="archive", count=3, for_s=5)
+            room.strike(do="kill", target="standby", for_s=1)
+            await room.serve(4.5)
+            reader.leave()
+            had = {(event.stream, event.seq) for event in reader.got if isinstance(event, Frame)}
+            await room.serve(5)
+            room.strike(do="kill", target="gateway")
+            await room.serve(8)
+            reader.leave()
+            assert room.gateway.has_succeeded
+        saved = {(event.stream, event.seq) for event in reader.got if isinstance(event, Saved)}
+        assert had <= saved
+
+    asyncio.run(story())
+
+
+def test_a_client_gets_every_saved_of_a_stream_that_ended_before_the_mirror_began() -> None:
+    async def story() -> None:
+        reader = Reader(only_from=True)
+        with ServedRoom([reader], nodes=6, talkers=1, standby_gateway=True, loss=0) as room:
+            room.cast.append(ScriptedTalker(-math.inf, 4, math.inf))
+            await room.serve(3)
+            room.strike(do="pause", target="archive", count=3, for_s=11)
+            room.strike(do="kill", target="standby", for_s=7)
+            await room.serve(10.5)
+            reader.leave()
+            had = {(event.stream, event.seq) for event in reader.got if isinstance(event, Frame)}
+            await room.serve(5)
+            room.strike(do="kill", target="gateway")
+            await room.serve(8)
+            reader.leave()
+            assert room.gateway.has_succeeded
         saved = {(event.stream, event.seq) for event in reader.got if isinstance(event, Saved)}
         assert had <= saved
 

@@ -54,7 +54,8 @@ class Translator:
         read_from = self._plans_in_memory_from(evidence, own, is_known)
         self._saves = {stream: (query.saves or {}).get(stream, seq) for stream, seq in query.frames.items()}
         if query.saves is None and evidence.left_at - SLACK_S >= recent.trimmed_until:
-            self._lower_saves(recent.saved_by({stream: evidence.saves_had_at(stream) - SLACK_S for stream in own}))
+            times = {stream: evidence.saves_had_at(stream) - SLACK_S for stream in query.frames}
+            self._lower_saves(recent.saved_by(times))
         knows_the_saves = query.saves is not None or not evidence.unsettled
         return self._position(evidence, read_from, is_known and knows_the_saves and read_from >= recent.begins_at)
 
