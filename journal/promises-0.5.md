@@ -98,6 +98,7 @@ These count as broken above, and no judge was eased.
 
 In eight of those ten the twin emitted its first frame in time. In seven, that frame then took 0.16 to 0.55 s to reach the client. In a run's first 40 s it took 0.02 to 0.04 s.
 So resuming a client at the new leader seems to grow slower as a room gains a history. **That was not traced,** and most of those rooms lacked processor time.
+It was traced later, and the cause is not the room's age: the judged client gives no `saved=`, and so waits for the archive at a second takeover ([PR5](bugs/PR5-a-resume-waits-for-the-archive.md)).
 
 Its first form had faults of its own. It matched the track by the greatest product and not the best fit, in all frequencies, and in pauses, for which the codec spends few bits. It also counted nameless remarks as a takeover's late frames.
 

@@ -9,6 +9,8 @@ import pytest
 from micmesh.events import Frame, SameTalker, Saved
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
+from micmesh.terms import term_of
+from tests.gateway import served_room
 from tests.gateway.served_room import Reader, ServedRoom
 
 pytestmark = [pytest.mark.slow, pytest.mark.virtual]
@@ -106,3 +108,28 @@ def test_a_takeover_with_no_frames_is_stored_though_the_announcement_had_space_o
         room.strike(do="kill", target="gateway", for_s=2.2)
         room.run(16)
         assert link in room.archived()
+
+
+WAITS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="PR5: its frames wait for the archive")
+
+
+@pytest.mark.parametrize(("only_from", "takeovers"), [(False, 2), (True, 1), pytest.param(True, 2, marks=WAITS)])
+def test_a_twins_frames_wait_for_no_summary_of_the_archive(only_from: bool, takeovers: int) -> None:
+    async def never_answered(*_: object) -> None:
+        await asyncio.Event().wait()
+
+    async def story() -> None:
+        reader = Reader(only_from)
+        with ServedRoom([reader], nodes=4, talkers=1, standby_gateway=True, loss=0) as room:
+            await room.serve(3)
+            for _ in range(takeovers - 1):
+                room.strike(do="kill", target="gateway", for_s=1)
+                await room.serve(8)
+            with patch.object(served_room, "read_summary_at", never_answered):
+                room.strike(do="kill", target="gateway")
+                await room.serve(1)
+                reader.leave()
+        terms = {term_of(event.stream) for event in reader.got if isinstance(event, Frame)}
+        assert len(terms) == takeovers + 1
+
+    asyncio.run(story())
