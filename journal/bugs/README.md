@@ -108,7 +108,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [P62](P62-repeats-crowded-out-a-missing-frame.md) | Behind slow disks, needless repeats held up a frame that the keepers lacked |
 | [WK44](WK44-titles-after-a-change-of-the-secret.md) | Titles were said to be lost if no folder is kept at a change of the secret |
 
-## Fixed: 846
+## Fixed: 847
 
 | Id | What happened |
 |---|---|
@@ -637,6 +637,7 @@ A page names its test as it was when the bug was fixed. Those of old folders, re
 | [PH5](PH5-a-syllable-put-a-backlogs-end-in-doubt.md) | A syllable put the end of a backlog in doubt |
 | [PR1](PR1-a-stall-moved-an-erasure-back.md) | A gateway that stalled moved an erasure back, and the talker's last words were served |
 | [PR3](PR3-a-new-twin-took-saved-as-had.md) | A new twin passed over `saved` events of a client that resumed with `from=` alone |
+| [PR6](PR6-a-new-twin-passed-over-plans.md) | A new twin passed over the plans of a client that resumed with no `epoch=` |
 | [Q1](Q1-a-deletion-took-the-next-meeting.md) | `archive delete --all` destroyed what the room said next |
 | [Q2](Q2-a-restored-meeting-ended-too-early.md) | A restored meeting was deleted with 200, and its sound stayed |
 | [Q3](Q3-a-backup-switched-the-microphones-on.md) | A backup switched the microphones on after a confirmed close |

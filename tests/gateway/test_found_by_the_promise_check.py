@@ -6,7 +6,7 @@ from unittest.mock import patch
 
 import pytest
 
-from micmesh.events import Frame, SameTalker, Saved
+from micmesh.events import EarlierGroups, Frame, Groups, SameTalker, Saved
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.lab.fuzz.stubs import ScriptedTalker
 from micmesh.terms import term_of
@@ -131,5 +131,24 @@ def test_a_twins_frames_wait_for_no_summary_of_the_archive(only_from: bool, take
                 reader.leave()
         terms = {term_of(event.stream) for event in reader.got if isinstance(event, Frame)}
         assert len(terms) == takeovers + 1
+
+    asyncio.run(story())
+
+
+def test_a_client_that_left_before_the_mirror_began_gets_every_plan_from_the_twin() -> None:
+    async def story() -> None:
+        reader = Reader(only_from=True)
+        with ServedRoom([reader], nodes=6, talkers=1, standby_gateway=True, loss=0) as room:
+            await room.serve(3)
+            reader.leave()
+            room.strike(do="kill", target="standby", for_s=6)
+            room.cast += [ScriptedTalker(4, math.inf, math.inf), ScriptedTalker(6, math.inf, math.inf)]
+            await room.serve(10)
+            published = {event.epoch for event, _ in room.notices if isinstance(event, Groups)}
+            room.strike(do="kill", target="gateway")
+            await room.serve(4)
+            reader.leave()
+            assert room.gateway.has_succeeded
+        assert published <= {event.epoch for event in reader.got if isinstance(event, Groups | EarlierGroups)}
 
     asyncio.run(story())

@@ -199,6 +199,9 @@ class Translator:
             if not is_known:
                 return -math.inf
             return min(left_at - SLACK_S, recent.planned_at(query.epoch), self._later_terms_began_at())
+        may_lack_older_plans = left_at - TOLD_WITHIN_S < recent.begins_at
+        if may_lack_older_plans and any(map(recent.is_mirrored, own)):  # those streams are older than memory
+            return -math.inf
         if own and (recent.planned_at(-1, own=True) < left_at or len(own) == len(query.frames)):
             self.pace.plans.resume(left_at, math.inf)
             return max(left_at - SLACK_S, recent.opened_at or -math.inf)
