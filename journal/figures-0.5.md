@@ -9,7 +9,8 @@ The release differs from that commit in no line of the nodes, the signal process
 
     micmesh day --real --first-seed 990000 --rooms 30 --speech SPEECH --noises NOISES --out DIR
 
-The machine was busy, and the day was cut short. Rooms began in order of seed, so the dear kinds are the likelier to be missing.
+Each room was played once. Reception 990014 was still counting its words when time ran out, and has no result. **Three rooms make most of the misses,** 990013, 990020 and 990025, and three gained under 2 dB, 990016, 990020 and 990021. None was traced.
+The first 17 rooms to end had shown 1 miss in 400 frames.
 The noises are recordings, of the set that training may use; only the voices are certainly new to the networks. No room was paired with 0.4.1.
 
 | Room | Loudspeakers | Gain, dB | Misses | Checked | Leak, dB | Ghosts | Unlinked | Wrong links | Degraded | Late | Delay at 99%, ms | Other breaches |
@@ -18,6 +19,7 @@ The noises are recordings, of the set that training may use; only the voices are
 | 990001 panel | none | 9.0 | 4 | 1,515 | -25 | 2 | 0 | 0 | 2.1% | 0.00% | 200 |  |
 | 990002 board | none | 6.9 | 1 | 1,773 | -25 | 0 | 0 | 0 | 1.1% | 0.09% | 193 |  |
 | 990003 workshop | none | 7.8 | 2 | 4,518 | -27 | 1 | 0 | 0 | 0.8% | 0.00% | 198 |  |
+| 990004 reception | none | 9.8 | 11 | 9,222 | -16 | 6 | 1 | 0 | 1.6% | 0.39% | 239 |  |
 | 990005 keynote | presenter | 10.7 | 1 | 1,453 | -44 | 2 | 2 | 0 | 3.3% | 0.00% | 191 |  |
 | 990006 panel | presenter | 10.1 | 1 | 1,549 | -19 | 1 | 1 | 0 | 2.1% | 0.11% | 190 |  |
 | 990007 board | none | 9.5 | 5 | 1,781 | -25 | 1 | 2 | 1 | 2.1% | 0.00% | 198 |  |
@@ -30,7 +32,18 @@ The noises are recordings, of the set that training may use; only the voices are
 | 990015 keynote | none | 6.0 | 0 | 1,354 | -24 | 1 | 0 | 0 | 1.4% | 0.00% | 200 |  |
 | 990016 panel | none | 0.1 | 7 | 1,338 | -21 | 3 | 4 | 2 | 5.7% | 0.12% | 199 |  |
 | 990017 board | none | 6.6 | 6 | 1,812 | -19 | 0 | 0 | 1 | 0.9% | 0.00% | 192 |  |
+| 990018 workshop | none | 8.4 | 12 | 4,448 | -18 | 2 | 0 | 0 | 2.4% | 0.07% | 219 |  |
 | 990019 reception | none | 10.8 | 3 | 7,691 | -23 | 0 | 0 | 0 | 0.9% | 0.03% | 213 |  |
+| 990020 keynote | presenter | -3.3 | 102 | 1,371 | -13 | 2 | 9 | 1 | 8.6% | 0.06% | 193 |  |
+| 990021 panel | roving | 1.5 | 2 | 1,723 | -16 | 5 | 3 | 3 | 3.6% | 0.00% | 187 |  |
+| 990022 board | none | 5.7 | 0 | 1,467 | -23 | 0 | 0 | 0 | 1.2% | 0.00% | 182 |  |
+| 990023 workshop | none | 10.0 | 6 | 5,011 | -22 | 2 | 0 | 0 | 1.5% | 0.00% | 201 |  |
+| 990024 reception | none | 9.0 | 5 | 7,318 | -22 | 0 | 0 | 0 | 1.7% | 0.04% | 217 |  |
+| 990025 keynote | none | 7.2 | 118 | 1,432 | -18 | 0 | 0 | 0 | 4.4% | 0.06% | 192 |  |
+| 990026 panel | presenter | 11.7 | 1 | 1,675 | -28 | 0 | 0 | 0 | 1.0% | 0.00% | 181 |  |
+| 990027 board | none | 8.8 | 9 | 1,617 | -21 | 0 | 0 | 0 | 2.0% | 0.00% | 193 |  |
+| 990028 workshop | none | 10.5 | 2 | 4,251 | -24 | 1 | 0 | 0 | 1.0% | 0.17% | 202 |  |
+| 990029 reception | none | 12.7 | 0 | 8,000 | -24 | 1 | 0 | 1 | 2.1% | 0.83% | 239 |  |
 
 Wrong words. The first two columns are by Moonshine tiny, and captions are by Whisper large-v3-turbo. The other rooms were played with `--no-words`, to save time.
 
@@ -40,13 +53,14 @@ Wrong words. The first two columns are by Moonshine tiny, and captions are by Wh
 | 990001 panel | 24.3% | 25.3% | 4.5% | 10.6% |
 | 990002 board | 39.1% | 38.8% | 21.0% | 19.9% |
 | 990003 workshop | 20.0% | 30.9% | 8.6% | 14.3% |
+| 990004 reception | 51.6% | 81.9% | 26.6% | 47.3% |
 | 990005 keynote | 47.0% | 24.4% | 14.3% | 17.4% |
 | 990006 panel | 34.8% | 31.2% | 18.4% | 19.3% |
 | 990007 board | 34.2% | 53.2% | 15.5% | 26.5% |
 | 990008 workshop | 25.4% | 60.9% | 11.3% | 30.0% |
 | 990009 reception | 32.0% | 59.9% | 18.9% | 35.9% |
 | 990013 workshop | 26.7% | 30.3% | 10.0% | 15.5% |
-| The mean | 32.0% | 38.1% | 13.4% | 20.3% |
+| The mean | 33.8% | 42.1% | 14.6% | 22.7% |
 
 ## In real time
 
