@@ -1169,3 +1169,6 @@ The reader wrote none of these changes, and judged them by reading unless a row 
 
 The same reader looked for harm in the fixes of [PR1](bugs/PR1-a-stall-moved-an-erasure-back.md), [CI4](bugs/CI4-a-late-login-looked-like-a-silent-server.md), [CI5](bugs/CI5-a-deletion-passed-over-a-server-that-came-back.md) and [PH5](bugs/PH5-a-syllable-put-a-backlogs-end-in-doubt.md), and found no loss, leak or hang.
 PR1's subtraction was also in the ceiling of a meeting's start, and that is mended. It remains in two places that write no fact: `gateway/listening.py` and `gateway/record/reconciler.py`.
+
+The fixes of [PR3](bugs/PR3-a-new-twin-took-saved-as-had.md) and [PR6](bugs/PR6-a-new-twin-passed-over-plans.md) were read only after they had gone in, and not run. PR3's expected failure must now pass, unchanged.
+No loss or leak was found. Both err towards sending an event again, or asking the archive, for a client that resumes at a new twin.
