@@ -47,6 +47,15 @@ The five were exports, which run at the lowest priority and got no core.
 - **That only a busy host fails a run.** Both lanes passed whole with several times CI's load. What failed was an order of events, which an idle machine can bring about too.
 - **That a test with no sleep and no socket reads no real clock.** The tests of backlogs read it once, through the product. `unshare --time --monotonic=-SECONDS` gives a run any uptime, and showed the fix.
 
+## Whole runs afterwards
+
+Each was in a clean clone with no shared folder, and nothing else ran.
+
+| Commit | Outcome | Minutes |
+|---|---|--:|
+| 2891a824 | Passed | 22 |
+| 34df379d | Passed | 22 |
+
 ## What is left
 
 Neither of the last run's two failures came again by itself. Each was reproduced by a provocation that gives the same message, so their triggers are inferred.

@@ -59,3 +59,8 @@ A gateway whose disk is empty has no journal, and links nobody.
 - A stream of which nothing survives, not even its link, never gets an `end` (room 110). If it was an erased talker's, its moments stay (room 215).
 - **A client that names no ended stream is taken for one that forgets them.** If a dead gateway's short streams are rescued just as it leaves,
   with frames of the next gateway, it is never sent them, nor a `gap` (audit 825010: nine streams). A client that gives `epoch=` is not taken so.
+
+## The rig at 0.5
+
+`benchmarks/stubbed_audit.py` had crashed at its start since 54df45fa, for want of two methods in its stand-in for the gateways. With those, seed 0 had no breach in two runs of about 100 s.
+In a trial of more rooms, outcomes varied between runs, and some had breaches. Those were not traced, so the rig is no evidence for this version.

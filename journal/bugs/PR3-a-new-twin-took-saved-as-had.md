@@ -18,3 +18,5 @@ The client is then served as if it had given that as `saved=`: the rest come fro
 **Tests.** In `tests/gateway/test_found_by_the_promise_check.py`, `test_a_client_that_left_before_the_mirror_began_gets_every_saved_from_the_twin`, and the next two: one client left later, but before the mirror's first `saved`, and one had a stream that had ended.
 
 **Cost.** Such a client gets up to five minutes of `saved` again, as it does after a takeover with no twin.
+
+**Not tried.** By reading, two cases may be left: a `saved` that the old leader had held back for keepers, and a client that gives `epoch=` and no `saved=` to a twin with no mirrored stream.
