@@ -2,10 +2,11 @@
 
 # The check of the promises for 0.5
 
-It is [the same check](promise-checks.md) as before, by somebody who wrote none of the system. It sees 56 promises. The four seeds were written down beforehand, and every run is on this page.
+It is [the same check](promise-checks.md) as before, by somebody who wrote none of the system. It sees 56 promises. Four seeds were played before the last fixes, and [two more on the release](#again-after-the-last-fixes). All were written down beforehand, and every run is on this page.
 
 **No run was clean.** No saved frame was lost or changed, nothing was heard or kept from a mute, and no process crashed.
-It found four new bugs. [PR1](bugs/PR1-a-stall-moved-an-erasure-back.md) let out 0.2 s of an erased talker, and is fixed. The other three lose no sound. Of those, [PR3](bugs/PR3-a-new-twin-took-saved-as-had.md) is fixed too.
+The first four seeds found four new bugs. [PR1](bugs/PR1-a-stall-moved-an-erasure-back.md) let out 0.2 s of an erased talker, and is fixed. The other three lose no sound. Of those, [PR3](bugs/PR3-a-new-twin-took-saved-as-had.md) is fixed too.
+The last two seeds broke 12 and 13 promises. [Three of those](#breaches-that-the-earlier-seeds-did-not-have), P8, P22 and P63, had held before, and are not fully traced. P63's sound was said after its talker's own erasure.
 
 The aim was to break only P12, P13 and P15, P10 where no gateway could publish, and P24 where faults took every copy. **That aim is missed.**
 
@@ -105,6 +106,61 @@ Its first form had faults of its own. It matched the track by the greatest produ
 **Two versions in one room held.** `python -m benchmarks.rolling_upgrade` ran once at af7ce890, and replaced 13 programs during a meeting. Of 4,166 frames none was late and 34 were degraded, and its judge found no breach.
 It has six nodes, no other fault and no mute, and it and its judge are by the system's own authors.
 
+## Again, after the last fixes
+
+Somebody else, who also wrote none of the system, played two more seeds at 34df379d, the release. They were written down beforehand, and each ran once, side by side.
+The script and the judges were as for 751001, so the audit's four rooms played at once.
+
+| Seed | Heads | Cores | Large room | Faults | Saved frames | Broken, of 56 |
+|---|---|--:|---|--:|--:|---|
+| 863100 | `auto` | 16 | Crashes | 295 | 101,480 | 12: P7, P8, P10, P12, P13, P20, P24, P27, P28, P45, P50, P62 |
+| 863101 | `each` | 16 | Partitions | 261 | 100,948 | 13: P7, P10, P12, P13, P15, P20, P22, P24, P29, P45, P50, P62, P63 |
+
+**No saved frame was lost or changed, nothing was heard or kept from a mute, and no process crashed.** The aim is missed again.
+The machine's 32 cores had nothing else to do but judge, and were under a third busy on average. Five of the 20 rooms still lacked processor time, for 10 s at most.
+
+| Seed | Part | Short of processor time, s | Gain, dB | Counting late frames | Misses of 1 dB | Ghosts | Degraded | Late |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 863100 | Audit | 0 | -3.6 | 1.3 | 25 of 10,234 | 5 | 27% | 22% |
+| | Aimed | 9 or 10, in three rooms | -4.3 | 3.1 | 23 of 10,973 | 3 | 40% | 37% |
+| | Crashes | 0 | 12.4 | | 1 of 6,691 | 0 | 1.9% | 0.0% |
+| 863101 | Audit | 0 | -7.2 | -0.5 | 19 of 8,957 | 5 | 35% | 33% |
+| | Aimed | 4 and 7, in two rooms | -5.6 | 2.7 | 49 of 9,943 | 0 | 39% | 36% |
+| | Partitions | 0 | 2.5 | | 3 of 6,474 | 1 | 14% | 8.0% |
+
+The aimed rooms were about as often late as on 8 cores, so that seems to come from their faults, and not from the shortage.
+
+### Breaches that the earlier seeds did not have
+
+None is known to come from the last fixes, but these seeds were not played at an earlier commit.
+
+| Promises | Where | What happened | Cause |
+|---|---|---|---|
+| P63, P62 | 863101, one room | A talker was erased at 99.5 s, and spoke on. At 131.1 s the chair erased a nameless remark, which a link had joined to that talker 0.3 s before. The remark went. The talker's 138 frames from 101 to 122 s stayed, with no doubt, and a client read them later. 115 frames of others from those moments stayed too. | All of it was said after that talker's own order, which [erases only up to its moment](../docs/manual/meetings.md#erasing). The meeting listed the remark as a talker of its own, and the audit takes the last order's time for both. Whether the link should have put that speech in doubt was **not traced**. |
+| P8 | 863100, one aimed room | A client joined 0.07 s after a successor's only 15 frames, and got its link and its `end`. It resumed with `from=` alone, and got those frames 70 s after that `end`. Nothing was lost. | Of [LJ1](bugs/LJ1-a-late-joiner-got-an-earlier-stream.md)'s kind, and **not traced** in the source. The room had no twin, which PR3 and PR6 need. |
+| P7 | 863101, one room | A client that joined late was sent three earlier streams, and so had holes of about 30 s. | [LJ1](bugs/LJ1-a-late-joiner-got-an-earlier-stream.md) |
+| P22 | 863101, one node | It led with an old epoch, 4 s after every living node had rebooted. No client's epoch fell. | Of [A11](bugs/A11-wiped-keepers-and-booted-leaders.md)'s kind, and **not traced**. |
+| P45 | One room of each seed | Six pairs of streams with plain links share from 1.2 to 5.6 s. | Both rooms lost their gateway while the archive was away, or just after. [A8](bugs/A8-gaps-and-repeats-at-plain-links.md) allows a successor in doubt to repeat. **Not traced singly.** |
+
+### The others
+
+| Promises | Where | What happened | Cause |
+|---|---|---|---|
+| P62, P50, P20, P7, P27 | 863100, one room | An erasure never ended. Clients that resumed lacked the meeting's past, and were not told of the close. A nameless remark of 15 frames got no `saved`. | The proxy's log says that it waited for saving, and then for the server that had died for good ([KN14](bugs/KN14-what-an-erasure-cannot-do.md)). |
+| P62, P50, P20, P7, P29 | 863101, one room | Likewise, and no client was told of the close. Five frames got their `saved` 1 s beyond the bound. | It waited for the archive, and then for saving ([ST6](bugs/ST6-an-erasure-waits-for-the-second-look.md)). Why it had not ended 79 s after the order was **not traced**. |
+| P7, P50 | One more room of each seed | After an erasure, clients got an `unsure` gap for sound that was in doubt. | [As before](#a-judge-that-does-not-know-what-the-documents-say), the judges allow less doubt than the documents. |
+| P24; once P28 | 863100, 58 frames; 863101, 26 | They were live, and are not in the archive. Other streams have all their moments, and none had been called saved. | Each time the gateway died for good while the archive was away, or 0.5 s before, and P25 held ([X57](bugs/X57-live-frames-with-no-copy.md)). |
+| P10 | Every room | 14,735 of 202,531 frames were withheld, up to 61 s. 9,120 were catching up, 4,598 were in a fault of the radio, and 301 had no fault. | [C7](bugs/C7-A6-frames-wait-for-the-lease.md) and [KN31](bugs/KN31-frames-wait-with-no-fault.md). **Not traced singly.** |
+| P12, P13, P15 | | 22 of 952 seconds of fallback; 120 of 53,272 frames; and 2 talkers. | [X4](bugs/X4-the-best-microphone-coordinates.md), [A7](bugs/A7-the-1-db-promise-is-missed.md) and [H2](bugs/H2-A12-a-link-was-never-told.md). **Not traced singly.** |
+
+In the two rooms whose erasure never ended, the run's copy still has the sound. By the proxy's orders every reported frame of a stream was withheld.
+So were 279 of the 297 reported frames of a room track. The other 18 are withheld if they are of the gateway that had just begun to lead, which we did not confirm.
+
+**The room track** held in all 18 smaller rooms, with 2,767 s of track and 2,868 pieces. It lacks 14 s, in five holes, each where every node rebooted. Each time the run's copy was called whole, as before.
+**A twin was late at 7 of 18 lone faults of the leader.** Four times the oldest frame was under 0.5 s old, which fits [PR5](bugs/PR5-a-resume-waits-for-the-archive.md). The others were 1.2, 3.0 and 4.5 s, and at the last no twin took over, in a split room with ten nodes dead.
+None of those rooms lacked processor time, and **none of the seven was traced.**
+
 ## Not covered
 
-No run has the changes that came after af7ce890. The venue's audit, the stories and an upgrade from 0.4.1 were not played, nor was the project's own strict judge.
+Only 863100 and 863101 have the changes that came after af7ce890, and neither had the storm. They did not aim at the last fixes, and no run gives `archive delete` or `upgrade` a late server (CI4, CI5). The rolling upgrade was not played again.
+The venue's audit, the stories and an upgrade from 0.4.1 were not played, nor was the project's own strict judge.
