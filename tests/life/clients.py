@@ -17,6 +17,7 @@ from micmesh.proxy.access.admission import Admission, Attempt
 from micmesh.proxy.access.token_api import TokenApi
 from micmesh.proxy.access.token_book import TokenBook
 from micmesh.proxy.meetings.api import MeetingApi
+from micmesh.proxy.meetings.erasing_api import ErasingApi
 from micmesh.web.access import Access, RefusalError
 from tests.life.machines import ROOM, Api, on
 from tests.life.venue import Venue
@@ -29,7 +30,9 @@ class _Door:
 
     def __init__(self, meetings):
         self.meetings, book = meetings, TokenBook(meetings)
-        self._routes = [*MeetingApi(meetings, 0).routes(), *TokenApi(book, SECRET, meetings).routes()]
+        meeting_api = MeetingApi(meetings, 0)
+        apis = meeting_api, ErasingApi(meetings, meeting_api), TokenApi(book, SECRET, meetings)
+        self._routes = [route for api in apis for route in api.routes()]
         seats = Mock(held_by=lambda _: 0)
         self._admission = Admission(
             Access(token=SECRET), [ROOM], meetings, Mock(sync=AsyncMock()), book, book.may_be_revoked, seats

@@ -22,6 +22,7 @@ from micmesh.events import Frame
 from micmesh.orders.doubts import Doubt
 from micmesh.proxy.meetings import archive_reader
 from micmesh.proxy.meetings.api import MeetingApi
+from micmesh.proxy.meetings.erasing_api import ErasingApi
 from micmesh.proxy.meetings.rooms import Rooms
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.routing.gateways import Gateways
@@ -120,7 +121,7 @@ class Proxy:
             rooms, self._gateways = Rooms(self._folder, [ROOM], None), _Gateways(self._room)
             self.meetings = Meetings(rooms, self._gateways, Servers(self._urls, TOKEN), _Reader(self._urls), Mock())
             self._meeting_api = MeetingApi(self.meetings, 0)
-            self._api = Api(self._meeting_api.routes())
+            self._api = Api([*self._meeting_api.routes(), *ErasingApi(self.meetings, self._meeting_api).routes()])
 
         async def run() -> None:
             following = [self._gateways.follow_the_leaders()] if self._room.machines.is_redundant else []

@@ -25,6 +25,7 @@ from micmesh.lab.emulation.memory_archive import MemoryServers
 from micmesh.orders.verdict import Verdict
 from micmesh.proxy.meetings.api import MeetingApi
 from micmesh.proxy.meetings.archive_reader import find_speech
+from micmesh.proxy.meetings.erasing_api import ErasingApi
 from micmesh.proxy.meetings.rooms import Rooms
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import MeetingView
@@ -134,6 +135,7 @@ class VirtualVenue:
             patch("micmesh.devices.ledger_file.in_a_thread", _at_once),
             patch("micmesh.devices.ledger_file._SCHEMA", ledger_file._SCHEMA.replace("EXTRA", "OFF")),
             patch("micmesh.proxy.meetings.api.read_json", _read_json),
+            patch("micmesh.proxy.meetings.erasing_api.read_json", _read_json),
             patch("micmesh.gateway.api.listening.read_json", _read_json),
             asyncio.Runner(loop_factory=make_loop) as runner,
         ):
@@ -150,6 +152,7 @@ class VirtualVenue:
         self.meetings = Meetings(rooms, _Gateways(self), self._servers(), reader, Mock())
         self.orders, self.liaison, self.custodian = self.meetings.of(ROOM)
         self.api = MeetingApi(self.meetings, 0)
+        self._routes = [*self.api.routes(), *ErasingApi(self.meetings, self.api).routes()]
         self._running = asyncio.create_task(self.meetings.run())
         await asyncio.sleep(4)
 
@@ -186,7 +189,7 @@ class VirtualVenue:
     async def order(self, method: str, path: str, body: object = None, **names: str) -> int:
         """The status of the answer, which is 200 for any success."""
         try:
-            self.answer = json.loads(await _call(self.api.routes(), method, path, body, **names))
+            self.answer = json.loads(await _call(self._routes, method, path, body, **names))
         except RefusalError as refusal:
             self.answer = refusal.body
             return refusal.status

@@ -1,0 +1,96 @@
+"""The endpoints that erase a talker, delete a meeting and settle a doubt. docs/reference/http-api.md describes them."""
+
+from aiohttp import web
+from msgspec import Struct
+
+from micmesh.common import InputError
+from micmesh.proxy.meetings import holders
+from micmesh.proxy.meetings.api import MeetingApi, request_key, talker_in
+from micmesh.proxy.meetings.holders import Need
+from micmesh.proxy.meetings.venue import Meetings
+from micmesh.proxy.meetings.view import MeetingView
+from micmesh.web.access import RefusalError, UnfinishedError
+from micmesh.web.server import json_response, read_json
+
+
+class _Verdict(Struct, forbid_unknown_fields=True):
+    erase: bool
+    doubts: list[str] = []  # by id
+
+
+class ErasingApi:
+    def __init__(self, meetings: Meetings, meeting_api: MeetingApi) -> None:
+        self._meetings = meetings
+        self._meeting_api = meeting_api
+
+    def routes(self) -> list[web.RouteDef]:
+        meeting = "/v1/rooms/{room}/meetings/{meeting}"
+        return [
+            web.delete(meeting, self._delete),
+            web.post(f"{meeting}/settle", self._decide),
+            web.delete(f"{meeting}/talkers/{{talker}}", self._erase_talker),
+        ]
+
+    async def _erase_talker(self, request: web.Request) -> web.StreamResponse:
+        meeting, is_done = await self._meeting_api.bind(request, Need.ARCHIVE)
+        if is_done:
+            return await self._erase(meeting)
+        room, talker = self._meetings.of(meeting.room).room, talker_in(meeting, request)
+        if (named := {*request.query.get("streams", "").split(",")} - {""}) and named.isdisjoint(talker.streams):
+            raise RefusalError(409, "nothing was done: none of the streams that are named is this talker's now")
+        room.note_request(meeting.id, request_key(request))
+        in_the_path = {request.match_info["talker"]} & {*talker.streams} if talker.is_guessed else set()
+        room.erase(meeting, talker, named or in_the_path)
+        return await self._erase(meeting)
+
+    async def _delete(self, request: web.Request) -> web.StreamResponse:
+        meeting, is_done = await self._meeting_api.bind(request, Need.ARCHIVE)
+        if not is_done:
+            if meeting.state != "closed":
+                raise RefusalError(409, f"the meeting {meeting.title!r} is open; close it first")
+            (room := self._meetings.of(meeting.room).room).note_request(meeting.id, request_key(request))
+            room.delete(meeting)
+        return await self._erase(meeting)
+
+    async def _decide(self, request: web.Request) -> web.StreamResponse:
+        verdict = await read_json(request, _Verdict)
+        meeting, is_done = await self._meeting_api.bind(request, Need.ARCHIVE, verdict)
+        (room, _, custodian), key = self._meetings.of(meeting.room), request_key(request, verdict)
+        if is_done:
+            return await self._erase(meeting, is_a_verdict=True)
+        if not custodian.doubt(meeting):
+            raise RefusalError(409, "nothing of this meeting is in doubt")
+        doubts = custodian.doubts.get(meeting.id, {})
+        if not doubts.keys() >= {*verdict.doubts} or (verdict.erase and doubts and not verdict.doubts):
+            raise RefusalError(409, "nothing was done: name each doubt by an id that `micmesh meeting show` lists now")
+        room.note_request(meeting.id, key)
+        for id in verdict.doubts or doubts:
+            room.settle(doubts[id], erases=verdict.erase)
+        if not doubts and verdict.erase:
+            room.delete(meeting, "expired")
+        elif not doubts:
+            custodian.keep_despite_the_dates(meeting)
+        return await self._erase(meeting, is_a_verdict=True)
+
+    async def _erase(self, meeting: MeetingView, *, is_a_verdict: bool = False) -> web.Response:
+        room, liaison, custodian = self._meetings.of(meeting.room)
+        await custodian.save()
+        is_told = await liaison.tell()  # at once, since the archive may make the rest wait
+        room.on_erasing()  # the gateway has been writing until now
+        try:
+            await custodian.share()
+            await custodian.carry_out(meeting.id)
+            await custodian.await_sweep(meeting)
+            await custodian.find_doubts(meeting.id)
+        except InputError as error:
+            await holders.save(self._meetings.of(room.name))
+            raise UnfinishedError(f"an erasure is noted, and waits: {error}") from None
+        await self._meeting_api.pass_on(meeting)
+        if meeting.id in custodian.doubts and not is_a_verdict:
+            doubt, settle = custodian.doubt(meeting), f"micmesh meeting settle {meeting.room} --id {meeting.id}"
+            raise UnfinishedError(f"some is only withheld, until `{settle}` has decided this: {doubt}")
+        if meeting.is_saving and not is_told:
+            why = "the gateway does not answer, and may have sound that the archive lacks"
+            raise UnfinishedError(f"what the archive has is erased, and the rest will be: {why}")
+        more = {"erased": room.fresh(meeting).erased, "unswept_servers": custodian.unswept_servers}
+        return json_response(self._meeting_api.describe(meeting) | more, 202 if custodian.is_erasing(meeting) else 200)
