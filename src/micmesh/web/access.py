@@ -15,7 +15,7 @@ TOO_SLOW = 4408  # a WebSocket close code
 LAPSED = 4401  # another: the token or the code is good no longer
 LINGER_S = 300.0  # how long a dropped client has to read its backlog, and the reason at the end of it
 HISTORY_FROM = "Micmesh-History-From"  # a header from the proxy: the Unix time of the oldest frame to send
-HISTORY_OF = "Micmesh-History-Of"  # another: the one meeting whose past may be sent
+HISTORY_OF = "Micmesh-History-Of"  # another: the earliest meeting whose past may be sent
 LABELLED_FROM = "Micmesh-Labelled-From"  # another: send plain PCM with its labels, from STREAM:SEQ or `now`
 KEPT_OPEN = "Micmesh-Kept-Open"  # another: more requests will follow on this connection, which spares their handshakes
 
