@@ -17,6 +17,8 @@ _MOST_UNSYNCED = 128  # appends, each with an open file
 _RESERVE = "reserve"  # a file that holds room, so that even a full disk can be erased from
 _RESERVE_BYTES = 1 << 20
 _BLOCK_BYTES = 4096
+_NEW_FILE_BYTES = 256 << 10  # XFS makes no file, not even an empty one, with less than about 170 kB free
+_TRIES_WITH_THE_RESERVE = 1 + _RESERVE_BYTES // _NEW_FILE_BYTES
 
 
 class FolderDisk:
@@ -117,15 +119,28 @@ class FolderDisk:
             os.truncate(self._folder / _RESERVE, max(0, left // _BLOCK_BYTES * _BLOCK_BYTES))
 
     def _write(self, append: Append) -> int | None:
-        """The file stays open until it is synced, so that no error of its writing goes unreported."""
+        """Returns the file, or None. It stays open until it is synced, so that no error goes unreported.
+
+        A write that may use the reserve, or that is only a name, gets as much of that as the file system asks for.
+        """
         file, rest = None, append.data
-        try:
-            file = os.open(f"{self._folder}/{append.file}", os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o666)
-            while rest:
-                rest = rest[os.write(file, rest) :]
-        except OSError:
+        tries = _TRIES_WITH_THE_RESERVE if append.frees_room or not append.data else 1
+        for failures in range(tries):
+            if failures:
+                self._draw_on_the_reserve(_NEW_FILE_BYTES)
+            try:
+                if file is None:
+                    file = os.open(f"{self._folder}/{append.file}", os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o666)
+                while rest:
+                    rest = rest[os.write(file, rest) :]
+                break
+            except OSError:
+                continue
+        else:
             _close(file)
-            return None
+            file = None
+        if failures:
+            self._fill_the_reserve()
         return file
 
     def _sync_all(self) -> None:
