@@ -5,8 +5,10 @@ import { PostedSocket } from "./phone-posts.js";
 import { Sender } from "./phone-sender.js";
 
 const RETRY_MS = 1000, ANSWER_WITHIN_MS = 3000, CONNECT_WITHIN_MS = 10000, LEVEL_EVERY_MS = 200;
+const LENDING = "lending"; // each tab that has the microphone shares a lock of this name
 const HEADLINES = {
   off: "Your microphone is off.",
+  elsewhere: "Another tab is lending this phone’s microphone.",
   asking: "Allow this page to use the microphone.",
   starting: "Joining the room. No sound is sent yet.",
   lost: "Not connected. If the room is listening, this sound may be sent later.",
@@ -23,6 +25,7 @@ const NO_MICROPHONE = {
 const [main, form, meter, lent] = ["main", "form", "meter", "#lent"].map((it) => document.querySelector(it));
 let lending, sender, socket; // `lending` is an AbortController
 let peak = 0, levelAt = 0;
+const otherTabs = new BroadcastChannel(LENDING); // a message says that Stop was pressed
 
 const pause = () => new Promise((due) => setTimeout(due, RETRY_MS));
 
@@ -33,16 +36,31 @@ function say(id, text) {
 
 function show(state, reason = "") {
   say("reason", reason && `${reason[0].toUpperCase()}${reason.slice(1).replace(/\.?$/, ".")}`);
+  showHeadline(state);
+}
+
+function showHeadline(state) {
   if (state === main.dataset.state) return;
   say("state", HEADLINES[(main.dataset.state = state)]);
   form.hidden = state !== "off";
-  lent.hidden = meter.hidden = !form.hidden;
+  lent.hidden = !form.hidden;
+  meter.hidden = !form.hidden || state === "elsewhere";
 }
 
 function stop(reason) {
   delete sessionStorage.isLending;
   lending?.abort();
   show("off", reason);
+}
+
+// A tab that lends nothing must not say that the microphone is off while another has it.
+async function followOtherTabs() {
+  while (navigator.locks) {
+    const { held } = await navigator.locks.query();
+    const state = held.some(({ name }) => name === LENDING) ? "elsewhere" : "off";
+    if (["off", "elsewhere"].includes(main.dataset.state)) showHeadline(state);
+    await new Promise((due) => setTimeout(due, LEVEL_EVERY_MS));
+  }
 }
 
 function begin(rate) {
@@ -130,6 +148,7 @@ async function lend() {
     const track = await openMicrophone();
     if (signal.aborted) return track.stop();
     signal.addEventListener("abort", () => track.stop());
+    navigator.locks?.request(LENDING, { mode: "shared" }, () => signal.aborted || new Promise((ended) => signal.addEventListener("abort", ended)));
     track.onended = async () => {
       await pause().then(() => reopen(signal));
       if (!signal.aborted) stop("The microphone was taken away from this page.");
@@ -147,6 +166,8 @@ async function lend() {
 
 form.called.value = localStorage.called ?? "";
 form.onsubmit = (event) => (event.preventDefault(), lend());
-lent.querySelector("button").onclick = () => stop();
+lent.querySelector("button").onclick = () => (otherTabs.postMessage("stop"), stop());
+otherTabs.onmessage = () => stop();
+followOtherTabs();
 // Only a reload goes on by itself. A tab that is restored, perhaps days later, asks again.
 if (sessionStorage.isLending && performance.getEntriesByType("navigation")[0]?.type === "reload") lend();
