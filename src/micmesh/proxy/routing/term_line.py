@@ -14,6 +14,7 @@ from yarl import URL
 
 from micmesh import vital
 from micmesh.common import MALFORMED
+from micmesh.http_sessions import new_session
 from micmesh.web.chatter import Chatter
 from micmesh.web.term_news import TermNews
 
@@ -78,7 +79,7 @@ async def term_line(
     connector: aiohttp.BaseConnector | None, url: URL, headers: Mapping[str, str], on_change: Callable[[], None]
 ) -> AsyncIterator[TermLine]:
     """`on_change` is called for a new term, and when the line breaks. Raises NoLineError, ClientError or OSError."""
-    async with aiohttp.ClientSession(connector=connector, connector_owner=False, middlewares=[_only_switch]) as session:
+    async with new_session(connector, [_only_switch], connector_owner=False) as session:
         async with asyncio.timeout(ANSWER_WITHIN_S):
             at_once = aiohttp.ClientWSTimeout(ws_close=0.01)
             socket = await session.ws_connect(
