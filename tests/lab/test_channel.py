@@ -94,3 +94,18 @@ def test_a_partition(one_way: bool, hear_the_rest: set[int]) -> None:
     assert hearers(channel, 2) == hear_the_rest
     channel.impose(Conditions(PERFECT))
     assert hearers(channel, 0) == {1, 2, 3}
+
+
+@pytest.mark.parametrize("radio", [Radio(loss=0.2), Radio(loss=0.2, burst_ms=0), Radio(shared_loss=0.2)])
+def test_one_stations_traffic_shifts_no_other_link(radio: Radio) -> None:
+    def from_station_0(others_send_every: int) -> list:
+        channel, receptions = channel_for(radio, stations=4), []
+        for index in range(3000):
+            receptions.append(channel.transmit(0, TOPIC, 100, index * 0.007))
+            if index % others_send_every == 0:
+                channel.transmit(1, TOPIC, others_send_every, index * 0.007 + 0.003)
+        return receptions
+
+    receptions = from_station_0(others_send_every=2)
+    assert 0.7 < sum(map(len, receptions)) / (3 * 3000) < 0.85
+    assert from_station_0(others_send_every=3) == receptions

@@ -1,4 +1,4 @@
-"""The native relay against the Python relay and the channel of virtual time, which get the same random draws."""
+"""The native relay against the Python relay and the channel of virtual time, which get the same seed."""
 
 import math
 from random import Random
@@ -6,7 +6,7 @@ from random import Random
 import msgspec
 import pytest
 
-from micmesh.lab.emulation.channel import STAMP_NOISE_S, Channel, Conditions, Partition
+from micmesh.lab.emulation.channel import Channel, Conditions, Partition
 from micmesh.lab.emulation.equipment import UnixClockModel
 from micmesh.lab.emulation.inbox import Inbox
 from micmesh.lab.realtime._inbox import SocketInbox
@@ -31,23 +31,6 @@ FAULTS = {
     "partition": Conditions(Radio(), (Partition(frozenset({0, 1023})),)),
     "one way": Conditions(Radio(), (Partition(frozenset({0, 3}), one_way=True), Partition(frozenset({1024})))),
 }
-
-
-class SplitMix(Random):
-    """The native relay's generator."""
-
-    state = 7
-
-    def random(self) -> float:
-        z = self.state = (self.state + 0x9E3779B97F4A7C15) % 2**64
-        z = (z ^ z >> 30) * 0xBF58476D1CE4E5B9 % 2**64
-        z = (z ^ z >> 27) * 0x94D049BB133111EB % 2**64
-        return ((z ^ z >> 31) >> 11) / 2**53
-
-    def jitters_and_noises(self):
-        while True:
-            jitters, radius = self.expovariate(1), math.sqrt(2 * self.expovariate(1))
-            yield jitters, STAMP_NOISE_S * radius * math.cos(math.tau * self.random())
 
 
 def forwarded(relay, fault: Conditions) -> tuple[list, list[float]]:
@@ -81,8 +64,7 @@ def forwarded(relay, fault: Conditions) -> tuple[list, list[float]]:
 
 @pytest.mark.parametrize("fault", FAULTS)
 def test_both_relays_forward_the_same_datagrams_at_the_same_turns(fault: str) -> None:
-    channel, native = Channel(Radio(), random := SplitMix()), NativeRelay(Radio(), SplitMix.state, CONTACT)
-    channel._draws = random.jitters_and_noises()
+    channel, native = Channel(Radio(), Random(7)), NativeRelay(Radio(), Random(7).getrandbits(64), CONTACT)
     expected, expected_s = forwarded(Relay(channel, CONTACT), FAULTS[fault])
     got, times_s = forwarded(native, FAULTS[fault])
     assert len(expected) > 500 and got == expected

@@ -4,20 +4,19 @@ It does no I/O and reads no clock, so the relay and the virtual-time run share i
 """
 
 import math
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections import Counter
+from collections.abc import Callable
 from random import Random
 from typing import TypeAlias
 
-import numpy as np
 from msgspec import Struct
 
+from micmesh.lab.emulation.luck import ARRIVALS, DatagramKeys, Fades, arrival_tables, uniform
 from micmesh.lab.scenario import Radio
 from micmesh.protocol.station import MAX_DATAGRAM_BYTES, Tune
 
 HEADER_BYTES = 28
 BACKLOG_S = 0.1
-STAMP_NOISE_S = 20e-6
 METER_S = 0.1
 
 Reception: TypeAlias = tuple[int, float, float, bool]  # receiver, arrival, its stamp, whether it is urgent to it
@@ -43,19 +42,20 @@ class Conditions(Struct, frozen=True):
 class Channel:
     def __init__(self, radio: Radio, random: Random) -> None:
         self._conditions = Conditions(radio)
-        self._random = random
-        self._draws = _jitters_and_noises(np.random.default_rng(random.getrandbits(128)))
+        self._seed = random.getrandbits(64)
+        self._keys = DatagramKeys(self._seed)
+        self._fades = Fades(radio, self._seed)
+        self._jitters, self._noises_s = arrival_tables(self._seed)
         self._free_at_s = -math.inf
         self._tunes: dict[int, Tune] = {}
         self._audiences: dict[int, list[tuple[int, bool]]] = {}
-        self._spells: defaultdict[int, tuple[bool, float]] = defaultdict(lambda: (False, -math.inf))  # deaf, until
         self._offered: Counter[int] = Counter()
         self._dropped: Counter[int] = Counter()
         self._datagrams: Counter[int] = Counter()
 
     def impose(self, conditions: Conditions) -> None:
         if conditions.radio != self._conditions.radio:
-            self._spells.clear()
+            self._fades = Fades(conditions.radio, self._seed)
         self._conditions = conditions
 
     def tune(self, station: int, tune: Tune) -> None:
@@ -73,21 +73,19 @@ class Channel:
             return []
         airtime_s = cost * 8 / (radio.kbps * 1000) + radio.toll_us / 1e6
         ends_s = self._free_at_s = max(self._free_at_s, at_s) + airtime_s
-        if radio.shared_loss and self._random.random() < radio.shared_loss:
+        key = self._keys.next_of(sender, at_s)
+        if radio.shared_loss and uniform(key, 0) < radio.shared_loss:
             return []
         earliest_s, jitter_s = ends_s + radio.delay_ms / 1000, radio.jitter_ms / 1000
-        spells, draws = self._spells, self._draws
+        fades, first_draw = self._fades, key % ARRIVALS
         receptions = []
         for receiver, urgent in self._audience(topic):
             if receiver == sender or (partitions and any(each.blocks(sender, receiver) for each in partitions)):
                 continue
-            deaf, until_s = spells[receiver]
-            if ends_s >= until_s:
-                deaf, _ = spells[receiver] = self._next_spell(deaf, ends_s - until_s, ends_s)
-            if not deaf:
-                jitters, noise_s = next(draws)
-                arrives_s = earliest_s + jitters * jitter_s
-                receptions.append((receiver, arrives_s, arrives_s + noise_s, urgent))
+            if not fades.is_deaf(receiver, ends_s, key):
+                draw = (first_draw + receiver) % ARRIVALS
+                arrives_s = earliest_s + self._jitters[draw] * jitter_s
+                receptions.append((receiver, arrives_s, arrives_s + self._noises_s[draw], urgent))
         return receptions
 
     def send(self, sender: int, topic: int, size: int, at_s: float, deliver: Callable[[Reception], None]) -> None:
@@ -118,22 +116,3 @@ class Channel:
                 if topic in tune.urgent or topic in tune.lazy
             ]
         return self._audiences[topic]
-
-    def _next_spell(self, was_deaf: bool, ended_ago_s: float, now_s: float) -> tuple[bool, float]:
-        """Deaf and hearing spells alternate, each of exponential length (Gilbert's model, in continuous time).
-
-        The chain's closed form skips however many spells have passed since this receiver was last sent anything.
-        """
-        loss, burst_s = self._conditions.radio.loss, self._conditions.radio.burst_ms / 1000
-        if loss in (0, 1):
-            return loss == 1, math.inf
-        memory = math.exp(-ended_ago_s / (burst_s * (1 - loss))) if burst_s else 0.0
-        deaf = self._random.random() < loss + ((not was_deaf) - loss) * memory
-        mean_s = burst_s if deaf else burst_s * (1 - loss) / loss
-        return deaf, now_s + mean_s * self._random.expovariate(1)
-
-
-def _jitters_and_noises(random: np.random.Generator) -> Iterator[tuple[float, float]]:
-    """Drawn in bulk: a room has some 20,000 receptions a second."""
-    while True:
-        yield from zip(random.exponential(1, 512).tolist(), random.normal(0, STAMP_NOISE_S, 512).tolist(), strict=True)
