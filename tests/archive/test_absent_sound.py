@@ -16,6 +16,7 @@ from micmesh.archive.moments import SpeechFinder
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
 from micmesh.common import InputError
+from micmesh.orders.erasing import Sought
 from micmesh.orders.facts import Extent, Listen, Stop
 from micmesh.orders.spans import Moments
 from micmesh.proxy.meetings import clips
@@ -52,7 +53,7 @@ def test_erasing_a_talker_does_not_destroy_what_another_said_in_an_object_that_m
         span = Span(*(_frame(TAKES[0], it).captured_at for it in (0, 40)))
         servers = await without_an_object(venue)
         with suppress(InputError):
-            found = await find_speech(servers, ROOM, "0a1b2c3d", span, [f"8-{TAKES[0]}"])
+            found = await find_speech(servers, ROOM, "0a1b2c3d", span, Sought([f"8-{TAKES[0]}"], is_an_order=True))
             destroyed = Moments(found.moments) - found.guessed
             assert found.lacking or not destroyed.overlap(LOST.captured_at, LOST.captured_at + 0.01)
 

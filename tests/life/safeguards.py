@@ -12,6 +12,7 @@ from micmesh.archive.segment import Segment
 from micmesh.archive.servers import notary_for
 from micmesh.archive.union import Union
 from micmesh.gateway.api.door import Door
+from micmesh.orders.erasing import erasure_of
 from micmesh.orders.facts import Clock, Erase, Fact, Horizon, Stop
 from micmesh.orders.giver import Giver
 from micmesh.orders.ledger import Ledger
@@ -81,8 +82,8 @@ def _with_no_date(verdicts: Verdicts, stream: str, at: float, *_: float, of: Any
     return of(verdicts, stream, at)
 
 
-def _erase_all_their_streams(room: Room, meeting: Any, talker: Any, _: object, erase: Any = Room.erase) -> None:
-    erase(room, meeting, talker, talker.streams)
+def _erase_all_their_streams(room: Room, meeting: Any, erasure: Any, erase: Any = Room.erase) -> None:
+    erase(room, meeting, erasure_of(meeting.facts, meeting.talkers, erasure.talker, erasure.talker.streams))
 
 
 def _unsearched(verdicts: Verdicts, *frame: Any, of: Any = Verdicts.of) -> Verdict | None:

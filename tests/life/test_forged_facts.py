@@ -14,6 +14,7 @@ from micmesh.archive.segment import cut, page_of
 from micmesh.archive.servers import gateway_token, notary_for
 from micmesh.archive.union import Union
 from micmesh.events import plan_id_of
+from micmesh.orders.erasing import erasure_of
 from micmesh.orders.facts import FIRST, LAST, Clock, Delete, Erase, Floor, Forget, Placement, Release, Stop
 from micmesh.orders.giver import Giver
 from micmesh.orders.ledger import Document, Ledger
@@ -225,7 +226,7 @@ async def test_a_search_believes_no_unsealed_word_of_when_the_talker_spoke(it: S
     await it.wait(5)
     thief, room = Thief(it, anothers), it.venue.proxy.meetings.of(ROOM).room
     meeting = room.view(it.meeting)
-    room.erase(meeting, meeting.talkers[1])
+    room.erase(meeting, erasure_of(meeting.facts, meeting.talkers, meeting.talkers[1]))
     (forget,) = room.ledger.meeting(it.meeting).all(Forget)
     found_before = Erase(it.meeting, thief.take, ((0.0, 4e9),), speech_of=forget.id)
     room.ledger.merge(Document(it.meeting, (found_before,)))

@@ -86,6 +86,7 @@ def test_a_line_that_staff_gave_to_another_outlasts_the_erasure_of_its_streams_t
             assert preview["own_s"] < 0.3 and 2.7 < preview["withheld_s"] < 3.5
             with pytest.raises(UnconfirmedError, match="only withheld"):
                 await client.request("DELETE", *hall.meeting, "talkers", "2")
+            assert len((await client.request("GET", *hall.meeting))["doubts"]) == 1
             await client.request("POST", *hall.meeting, "settle", body={"erase": False})
             assert line in await hall.transcript(client)
 

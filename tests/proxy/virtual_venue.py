@@ -25,6 +25,7 @@ from micmesh.lab.emulation.memory_archive import MemoryServers
 from micmesh.orders.verdict import Verdict
 from micmesh.proxy.meetings.api import MeetingApi
 from micmesh.proxy.meetings.archive_reader import find_speech
+from micmesh.proxy.meetings.archivist_api import ArchivistApi
 from micmesh.proxy.meetings.erasing_api import ErasingApi
 from micmesh.proxy.meetings.rooms import Rooms
 from micmesh.proxy.meetings.venue import Meetings
@@ -152,7 +153,8 @@ class VirtualVenue:
         self.meetings = Meetings(rooms, _Gateways(self), self._servers(), reader, Mock())
         self.orders, self.liaison, self.custodian = self.meetings.of(ROOM)
         self.api = MeetingApi(self.meetings, 0)
-        self._routes = [*self.api.routes(), *ErasingApi(self.meetings, self.api).routes()]
+        archivist = ArchivistApi(self.meetings, self.api, Mock(), reader, Mock(), Mock())
+        self._routes = [*self.api.routes(), *ErasingApi(self.meetings, self.api).routes(), *archivist.routes()]
         self._running = asyncio.create_task(self.meetings.run())
         await asyncio.sleep(4)
 
@@ -208,6 +210,12 @@ class VirtualVenue:
     async def erase(self, meeting: str, talker: str, streams: str = "") -> int:
         named, talker = ",".join(self._ids.get(it, it) for it in streams.split(",")), self._ids.get(talker, talker)
         return await self.order("DELETE", "/{talker}", meeting=meeting, talker=talker, streams=named)
+
+    async def preview(self, meeting: str, talker: str, streams: str = "") -> dict[str, Any]:
+        """Of the order that `erase` gives with the same arguments."""
+        named, talker = ",".join(self._ids.get(it, it) for it in streams.split(",")), self._ids.get(talker, talker)
+        assert await self.order("GET", "/erasure", meeting=meeting, talker=talker, streams=named) == 200, self.answer
+        return self.answer
 
     async def settle(self, meeting: str, *, erase: bool, doubts: Sequence[str] | None = None) -> int:
         """All of its doubts, unless some are named."""

@@ -27,9 +27,13 @@ class Likeness:
         self._voiceprint = sum(_voiceprints(speech), Voiceprint())
         self._references = references
 
+    @property
+    def has_a_voice(self) -> bool:
+        return bool(self._voiceprint.seconds)
+
     def may_have_said(self, remark: Sequence[Frame], others: Iterable[Self], *, is_over_another: bool) -> bool | None:
         """Each second is judged by itself, since a remark may have two voices. None if either sound has no voice."""
-        if not (self._voiceprint.seconds and (windows := _voiceprints(remark))):
+        if not (self.has_a_voice and (windows := _voiceprints(remark))):
             return None
         least = np.full(len(windows), _OVER_ANOTHER if is_over_another else _ALONE)
         for ratios in (it._ratios(windows) for it in others if it._has_the_place(remark)):
@@ -41,6 +45,16 @@ class Likeness:
 
     def _ratios(self, windows: Sequence[Voiceprint]) -> Floats:
         return np.array([self._voiceprint.log_likelihood_ratio(it) for it in windows])
+
+
+def one_may_have_said(
+    voices: Sequence[Likeness], remark: Sequence[Frame], others: Sequence[Likeness], *, is_over_another: bool
+) -> bool | None:
+    """Returns False only if the remark is another's by each of those voices, and None if that cannot be told."""
+    verdicts = {voice.may_have_said(remark, others, is_over_another=is_over_another) for voice in voices}
+    if True in verdicts:
+        return True
+    return False if verdicts == {False} else None
 
 
 def voiced(frames: Sequence[Frame]) -> list[Frame]:

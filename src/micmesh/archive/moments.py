@@ -9,11 +9,13 @@ from typing import NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
-from micmesh.archive.likeness import Likeness, voiced
+from micmesh.archive.likeness import Likeness, one_may_have_said, voiced
 from micmesh.archive.summary import FRAME_S
 from micmesh.events import RATE_HZ, End, Frame, SameTalker, Talkers, is_nameless, plan_id_of
 from micmesh.gate import faded_percent
+from micmesh.orders.erasing import AFTER_S, BEFORE_S, Sought
 from micmesh.orders.spans import Moment, Moments
+from micmesh.orders.talkers import Run, run_of
 
 _MAY_SPEAK = 0.1  # of a frame's `active`; journal/erasure.md has what this and the margins cost and save
 _UNJUDGED = 0.5  # exactly this says that nobody knows
@@ -21,7 +23,6 @@ _SURE = 0.7  # a neighbour's speech reaches 0.6
 _LEAST_DOUBT_S = 0.3  # a shorter run of such frames, as when the radio drops one, cannot hold a remark
 _VOICE_FRAMES = round(30 / FRAME_S)  # of a talker's speech, for their voiceprint
 _UNLINKED_FRAMES = round(2 / FRAME_S)  # with less speech, the mesh links a talker to nobody
-BEFORE_S, AFTER_S = 0.5, 0.5
 _JOINED_WITHIN_S = 0.5
 _SAME_TIME_S = 0.03  # `captured_at` jitters, so a shorter gap is none
 _SAVING_LAGS_S = 5.0  # one stream may be saved so far behind another
@@ -37,6 +38,7 @@ class Speech(Struct):
     guessed: list[Moment] = []  # the part of the moments that nobody has judged, or that follows an unsaved end
     remarks: dict[str, Moment] = {}  # those of `linked` that are short, from the first speech of each to its last
     cleared: list[str] = []  # nameless streams that are another's
+    suspected: list[Moment] = []  # when the streams speak that the order only withholds
 
 
 class _Heard(NamedTuple):
@@ -50,8 +52,8 @@ class _Heard(NamedTuple):
 class SpeechFinder:
     def __init__(self) -> None:
         self._frames = defaultdict[str, list[_Heard]](list)
-        self._speech = defaultdict[int, list[Frame]](list)  # by plan id: the first, or all of a nameless stream
-        self._references = defaultdict[int, set[int]](set)  # likewise, of all their speech
+        self._speech = defaultdict[Run, list[Frame]](list)  # the first, or all of a nameless stream
+        self._references = defaultdict[Run, set[int]](set)  # of all their speech
         self._last_seqs: dict[str, int] = {}  # of the streams that have ended
         self._lost: list[Moment] = []
 
@@ -60,13 +62,13 @@ class SpeechFinder:
         return list(self._frames)
 
     def receive(self, frame: Frame) -> None:
-        stop, plan_id = frame.captured_at + frame.samples / RATE_HZ, plan_id_of(frame.stream)
+        stop, run = frame.captured_at + frame.samples / RATE_HZ, run_of(frame.stream)
         active = 1.0 if (is_a_remark := is_nameless(frame.stream)) else frame.active
         self._frames[frame.stream].append(_Heard(frame.seq, frame.captured_at, stop, active, frame.degraded))
         if active > _UNJUDGED and frame.audio:
-            self._references[plan_id].add(frame.reference)
-            if is_a_remark or len(self._speech[plan_id]) < _VOICE_FRAMES:
-                self._speech[plan_id].append(frame)
+            self._references[run].add(frame.reference)
+            if is_a_remark or len(self._speech[run]) < _VOICE_FRAMES:
+                self._speech[run].append(frame)
 
     def lose(self, start: float, stop: float) -> None:
         """Saved sound of that time is missing, and may be restored. Nobody can say who spoke in it."""
@@ -77,7 +79,7 @@ class SpeechFinder:
 
     def speech_of_talker(
         self,
-        streams: Collection[str],
+        sought: Sought,
         start: float,
         stop: float,
         talkers: Talkers,
@@ -89,16 +91,30 @@ class SpeechFinder:
         Those that go on from them under one plan id are theirs. Those that only a link gives to them may not be.
         A short remark may be anybody's, unless its voice says otherwise.
         """
-        plan_ids, voices = set(map(plan_id_of, streams)), set(map(talkers.of, streams))
-        theirs = [it for it in self._frames if plan_id_of(it) in plan_ids]
-        voices |= set(map(talkers.of, theirs))
-        others = [it for it in self._frames if it not in theirs]
-        alike = {*self._remarks_like(plan_ids, others, talkers)}
-        linked = [it for it in others if talkers.of(it) in voices or it in alike]
-        cleared = [it for it in others if is_nameless(it) and it not in linked]
-        remarks = {it: (spans[0][0], spans[-1][1]) for it in alike if (spans := self._speaking([it]).spans)}
+        theirs, doubted_runs = self._going_on_from(sought), {*map(run_of, sought.doubted)}
+        voices = {*map(talkers.of, [*sought.streams, *theirs])}
+        others = [stream for stream in self._frames if stream not in theirs]
+        suspects = [stream for stream in others if run_of(stream) in doubted_runs]
+        alike = {*self._remarks_like(sought, others, talkers)} if sought.is_an_order else set()
+        linked = [stream for stream in others if talkers.of(stream) in voices or stream in alike or stream in suspects]
+        cleared = [stream for stream in others if sought.is_an_order and is_nameless(stream) and stream not in linked]
+        remarks = {stream: (spans[0][0], spans[-1][1]) for stream in alike if (spans := self._speaking([stream]).spans)}
+        suspected = (_with_margins(self._turns(suspects)[0]) & [(start, stop)]).spans if suspects else []
         found = self.speech_of(theirs, start, stop, talkers.takeovers, erased, disowned)
-        return replace(found, linked=linked, remarks=remarks, cleared=cleared)
+        return replace(found, linked=linked, remarks=remarks, cleared=cleared, suspected=suspected)
+
+    def voices(self, sought: Sought) -> list[Likeness]:
+        """Returns the voice of the sought streams, and one for each run in doubt, since those may be several people."""
+        runs = sorted({run_of(stream) for stream in sought.doubted if not is_nameless(stream)})
+        found = [likeness for run in runs if (likeness := self._likeness([run])).has_a_voice]
+        if sought.streams:
+            found.append(self._likeness({*map(run_of, self._going_on_from(sought))}))
+        return found
+
+    def _going_on_from(self, sought: Sought) -> list[str]:
+        """Returns the streams that it has heard with a sought plan id, but for the runs in doubt."""
+        plan_ids, apart = {*map(plan_id_of, sought.streams)}, {*map(run_of, sought.doubted)}
+        return [stream for stream in self._frames if plan_id_of(stream) in plan_ids and run_of(stream) not in apart]
 
     def speech_of(
         self,
@@ -178,28 +194,35 @@ class SpeechFinder:
     def _speaking(self, streams: Iterable[str]) -> Moments:
         return _times(it for stream in streams for it in self._frames.get(stream, ()) if it.active > _UNJUDGED)
 
-    def _remarks_like(self, plan_ids: Collection[int], streams: Collection[str], talkers: Talkers) -> Iterator[str]:
-        """The nameless streams that nothing clears, and the talkers of a few words who sound like that one."""
-        plans_of = defaultdict[str, set[int]](set)
+    def _remarks_like(self, sought: Sought, candidates: Collection[str], talkers: Talkers) -> Iterator[str]:
+        """The nameless streams that nothing clears, and the talkers of a few words who sound like the erased one."""
+        runs_of, plans_of = defaultdict[int, set[Run]](set), defaultdict[str, set[int]](set)
         for stream in self._frames:
+            runs_of[plan_id_of(stream)].add(run_of(stream))
             plans_of[talkers.of(stream)].add(plan_id_of(stream))
-        long = [its for its in plans_of.values() if sum(len(self._speech[it]) for it in its) >= _UNLINKED_FRAMES]
-        known = {it for its in long for it in its if not is_nameless(str(it))}
-        is_short = {it: plan_id_of(it) not in known for it in self._frames}
-        turns = self._speaking(it for it in self._frames if not is_short[it])
-        theirs = self.likeness(plan_ids)
-        others = [self.likeness(its) for its in long if its <= known and its.isdisjoint(plan_ids)]
-        for stream in filter(is_short.get, streams):
-            speech = voiced(self._speech[plan_id_of(stream)])
-            verdict = theirs.may_have_said(
-                speech, others, is_over_another=any(it.captured_at in turns for it in speech)
-            )
+        frames_of = {plan: sum(len(self._speech[run]) for run in runs) for plan, runs in runs_of.items()}
+        long = [plans for plans in plans_of.values() if sum(frames_of[plan] for plan in plans) >= _UNLINKED_FRAMES]
+        known = {plan for plans in long for plan in plans if not is_nameless(str(plan))}
+        turns = self._speaking(stream for stream in self._frames if plan_id_of(stream) in known)
+        theirs, unsure = self.voices(sought), {*map(plan_id_of, [*sought.streams, *sought.doubted])}
+        others = [
+            self._likeness([run for plan in plans for run in runs_of[plan]])
+            for plans in long
+            if plans <= known and plans.isdisjoint(unsure)
+        ]
+        for stream in candidates:
+            if plan_id_of(stream) in known or (stream in sought.doubted and not is_nameless(stream)):
+                continue
+            speech = voiced([frame for run in sorted(runs_of[plan_id_of(stream)]) for frame in self._speech[run]])
+            is_over_another = any(frame.captured_at in turns for frame in speech)
+            verdict = one_may_have_said(theirs, speech, others, is_over_another=is_over_another)
             if verdict or (is_nameless(stream) and (verdict is None or not self._is_whole(stream))):
                 yield stream
 
-    def likeness(self, plan_ids: Collection[int]) -> Likeness:
-        speeches = (voiced(self._speech[it]) if is_nameless(str(it)) else self._speech[it] for it in sorted(plan_ids))
-        return Likeness([*chain(*speeches)][:_VOICE_FRAMES], {node for it in plan_ids for node in self._references[it]})
+    def _likeness(self, runs: Collection[Run]) -> Likeness:
+        in_order = sorted((run for run in self._speech if run in runs), key=lambda run: run[0])
+        speeches = (voiced(self._speech[run]) if is_nameless(str(run[0])) else self._speech[run] for run in in_order)
+        return Likeness([*chain(*speeches)][:_VOICE_FRAMES], {node for run in runs for node in self._references[run]})
 
     def _is_whole(self, stream: str) -> bool:
         return len({it.seq for it in self._frames[stream]}) - 1 == self._last_seqs.get(stream)

@@ -6,11 +6,12 @@ The track has the only copy of that. It is judged as a nameless stream is: a rem
 its voice is spared, and any other is left to a person. See journal/room-track.md.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from micmesh.archive.likeness import Likeness, has_a_voice, voiced
+from micmesh.archive.likeness import Likeness, has_a_voice, one_may_have_said, voiced
 from micmesh.archive.room_track import as_frames
 from micmesh.archive.segment import TrackFrame
 from micmesh.archive.summary import FRAME_S
@@ -43,8 +44,13 @@ class RemarkFinder:
         elif frame.audio and (frame.active >= _MAY_SPEAK or is_nameless(frame.stream)):
             self._speaking.append((frame.captured_at - _ECHOES_S, frame.captured_at + FRAME_S + _ECHOES_S))
 
-    def remarks(self, talker: Likeness) -> TrackRemarks:
-        """Returns the speech that only the room track has, by whether it may be that talker's."""
+    @property
+    def covered(self) -> Moments:
+        """The times of which it has the room track."""
+        return Moments(((frame.captured_at, frame.captured_at + FRAME_S) for frame in self._track), FRAME_S / 2)
+
+    def remarks(self, voices: Sequence[Likeness]) -> TrackRemarks:
+        """Returns the speech that only the room track has, by whether it may be in one of those voices."""
         cleared, doubted = list[Moment](), list[Moment]()
         times = np.array([frame.captured_at for frame in self._track])
         for start, stop in self._unexplained_sounds():
@@ -52,7 +58,7 @@ class RemarkFinder:
             sound = voiced(list(as_frames(self._track[first:after])))
             if not has_a_voice(sound):
                 continue
-            is_anothers = talker.may_have_said(sound, (), is_over_another=False) is False
+            is_anothers = one_may_have_said(voices, sound, (), is_over_another=False) is False
             (cleared if is_anothers else doubted).append((start, stop))
         return TrackRemarks(Moments(cleared), Moments(doubted))
 

@@ -177,34 +177,48 @@ async def _change(client: Client, path: tuple[str, ...], arguments: argparse.Nam
         case "erase" | "delete":
             if not arguments.yes:
                 meeting = await client.request("GET", *path)
-                what = await _what_would_go(client, (*path[:-1], meeting["id"]), meeting, talker)
+                what = await _what_would_go(client, (*path[:-1], meeting["id"]), meeting, talker, arguments)
                 raise InputError(f"this would erase {what}; add --yes and --id {meeting['id']} to do so")
             return await client.request("DELETE", *path, *talker, **({"streams": arguments.streams} if talker else {}))
     return await client.request("POST", *path, arguments.action)
 
 
 async def _what_would_go(
-    client: Client, path: tuple[str, ...], meeting: dict[str, Any], talker: tuple[str, ...]
+    client: Client,
+    path: tuple[str, ...],
+    meeting: dict[str, Any],
+    talker: tuple[str, ...],
+    arguments: argparse.Namespace,
 ) -> str:
+    """Returns the proxy's preview of this very order, in words."""
     title = meeting["title"]
     if not talker:
         return f"all of {title!r} for good"
-    cost = await client.request("GET", *path, *talker, "erasure")
-    theirs, others = (
-        f"talker {talker[1]}'s {cost['own_s']:.0f} s of speech",
-        f"{cost['others_s']:.0f} s of other people's",
+    cost = await client.request("GET", *path, *talker, "erasure", streams=arguments.streams)
+    track = f"{cost['room_track_s']:.0f} s of " if "room_track_s" in cost else ""  # a proxy of 0.5.0 does not say
+    clauses = [
+        f"talker {talker[1]}'s {cost['own_s']:.0f} s of speech from {title!r} for good, "
+        f"and with it {cost['others_s']:.0f} s of other people's, who spoke at the same moments",
+        f"{track}the room track would go too, with any remark over a talker that is in no stream",
+    ]
+    listed = (
+        entry["streams"] for number, entry in meeting["talkers"].items() if talker[1] in (number, *entry["streams"])
     )
-    listed = (it for number, it in meeting["talkers"].items() if talker[1] in (number, *it["streams"]))
-    guessed = next((",".join(it["streams"]) for it in listed if it.get("is_guessed")), None)
-    care = f" (their streams {guessed} were joined by a guess, so those not named with --streams are only withheld)"
-    numbers = ", ".join(map(str, cost["withheld_talkers"]))
-    unsure = [f"{cost['withheld_s']:.0f} s in which they may have spoken"] * bool(cost["withheld_s"])
-    unsure += [f"the remarks under the numbers {numbers}, which may be theirs"] * bool(numbers)
-    held = f"; it would also withhold {' and '.join(unsure)}, and there is no export until you settle that"
-    return (
-        f"{theirs} from {title!r} for good, and with it {others}, who spoke at the same moments"
-        f"{care * bool(guessed)}{held * bool(unsure)}"
-    )
+    if unnamed := [stream for stream in next(listed, []) if stream in cost.get("withheld_streams", ())]:
+        clauses.append(
+            f"their streams {','.join(unnamed)} were joined by a guess, so they are only withheld unless --streams "
+            "names them"
+        )
+    unsure = []
+    if cost["withheld_s"]:
+        unsure.append(f"{cost['withheld_s']:.0f} s in which they may have spoken")
+    if numbers := ", ".join(map(str, cost["withheld_talkers"])):
+        unsure.append(f"the remarks under the numbers {numbers}, which may be theirs")
+    if unsure:
+        clauses.append(f"it would also withhold {' and '.join(unsure)}, and there is no export until you settle that")
+    if meeting["state"] != "closed":
+        clauses.append("what they say from now on is recorded, unless you mute the room")
+    return "; ".join(clauses)
 
 
 async def _export(client: Client, path: tuple[str, ...], out: Path, *, gated: bool, **wishes: str) -> bool:

@@ -65,6 +65,13 @@ def candidates(verdicts: Verdicts, meeting: Meeting) -> list[Doubt]:
     return found
 
 
+def is_undecided(verdicts: Verdicts, doubt: Doubt) -> bool:
+    """Returns whether, by the facts as they are now, nobody has kept or erased any part of that doubt."""
+    now = candidates(verdicts, verdicts.ledger.meeting(doubt.meeting))
+    alike = (other.places for other in now if (other.take, other.only) == (doubt.take, doubt.only))
+    return not Moments([doubt.places]) - alike
+
+
 def is_unsearched(verdicts: Verdicts, doubt: Doubt) -> bool:
     """Then it may have the very stream of a talker who has been erased."""
     take = verdicts.take(doubt.take)

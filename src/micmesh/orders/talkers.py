@@ -4,13 +4,16 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from itertools import count
+from typing import TypeAlias
 
 from msgspec.structs import replace
 
 from micmesh.events import FIRST_NAMELESS_NUMBER, is_nameless, plan_id_of
-from micmesh.orders.facts import Forget, Link, Suspect, Voice
+from micmesh.orders.facts import Forget, Link, Release, Suspect, Voice
 from micmesh.orders.meeting import Meeting
 from micmesh.orders.takes import label_of, take_of
+
+Run: TypeAlias = tuple[int, str]  # a plan id and a label; see `run_of`
 
 CLEARED = "\0"  # and a number, in place of a name that has been removed. It still keeps its talker from the others.
 
@@ -21,14 +24,14 @@ class Talker:
     plans: list[int]
     streams: list[str] = field(default_factory=list)  # in the order of their first frames
     name: str = ""
-    erased_by: Forget | None = None  # the last
+    erased_by: Forget | None = None  # the last, unless a person has kept some of their speech from it
     is_guessed: bool = (
         False  # the mesh has joined some of the streams by the voice or across a mute, which can be wrong
     )
     remarks: set[int] = field(default_factory=set)  # of its plan ids, the nameless ones that only the mesh has given it
 
 
-def run_of(stream: str) -> tuple[int, str]:
+def run_of(stream: str) -> Run:
     """Streams of one run only go on from each other, as at a takeover. During a mute, people may change seats."""
     return plan_id_of(stream), label_of(take_of(stream))
 
@@ -61,7 +64,7 @@ def renumbered(meeting: Meeting) -> list[Voice]:
 def talkers_of(meeting: Meeting, names: Mapping[int, str]) -> dict[int, Talker]:
     """By number, given each plan id's name. The voice never joins two whom staff have told apart, or one in doubt."""
     numbers = _numbers(meeting) | {plan_id_of(it.stream): it.number for it in renumbered(meeting)}
-    erasures = {plan: it for it in meeting.orders if isinstance(it, Forget) for plan in it.plans}
+    erasures = _erasures(meeting)
     suspects = {it.plan for it in meeting.all(Suspect)} - erasures.keys()
     of = {plan: Talker(it, [plan], [], names.get(plan, ""), erasures.get(plan)) for plan, it in numbers.items()}
     for link in sorted(meeting.all(Link), key=lambda it: (it.merge, numbers.get(it.plan, 0), it.into)):
@@ -87,6 +90,23 @@ def talkers_of(meeting: Meeting, names: Mapping[int, str]) -> dict[int, Talker]:
         runs = {run_of(stream) for stream in talker.streams if plan_id_of(stream) in plans}
         talker.is_guessed = not vouched >= plans or len(runs) > len(plans)
     return dict(sorted(talkers.items()))
+
+
+def _erasures(meeting: Meeting) -> dict[int, Forget]:
+    """Returns each plan id's last erasure. One of which a person has kept a stream does not count."""
+    forgets = {order.id: order for order in meeting.orders if isinstance(order, Forget)}
+    released = {release.cause for release in meeting.all(Release)} if forgets else set()
+    kept = {
+        (suspect.plan, meeting.moment_of(forgets[suspect.order]))
+        for suspect in meeting.all(Suspect)
+        if suspect.id in released and suspect.order in forgets
+    }
+    return {
+        plan: forget
+        for forget in forgets.values()
+        for plan in forget.plans
+        if (plan, meeting.moment_of(forget)) not in kept
+    }
 
 
 def linked(plans: set[int], links: Iterable[Link]) -> set[int]:

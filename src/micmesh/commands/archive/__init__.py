@@ -76,7 +76,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     # It lets erasures end without a store that no server uses any more. It is off since that may still have sound.
     # Turn it on once that is destroyed. See journal/bugs/OP2-no-deletion-without-the-store.md.
     parsers[scrub].add_argument("--give-up-stores", action="store_true", help="those that no server uses any more")
-    parsers[delete].add_argument("--stream", action="append", metavar="ID", help="only this; may repeat")
+    parsers[delete].add_argument(
+        "--stream", action="append", metavar="ID", help="this, and the room track of its time; may repeat"
+    )
     parsers[delete].add_argument("--all", action="store_true", help="the whole room, up to now")
     parsers[retain].add_argument("--days", type=float, required=True, help="'inf' keeps everything, as at first")
     parsers[retain].add_argument("--yes", action="store_true", help="set it even if that deletes sound at once")

@@ -3,11 +3,11 @@
 import argparse
 import math
 import time
-from collections.abc import Iterator
 from contextlib import aclosing
 from functools import reduce
 
 from micmesh.archive import spans
+from micmesh.archive.segment import TrackFrame
 from micmesh.archive.spans import Span, Store, stamp
 from micmesh.archive.stores import Servers
 from micmesh.archive.summary import FRAME_S, Extent, Summary
@@ -23,8 +23,8 @@ from micmesh.commands.archive.times import (
 )
 from micmesh.common import InputError
 from micmesh.events import Frame
-from micmesh.orders.spans import Moment
-from micmesh.orders.takes import room_track_of, take_of
+from micmesh.orders.erasing import deletion_of
+from micmesh.orders.spans import Moment, Moments
 
 _ENDED_WITHIN_S = 60.0  # after a stream's last frame
 
@@ -64,16 +64,20 @@ async def delete(store: Store, arguments: argparse.Namespace) -> int:
         if not arguments.yes or asked.start >= asked.stop:
             raise
         span, frames, last, failure = asked, 0, {}, error
-    unfinished, doomed = list[str](), dict[str | None, Moment]({None: (asked.start, asked.stop)})
+    unfinished, doomed = list[str](), {"": Moments([(asked.start, asked.stop)])}
     if arguments.stream:
         extents = {it: await _extent_of(servers, room, it, last.get(it)) for it in arguments.stream}
         unfinished = [it for it, extent in extents.items() if not (extent and _is_known_until(extent, span.stop))]
-        doomed = {stream: _cut_to(it, asked, span.stop) for stream, it in extents.items() if it}
+        named = {stream: _cut_to(extent, asked, span.stop) for stream, extent in extents.items() if extent}
+        doomed = deletion_of(await servers.orders(room), named)
+    track = "" if failure else await _track_in_words(servers, room, span, doomed)
     if not arguments.yes:
-        print(f"with --yes this deletes {frames} frames of {room}, {span}")
+        print(f"with --yes this deletes {frames} frames of {room}, {span}{track}")
         return 0
     is_short = may_yet_be_saved((await servers.orders(room)).ledger, asked, span.stop, ordered_at)
-    is_new = any([await servers.delete(room, *moment, stream) for stream, moment in _with_the_track(doomed)])
+    is_new = any(
+        [await servers.delete(room, *moment, stream or None) for stream, places in doomed.items() for moment in places]
+    )
     if failure and is_new:
         warn(f"The deletion is ordered, and its sound is hidden. It could not be counted: {failure}")
     await servers.sweep(room)  # also if the order is not new, since it may have been cut short
@@ -81,7 +85,7 @@ async def delete(store: Store, arguments: argparse.Namespace) -> int:
         raise failure
     if failure:
         return 1
-    print(f"deleted {frames} frames of {room}, {span}")
+    print(f"deleted {frames} frames of {room}, {span}{track}")
     streams = (await servers.summary(room)).streams.values()
     if is_short := is_short or (span.stop < asked.stop < math.inf and not all(it.ended for it in streams)):
         warn("The rest of that span is not deleted, and may yet be saved. Delete it again once saving has caught up.")
@@ -91,12 +95,20 @@ async def delete(store: Store, arguments: argparse.Namespace) -> int:
     return await _tell_of_the_silent(servers, room, "still has the sound, unreadable") or int(is_short)
 
 
-def _with_the_track(doomed: dict[str | None, Moment]) -> Iterator[tuple[str | None, Moment]]:
-    """Yields each stream with its span, and the room track with the same, since that has the same voice."""
-    for stream, moment in doomed.items():
-        yield stream, moment
-        if stream and take_of(stream):
-            yield room_track_of(take_of(stream)), moment
+async def _track_in_words(store: Store, room: str, held: Span, doomed: dict[str, Moments]) -> str:
+    """Returns a clause that says how much of the room track goes, or nothing if none does.
+
+    `doomed` has the spans of each stream, and under an empty id those of all.
+    """
+    starts = list[float]()
+    for first, last in Moments(span for places in doomed.values() for span in places) & [(held.start, held.stop)]:
+        async for recorded in spans.recorded_of(store, room, Span(first, last)):
+            if isinstance(recorded, TrackFrame):
+                places = doomed.get("") or doomed.get(recorded.stream, Moments())
+                if places.overlap(recorded.captured_at, recorded.captured_at + FRAME_S):
+                    starts.append(recorded.captured_at)
+    seconds = sum(stop - start for start, stop in Moments((at, at + FRAME_S) for at in starts))
+    return f", and {seconds:.1f} s of the room track, with all that anybody said in it" if starts else ""
 
 
 async def _refuse_relative_times(store: Store, arguments: argparse.Namespace, asked: Span) -> None:

@@ -21,6 +21,7 @@ from micmesh.archive.union import Sight
 from micmesh.client.lines import Vocabulary
 from micmesh.common import InputError
 from micmesh.events import End, Frame, plan_id_of
+from micmesh.orders.erasing import Sought
 from micmesh.orders.spans import Moment, Moments
 from micmesh.orders.takes import take_of, term_of_take
 from micmesh.orders.verdict import FRAME_S, touched_by
@@ -47,6 +48,7 @@ class Found(Speech):
     lacking: str = ""  # why they may have spoken at other moments too
     spared_track: list[Moment] = msgspec.field(default_factory=list)  # see `track_remarks`
     doubted_track: list[Moment] = msgspec.field(default_factory=list)  # the part of that which a person must settle
+    track_s: float = 0.0  # how much of the room track goes
 
 
 class _Job(Struct):
@@ -56,7 +58,7 @@ class _Job(Struct):
     room: str
     meeting: str
     span: spans.Span
-    streams: Sequence[str]
+    sought: Sought
     family: int | None = None  # of clocks, if only its takes are read
 
 
@@ -78,11 +80,10 @@ class ArchiveReader:
         self._clips = ClipProcesses(urls, self._secrets)
 
     async def speech(
-        self, room: str, meeting: str, span: spans.Span, streams: Sequence[str], family: int | None = None
+        self, room: str, meeting: str, span: spans.Span, sought: Sought, family: int | None = None
     ) -> Found:
-        output = b"".join(
-            [piece async for piece in self._run(self._job("speech", room, meeting, span, streams, family))]
-        )
+        job = self._job("speech", room, meeting, span, sought, family)
+        output = b"".join([piece async for piece in self._run(job)])
         return msgspec.json.decode(output, type=Found)
 
     async def clip(
@@ -98,7 +99,7 @@ class ArchiveReader:
         self, meeting: MeetingView, owed: list[Moment], script: Script, take: Callable[[list[Text]], Awaitable[None]]
     ) -> bool:
         """Gives lines as they are recognised. False if some sound is damaged, or on a silent server."""
-        job = self._job("transcript", meeting.room, meeting.id, spans.Span(*meeting.span), (), None)
+        job = self._job("transcript", meeting.room, meeting.id, spans.Span(*meeting.span), Sought(()), None)
         rest, has_all = b"", True
         generation = max(meeting.generation, script.generation)
         async with aclosing(self._run(job, _Owed(owed, script.read, meeting.vocabulary, generation))) as pieces:
@@ -134,7 +135,7 @@ async def find_speech(
     room: str,
     meeting: str,
     span: spans.Span,
-    streams: Sequence[str],
+    sought: Sought,
     family: int | None = None,
     reassigned: Callable[[], Awaitable[tuple[list[Moment], list[Moment]]]] | None = None,
 ) -> Found:
@@ -158,13 +159,20 @@ async def find_speech(
                     finder.receive(event)
     except spans.MayLackError as error:
         lacking = str(error)
-    erased = [touched_by(it[:2]) for stream in filter(is_wanted, streams) for it in verdicts.gone(stream)]
+    erased = [touched_by(it[:2]) for stream in filter(is_wanted, sought.streams) for it in verdicts.gone(stream)]
     talkers = await spans.talkers_of(servers, room, span)
     given, disowned = await reassigned() if reassigned else ([], [])
-    speech = finder.speech_of_talker(streams, span.start, span.stop, talkers, erased, disowned)
+    speech = finder.speech_of_talker(sought, span.start, span.stop, talkers, erased, disowned)
     speech.guessed = (Moments(speech.guessed) | given).spans
     found = Found(**msgspec.structs.asdict(speech), disowned=disowned, lacking=lacking)
-    _spare(remark_finder.remarks(finder.likeness({*map(plan_id_of, streams)})), found)
+    if sought.is_an_order:
+        _spare(remark_finder.remarks(finder.voices(sought)), found)
+        taken = (remark_finder.covered & [(span.start, span.stop)]) - found.spared_track - disowned
+        found.track_s = round(sum(stop - start for start, stop in taken), 1)
+    else:  # all that the order has left of the track is remarks
+        _spare(TrackRemarks(remark_finder.covered, Moments()), found)
+    if not sought.streams:  # so no moment is destroyed for what the archive lacks
+        found.moments, found.others_s = found.guessed, 0.0
     return found
 
 
@@ -174,10 +182,10 @@ def _spare(remarks: TrackRemarks, found: Found) -> None:
     Where the talker's own stream is missing, every stream would be erased. There no voice clears a remark, since they
     may have spoken beneath it, and a person decides for all streams at once.
     """
-    unsaved = ((remarks.doubted | remarks.cleared) & found.moments) - found.spoken
-    found.guessed = (unsaved | found.guessed).spans
-    found.doubted_track = (remarks.doubted - found.moments).spans
-    found.spared_track = (unsaved | ((remarks.doubted | remarks.cleared) - found.moments)).spans
+    spared = (remarks.doubted | remarks.cleared) - found.spoken - found.suspected
+    found.guessed = ((spared & found.moments) | found.guessed).spans
+    found.doubted_track = ((spared & remarks.doubted) - found.moments).spans
+    found.spared_track = spared.spans
 
 
 def _servers(job: _Job) -> Servers:
@@ -188,9 +196,8 @@ def _servers(job: _Job) -> Servers:
 
 async def _work(job: _Job, missing: spans.Missing | None) -> None:
     if job.kind == "speech":
-        speech = await find_speech(
-            _servers(job), job.room, job.meeting, job.span, job.streams, job.family, lambda: _reassigned(job)
-        )
+        asked = job.room, job.meeting, job.span, job.sought, job.family
+        speech = await find_speech(_servers(job), *asked, lambda: _reassigned(job))
         sys.stdout.buffer.write(msgspec.json.encode(speech))
     elif missing:
         await _transcribe(job, msgspec.msgpack.decode(sys.stdin.buffer.read(), type=_Owed), missing)
@@ -198,7 +205,7 @@ async def _work(job: _Job, missing: spans.Missing | None) -> None:
 
 async def _reassigned(job: _Job) -> tuple[list[Moment], list[Moment]]:
     """Others' lines that are under the talker's name, and theirs that staff have given away. A person must decide."""
-    (servers := _servers(job)).sight, plans = "all", {*map(plan_id_of, job.streams)}
+    (servers := _servers(job)).sight, plans = "all", {*map(plan_id_of, job.sought.streams)}
     script = await stored_script(servers, job.room, job.span, await servers.orders(job.room), job.meeting)
     given, taken = list[Moment](), list[Moment]()
     for line in script.lines:

@@ -11,11 +11,13 @@ from aiohttp import web
 from micmesh.archive.spans import Span
 from micmesh.common import InputError
 from micmesh.orders.doubts import is_unsearched
+from micmesh.orders.erasing import Erasure, Sought
 from micmesh.orders.spans import Moments
 from micmesh.proxy.access.admission import ATTEMPT, Admission
 from micmesh.proxy.meetings.api import MeetingApi, talker_in
-from micmesh.proxy.meetings.archive_reader import ArchiveReader
+from micmesh.proxy.meetings.archive_reader import ArchiveReader, Found
 from micmesh.proxy.meetings.custodian import span_of
+from micmesh.proxy.meetings.erasing_api import erasure_asked
 from micmesh.proxy.meetings.exporting import Exporter
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import MeetingView
@@ -120,23 +122,47 @@ class ArchivistApi:
         return wav
 
     async def _erasure(self, request: web.Request) -> web.StreamResponse:
-        talker = talker_in(meeting := await self._meeting_api.find_afresh(request), request)
-        whole = self._span_so_far(meeting)
-        span = whole if talker.is_guessed else Span(meeting.erased_at(talker) or whole.start, whole.stop)
+        meeting = await self._meeting_api.find_afresh(request)
+        erasure, span = erasure_asked(meeting, request), self._span_so_far(meeting)
+        sought = Sought(erasure.destroyed, erasure.doubted, is_an_order=True)
         try:
             async with self._readers:
-                speech = await self._reader.speech(meeting.room, meeting.id, span, talker.streams)
+                found = await self._reader.speech(meeting.room, meeting.id, span, sought)
         except InputError as error:
             raise RefusalError(503, str(error)) from None
-        if speech.lacking:
-            raise RefusalError(503, speech.lacking)
-        cost = {key: getattr(speech, key) for key in ("streams", "moments", "own_s", "others_s", "linked")}
-        doubted = [
-            number for number, it in meeting.talkers.items() if not it.name and {*it.streams} <= {*speech.linked}
-        ]
-        withheld_s = round(sum(stop - start for start, stop in Moments(speech.guessed) | speech.disowned), 1)
-        return json_response(cost | {"withheld_s": withheld_s, "withheld_talkers": doubted})
+        if found.lacking:
+            raise RefusalError(503, found.lacking)
+        return json_response(_preview(meeting, erasure, found))
 
     def _span_so_far(self, meeting: MeetingView) -> Span:
         now = time.time() + (self._meetings.of(meeting.room).liaison.ahead_s or 0.0)
         return Span(meeting.span[0], now if meeting.closed_at is None else max(meeting.closed_at, meeting.span[1]))
+
+
+def _preview(meeting: MeetingView, erasure: Erasure, found: Found) -> dict[str, object]:
+    """Returns what that erasure would destroy and withhold, given what its search would find."""
+    doubted = {*erasure.doubted} & {*found.linked}  # those that still have sound
+    doubted.update(
+        stream
+        for talker in meeting.talkers.values()
+        for stream in talker.streams
+        if stream in found.linked and not talker.name
+    )
+    others = [
+        number
+        for number, talker in meeting.talkers.items()
+        if number != erasure.talker.number and not doubted.isdisjoint(talker.streams)
+    ]
+    unsure = Moments(found.guessed) | found.disowned
+    withheld = unsure | found.suspected | found.doubted_track
+    return {
+        "streams": sorted({*erasure.destroyed, *found.streams}),
+        "moments": (Moments(found.moments) - (unsure - found.spoken) - found.disowned).spans,
+        "own_s": found.own_s,
+        "others_s": found.others_s,
+        "room_track_s": found.track_s,
+        "linked": found.linked,
+        "withheld_s": round(sum(stop - start for start, stop in withheld), 1),
+        "withheld_streams": sorted(doubted),
+        "withheld_talkers": others,
+    }

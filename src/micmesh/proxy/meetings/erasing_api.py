@@ -4,7 +4,8 @@ from aiohttp import web
 from msgspec import Struct
 
 from micmesh.common import InputError
-from micmesh.proxy.meetings import holders
+from micmesh.orders.erasing import Erasure, erasure_of
+from micmesh.proxy.meetings import holders, settling
 from micmesh.proxy.meetings.api import MeetingApi, request_key, talker_in
 from micmesh.proxy.meetings.holders import Need
 from micmesh.proxy.meetings.venue import Meetings
@@ -35,12 +36,9 @@ class ErasingApi:
         meeting, is_done = await self._meeting_api.bind(request, Need.ARCHIVE)
         if is_done:
             return await self._erase(meeting)
-        room, talker = self._meetings.of(meeting.room).room, talker_in(meeting, request)
-        if (named := {*request.query.get("streams", "").split(",")} - {""}) and named.isdisjoint(talker.streams):
-            raise RefusalError(409, "nothing was done: none of the streams that are named is this talker's now")
+        room, erasure = self._meetings.of(meeting.room).room, erasure_asked(meeting, request)
         room.note_request(meeting.id, request_key(request))
-        in_the_path = {request.match_info["talker"]} & {*talker.streams} if talker.is_guessed else set()
-        room.erase(meeting, talker, named or in_the_path)
+        room.erase(meeting, erasure)
         return await self._erase(meeting)
 
     async def _delete(self, request: web.Request) -> web.StreamResponse:
@@ -55,22 +53,32 @@ class ErasingApi:
     async def _decide(self, request: web.Request) -> web.StreamResponse:
         verdict = await read_json(request, _Verdict)
         meeting, is_done = await self._meeting_api.bind(request, Need.ARCHIVE, verdict)
-        (room, _, custodian), key = self._meetings.of(meeting.room), request_key(request, verdict)
         if is_done:
             return await self._erase(meeting, is_a_verdict=True)
+        parts, key = self._meetings.of(meeting.room), request_key(request, verdict)
+        room, _, custodian = parts
+        doubts = await settling.doubts_now(parts, meeting.id)
         if not custodian.doubt(meeting):
             raise RefusalError(409, "nothing of this meeting is in doubt")
-        doubts = custodian.doubts.get(meeting.id, {})
         if not doubts.keys() >= {*verdict.doubts} or (verdict.erase and doubts and not verdict.doubts):
             raise RefusalError(409, "nothing was done: name each doubt by an id that `micmesh meeting show` lists now")
+        named = [doubts[id] for id in verdict.doubts or doubts]
+        if verdict.erase and named:
+            await settling.announce_erasing(parts, named)
+            if room.has_done(key):  # by a repeat of this request, meanwhile
+                return await self._erase(meeting, is_a_verdict=True)
+        settling.require_undecided(room, named)
         room.note_request(meeting.id, key)
-        for id in verdict.doubts or doubts:
-            room.settle(doubts[id], erases=verdict.erase)
+        for doubt in named:
+            room.settle(doubt, erases=verdict.erase)
         if not doubts and verdict.erase:
             room.delete(meeting, "expired")
         elif not doubts:
             custodian.keep_despite_the_dates(meeting)
-        return await self._erase(meeting, is_a_verdict=True)
+        answer = await self._erase(meeting, is_a_verdict=True)
+        if not verdict.erase and named:
+            await settling.require_kept(parts, named)
+        return answer
 
     async def _erase(self, meeting: MeetingView, *, is_a_verdict: bool = False) -> web.Response:
         room, liaison, custodian = self._meetings.of(meeting.room)
@@ -94,3 +102,13 @@ class ErasingApi:
             raise UnfinishedError(f"what the archive has is erased, and the rest will be: {why}")
         more = {"erased": room.fresh(meeting).erased, "unswept_servers": custodian.unswept_servers}
         return json_response(self._meeting_api.describe(meeting) | more, 202 if custodian.is_erasing(meeting) else 200)
+
+
+def erasure_asked(meeting: MeetingView, request: web.Request) -> Erasure:
+    """Returns what that request would erase. The order and its preview both ask this. Raises RefusalError."""
+    talker = talker_in(meeting, request)
+    named = {*request.query.get("streams", "").split(",")} - {""}
+    if named and named.isdisjoint(talker.streams):
+        raise RefusalError(409, "nothing was done: none of the streams that are named is this talker's now")
+    found_by = request.match_info["talker"]
+    return erasure_of(meeting.facts, meeting.talkers, talker, named, "" if found_by == str(talker.number) else found_by)

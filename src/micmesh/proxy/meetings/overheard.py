@@ -2,8 +2,9 @@
 
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
-from micmesh.events import is_nameless, plan_id_of
-from micmesh.orders.facts import Forget, Suspect, Voice, Withhold
+from micmesh.events import plan_id_of
+from micmesh.orders.erasing import Sought, sought_by
+from micmesh.orders.facts import Forget, Withhold
 from micmesh.orders.spans import Moments
 from micmesh.orders.takes import beside, take_of
 from micmesh.orders.verdict import FRAME_S, TOUCH_S, frames_touching, touched_by
@@ -15,13 +16,12 @@ from micmesh.proxy.meetings.search import unsearched
 async def withhold(room: Room, forget: Forget, reader: ArchiveReader, archive: Servers) -> None:
     """Call it before the search, which releases the meeting's past. Raises InputError."""
     meeting, family = room.ledger.meeting(forget.meeting), room.ledger.family
-    plans = {it.plan for it in meeting.all(Suspect) if it.order == forget.id}
-    streams = [it.stream for it in meeting.all(Voice) if plan_id_of(it.stream) in plans and not is_nameless(it.stream)]
+    streams = sought_by(meeting, forget).doubted if forget.within is None else ()
     for take, piece, places in unsearched(room, meeting, forget):
         if doubted := [it for it in streams if take_of(it) == take.id]:
             span = Span(places.spans[0][0], places.spans[-1][1] + FRAME_S)
             heard = await archive.heard(room.name, span.start, span.stop)
-            speech = await reader.speech(room.name, meeting.id, span, doubted, family(piece.term))
+            speech = await reader.speech(room.name, meeting.id, span, Sought(doubted), family(piece.term))
             spoken = Moments(map(frames_touching, speech.spoken)) & places
             for stream, (first, last) in ((it, heard[it]) for it in doubted if it in heard):
                 if its := spoken & [(first - TOUCH_S / 2, last - FRAME_S + TOUCH_S / 2)]:  # within its doubt

@@ -1,0 +1,65 @@
+"""AX4: a verdict to erase destroys nothing that a confirmed Keep has released, whichever proxies take the two."""
+
+import asyncio
+from pathlib import Path
+
+import pytest
+
+from tests.proxy.two_proxies import SecondProxy
+from tests.proxy.virtual_venue import VirtualVenue
+
+
+async def leave_a_doubt(venue: VirtualVenue) -> str:
+    """Of the stream 701-again. Returns the meeting's id."""
+    meeting = await venue.open()
+    await venue.speak("701")
+    for action in ("mute", "unmute"):
+        await venue.switch(action)
+    await venue.speak("701-again")
+    await venue.switch("close")
+    await asyncio.sleep(3)
+    assert venue.left_a_doubt(await venue.erase(meeting, "1", "701"))
+    await asyncio.sleep(15)
+    return meeting
+
+
+def test_an_erase_that_follows_a_confirmed_keep_at_another_proxy_is_refused(tmp_path: Path) -> None:
+    venue = VirtualVenue(tmp_path)
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        async with SecondProxy(venue) as second:
+            meeting = await leave_a_doubt(venue)
+            doubts = second.doubts(meeting)
+            assert doubts and await venue.settle(meeting, erase=False) == 200
+            assert await second.settle(meeting, erase=True, doubts=doubts) == 409
+            await asyncio.sleep(15)
+            assert venue.whole == venue.served == {"701-again"}
+
+    venue.play(story)
+
+
+@pytest.mark.parametrize("keep_is_later_by_s", [-0.002, 0, 0.002])
+def test_of_a_keep_and_an_erase_that_cross_at_most_one_is_confirmed_and_that_one_holds(
+    tmp_path: Path, keep_is_later_by_s: float
+) -> None:
+    venue = VirtualVenue(tmp_path)
+
+    async def settle(proxy: VirtualVenue, meeting: str, after_s: float, *, erase: bool) -> int:
+        doubts = proxy.doubts(meeting)
+        await asyncio.sleep(after_s)
+        return await proxy.settle(meeting, erase=erase, doubts=doubts)
+
+    async def story() -> None:
+        await venue.start_the_proxy()
+        async with SecondProxy(venue) as second:
+            meeting = await leave_a_doubt(venue)
+            keep, erase = await asyncio.gather(
+                settle(venue, meeting, 0.01 + keep_is_later_by_s, erase=False),
+                settle(second, meeting, 0.01, erase=True),
+            )
+            await asyncio.sleep(15)
+            assert (keep, erase) != (200, 200)
+            assert venue.on_disk == venue.served == (set() if erase == 200 else {"701-again"})
+
+    venue.play(story)
