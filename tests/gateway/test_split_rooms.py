@@ -362,7 +362,10 @@ def test_of_two_gateways_that_no_node_hears_whichever_is_heard_again_leads(first
         with unheard_by_the_nodes(room, *seats.values()):
             room.run(20)
         assert room.recovery_s(room.now - 20) < 17 and not holes_s(heard_s(room))
-        assert_takeovers_repeat_at_most_a_second(room)
+        if first == "leader":
+            assert not takeovers(room) and not repeated_s([frame for frame, _ in room.frames])
+        else:
+            assert_takeovers_repeat_at_most_a_second(room)
 
 
 @pytest.mark.slow

@@ -208,7 +208,6 @@ def test_nor_is_a_stall_of_the_whole_machine(for_s: float) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TW2: a standby counts a silence that it slept through")
 def test_nor_is_a_long_stall_of_both_gateways() -> None:
     with paired_room() as (room, causes):
         room.strike(do="pause", target="standby", for_s=3)

@@ -13,10 +13,11 @@ from micmesh.gateway.failover.calendar import dates_alike
 from micmesh.gateway.failover.standby import LeaderWatch
 from micmesh.gateway.leader import Leader
 from micmesh.gateway.orders import Orders
+from micmesh.gateway.twin.judge import Cause, verdict
 from micmesh.gateway.twin.mirror import Mirror
 from micmesh.gateway.twin.pulse import Pulse
 from micmesh.gateway.twin.source import OrdersSource, PastSource, Standing
-from micmesh.gateway.twin.succession import Cause, Succession, most_heard_at_s
+from micmesh.gateway.twin.succession import Succession, most_heard_at_s
 from micmesh.gateway.twin.words import Answer, Beat, Opening, Report, Word
 from micmesh.protocol.messages import ReplicaSet
 from micmesh.protocol.station import Arrival, Input
@@ -24,6 +25,7 @@ from micmesh.protocol.timing import REPLICA_SET_EVERY_S
 
 _SPEAK_EVERY_S = 0.1
 _READY_FOR_S = 1.0  # a twin's word that it is ready holds so long
+_HEARD_WITHIN_S = 2.0  # or a twin is not ready
 _SETTLES_S = 0.3  # a new twin, or one that has been frozen, first hears for so long what its leader does
 _DEAF_S = 0.04  # a slot's signals and frames leave no longer silence
 _WANTS_SOUND_AGE_S = 0.15
@@ -43,9 +45,10 @@ class Pairing:
         self._context = context
         self._orders = orders
         self._watch = watch
+        self.roll_call = watch.roll_call
         self._leader: Leader | None = None
         self._pulse = Pulse()
-        self.succession = Succession(context, self._pulse)
+        self.succession = Succession(context, self._pulse, watch)
         self._standing = Standing(REMEMBERED)
         self._is_connected = False
         self._source: OrdersSource | None = None  # once it has reported on this connection
@@ -92,6 +95,7 @@ class Pairing:
             self._take_answer(word, now_s)
             return False
         self._pulse.hear(word.at, now_s)
+        self._watch.on_the_wire_at_s = self._pulse.alive_at_s
         if isinstance(word, Beat):
             return False
         for document in word.orders:
@@ -125,12 +129,10 @@ class Pairing:
         if now_s > self._looked_at_s + _SETTLES_S:
             self._settled_at_s = now_s + _SETTLES_S
         self._looked_at_s = now_s
-        if self.mirror is None or not self._is_ready(self.mirror, now_s):
+        if self.mirror is None or not self._can_go_on(self.mirror, now_s):
             self.succession.look_at_s = math.inf
             return None
-        cause = self.succession.cause(self.mirror, self._watch.on_the_air_at_s, now_s)
-        is_of_no_use = self._watch.is_leader_gone(now_s) and not self._watch.may_be_cut_off(now_s)
-        return cause or (Cause.OF_NO_USE if is_of_no_use else None)
+        return verdict(self.succession.evidence(self.mirror, now_s))
 
     @property
     def look_at_s(self) -> float:
@@ -139,6 +141,13 @@ class Pairing:
         return min(self.succession.look_at_s, self._looked_at_s + _PASS_ON_EVERY_S if is_passing_on else math.inf)
 
     def _is_ready(self, mirror: Mirror, now_s: float) -> bool:
+        """Returns whether it could take over within a frame, and would then serve the room well."""
+        hears_most = now_s < most_heard_at_s(self._context, mirror.announcement, now_s) + _READY_FOR_S
+        is_heard = self.roll_call.is_heard(now_s - _HEARD_WITHIN_S)
+        return self._can_go_on(mirror, now_s) and hears_most and is_heard and self.succession.stalls.keeps_up
+
+    def _can_go_on(self, mirror: Mirror, now_s: float) -> bool:
+        """Returns whether the mirror has all that a takeover needs."""
         context, last = self._context, mirror.announcement
         if last is None or now_s < max(mirror.since_s + _SETTLES_S, self._settled_at_s):
             return False
@@ -171,10 +180,7 @@ class Pairing:
         if not overheard and now_s < self._spoke_at_s + _SPEAK_EVERY_S:
             return None
         self._spoke_at_s = now_s
-        if mirror is None or not self._is_ready(mirror, now_s):
-            return Answer(0, overheard)
-        hears_most = now_s < most_heard_at_s(self._context, mirror.announcement, now_s) + _READY_FOR_S
-        return Answer(mirror.term if hears_most else 0, overheard)
+        return Answer(mirror.term if mirror and self._is_ready(mirror, now_s) else 0, overheard)
 
     def _report(self, leader: Leader, events: Sequence[Event], now_s: float) -> Report | None:
         wants_sound = now_s > max(self._radio_at_s + _DEAF_S, leader.awaited_at + _WANTS_SOUND_AGE_S)

@@ -13,6 +13,7 @@ from micmesh.lab.emulation.timeline import Timeline
 
 _TRIP_S = 0.0005
 _DIALS_S = 0.2
+_REPEATS_S = 0.2  # TCP repeats what was lost after this, and then waits twice as long each time
 _SILENT_S = 2.0  # then an end gives the connection up
 
 
@@ -49,6 +50,8 @@ class VirtualWire:
         self._is_cut = self._is_ticking = False
         self._held: list[Callable[[], None]] = []  # deliveries, while it is cut
         self._dials_at_s = math.inf
+        self._cable_back_at_s: dict[int, float] = {}  # by seat
+        self._flows_at_s = -math.inf  # once TCP has repeated the words that a pulled cable lost
 
     def plug_in(self, seat: int, gateway: Gateway) -> None:
         self.unplug(seat, closes=True)
@@ -69,6 +72,18 @@ class VirtualWire:
         self._is_cut = self.follows_the_radio and any(len(seats & it.cut_off) == 1 for it in conditions.partitions)
         while self._held and not self._is_cut:
             self._timeline.at(self._timeline.now_s, self._held.pop(0))
+
+    def pull_the_cable(self, seat: int, for_s: float) -> None:
+        """That gateway reaches neither the other nor a proxy. The lost words come as late as TCP may let them."""
+        now_s = self._timeline.now_s
+        self._cable_back_at_s[seat], self._flows_at_s = now_s + for_s, now_s + 2 * for_s + _REPEATS_S
+
+    def ping(self, seat: int, on_pong: Callable[[], None]) -> None:
+        """Of a proxy, which is on both sides of any split."""
+        at_s, repeats_s = self._timeline.now_s, _REPEATS_S
+        while at_s < self._cable_back_at_s.get(seat, -math.inf):
+            at_s, repeats_s = at_s + repeats_s, 2 * repeats_s
+        self._timeline.at(at_s + 2 * _TRIP_S, on_pong)
 
     def send(self, seat: int, gateway: Gateway, word: Word) -> None:
         if seat in self._ends and self._ends[seat].gateway is gateway:
@@ -94,7 +109,7 @@ class VirtualWire:
                 if self._is_cut:
                     self._held.append(deliver)
                 else:
-                    self._timeline.at(self._timeline.now_s + _TRIP_S, deliver)
+                    self._timeline.at(max(self._timeline.now_s + _TRIP_S, self._flows_at_s), deliver)
 
     def _deliver(self, seat: int, end: _End, connection: int, word: Word | None) -> None:
         end.unread.append((connection, word))
