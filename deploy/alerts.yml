@@ -18,14 +18,14 @@ groups:
         annotations:
           summary: No proxy answers, so nobody can listen to a room or mute it.
       - alert: MicmeshRoomDown
-        expr: micmesh_alarm{kind=~"gateway_down|catching_up|mesh_silent|frames_late"} == 1
+        expr: micmesh_alarm{kind=~"gateway_down|catching_up|mesh_silent|no_sound|frames_late"} == 1
         for: 15s
         labels:
           severity: critical
         annotations:
           summary: "Room {{ $labels.room }} gives no live audio, or gives it late: {{ $labels.kind }}."
       - alert: MicmeshAudioAtRisk
-        expr: micmesh_alarm{kind=~"archive_down|archive_stale|archive_damaged|saving_behind|frames_unsaved"} == 1
+        expr: micmesh_alarm{kind=~"log_full|archive_down|archive_stale|archive_damaged|saving_behind|frames_unsaved"} == 1
         for: 1m
         labels:
           severity: critical
@@ -46,8 +46,8 @@ groups:
       - alert: MicmeshNeedsAttention
         # Every other kind, so that a new one is not missed.
         expr: >
-          micmesh_alarm{kind!~"gateway_down|catching_up|mesh_silent|frames_late|forgery|frames_lost",
-          kind!~"archive_down|archive_stale|archive_damaged|saving_behind|frames_unsaved"} == 1
+          micmesh_alarm{kind!~"gateway_down|catching_up|mesh_silent|no_sound|frames_late|forgery|frames_lost",
+          kind!~"log_full|archive_down|archive_stale|archive_damaged|saving_behind|frames_unsaved"} == 1
         for: 2m
         labels:
           severity: warning

@@ -6,6 +6,7 @@ from micmesh.events import Saved
 from micmesh.lab.fuzz.stubbed_room import StubbedRoom
 from micmesh.protocol import wal
 from tests.gateway.test_failover import leader_of
+from tests.trust.watched_room import WatchedRoom
 
 pytestmark = pytest.mark.virtual
 
@@ -29,3 +30,13 @@ def test_full_logs_are_saved_when_the_archive_is_back(restarts: bool, monkeypatc
         room.run(20)
         saved = {(it.stream, it.seq) for it in room.archived() if isinstance(it, Saved)}
         assert len(published - gone) > 300 and published - gone <= saved
+
+
+@pytest.mark.slow
+def test_a_log_at_its_cap_is_not_called_a_failing_disk(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(wal, "CAPACITY_BYTES", 45_000)
+    with WatchedRoom(talkers=2) as room:
+        room.run(1)
+        room.strike(do="pause", target="archive", count=3, for_s=60)
+        room.run(12)
+        assert "log_full" in room.status.alarms and not {"keeper_disk", "gateway_disk"} & {*room.status.alarms}

@@ -69,12 +69,17 @@ async def test_three_browsers_make_a_room_and_a_fourth_reads_its_captions(tmp_pa
             await phone.shows("stopped")
             await phone.press("Stop")
         await room.ask("POST", "meetings", body={"title": "By phone", "retention_days": 1})
-        page = (await start(await room.captions_link())).page
+        page = (await start(await room.link("token"))).page
+        await until(page, "document.querySelector('#troubles').textContent.includes('nothing is being recorded')")
+        assert "all is well" not in await page.inner_text("body") and "0 / 3" in await page.inner_text("main")
+        await look_at(page, "no-sound")
+        await page.goto(await room.captions_link())
         at = time.time() + 8
         for node, phone in enumerate(phones):
             await phone.cue(scene.mic(node, 0, scene.samples), at)
             await phone.press("Lend my microphone")
         await room.shows("devices", send_sound(3))
+        await room.shows("status", lambda status: "no_sound" not in status["alarms"])
         async with phones[1].frozen():
             await room.shows("devices", lambda it: any(each["state"] == "away" for each in it["devices"]))
         async with vital.alongside(keep_from_giving_way(room)):

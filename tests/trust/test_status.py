@@ -11,10 +11,10 @@ from micmesh.node.coordinator.coordinator import Coordinator
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Beacon, Overloaded, OverloadLevel, Sketches, TimeReply, Topic, inbox_topic
 from micmesh.protocol.plan import GATEWAY_ID
-from micmesh.protocol.station import Arrival, Send
+from micmesh.protocol.station import Arrival, Capture, Send
 from micmesh.proxy.metrics import exposition
 from micmesh.web.alarms import Alarm
-from tests.gateway.staff import erase_in
+from tests.gateway.staff import erase_in, listening_from_boot
 from tests.node.test_starvation import stall
 from tests.protocol.bare_link import keys_of
 from tests.trust.watched_room import WatchedRoom
@@ -61,6 +61,27 @@ def test_saving_is_not_said_to_be_behind_for_frames_that_were_erased_before_they
         erase_in(room, room.now + 3, room.now + 8)
         room.run(11)
         assert room.status.unsaved_s < 1 and room.status.alarms == []
+
+
+def take_the_sound_of(room: WatchedRoom, nodes: range) -> None:
+    """Those nodes live on, as a phone's does when the phone has stopped."""
+    for node in map(room.node, nodes):
+        node.step = lambda now_s, inputs, step=node.step: step(now_s, [x for x in inputs if type(x) is not Capture])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("soundless", "alarm"), [(6, "no_sound"), (3, "microphones_few")])
+def test_a_room_whose_living_nodes_have_no_sound_says_so_while_it_listens(soundless: int, alarm: str) -> None:
+    with WatchedRoom() as room:
+        staff = listening_from_boot(room)
+        room.run(2)
+        take_the_sound_of(room, range(soundless))
+        room.run(12)
+        assert all(node.alive for node in room.status.nodes)
+        assert alarm in room.status.alarms and "channel_crowded" not in room.status.alarms
+        staff.mute()
+        room.run(2)
+        assert alarm not in room.status.alarms
 
 
 def test_a_room_with_too_few_microphones_says_so() -> None:

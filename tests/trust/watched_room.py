@@ -22,6 +22,7 @@ class WatchedRoom(StubbedRoom):
         self._recent.open(self.now)
         gateway = self.gateway
         self._monitor = Monitor("stubbed", gateway.link, self._recent, gateway.alarms, unsaved_of=gateway.unsaved_of)
+        self._monitor.is_listening = lambda: gateway.listening.state.stop is None
         self.gateway.observers.append(self._monitor.receive)
 
     @property

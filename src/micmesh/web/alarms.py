@@ -15,6 +15,7 @@ class Alarm(StrEnum):
     CATCHING_UP = auto()
     OTHER_VERSION = auto()
     MESH_SILENT = auto()
+    NO_SOUND = auto()
     FRAMES_LOST = auto()
     FRAMES_UNSAVED = auto()
     POWER_SAVING = auto()
@@ -25,6 +26,7 @@ class Alarm(StrEnum):
     INSEPARABLE = auto()
     TALKERS_MANY = auto()
     CHANNEL_CROWDED = auto()
+    LOG_FULL = auto()
     ARCHIVE_DOWN = auto()
     ARCHIVE_STALE = auto()
     ARCHIVE_SERVER_DOWN = auto()
@@ -48,6 +50,11 @@ class Alarm(StrEnum):
     MICROPHONES_UNUSED = auto()
     MICROPHONES_FEW = auto()
     BATTERY_LOW = auto()
+
+
+def log_is_full(whose: str) -> str:
+    """Returns the text of `LOG_FULL`."""
+    return f"{whose} holds all the unsaved frames that it may: bring the archive back, and keep that machine's disk"
 
 
 class Alarms:

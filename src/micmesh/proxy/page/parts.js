@@ -74,8 +74,11 @@ export function showFigures(list, figures) {
 export const measure = (value, unit, scale = 1, digits = 0) =>
   value === null ? "–" : `${(value * scale).toFixed(digits)} ${unit}`;
 
-export const nodesHeard = ({ nodes }) =>
-  nodes.length ? `${nodes.filter((node) => node.alive).length} / ${nodes.length}` : "–";
+// Nodes that live on without their phones do not count while the room hears nothing.
+export function nodesHeard({ nodes, alarms }) {
+  const heard = alarms.includes("no_sound") ? [] : nodes.filter((node) => node.alive);
+  return nodes.length ? `${heard.length} / ${nodes.length}` : "–";
+}
 
 export function notify(text) {
   const notice = Object.assign(document.getElementById("notice"), { textContent: text, hidden: false });
