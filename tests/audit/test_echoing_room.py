@@ -78,10 +78,7 @@ def streams_in_the_mesh(recording: Path, folder: Path, seed: int) -> tuple[int, 
     return streams.max(), (streams - TALKERS).clip(0) @ np.diff(times_s, append=max(times_s[-1], SECONDS))
 
 
-_X5 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X5: a fourth track, and voices that are all alike")
-
-
-@pytest.mark.parametrize("seed", [*range(1, 8), pytest.param(8, marks=_X5), 9])
+@pytest.mark.parametrize("seed", range(1, 10))
 def test_in_the_whole_mesh_each_gets_one_stream(recording: Path, tmp_path: Path, seed: int) -> None:
     """About one run in fifteen has a spare stream for longer (X5)."""
     most, spare_s = streams_in_the_mesh(recording, tmp_path, seed)
