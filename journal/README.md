@@ -122,6 +122,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [breaking-the-fast-room.md](breaking-the-fast-room.md) | An attempt to break two heads, sleeping spares and the native code. |
 | [scale.md](scale.md) | 1,800 nodes on 16 machines: rooms share only the door and the archive, and what would break first at 300. |
 | [long-runs.md](long-runs.md) | Each station's own memory is counted on virtual time, and stayed flat for eight hours in a very small room. |
+| [clearance.md](clearance.md) | One check lets each byte leave for a token, a stop outlasts its connection, and no file is written on the proxy's loop. |
 | [front-door.md](front-door.md) | The front door copies bytes unread, and clients share one list of events in place of a queue each. |
 | [front-door-attack.md](front-door-attack.md) | Roles, codes, floods and mute held under two independent attacks. What they found is mended, but for two small things. |
 | [slips.md](slips.md) | Dropped blocks in a recording are found by matching each second against the room's recent pattern of paths. |

@@ -3,11 +3,13 @@
 The checker shares these with the nodes, so nothing here processes sound.
 """
 
+import atexit
 import hmac
 import ipaddress
 import json
 import logging
 import unicodedata
+from queue import SimpleQueue
 from typing import TypeAlias
 
 import msgspec
@@ -58,8 +60,16 @@ def _is_news(record: logging.LogRecord) -> bool:
     return not (is_of_a_closed_socket and record.getMessage().startswith("Fatal error on SSL protocol"))
 
 
-def log_as_json(level: int = logging.INFO) -> None:
-    handler = logging.StreamHandler()
+def log_as_json(level: int = logging.INFO, *, in_a_thread: bool = False) -> None:
+    """With `in_a_thread`, no caller waits for the log's disk or pipe. A crash may then lose the last lines."""
+    handler: logging.Handler = logging.StreamHandler()
+    if in_a_thread:
+        from logging.handlers import QueueHandler, QueueListener  # here, since a node has no use for them
+
+        lines = SimpleQueue[logging.LogRecord]()
+        (listener := QueueListener(lines, handler)).start()
+        atexit.register(listener.stop)
+        handler = QueueHandler(lines)
     handler.setFormatter(JsonLines())
     handler.addFilter(_is_news)
     logging.basicConfig(level=level, handlers=[handler], force=True)

@@ -137,7 +137,9 @@ def test_the_access_log_can_be_rotated_in_the_middle_of_a_change(tmp_path, way):
     log, old = AccessLog(path := tmp_path / "access.jsonl"), tmp_path / "access.1"
     log.write("Ada", "open")
     log.draft(1, "Ada", "erase")
+    asyncio.run(log.await_writes())
     path.rename(old) if way == "renamed" else (old.write_bytes(path.read_bytes()), path.write_bytes(b""))
     log.write("Ada", "erase", 1)
+    asyncio.run(log.await_writes())
     assert [json.loads(it.read_text())["did"] for it in (old, path)] == ["open", "erase"]
     assert path.stat().st_mode & 0o777 == 0o600

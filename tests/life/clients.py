@@ -6,7 +6,7 @@ import re
 from collections.abc import Callable
 from contextlib import asynccontextmanager, nullcontext
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import aiohttp
 from yarl import URL
@@ -14,6 +14,7 @@ from yarl import URL
 from micmesh.client import Client
 from micmesh.client.failover import Server
 from micmesh.proxy.access.admission import Admission, Attempt
+from micmesh.proxy.access.log import AccessLog
 from micmesh.proxy.access.token_api import TokenApi
 from micmesh.proxy.access.token_book import TokenBook
 from micmesh.proxy.meetings.api import MeetingApi
@@ -35,14 +36,14 @@ class _Door:
         self._routes = [route for api in apis for route in api.routes()]
         seats = Mock(held_by=lambda _: 0)
         self._admission = Admission(
-            Access(token=SECRET), [ROOM], meetings, Mock(sync=AsyncMock()), book, book.may_be_revoked, seats
+            Access(token=SECRET), [ROOM], meetings, Mock(AccessLog), book, book.may_be_revoked, seats
         )
         self._api = Api(self._routes)
 
     async def ask(self, method, url, body, headers):
         await self.meetings.await_first_reading()
         path = next(it.path for it in self._routes if re.fullmatch(re.sub(r"{\w+}", "[^/]+", it.path), url.path))
-        attempt = Attempt(f"{method} {path}", url.path, ROOM, Mock(), headers, url.query)
+        attempt = Attempt(f"{method} {path}", url.path, ROOM, Mock(has_hung_up=False), headers, url.query)
         try:
             await self._admission.admit(attempt)
         except RefusalError as refusal:

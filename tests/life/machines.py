@@ -90,7 +90,7 @@ async def end(task: asyncio.Task[Any] | None) -> None:
 class Attempt:
     """The admission's note of a request, by which it is allowed everything."""
 
-    grant = None
+    grant, is_awaited = None, True
 
     def __init__(self, on_bound: Callable[[str], object] | None) -> None:
         """`on_bound` is given the meeting's id, at the moment at which the proxy takes the order or refuses it."""
@@ -100,6 +100,10 @@ class Attempt:
         on_bound, self._on_bound = self._on_bound, None
         if on_bound:
             on_bound(id)
+
+    def is_bound_to(self, _: str) -> bool:
+        """It has no draft in an access log that could name another."""
+        return True
 
     def require_current(self) -> None:
         """It has no token that could lapse."""

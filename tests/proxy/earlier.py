@@ -10,7 +10,7 @@ from micmesh.upgrade.conversion import write_meetings
 from micmesh.upgrade.format_2 import Meeting, Talker
 from micmesh.upgrade.history import Part
 
-__all__ = ["Meeting", "Talker", "kept_on_disk", "room_of", "view_of"]
+__all__ = ["Meeting", "Talker", "kept_on_disk", "labelled_view", "room_of", "view_of"]
 
 
 def room_of(meeting):
@@ -22,6 +22,11 @@ def room_of(meeting):
 
 def view_of(*fields, **more):
     return room_of(Meeting(*fields, **more)).latest
+
+
+def labelled_view(label):
+    """Of a meeting of today's kind, open since the time 0, whose streams have that label."""
+    return Room("aspen", Path("/nowhere/room.sqlite"), Seals(key_from(None))).open("Board", 1, None, label, 0.0)
 
 
 def _part(meeting):

@@ -15,7 +15,7 @@ from micmesh.proxy.transcripts.index import terms_of
 from micmesh.proxy.transcripts.lines import Correction, is_served, read_of
 from micmesh.proxy.transcripts.run import Run
 from micmesh.proxy.transcripts.script import Script
-from tests.proxy.earlier import view_of
+from tests.proxy.earlier import labelled_view
 from tests.proxy.virtual_venue import VirtualVenue
 
 
@@ -48,7 +48,7 @@ def test_both_sides_of_a_split_give_one_reading_in_any_order_and_what_only_the_o
     assert [it.text for it in script_of(corrected, first.packed(), second.packed()).lines] == ["staff's"]
     (board := CaptionBoard()).add(first)
     board.add(second)
-    assert b"the other" not in board.tick(view_of("m", "aspen", "Board", 0, 1))
+    assert b"the other" not in board.tick(labelled_view("a"))
 
 
 def test_a_line_names_the_frames_on_both_sides_of_a_takeover_and_every_other_frame_is_in_a_silence():

@@ -10,7 +10,7 @@ from micmesh.proxy.captions.captioners import Captioner, Captioners, Ended, Load
 
 def test_after_its_recogniser_has_hung() -> None:
     async def story() -> None:
-        captioners, only = Captioners(lambda _: None), Captioner("oak", None, Load(1, 0))
+        captioners, only = Captioners(), Captioner("oak", None, Load(1, 0))
         captioners._connected.append(only)
         run = asyncio.create_task(only.recognise(jobs.Job("aspen", "", Vocabulary(), {}), lambda _: None))
         await asyncio.sleep(0)

@@ -21,7 +21,7 @@ from micmesh.proxy.captions.board import CaptionBoard
 from micmesh.proxy.transcripts.lines import Correction, read_of
 from micmesh.proxy.transcripts.run import Run
 from tests.client.test_unjudged_sound import fetched_in_turn
-from tests.proxy.earlier import view_of
+from tests.proxy.earlier import labelled_view
 from tests.proxy.talking_venue import SECRET, eventually, hall, servers
 from tests.proxy.test_lines import at, heard, script_of
 from tests.proxy.test_transcripts import HEARD
@@ -29,7 +29,7 @@ from tests.speech import frames_of, voice
 
 __all__ = ["hall", "servers"]
 
-MEETING = view_of("m", "aspen", "Board", 0, 1)
+MEETING = labelled_view("a")
 
 
 def line(run, text, first, stop):

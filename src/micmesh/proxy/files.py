@@ -1,6 +1,8 @@
 """The proxy's JSON files. Only their owner may read them, and a power cut leaves the old one or the new, whole."""
 
 import asyncio
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -22,8 +24,12 @@ def read_file(path: Path, kind: type[T]) -> T:
 
 
 async def write_through(path: Path, content: bytes) -> None:
+    await to_its_end(partial(replace_file, path, content))
+
+
+async def to_its_end(write: Callable[[], object]) -> None:
     """Outlasts a cancellation. A thread that wrote on alone could overtake a later write, or outlive the proxy."""
-    writing = asyncio.get_running_loop().run_in_executor(None, replace_file, path, content)
+    writing = asyncio.get_running_loop().run_in_executor(None, write)
     try:
         await asyncio.shield(writing)
     except asyncio.CancelledError:

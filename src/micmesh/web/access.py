@@ -45,6 +45,13 @@ class UnansweredError(RefusalError):
         self.body["may_stand"] = True
 
 
+class UnsureError(RefusalError):
+    """The server may have missed an order, and so cannot tell whether this client may be served. That can pass."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(503, message)
+
+
 class DropError(Exception):
     """The client's connection must be closed with this code and reason."""
 

@@ -89,10 +89,14 @@ async def http_protocol(
     most_body_bytes: int = MAX_BODY_BYTES,
     origins: Collection[str] = (),
     may_keep_open: bool = False,
+    release: Callable[[web.Request, web.StreamResponse], None] = lambda *_: None,
+    before_answering: Callable[[web.Request], Awaitable[None]] = admit_all,
 ) -> AsyncIterator[web.Server]:
     """A factory of protocols that serve these routes. `admit` replaces the check of `access`'s one token.
 
+    `release` may still refuse a request whose answer is ready.
     `answered` is given each request with its status, as the answer begins or the client hangs up.
+    The answer then waits for `before_answering`.
     Pages from the `origins` may read its answers (CORS). They need a token like anybody else.
     With `may_keep_open`, a request may ask that its connection take another. That spares a proxy its handshakes.
     """
@@ -109,6 +113,7 @@ async def http_protocol(
                     await request.read()
                 await admit(request)
             response = await handler(request)
+            release(request, response)
         except RefusalError as refusal:
             response = json_response(refusal.body, refusal.status)
         except web.HTTPClientError as error:
@@ -132,6 +137,7 @@ async def http_protocol(
         if (origin := request.headers.get("Origin", "")) in origins:
             response.headers.update({"Access-Control-Allow-Origin": origin, "Vary": "Origin"})
         answered(request, response.status)
+        await before_answering(request)
 
     app = web.Application(middlewares=[guard], client_max_size=most_body_bytes)
     app.add_routes(routes)

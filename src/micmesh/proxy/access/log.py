@@ -1,66 +1,52 @@
-"""Who asked for what, and with what result. docs/reference/access.md has the format."""
+"""Who asked for what, and with what result. docs/reference/access.md has the format.
+
+A thread of its own writes the files, in the order of the calls. So a disk that is full or stuck holds up no order.
+"""
 
 import asyncio
-import errno
 import json
-import logging
-import os
 import time
 from collections import Counter, deque
-from collections.abc import Hashable
-from contextlib import suppress
+from collections.abc import Callable, Hashable
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from micmesh import durable, vital
+from micmesh import vital
 from micmesh.archive.spans import stamp
+from micmesh.proxy.access.log_files import LogFiles
 
 _WINDOW_S = 60.0
-_RETRY_S = 1.0
-_MOST_WAITING = 100_000  # lines, while the disk is full
-_TAIL_BYTES = 2**22  # of the log, in which a start looks for the lines that may be missing
-_SYNCED_WITHIN_S = 1.0
+_TIDY_EVERY_S = 1.0
+_STUCK_AFTER_S = 1.0  # nobody waits for a disk that has taken longer over a write
 _LINES_OF_A_KIND = 10  # in one window; the rest are counted
-_PRIVATELY = partial(os.open, mode=0o600)
-
-_log = logging.getLogger(__name__)
 
 
 class AccessLog:
-    """One JSON object a line, only ever appended. The file is opened for each line, so that it can be rotated.
-
-    A change's line is first drafted in a second file, before anything is done. If the process dies before the log
-    has it for good, the next start adds it.
-    """
-
     def __init__(self, path: Path) -> None:
-        self._path, self._drafts = path, path.with_suffix(".pending")
-        self._waiting = deque[bytes](maxlen=_MOST_WAITING)
+        """Adds the lines that an earlier process had only drafted. That blocks."""
+        self._files = LogFiles(path)
+        self._writer = ThreadPoolExecutor(1, "access log")
+        self._jobs = deque[tuple[float, Future[None]]]()  # each with when it was given, on the steady clock
         self._counts = Counter[Hashable]()
         self._unwritten: dict[Hashable, tuple[str, str, dict[str, object]]] = {}  # the last of each kind
-        self._under_way: set[int] = set()  # the numbers of the changes that have only a draft
-        self._drafted = 0  # lines, since that file was last emptied
-        self._add_the_drafts()
 
     def draft(self, number: int, who: str, did: str, **details: object) -> None:
         """The line of that change, unless another is drafted or written for it."""
-        self._under_way.add(number)
-        self._draft(number, _line(who, did, details))
+        self._give(partial(self._files.draft, number, _line(who, did, details)))
 
     async def sync(self) -> None:
-        """The drafts. A disk that is full or stuck holds up no order."""
-        with suppress(OSError):
-            await vital.within(asyncio.to_thread(durable.sync, self._drafts), _SYNCED_WITHIN_S)
+        """Returns when no power cut can take the drafts, or the disk is stuck."""
+        self._give(self._files.sync_the_drafts)
+        await self.await_writes()
 
     def withdraw(self, number: int) -> None:
         """Nothing was done."""
-        self._finish(number, b"")
+        if number:
+            self._give(partial(self._files.finish, number, b""))
 
     def write(self, who: str, did: str, number: int = 0, /, **details: object) -> None:
-        self._finish(number, line := _line(who, did, details))
-        self._waiting.append(line)
-        if error := self._flush():  # a full disk must not keep anyone from muting a room
-            _log.error("cannot write the access log", extra={"problem": str(error), "line": json.loads(line)})
+        self._give(partial(self._files.write, number, _line(who, did, details)))
 
     def write_or_count(self, kind: Hashable, who: str, did: str, **details: object) -> None:
         """For what a client can repeat at will."""
@@ -70,8 +56,14 @@ class AccessLog:
         else:
             self._unwritten[kind] = who, did, details
 
+    async def await_writes(self) -> None:
+        """Returns when the files have been given all that came before, or the disk is stuck."""
+        self._forget_what_is_done()
+        if self._jobs and (left_s := self._jobs[0][0] + _STUCK_AFTER_S - time.monotonic()) > 0:
+            await asyncio.wait([asyncio.wrap_future(self._jobs[-1][1])], timeout=left_s)
+
     async def run(self) -> None:
-        async with vital.alongside(self._keep_flushing()):
+        async with vital.alongside(self._keep_tidying()):
             while True:
                 try:
                     await asyncio.sleep(_WINDOW_S)
@@ -81,56 +73,18 @@ class AccessLog:
                     self._counts.clear()
                     self._unwritten.clear()
 
-    async def _keep_flushing(self) -> None:
+    async def _keep_tidying(self) -> None:
         while True:
-            await asyncio.sleep(_RETRY_S)
-            if self._waiting:
-                self._flush()
-            if (drafted := self._drafted) and not (self._waiting or self._under_way):
-                with suppress(OSError):
-                    await asyncio.to_thread(durable.sync, self._path)
-                    if drafted == self._drafted:
-                        os.truncate(self._drafts, 0)
-                        self._drafted = 0
+            await asyncio.sleep(_TIDY_EVERY_S)
+            await asyncio.wrap_future(self._writer.submit(self._files.tidy))
 
-    def _finish(self, number: int, line: bytes) -> None:
-        if number in self._under_way:
-            self._under_way.remove(number)
-            self._draft(number, line)
+    def _give(self, job: Callable[[], None]) -> None:
+        self._forget_what_is_done()
+        self._jobs.append((time.monotonic(), self._writer.submit(job)))
 
-    def _draft(self, number: int, line: bytes) -> None:
-        self._drafted += 1
-        with suppress(OSError), open(self._drafts, "ab", buffering=0, opener=_PRIVATELY) as file:
-            file.write(b"\n%d %s" % (number, line))
-
-    def _add_the_drafts(self) -> None:
-        with suppress(OSError), open(self._drafts, "a+b", opener=_PRIVATELY) as drafts:
-            drafts.seek(0)
-            if lines := dict(it.partition(b" ")[::2] for it in drafts.read().splitlines()):
-                with open(self._path, "a+b", opener=_PRIVATELY) as log:
-                    log.seek(max(log.tell() - _TAIL_BYTES, 0))
-                    logged = {*log.read().splitlines()}
-                self._waiting.extend(it for it in lines.values() if it.endswith(b"}") and it not in logged)
-                if not self._flush():
-                    durable.sync(self._path)
-                    drafts.truncate(0)
-            durable.sync(self._path.parent)
-
-    def _flush(self) -> OSError | None:
-        """A line that the disk has taken only in part is ended, and then written again."""
-        try:
-            with open(self._path, "a+b", buffering=0, opener=_PRIVATELY) as file:
-                os.fchmod(file.fileno(), 0o600)
-                is_torn = file.tell() and os.pread(file.fileno(), 1, file.tell() - 1) != b"\n"
-                while self._waiting:
-                    line = b"\n" * bool(is_torn) + self._waiting[0] + b"\n"
-                    if file.write(line) < len(line):
-                        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-                    self._waiting.popleft()
-                    is_torn = False
-        except OSError as error:
-            return error
-        return None
+    def _forget_what_is_done(self) -> None:
+        while self._jobs and self._jobs[0][1].done():
+            self._jobs.popleft()[1].result()
 
 
 def _line(who: str, did: str, details: dict[str, object]) -> bytes:

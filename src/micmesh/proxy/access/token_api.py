@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from micmesh.common import printable
 from micmesh.orders.facts import ROOM, Note
-from micmesh.proxy.access import tokens
+from micmesh.proxy.access import codes, tokens
 from micmesh.proxy.access.admission import ATTEMPT
 from micmesh.proxy.access.token_book import TokenBook
 from micmesh.proxy.access.tokens import EVERY_ROOM, UNKNOWN_LEAD_S, Grant, Leads, Role
@@ -57,11 +57,13 @@ class TokenApi:
         return json_response({"tokens": self._book.current, **links})
 
     async def _links_via(self, id: str) -> AsyncIterator[dict[str, str]]:
-        """The rooms' links and the guests' that would end with that token."""
+        """The rooms' links, the guests' and the open meetings' codes that would end with that token."""
         for room, *_ in [*self._meetings]:
             for kind, (_, maker) in room.links(self._book).items():
                 if maker and maker.is_among({id}):
                     yield {"room": room.name, "kind": kind}
+            if codes.ends_with(room, {id}):
+                yield {"room": room.name, "kind": "code"}
             for document in [it for it in room.ledger.changed if it != ROOM]:
                 if any(it.key.startswith(LINK) for it in room.ledger.meeting(document).all(Note)):
                     for guest in (it for it in guests_in(room.notes.of(document), self._book) if id in it.via):

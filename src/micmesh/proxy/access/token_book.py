@@ -7,6 +7,7 @@ import msgspec
 
 from micmesh.orders.facts import TOKENS, Note
 from micmesh.orders.ledger import Document
+from micmesh.proxy.access import codes
 from micmesh.proxy.access.tokens import Grant
 from micmesh.proxy.meetings.holders import BOTH, pass_on, save
 from micmesh.proxy.meetings.notes import ISSUED
@@ -86,6 +87,8 @@ class TokenBook:
         for name, (room, *_) in self._meetings.rooms.items():
             for id in changed:
                 room.ledger.merge(Document(id, tuple(self._notes[id])))
+            if self._revoked and (changed or self._read_at.get(name) != room.ledger.version):
+                codes.replace_if_ended(room, self._revoked)
             self._read_at[name] = room.ledger.version
 
     def _take(self, note: Note, text: str) -> None:

@@ -23,7 +23,7 @@ from micmesh import vital
 from micmesh.common import log_as_json
 from micmesh.proxy.captions.readers import Readers
 from micmesh.proxy.pages import page_routes
-from micmesh.web.access import Access, RefusalError, offered_token
+from micmesh.web.access import Access, RefusalError, UnsureError, offered_token
 from micmesh.web.connections import Acceptor, Connection, Head, Seats, connection_of, file_limit
 from micmesh.web.server import admit_all, http_protocol, json_response
 
@@ -39,7 +39,7 @@ class Bulletin(Struct, array_like=True):
     code: str | None  # of the room's open meeting
     change: str | None  # for its readers
     snapshot: str | None  # for a new reader; None if it is the same as before
-    must_wait: bool = False  # the code may have been replaced in a time that a restored folder does not know of
+    must_wait: bool = False  # the proxy may have missed the code's replacement, or the meeting's end
     links: dict[str, bool] = {}  # the codes that follow the room's meetings, and whether each shows the open one
     knows_the_links: bool = True
     posters_code: str | None = None  # one of the links, whose readers have a feed of their own
@@ -97,7 +97,7 @@ class _Hall:
         room = await self._admit(code, request.match_info["room"])
         connection.take_seat(self._seats, connection.address)
         feeds = self._posters if code.decode() == self._rooms[room].posters_code else self._feeds
-        return await feeds[room].readers.serve(request, lambda: self._require(code, room, is_new=False))
+        return await feeds[room].readers.serve(request, lambda: self._require(code, room))
 
     async def _admit(self, code: bytes, *rooms: str) -> str:
         """A code may have been made since the last bulletin, so only a later one can refuse it."""
@@ -115,13 +115,13 @@ class _Hall:
             raise RefusalError(503, "this code cannot be checked just now; try again") from None
         return self._require(code, *rooms)
 
-    def _require(self, code: bytes, *rooms: str, is_new: bool = True) -> str:
-        """The one of these rooms that has that code, for its meeting or as a link."""
+    def _require(self, code: bytes, *rooms: str) -> str:
+        """Returns the one of these rooms that has that code, for its meeting or as a link."""
         for room, it in ((room, self._rooms[room]) for room in rooms if room in self._rooms):
             is_a_link = any(hmac.compare_digest(code, link.encode()) for link in it.links)
             if is_a_link or (it.code and hmac.compare_digest(code, it.code.encode())):
-                if is_new and (not it.knows_the_links if is_a_link else it.must_wait):
-                    raise RefusalError(503, "this code cannot be checked just now; try again, or ask for a new one")
+                if not it.knows_the_links if is_a_link else it.must_wait:
+                    raise UnsureError("this code cannot be checked just now; try again, or ask for a new one")
                 if is_a_link and not it.links[code.decode()]:
                     why = "private" if it.is_private else "not on the poster"
                     raise RefusalError(409, f"this meeting is {why}, so it needs its own code")

@@ -6,13 +6,14 @@ import secrets
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
-from itertools import islice
+from itertools import chain, islice
 from typing import Any
 
 import msgspec
 
 from micmesh.events import plan_id_of
 from micmesh.orders.spans import Moments
+from micmesh.orders.takes import label_of, take_of
 from micmesh.proxy.meetings.hidden import Hidden
 from micmesh.proxy.meetings.view import TEXT, MeetingView
 from micmesh.proxy.transcripts.lines import Line
@@ -167,13 +168,14 @@ class CaptionBoard:
             since = meeting.opened_at if meeting else math.inf
             return caption.start >= since - _EDGE_S and caption.end >= since + _EDGE_S
 
-        finished, self._finished = list(filter(belongs, self._finished)), []
+        finished, self._finished = _sorted_out(filter(belongs, self._finished), meeting)
+        self._unsent = {draft.stream: draft for draft in _sorted_out(self._unsent.values(), meeting)[0]}
         finished = [
             replace(it, text="") if self._redaction.hides(it) else it for it in finished
         ]  # which ends its draft
         self._unsent = {it.stream: it for it in self._unsent.values() if belongs(it) and not self._redaction.hides(it)}
-        message = self._header_changes(meeting, has_failed, is_confirmed, languages)
         is_reset |= self._take_the_recalled([it for it in self._recalled if belongs(it)], finished)
+        message = self._header_changes(meeting, self._names(meeting, finished), has_failed, is_confirmed, languages)
         is_reset, self._has_withdrawn = is_reset or self._has_withdrawn, False
         revised, self._revised = [it for it in self._revised if not self._redaction.hides(it[1])], []
         is_reset |= any(new.text and not old.text for old, new in revised)  # readers have dropped that line
@@ -240,10 +242,28 @@ class CaptionBoard:
         self._drafts = {it.stream: it for it in self._drafts.values() if is_same and not self._redaction.hides(it)}
         return not is_same or may_hide_older or len(self._lines) + len(self._drafts) < count
 
+    def _names(self, meeting: MeetingView | None, finished: Sequence[Line]) -> dict[str, str]:
+        """Returns those that readers may have, by stream.
+
+        If the meeting's beginning is hidden from them, as after it was private, so is whoever has no word since.
+        """
+        if meeting is None:
+            return {}
+        if not any(hidden.plan == -1 and hidden.start == 0 for hidden in self.hidden):
+            return meeting.names
+        lines = chain(self._lines, finished, self._drafts.values(), self._unsent.values())
+        shown = {stream for line in lines if line.text for stream in (line.stream, line.speaker)}
+        return {stream: name for stream, name in meeting.names.items() if stream in shown}
+
     def _header_changes(
-        self, meeting: MeetingView | None, has_failed: bool, is_confirmed: bool, languages: tuple[str, ...]
+        self,
+        meeting: MeetingView | None,
+        names: dict[str, str],
+        has_failed: bool,
+        is_confirmed: bool,
+        languages: tuple[str, ...],
     ) -> dict[str, Any]:
-        before, names = self._header, meeting.names if meeting else {}
+        before = self._header
         about = meeting and {"title": meeting.title, "state": meeting.state, "recogniser_failed": has_failed}
         if about and not is_confirmed:
             about["confirmed"] = False
@@ -291,6 +311,20 @@ class BoardWithPoster(CaptionBoard):
     def follow(self, edited: Sequence[Line], meeting: MeetingView) -> None:
         super().follow(edited, meeting)
         self.poster.follow((), meeting)  # `revise` has given it the lines
+
+
+def _sorted_out(lines: Iterable[Line], meeting: MeetingView | None) -> tuple[list[Line], list[Line]]:
+    """Returns the lines whose sound was recorded under one of the meeting's orders to listen, and the others.
+
+    A recogniser that reads another proxy may be ahead of this one: after an unmute, or in the next meeting.
+    """
+    labels = {"", *(listen.label for listen in meeting.facts.listens)} if meeting else set()
+    own, others = list[Line](), list[Line]()
+    for line in lines:
+        streams = line.stream, *(source.stream for source in line.sources)
+        is_own = all(label_of(take_of(stream)) in labels for stream in streams)
+        (own if is_own else others).append(line)
+    return own, others
 
 
 def _changes_of(meeting: MeetingView) -> list[str]:

@@ -79,10 +79,11 @@ class Captioner:
             self._unsent.pop(number, None)
             self._has_news.set()
 
-    async def keep_telling(self, socket: web.WebSocketResponse) -> None:
+    async def keep_telling(self, socket: web.WebSocketResponse, is_cleared: Callable[[], bool]) -> None:
+        """A new job has its meeting's words, and so waits until the captioner `is_cleared`."""
         while True:
             self._has_news.clear()
-            new, self._unsent = self._unsent, {}
+            new, self._unsent = (self._unsent, {}) if is_cleared() else ({}, self._unsent)
             await socket.send_bytes(msgspec.msgpack.encode(Jobs([*self._jobs], new)))
             with suppress(TimeoutError):
                 await vital.within(self._has_news.wait(), BEAT_S)
@@ -102,8 +103,7 @@ class Captioner:
 
 
 class Captioners:
-    def __init__(self, require_current: Callable[[Grant | None], None]) -> None:
-        self._require_current = require_current
+    def __init__(self) -> None:
         self._connected: list[Captioner] = []
 
     def routes(self) -> list[web.RouteDef]:
@@ -132,9 +132,9 @@ class Captioners:
         socket = await accept_websocket(request, longest_bytes=_LONGEST_MESSAGE_BYTES)
         self._connected.append(captioner := Captioner(request[ATTEMPT].connection.address, request[ATTEMPT].grant))
         try:
-            async with vital.alongside(captioner.keep_telling(socket)):
+            async with vital.alongside(captioner.keep_telling(socket, request[ATTEMPT].is_cleared)):
                 while (message := await socket.receive(SILENT_S)).type is WSMsgType.BINARY:
-                    self._require_current(captioner.grant)
+                    request[ATTEMPT].require_current()
                     captioner.receive(msgspec.msgpack.decode(message.data, type=Load | Output | Ended))
         except (OSError, RefusalError, *MALFORMED) as error:
             _log.warning("a captioner is lost", extra={"address": captioner.address, "problem": repr(error)})

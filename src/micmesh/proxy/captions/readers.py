@@ -8,9 +8,10 @@ from dataclasses import dataclass, field
 from aiohttp import WSMsgType, web
 
 from micmesh import vital
-from micmesh.web.access import LAPSED, RefusalError
+from micmesh.web.access import LAPSED, RefusalError, UnsureError
 from micmesh.web.server import accept_websocket, limit_buffers
 
+HEARTBEAT = b"{}"
 _BACKLOG_BYTES = 32_768  # below the point at which a write would wait
 _READERS_AT_ONCE = 8  # then the process's other work gets its turn
 _CLOSING_S = 30.0  # a reader whose connection ends before it has answered the close never learns the reason
@@ -20,7 +21,7 @@ _CLOSING_S = 30.0  # a reader whose connection ends before it has answered the c
 class _Reader:
     socket: web.WebSocketResponse
     transport: asyncio.Transport
-    require_current: Callable[[], object]
+    require_clearance: Callable[[], object]
     is_new: bool = True
     refusal: RefusalError | None = None
     must_leave: asyncio.Event = field(default_factory=asyncio.Event)
@@ -39,13 +40,16 @@ class Readers:
     def __len__(self) -> int:
         return len(self._readers)
 
-    async def serve(self, request: web.Request, require_current: Callable[[], object]) -> web.StreamResponse:
-        """Until the reader leaves, or `require_current` raises RefusalError."""
+    async def serve(self, request: web.Request, require_clearance: Callable[[], object]) -> web.StreamResponse:
+        """Until the reader leaves, or `require_clearance` raises RefusalError.
+
+        While that raises UnsureError, the reader is sent nothing. If it has missed anything, it then starts afresh.
+        """
         socket = await accept_websocket(request, closing_s=_CLOSING_S)
         if (transport := request.transport) is None or transport.is_closing():
             return socket
         limit_buffers(transport)
-        self._readers.add(reader := _Reader(socket, transport, require_current))
+        self._readers.add(reader := _Reader(socket, transport, require_clearance))
         try:
             async with vital.alongside(reader.read_to_end()):
                 await reader.must_leave.wait()
@@ -61,7 +65,10 @@ class Readers:
             if count % _READERS_AT_ONCE == 0:
                 await asyncio.sleep(0)
             try:
-                reader.require_current()
+                reader.require_clearance()
+            except UnsureError:
+                reader.is_new |= change not in (None, HEARTBEAT)
+                continue
             except RefusalError as refusal:
                 reader.refusal = refusal
                 reader.must_leave.set()

@@ -2,12 +2,15 @@
 
 import asyncio
 import io
+import os
+import secrets
 import shutil
+import threading
 from asyncio.subprocess import PIPE
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
-from tempfile import mkdtemp
 from typing import Any
 from urllib.parse import quote
 from zipfile import ZipFile, ZipInfo
@@ -20,6 +23,8 @@ from micmesh.archive.deliverable.wishes import USUAL_LUFS, file_name, loudness_f
 from micmesh.archive.meeting_file import MeetingFile
 from micmesh.common import InputError
 from micmesh.orders.shortfall import unheard_in
+from micmesh.proxy.access.admission import ATTEMPT
+from micmesh.proxy.files import to_its_end
 from micmesh.proxy.meetings.view import MeetingView
 from micmesh.proxy.meetings.watch import EditionWatch
 from micmesh.proxy.programs import MICMESH, job
@@ -43,38 +48,54 @@ class Exporter:
         self._source = ",".join(urls)
         self._secrets = {"MICMESH_ARCHIVE_TOKEN": token} if token else {}
         self._options = ["--transcript", *(["--recogniser", recogniser] if recogniser else [])]
+        self._changing_the_scratch = threading.Lock()
         self._turn = asyncio.Semaphore(_AT_ONCE)
 
     async def send(self, request: web.Request, meeting: MeetingView, watch: EditionWatch) -> web.StreamResponse:
         """Making and sending can take many minutes, so nothing more goes once the watch refuses it."""
+
+        async def require_allowed() -> None:
+            await request[ATTEMPT].await_clearance(_STUCK_S)
+            watch.require_allowed()
+
         wishes, title = _wishes(request), quote(file_name(meeting.title))
         disposition = f"attachment; filename=\"meeting-{meeting.id}.zip\"; filename*=UTF-8''{title}.zip"
         async with self._turn, watch.watching():
-            self._scratch.mkdir(mode=0o700, exist_ok=True)
-            scratch = Path(mkdtemp(dir=self._scratch))
+            scratch = self._scratch / secrets.token_hex(8)
             try:
+                await to_its_end(partial(self._create, scratch))
                 # Or an erased voice would stay on this disk.
                 async with vital.alongside(_keep_requiring(watch.require_allowed)):
                     packed = await self._make(meeting, wishes, scratch)
                 await watch.look()
-                watch.require_allowed()
+                await require_allowed()
                 response = web.StreamResponse(headers={"Content-Disposition": disposition})
-                response.content_type, response.content_length = "application/zip", packed.stat().st_size
+                response.content_type = "application/zip"
+                response.content_length = await asyncio.to_thread(os.path.getsize, packed)
                 response.force_close()
-                with packed.open("rb") as file:
+                with await asyncio.to_thread(io.FileIO, packed) as file:
                     await response.prepare(request)
                     try:
                         while chunk := await asyncio.to_thread(file.read, _CHUNK_BYTES):
-                            watch.require_allowed()
+                            await require_allowed()
                             await vital.within(response.write(chunk), _STUCK_S)
                     except (TimeoutError, RefusalError):
                         assert request.transport is not None
                         request.transport.abort()
             finally:
-                shutil.rmtree(scratch, ignore_errors=True)
-                with suppress(OSError):  # another export has its own folder in it
-                    self._scratch.rmdir()
+                await to_its_end(partial(self._remove, scratch))
         return response
+
+    def _create(self, scratch: Path) -> None:
+        with self._changing_the_scratch:
+            self._scratch.mkdir(mode=0o700, exist_ok=True)
+            scratch.mkdir(mode=0o700)
+
+    def _remove(self, scratch: Path) -> None:
+        with self._changing_the_scratch:
+            shutil.rmtree(scratch, ignore_errors=True)
+            with suppress(OSError):  # another export has its own folder in it
+                self._scratch.rmdir()
 
     async def _make(self, meeting: MeetingView, wishes: Sequence[str], scratch: Path) -> Path:
         folder, meeting_file = scratch / f"meeting-{meeting.id}", scratch / "meeting.json"
@@ -94,13 +115,13 @@ class Exporter:
             **vars(meeting.vocabulary),
         )
         try:
-            meeting_file.write_bytes(msgspec.json.encode(about))
+            await to_its_end(partial(meeting_file.write_bytes, msgspec.json.encode(about)))
         except OSError as error:
             raise RefusalError(409, f"cannot export {meeting.title!r}: {error}") from None
         words = ["archive", "export", self._source, meeting.room, "--meeting", str(meeting_file), "--out", str(folder)]
         async with job([*MICMESH, *words, *wishes, *self._options], self._secrets, _NICENESS, stderr=PIPE) as process:
             _, complaint = await process.communicate()
-        if not folder.exists():  # one that lacks saved sound is sent all the same, and says so
+        if not await asyncio.to_thread(folder.exists):  # one that lacks saved sound is sent all the same, and says so
             why = complaint.decode(errors="replace").strip().rpartition("\n")[2].removeprefix("micmesh: ")
             raise RefusalError(409, f"cannot export {meeting.title!r}: {why or 'its process has hung or was killed'}")
         try:

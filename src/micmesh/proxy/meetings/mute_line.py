@@ -1,6 +1,7 @@
 """A connection that an operator holds open, over which a room can be muted while a flood keeps new ones out."""
 
 import asyncio
+import time
 from contextlib import suppress
 from dataclasses import replace
 
@@ -32,6 +33,7 @@ class MuteLine:
                     message = await socket.receive(_HEARTBEAT_S)
                     if message.type is WSMsgType.TEXT:
                         word, _, key = message.data.partition(" ")
+                        request[ATTEMPT].arrived_s = time.monotonic()
                     if message.type is WSMsgType.PING:
                         await socket.pong(message.data)
                 try:

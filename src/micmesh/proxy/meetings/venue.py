@@ -95,6 +95,12 @@ class Meetings:
         """For tokens, which every room has. A room's codes and links need its own holders."""
         return not self.rooms or any(it.is_in_touch for it in self)
 
+    def is_in_touch_with(self, room: str) -> bool:
+        """For what a token reads of that room. An archive that answers for another room has this one's turn next."""
+        if room not in self.rooms or self.rooms[room].is_in_touch:
+            return True
+        return any(time.monotonic() < parts.liaison.read_at_s + WORD_LASTS_S for parts in self)
+
     async def await_first_reading(self) -> None:
         while time.monotonic() < self._started_at_s + _READ_WITHIN_S:
             if all(it.liaison.is_tried and it.custodian.is_tried for it in self):

@@ -14,12 +14,14 @@ let tokens = [];
 async function revoke({ sub: who, jti: id }) {
   const others = tokens.filter(({ via }) => via?.includes(id)).map(({ sub }) => sub);
   const { links } = await ask(escaped`tokens?via=${id}`);
-  const ending = links.map(({ room, kind, who }) => (who ? `${who}’s to a meeting in ${room}` : `the ${kind}’s in ${room}`));
+  const recoded = links.filter(({ kind }) => kind === "code").map(({ room }) => room);
+  const ending = links.filter(({ kind }) => kind !== "code").map(({ room, kind, who }) => (who ? `${who}’s to a meeting in ${room}` : `the ${kind}’s in ${room}`));
   const isOwn = me.tokens.includes(id);
   const sentences = [
     `Shut ${who} out?`,
     others.length && `Those whom they let in go too: ${others.join(", ")}.`,
     ending.length && `The links that they made end too: ${ending.join(", ")}.`,
+    recoded.length && `They have seen the captions’ code in ${recoded.join(", ")}, so it is replaced: show attendees the new one.`,
     isOwn && "You are signed in by this link, so you will be shut out yourself.",
     isOwn && "No page can undo that: a new link for the owner comes only from “micmesh token”, or from restarting “micmesh host”.",
   ];

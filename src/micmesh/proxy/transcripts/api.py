@@ -124,7 +124,7 @@ class TranscriptApi:
                 is_withheld = id in custodian.doubts or custodian.is_overdue(meeting) or meeting.facts.is_deleted
                 is_whole &= id not in custodian.doubts
                 if not is_withheld and (best := _best(lines, terms)):
-                    found.append(self._meeting_api.describe(meeting) | {"lines": [*map(_listed, best)]})
+                    found.append(self._meeting_api.shown_to(request, meeting, lines=[*map(_listed, best)]))
         more = before if len(listed) > _MEETINGS_FOUND else None
         return json_response({"meetings": found, "before": more, "whole": is_whole})
 

@@ -151,6 +151,6 @@ class Index:
             return await asyncio.to_thread(execute)
         except (sqlite3.Error, OSError) as error:
             if getattr(error, "sqlite_errorname", "") in ("SQLITE_CORRUPT", "SQLITE_NOTADB"):
-                self._file.unlink(missing_ok=True)
+                await asyncio.to_thread(self._file.unlink, missing_ok=True)
                 self._noticed_at.clear()
             raise InputError(f"cannot use {self._file} ({error})") from None
