@@ -25,8 +25,8 @@ def view_of(*fields, **more):
 
 
 def labelled_view(label):
-    """Of a meeting of today's kind, open since the time 0, whose streams have that label."""
-    return Room("aspen", Path("/nowhere/room.sqlite"), Seals(key_from(None))).open("Board", 1, None, label, 0.0)
+    """Of a meeting of today's kind, open since the time 1, whose streams have that label."""
+    return Room("aspen", Path("/nowhere/room.sqlite"), Seals(key_from(None))).open("Board", 1, None, label, 1.0)
 
 
 def _part(meeting):

@@ -38,20 +38,24 @@ class Cables:
     """The proxy's, to its gateway and to the archive."""
 
     def __init__(self, monkeypatch):
-        self.are_cut = False
+        self._cut = set()
         self._fail_while_cut(monkeypatch, Gateways, "_exchange", TimeoutError)
         self._fail_while_cut(monkeypatch, MemoryServers, "_ask", InputError)
 
     async def cut(self):
         """Returns when a revocation that another proxy had taken at once would be confirmed."""
-        self.are_cut = True
+        self._cut = {Gateways, MemoryServers}
         await asyncio.sleep(WORD_LASTS_S)
+
+    def mend_the_gateways(self):
+        """A confirmed revocation is at every holder. These tests give it only to the gateway."""
+        self._cut.remove(Gateways)
 
     def _fail_while_cut(self, monkeypatch, owner, name, failure):
         plain = getattr(owner, name)
 
         async def ask(*arguments):
-            if self.are_cut:
+            if owner in self._cut:
                 raise failure("the cable is cut")
             return await plain(*arguments)
 
@@ -103,7 +107,8 @@ def test_readers_get_no_word_while_their_proxy_is_cut_off_and_then_only_those_wh
                 await asyncio.sleep(3)
                 assert not [name for name, had in lines.items() if max(had)[0] > confirmed_at + 0.5]
 
-                cables.are_cut, healed_at = False, time.time()
+                cables.mend_the_gateways()
+                healed_at = time.time()
                 await until(lambda: all(max(lines[name])[0] > healed_at + 1 for name in ("code", "screen", "kept")))
                 await until(lambda: sockets["revoked"].closed)
             assert sockets["revoked"].close_code == LAPSED and max(lines.pop("revoked"))[0] <= confirmed_at + 0.5
@@ -145,7 +150,7 @@ def test_a_download_waits_while_its_proxy_is_cut_off_and_goes_on_only_if_it_stil
             assert got < size / 2 and not downloading.done()  # the buffers have some
             if is_revoked:
                 revoke_at_another_proxy(room, guest["id"])
-            cables.are_cut = False
+            cables.mend_the_gateways()
             await downloading
             assert got < size / 2 if is_revoked else got == size
 
