@@ -26,6 +26,9 @@ def ends_with(room: Room, revoked: Container[str]) -> bool:
 
 
 def replace_if_ended(room: Room, revoked: Container[str]) -> None:
-    """The new code follows from the old, so every proxy that learns of the revocation makes the same."""
+    """The new code follows from the old, so every proxy that learns of the revocation makes the same.
+
+    It yields to any later code, so a proxy that learns of it late brings back none that has been replaced since.
+    """
     if (meeting := room.current) and ends_with(room, revoked):
-        room.replace_code(meeting.id, f"after {meeting.code}")
+        room.replace_code(meeting.id, f"after {meeting.code}", overrules=False)

@@ -35,11 +35,11 @@ class ErasingApi:
     async def _erase_talker(self, request: web.Request) -> web.StreamResponse:
         meeting, is_done = await self._meeting_api.bind(request, Need.ARCHIVE)
         if is_done:
-            return await self._erase(meeting)
+            return await self._erase(request, meeting)
         room, erasure = self._meetings.of(meeting.room).room, erasure_asked(meeting, request)
         room.note_request(meeting.id, request_key(request))
         room.erase(meeting, erasure)
-        return await self._erase(meeting)
+        return await self._erase(request, meeting)
 
     async def _delete(self, request: web.Request) -> web.StreamResponse:
         meeting, is_done = await self._meeting_api.bind(request, Need.ARCHIVE)
@@ -48,13 +48,13 @@ class ErasingApi:
                 raise RefusalError(409, f"the meeting {meeting.title!r} is open; close it first")
             (room := self._meetings.of(meeting.room).room).note_request(meeting.id, request_key(request))
             room.delete(meeting)
-        return await self._erase(meeting)
+        return await self._erase(request, meeting)
 
     async def _decide(self, request: web.Request) -> web.StreamResponse:
         verdict = await read_json(request, _Verdict)
         meeting, is_done = await self._meeting_api.bind(request, Need.ARCHIVE, verdict)
         if is_done:
-            return await self._erase(meeting, is_a_verdict=True)
+            return await self._erase(request, meeting, is_a_verdict=True)
         parts, key = self._meetings.of(meeting.room), request_key(request, verdict)
         room, _, custodian = parts
         doubts = await settling.doubts_now(parts, meeting.id)
@@ -66,7 +66,7 @@ class ErasingApi:
         if verdict.erase and named:
             await settling.announce_erasing(parts, named)
             if room.has_done(key):  # by a repeat of this request, meanwhile
-                return await self._erase(meeting, is_a_verdict=True)
+                return await self._erase(request, meeting, is_a_verdict=True)
         settling.require_undecided(room, named)
         room.note_request(meeting.id, key)
         for doubt in named:
@@ -75,12 +75,12 @@ class ErasingApi:
             room.delete(meeting, "expired")
         elif not doubts:
             custodian.keep_despite_the_dates(meeting)
-        answer = await self._erase(meeting, is_a_verdict=True)
+        answer = await self._erase(request, meeting, is_a_verdict=True)
         if not verdict.erase and named:
             await settling.require_kept(parts, named)
         return answer
 
-    async def _erase(self, meeting: MeetingView, *, is_a_verdict: bool = False) -> web.Response:
+    async def _erase(self, request: web.Request, meeting: MeetingView, *, is_a_verdict: bool = False) -> web.Response:
         room, liaison, custodian = self._meetings.of(meeting.room)
         await custodian.save()
         is_told = await liaison.tell()  # at once, since the archive may make the rest wait
@@ -101,7 +101,8 @@ class ErasingApi:
             why = "the gateway does not answer, and may have sound that the archive lacks"
             raise UnfinishedError(f"what the archive has is erased, and the rest will be: {why}")
         more = {"erased": room.fresh(meeting).erased, "unswept_servers": custodian.unswept_servers}
-        return json_response(self._meeting_api.describe(meeting) | more, 202 if custodian.is_erasing(meeting) else 200)
+        shown = self._meeting_api.shown_to(request, meeting, **more)
+        return json_response(shown, 202 if custodian.is_erasing(meeting) else 200)
 
 
 def erasure_asked(meeting: MeetingView, request: web.Request) -> Erasure:
