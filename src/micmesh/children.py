@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import ctypes
 import os
+import signal
 import struct
 import sysconfig
 from asyncio.subprocess import DEVNULL, PIPE, Process
@@ -32,9 +33,12 @@ def give_way(pid: int, niceness: int, slice_ns: int = LONG_SLICE_NS) -> None:
 
 @contextlib.asynccontextmanager
 async def child(
-    command: Sequence[str], secrets: Mapping[str, str], niceness: int, **options: Any
+    command: Sequence[str], secrets: Mapping[str, str], niceness: int, grace_s: float = 0.0, **options: Any
 ) -> AsyncIterator[Process]:
-    """Runs it with no secret but those given. It is killed on leaving, or if its parent is. Raises OSError."""
+    """Runs it with no secret but those given. It is killed on leaving, or if its parent is. Raises OSError.
+
+    With a `grace_s` it first gets SIGTERM on leaving, and so long to end by itself.
+    """
     environment = {name: value for name, value in os.environ.items() if not name.endswith("_TOKEN")} | dict(secrets)
     environment[PARENT_PID] = str(os.getpid())
     options = {"stdin": DEVNULL, "stdout": PIPE, **options}
@@ -44,9 +48,27 @@ async def child(
             give_way(process.pid, niceness)
         yield process
     finally:
-        with contextlib.suppress(ProcessLookupError):
-            process.kill()
+        if grace_s and process.returncode is None:
+            await _terminate(process, grace_s)
+        kill(process)
         await process.wait()
+
+
+def kill(process: Process) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        process.kill()
+
+
+async def _terminate(process: Process, grace_s: float) -> None:
+    """Its caller is being cancelled already, and a second cancellation does not cut the grace short."""
+    timer = asyncio.get_running_loop().call_later(grace_s, kill, process)
+    with contextlib.suppress(ProcessLookupError):
+        process.terminate()
+        process.send_signal(signal.SIGCONT)
+    while process.returncode is None:
+        with contextlib.suppress(asyncio.CancelledError):
+            await process.wait()
+    timer.cancel()
 
 
 def open_log(log: Path) -> BinaryIO:

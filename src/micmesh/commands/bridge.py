@@ -16,9 +16,11 @@ import uvloop
 from threadpoolctl import threadpool_limits
 from yarl import URL
 
+from micmesh import vital
 from micmesh.client import Client
 from micmesh.commands.connecting import add_tls_arguments
 from micmesh.commands.host_phones import add_insecure_phones, add_phone_delay, phone_delay_ms
+from micmesh.commands.host_stop import stop_signals
 from micmesh.commands.stations import add_heads_argument, add_trust_argument, room_name
 from micmesh.common import InputError, log_as_json
 from micmesh.devices.multicast import own_address
@@ -66,6 +68,13 @@ def run(arguments: argparse.Namespace) -> int:
     room = Room(room_name(arguments), Client(arguments.gateway, secret), arguments.disk, options)
     log_as_json()
     sys.setswitchinterval(0.001)  # packets must not wait for the thread that compares the devices
+
+    async def until_stopped() -> None:
+        """Its nodes then write what is not yet saved."""
+        signals = stop_signals()
+        operator = Access(port=arguments.operator_port, token=secret)
+        await vital.first_of(serve_bridge(room, devices, operator, site), signals.get())
+
     with threadpool_limits(1):
-        uvloop.run(serve_bridge(room, devices, Access(port=arguments.operator_port, token=secret), site))
+        uvloop.run(until_stopped())
     return 0

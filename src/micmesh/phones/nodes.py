@@ -28,6 +28,7 @@ from micmesh.devices.gate_news import GateWatch
 from micmesh.devices.hardware import NODE_NICENESS
 from micmesh.devices.keys import RosterFile, read_identity
 from micmesh.devices.network import ALL_HERE
+from micmesh.devices.unwritten import NODE_TRIES_FOR_S, UNWRITTEN
 from micmesh.orders.spans import Moment
 from micmesh.protocol.bridging import BridgeNotice
 from micmesh.protocol.security.identity import fingerprint
@@ -37,6 +38,7 @@ from micmesh.web.status import ListeningReport
 
 _RETRY_S = 1.0
 _TELL_EVERY_S = 0.25
+_GRACE_S = NODE_TRIES_FOR_S + 15  # longer than the host's, which must know if a node had to be killed
 _SETTLED_S = 10.0  # by when a gateway knows that the archive lacks a moment
 _log = logging.getLogger(__name__)
 
@@ -117,13 +119,13 @@ class DeviceNode:
 
     async def _live(self) -> None:
         command = [*MICMESH, "node", self.name, "--bridged", "--disk", str(self.folder), *self._room.node_options]
-        inherited = [int(os.environ[ALL_HERE])] if ALL_HERE in os.environ else []
+        inherited = [int(os.environ[name]) for name in (ALL_HERE, UNWRITTEN) if name in os.environ]
         sound, pipe, news, telling = ends = *os.pipe(), *os.pipe()
         try:
             os.set_blocking(pipe, False)
             with open_log(self._room.disk / "logs" / f"{self.folder.name}.log") as log:
                 files = {"stdin": sound, "stdout": telling, "stderr": log, "pass_fds": inherited}
-                async with child(command, {}, NODE_NICENESS, **files) as process:
+                async with child(command, {}, NODE_NICENESS, _GRACE_S, **files) as process:
                     self.pipe, self._gate = pipe, GateWatch(news)
                     while process.returncode is None:
                         self.listening(now_s := host_s())  # or that pipe would fill
