@@ -61,3 +61,36 @@ def test_it_waits_through_a_mute_of_any_length(monkeypatch: pytest.MonkeyPatch) 
         return len([it async for it in listen._frames(client, "aspen", "7-a", "board", gated=False, clear=False)])
 
     assert asyncio.run(story()) == 20
+
+
+def with_a_late_link(word: range, linked_at: int, own_word: range = range(0)) -> tuple[list[Frame], OneTalker]:
+    """The talker speaks in slots 0 to 30 and 100 to 130. A word in another stream is linked to them later."""
+    spoken = {*range(30), *range(100, 130), *own_word}
+    own = [it if it.seq in spoken else replace(it, audio=b"", active=0.0) for it in said("7-a", range(1200))]
+    neighbour = said("9-a", range(1200))
+    slots: list[list[Event]] = [[*pair] for pair in zip(own, neighbour, strict=True)]
+    slots[word.stop] += [*said("8-a", word, word.start), End("aspen", "8-a", len(word) - 1)]
+    slots[linked_at].append(SameTalker("aspen", "8-a", "7-a"))
+    talker = OneTalker("7-a")
+    return [frame for slot in slots for event in slot for frame in talker.push(event)] + talker.flush(), talker
+
+
+def test_a_word_that_is_linked_before_the_talker_goes_on_is_given() -> None:
+    frames, talker = with_a_late_link(range(50, 58), linked_at=70)
+    assert sum(it.stream == "8-a" for it in frames) == 8
+    assert sum(it.stream == "7-a" and bool(it.audio) for it in frames) == 60
+    assert not talker.missed_s
+
+
+@pytest.mark.parametrize("linked_at", [140, 1150])
+def test_a_word_that_is_linked_after_later_words_were_given_counts_as_missed(linked_at: int) -> None:
+    frames, talker = with_a_late_link(range(50, 58), linked_at)
+    assert {it.stream for it in frames} == {"7-a"}
+    assert talker.missed_s == pytest.approx(8 * 0.064, abs=1e-3)
+
+
+@pytest.mark.parametrize("linked_at", [70, 140, 1150])
+def test_a_word_that_two_linked_streams_have_is_given_once_and_is_not_missed(linked_at: int) -> None:
+    frames, talker = with_a_late_link(range(50, 58), linked_at, own_word=range(51, 58))
+    assert {it.stream for it in frames} == {"7-a"}
+    assert not talker.missed_s

@@ -2,18 +2,22 @@
 
 import logging
 import math
+from bisect import bisect_right
 from collections import defaultdict, deque
 from collections.abc import Iterator
+from operator import itemgetter
 
 from micmesh.events import RATE_HZ, End, Event, Frame, Gap, Groups, SameTalker, Talkers, plan_id_of
+from micmesh.gate import HANGOVER, LEAST_ACTIVE, LOOK_AHEAD
+from micmesh.orders.spans import Moment, Moments
 from micmesh.stitching import Stitcher, is_same_plan, middle_of, published_id
 
 _LEAST_WAIT_S = 2.0  # for missing frames, while later ones have come
 _MOST_WAIT_S = 75.0  # a gateway gives up on them after a minute
 _WAIT_FOR_EACH_MISSING_S = 30.0  # so that a frame or two never silence a talker for long
 _LINKED_WITHIN_S = 60.0  # others' frames are kept for so long, since a link by voice comes after a stream's first
-_VOICED = 0.4  # the least `active` of a frame that may have its talker's voice
 _MOVED_FRAMES = 16  # of voice in a linked stream, while the present one has had none
+_LEAST_MISSED_S = 0.03  # half a frame; two streams may date one moment a little apart
 _KEPT_PAUSE_S = 1.0  # of each pause, while time is being made up
 
 _log = logging.getLogger(__name__)
@@ -28,6 +32,9 @@ class OneTalker:
         self._stream = stream  # the stitched stream that is being given
         self._given_until = -math.inf
         self._voiced_until = -math.inf
+        self._given_from = math.inf
+        self._given_voice: list[Moment] = []  # with as much on either side as the gate lets through
+        self._forgotten_voice = defaultdict[str, list[Moment]](list)  # of others' frames that are gone, by plan id
         self._behind_s = 0.0  # silence that was given for moments whose words came later, in another stream
         self._newest_at = self._stuck_since = -math.inf  # the latest `emitted_at`; and that when one was last given
         self._waiting = defaultdict[str, list[Frame]](list)  # by stitched stream
@@ -64,6 +71,8 @@ class OneTalker:
             others, self._others = self._others, deque()
             for frame in others:
                 self._sort(frame)
+            for plan in [*filter(self._is_theirs, self._forgotten_voice)]:
+                self._miss(plan, self._unwritten_s(self._forgotten_voice.pop(plan)))
         elif isinstance(published, End) and is_same_plan(published.stream, self._stream):
             self._is_in_doubt = published.seq < 0
         elif isinstance(published, Gap) and self._is_theirs(published.stream):
@@ -98,17 +107,29 @@ class OneTalker:
         else:
             self._others.append(frame)
             while self._others[0].emitted_at < frame.emitted_at - _LINKED_WITHIN_S:
-                self._others.popleft()
+                if _is_voiced(oldest := self._others.popleft()):
+                    _extend(self._forgotten_voice[_plan(oldest.stream)], _span_of(oldest))
 
     def _note_if_missed(self, frame: Frame) -> None:
         """Of a frame whose time has passed. The stitcher drops repeats only within one plan id."""
         at = middle_of(frame)
-        if is_same_plan(frame.stream, self._stream) or any(
-            -math.inf < start < at < stop for start, stop in self._skipped
-        ):
-            if not self.missed_s:
-                _log.warning("sound came too late for its place, and is left out", extra={"stream": frame.stream})
-            self.missed_s += frame.samples / RATE_HZ
+        was_skipped = any(-math.inf < start < at < stop for start, stop in self._skipped)
+        if was_skipped or is_same_plan(frame.stream, self._stream):
+            self._miss(frame.stream, frame.samples / RATE_HZ)
+        elif _is_voiced(frame):
+            self._miss(frame.stream, self._unwritten_s([_span_of(frame)]))
+
+    def _unwritten_s(self, voice: list[Moment]) -> float:
+        """Returns how much of that voice, since the first frame was given, no stream has given."""
+        since = max(voice[0][0], self._given_from)
+        given = self._given_voice[bisect_right(self._given_voice, since, key=itemgetter(1)) :]
+        unwritten = (Moments(voice) & [(since, math.inf)]) - given
+        return sum(stop - start for start, stop in unwritten if stop - start > _LEAST_MISSED_S)
+
+    def _miss(self, stream: str, seconds: float) -> None:
+        if seconds and not self.missed_s:
+            _log.warning("sound came too late for its place, and is left out", extra={"stream": stream})
+        self.missed_s += seconds
 
     def _give(self) -> list[Frame]:
         """The waiting frames of the present stream. Other streams' frames are dropped if their time has passed.
@@ -117,6 +138,7 @@ class OneTalker:
         """
         frames = self._waiting.pop(self._stream, [])
         if frames:
+            self._given_from = min(self._given_from, frames[0].captured_at)
             self._given_until = frames[-1].captured_at + frames[-1].samples / RATE_HZ
             self._stuck_since = self._newest_at
         frames = [*self._making_up_time(frames)]
@@ -133,6 +155,8 @@ class OneTalker:
             length_s = frame.samples / RATE_HZ
             if _is_voiced(frame):
                 self._voiced_until = frame.captured_at + length_s
+                opens_at, shuts_at = frame.captured_at - LOOK_AHEAD * length_s, self._voiced_until + HANGOVER * length_s
+                _extend(self._given_voice, (opens_at, shuts_at))
             if self._behind_s > length_s / 2 and frame.captured_at > self._voiced_until + _KEPT_PAUSE_S:
                 self._behind_s -= length_s
             else:
@@ -157,7 +181,17 @@ class OneTalker:
 
 
 def _is_voiced(frame: Frame) -> bool:
-    return bool(frame.audio) and frame.active >= _VOICED
+    return bool(frame.audio) and frame.active >= LEAST_ACTIVE
+
+
+def _span_of(frame: Frame) -> Moment:
+    return frame.captured_at, frame.captured_at + frame.samples / RATE_HZ
+
+
+def _extend(spans: list[Moment], span: Moment) -> None:
+    """Adds a span to some that are in order and apart. It is seldom before the last."""
+    first = bisect_right(spans, span[0] - _LEAST_MISSED_S, key=itemgetter(1))
+    spans[first:] = Moments([*spans[first:], span], joined_within_s=_LEAST_MISSED_S)
 
 
 def _plan(stream: str) -> str:
