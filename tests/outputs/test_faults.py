@@ -5,16 +5,19 @@ import contextlib
 import signal
 import time
 from collections.abc import AsyncIterator
+from itertools import count
 
 import aiohttp
+import numpy as np
 import psutil
 import pytest
 
 from micmesh import vital
 from micmesh.client import Client, live
+from micmesh.commands.rtp import DEFAULT_SOURCES
 from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.events import Frame
-from micmesh.outputs.desk import Desk
+from micmesh.outputs.desk import Desk, require_source
 from micmesh.proxy import output_api
 from tests.cable import Cable, cable
 from tests.gateway.scripted_room import ScriptedRoom, free_access, venue
@@ -85,6 +88,38 @@ def test_late_speech_is_played_only_to_outputs_that_are_older_than_it(monkeypatc
     has_begun = asyncio.Event()
     monkeypatch.setattr(Client, "events", events)
     assert asyncio.run(story()) == [True, False]
+
+
+@pytest.mark.parametrize(
+    ("routing", "row"),
+    [(["talker-10001"], 7), (["talker-9", "channel-9"], 7), (["talker-8", "channel-8"], 7), (["channel-2"], 1)],
+)
+def test_the_default_sources_of_rtp_have_all_that_the_mix_has_once(routing, row, monkeypatch) -> None:
+    async def events(*_: object, **__: object) -> AsyncIterator[Frame]:
+        await is_routed.wait()
+        for seq in count():
+            yield frame("1", seq, seq)
+            await asyncio.sleep(SLOT_S)
+
+    async def request(*_: object, **__: object) -> dict:
+        is_routed.set()
+        return {"streams": {"1": routing}}
+
+    async def story() -> None:
+        desk = Desk(Client("http://127.0.0.1:1"), "aspen")
+        with desk.tap(["mix"]) as mix, desk.tap(DEFAULT_SOURCES) as feed, desk.tap(routing[:1]) as named:
+            async with vital.alongside(desk.run()), asyncio.timeout(_PATIENCE_S):
+                mixed = np.zeros(1)
+                while not mixed.any():
+                    mixed, fed, alone = [await blocks.get() for blocks in (mix, feed, named)]
+        assert np.flatnonzero(fed.any(axis=1)).tolist() == [row]
+        assert np.array_equal(fed[row], mixed[0]) and np.array_equal(alone, mixed)
+
+    is_routed = asyncio.Event()
+    monkeypatch.setattr(Client, "events", events)
+    monkeypatch.setattr(Client, "request", request)
+    require_source(routing[0])
+    asyncio.run(story())
 
 
 def test_a_desk_that_is_refused_does_not_end_the_one_beside_it() -> None:

@@ -1,7 +1,8 @@
 """Sends a room to a mixing desk as RTP: 24-bit PCM at 48 kHz, with up to eight sources as its channels.
 
-A SOURCE is mix, talker-N, or channel-1 to channel-16; the default is the first eight channels. With -ungated after its
-name, it is not muted between turns. With -clear (mix-clear), it has no guard and no late echoes.
+A SOURCE is mix, talker-N, channel-1 to channel-16, or others, which has all sound that the other sources lack. The
+default is the first seven channels and others. With -ungated after its name, a source is not muted between turns.
+With -clear (mix-clear), it has no guard and no late echoes.
 On a machine with several networks, a multicast group needs --interface, or a route of its own.
 The receiver opens the SDP file. This is not yet AES67, which needs PTP. docs/manual/outputs.md is the guide.
 
@@ -23,14 +24,16 @@ from micmesh.client import Client
 from micmesh.commands.connecting import add_client_arguments, client_from
 from micmesh.common import InputError
 from micmesh.devices.outbound import connected_sender
-from micmesh.outputs.desk import Desk, is_clear, require_source
+from micmesh.outputs.desk import OTHERS, Desk, is_clear, require_source
 from micmesh.outputs.rtp import MOST_CHANNELS, MULTICAST_TTL, Packetiser, describe
+
+DEFAULT_SOURCES = (*(f"channel-{number}" for number in range(1, MOST_CHANNELS)), OTHERS)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("room", metavar="ROOM")
-    add("sources", nargs="*", metavar="SOURCE", default=[f"channel-{n + 1}" for n in range(MOST_CHANNELS)])
+    add("sources", nargs="*", metavar="SOURCE", default=DEFAULT_SOURCES)
     add("--to", required=True, metavar="HOST:PORT", help="an IPv4 host or multicast group, and an even port")
     add("--interface", metavar="NAME", help="of the desk's network, or this machine's address on it")
     add("--sdp", type=Path, required=True, metavar="FILE", help="a new file, or the one from an earlier start")
