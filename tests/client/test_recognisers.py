@@ -9,6 +9,7 @@ import subprocess
 import sys
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import groupby
 from pathlib import Path
 
 import httpx
@@ -16,8 +17,8 @@ import numpy as np
 import pytest
 import soundfile
 
-from micmesh.client.asr import built_in, load_recogniser, models, server
-from micmesh.client.asr.engine import Request, before_a_loop, evenly_timed, split_words
+from micmesh.client.asr import Passes, built_in, load_recogniser, models, server, whisper
+from micmesh.client.asr.engine import Reading, Request, before_a_loop, evenly_timed, split_words
 from micmesh.client.asr.models import fetch
 from micmesh.client.asr.spelling import respelt
 from micmesh.common import RATE_HZ, InputError
@@ -82,6 +83,14 @@ def test_whisper_from_a_folder_or_the_hub_reads_and_times_real_speech(tmp_path, 
     ends = [it.end for it in heard.reading.words]
     assert ends == sorted(ends) and heard.reading.words[0].start > 2 and 5 < ends[-1] <= 7
 
+    for name, limit in ("_MOST_TOKENS_A_SECOND", {"en": 1}), ("_MOST_TOKENS", 16):  # as a script with long tokens meets
+        with monkeypatch.context() as patch:
+            patch.setattr(whisper, name, limit)
+            words = load_recogniser(str(published)).hear(Request(voice(10))).reading.words
+        text = "".join(word.text for word in words).lower()
+        assert all(word in text for word in ("best", "worst", "foolishness", "belief")), text
+        assert [word.end for word in words] == sorted(word.end for word in words) and words[-1].end > 8
+
     monkeypatch.setattr(models, "fetch", lambda _, folder: published.rename(folder))  # which works only once
     monkeypatch.setattr(built_in, "FINAL_MODEL", TINY)
     monkeypatch.setattr(built_in, "DRAFT_MODEL", TINY)
@@ -109,6 +118,19 @@ def test_a_named_folder_with_no_good_model_is_an_error(tmp_path, files):
         (tmp_path / name).write_text("{}")
     with pytest.raises(InputError, match="cannot load the Whisper model"):
         load_recogniser(str(tmp_path))
+
+
+def test_a_reading_that_is_cut_is_made_again_in_parts_that_meet_in_pauses():
+    def engine(request):
+        """Each steady level is a word, and it gives up after three."""
+        levels = [level for level, _ in groupby(request.samples.tolist()) if level]
+        words = evenly_timed([f" {level:.0f}" for level in levels[:3]], 0, request.seconds)
+        return Reading(words, "pa", is_cut=len(levels) > 3)
+
+    samples = np.repeat([(number, number, 0) for number in range(1, 13)], RATE_HZ // 4).astype(np.float32)
+    heard = Passes(engine, engine).hear(Request(samples, ("pa",)))
+    assert text_of(heard) == "1 2 3 4 5 6 7 8 9 10 11 12" and not heard.is_provisional
+    assert heard.reading.words[-1].end == pytest.approx(9)
 
 
 def test_a_mistyped_folder_is_not_sought_on_the_hub():

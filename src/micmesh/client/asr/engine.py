@@ -14,6 +14,8 @@ from micmesh.client.lines import Word
 from micmesh.common import RATE_HZ, Samples
 
 _LEVEL_RMS = 0.06
+_LEAST_HALVED_S = 2.0
+_DIP = RATE_HZ // 8  # samples, of the quiet at which a phrase is halved
 _SHORT_RUN = 4  # tokens. People repeat fewer, up to three times
 # A run between spaces; but Chinese and Japanese, which have none, go by the character, with any punctuation after it.
 _UNSPACED = "\u3040-\u30ff\u3400-\u9fff"
@@ -37,6 +39,7 @@ class Reading(NamedTuple):
     words: tuple[Word, ...] = ()  # timed from the phrase's start
     language: str = ""
     tokens: tuple[int, ...] = ()
+    is_cut: bool = False  # the decoder did not end by itself, so the words may stop short of the sound
 
 
 class NoAnswerError(Exception):
@@ -45,6 +48,25 @@ class NoAnswerError(Exception):
 
 Engine: TypeAlias = Callable[[Request], Reading]  # called from several threads at once
 Judge: TypeAlias = Callable[[str], float]  # the log of a text's chance, given the sound of one phrase
+
+
+def read_to_the_end(engine: Engine, request: Request) -> Reading:
+    """Returns the engine's reading. If that is cut, it reads the phrase in halves, which meet where it is quietest.
+
+    Going on from the last word would not do, since the times of a cut reading are spread over the whole phrase.
+    """
+    reading = engine(request)
+    if not reading.is_cut or request.seconds < _LEAST_HALVED_S:
+        return reading
+    third = len(request.samples) // 3
+    energies = np.cumsum(np.square(request.samples[third : 2 * third], dtype=float))
+    seam = third + int(np.argmin(energies[_DIP:] - energies[:-_DIP])) + _DIP // 2
+    request = request._replace(languages=(reading.language,))
+    first = read_to_the_end(engine, request._replace(samples=request.samples[:seam]))
+    second = read_to_the_end(engine, request._replace(samples=request.samples[seam:]))
+    seam_s = seam / RATE_HZ
+    later = (Word(seam_s + word.start, seam_s + word.end, word.text) for word in second.words)
+    return Reading((*first.words, *later), reading.language)
 
 
 def split_words(text: str) -> list[str]:

@@ -19,6 +19,7 @@ from micmesh.common import RATE_HZ, InputError, Samples
 _START, _END = 1, 2
 _HEADS, _HEAD_WIDTH = 8, 36
 _MOST_TOKENS_A_SECOND = 6.5  # the authors' limit, which ends a decoder that has fallen into a loop
+_QUICKEST_TOKENS_A_SECOND = 13.0  # for a final reading that has met that limit
 _SHORTEST = RATE_HZ // 2
 _SHORTEST_LOOP = 12  # triples of tokens
 _LEAST_SCORE_OF_REPEATS = -0.35  # spoken ones score above -0.25, and those of babble below -0.5
@@ -63,14 +64,17 @@ class Recogniser:
 
     def transcribe(self, samples: Samples) -> str:
         """The words of one phrase, of up to about 20 s and at any level."""
-        return self._text(self._tokens(samples, self._beams))
+        return self._text(self._tokens(samples, self._beams)[0])
 
     def read(self, request: Request) -> Reading:
         """As an engine of captions. It would make English nonsense of a meeting that has no English."""
         if "en" not in request.languages:
             return Reading()
-        tokens = self._tokens(request.samples, 1 if request.is_draft else self._beams, request.prefix)
-        return Reading(evenly_timed(split_words(self._text(tokens)), 0, request.seconds), "en", tuple(tokens))
+        beams = 1 if request.is_draft else self._beams
+        tokens, is_cut = self._tokens(request.samples, beams, request.prefix)
+        if is_cut and not request.is_draft:
+            tokens, is_cut = self._tokens(request.samples, beams, request.prefix, _QUICKEST_TOKENS_A_SECOND)
+        return Reading(evenly_timed(split_words(self._text(tokens)), 0, request.seconds), "en", tuple(tokens), is_cut)
 
     def is_common(self, word: str) -> bool:
         return f"\u2581{word}".encode() in self._ids
@@ -105,17 +109,20 @@ class Recogniser:
         caches = dict.fromkeys(self._cache_names, np.zeros((1, _HEADS, 0, _HEAD_WIDTH), np.float32))
         return {"encoder_hidden_states": encoded, "encoder_attention_mask": mask, **caches}
 
-    def _tokens(self, samples: Samples, beams: int, prefix: tuple[int, ...] = ()) -> list[int]:
+    def _tokens(
+        self, samples: Samples, beams: int, prefix: tuple[int, ...] = (), pace: float = _MOST_TOKENS_A_SECOND
+    ) -> tuple[list[int], bool]:
+        """Returns the tokens, and whether they were cut at `pace` tokens a second."""
         if not samples.any():
-            return []
-        most_steps = max(2, math.ceil(_MOST_TOKENS_A_SECOND * max(len(samples), _SHORTEST) / RATE_HZ) + 2 - len(prefix))
+            return [], False
+        most_steps = max(2, math.ceil(pace * max(len(samples), _SHORTEST) / RATE_HZ) + 2 - len(prefix))
         score, tokens, _ = self._search(self._first_state(samples), most_steps, beams, prefix)
         least_score = _LEAST_SCORE_OF_REPEATS if self._drops_loops and _is_a_loop(tokens) else self._least_score
         if score / (len(tokens) - 1) < least_score:
-            return []
+            return [], False
         may_loop = self._drops_loops and tokens[-1] != _END  # repeats that end by themselves were spoken
         tokens = [token for token in tokens if token > _END]
-        return tokens[: before_a_loop(tokens)] if may_loop else tokens
+        return (tokens[: before_a_loop(tokens)] if may_loop else tokens), may_loop
 
     def _text(self, tokens: list[int]) -> str:
         text = b"".join(self._pieces[token] for token in tokens).decode(errors="ignore")

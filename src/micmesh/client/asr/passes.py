@@ -6,7 +6,16 @@ from dataclasses import dataclass
 from functools import cache, partial
 from typing import NamedTuple, Self, TypeAlias
 
-from micmesh.client.asr.engine import Engine, Judge, NoAnswerError, Reading, Request, evenly_timed, split_words
+from micmesh.client.asr.engine import (
+    Engine,
+    Judge,
+    NoAnswerError,
+    Reading,
+    Request,
+    evenly_timed,
+    read_to_the_end,
+    split_words,
+)
 from micmesh.client.asr.spelling import respelt
 from micmesh.client.languages import Language, language_of
 from micmesh.client.lines import Word
@@ -62,7 +71,7 @@ class Passes:
         if not len(request.samples) or not (request.prefix or self.has_speech(request.samples)):
             return Heard()
         try:
-            reading = (self.draft if request.is_draft else self.final)(request)
+            reading = self.draft(request) if request.is_draft else read_to_the_end(self.final, request)
         except NoAnswerError:
             reading = self.draft(request := request._replace(is_draft=True))
         reading = self._in_its_script(reading, request)

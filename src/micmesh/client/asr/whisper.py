@@ -58,6 +58,9 @@ class Whisper:
         encoded = self.encode(request)
         tokenizer = self._tokenizer(language := self.language_of(encoded, request))
         decoded = self._decode(encoded, tokenizer, request)
+        is_quick_speech = not decoded.has_ended and decoded.unrepeated == decoded.tokens  # and no loop
+        if is_quick_speech and not request.is_draft:
+            decoded = self._decode(encoded, tokenizer, request, limits_the_pace=False)
         for silence_s in () if request.is_draft else _SILENCES_S[1:]:
             if decoded.unrepeated == decoded.tokens:
                 break
@@ -68,7 +71,7 @@ class Whisper:
         words = split_words(tokenizer.decode(tokens).replace("\ufffd", "").rstrip(_OPENING_MARKS))
         if request.is_draft:
             return Reading(evenly_timed(words, 0, request.seconds), language, tuple(tokens))
-        return Reading(self.timed(encoded, words, language, request.seconds), language)
+        return Reading(self.timed(encoded, words, language, request.seconds), language, is_cut=not decoded.has_ended)
 
     def is_common(self, word: str) -> bool:
         return len(self._pieces.encode(f" {word}", add_special_tokens=False)) == 1
@@ -131,9 +134,11 @@ class Whisper:
     def _tokenizer(self, language: str) -> Tokenizer:
         return Tokenizer(self._pieces, self._model.is_multilingual, "transcribe", language)
 
-    def _decode(self, encoded: ctranslate2.StorageView, tokenizer: Tokenizer, request: Request) -> _Decoded:
+    def _decode(
+        self, encoded: ctranslate2.StorageView, tokenizer: Tokenizer, request: Request, *, limits_the_pace: bool = True
+    ) -> _Decoded:
         pace = _MOST_TOKENS_A_SECOND.get(tokenizer.language_code, _MOST_FOREIGN_TOKENS_A_SECOND)
-        most = min(_MOST_TOKENS, round(pace * (request.seconds + 1)))
+        most = min(_MOST_TOKENS, round(pace * (request.seconds + 1))) if limits_the_pace else _MOST_TOKENS
         earlier = [tokenizer.sot_prev, *tokenizer.encode(_EARLIER)] if tokenizer.language_code == "en" else []
         (result,) = self._model.generate(
             encoded,
