@@ -192,6 +192,8 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [chance-failures-of-hosts.md](chance-failures-of-hosts.md) | Why tests of `micmesh host` and of phones failed by chance. |
 | [proxy-races.md](proxy-races.md) | Races in the tests of the proxy, the pages and the client. |
 | [chance-failures.md](chance-failures.md) | CI failed by chance through races, and not load. |
+| [keyed-draws.md](keyed-draws.md) | The radio draws its losses by link and time, so that a seeded room stays the same. |
+| [time-in-files.md](time-in-files.md) | `separate` checks the time of files and channels by their sound. |
 | [figures-0.5.md](figures-0.5.md) | Every run behind the figures of version 0.5, and the figures of the builds before it. |
 | [site-races.md](site-races.md) | Races in the tests of sites, power cuts and the lab. |
 | [stalls.md](stalls.md) | Tests on the real clock have the machine in turn, and are tried on one that stalls. |

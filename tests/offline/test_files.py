@@ -74,6 +74,26 @@ def test_where_ffmpeg_believes_an_unfinished_header_that_is_said(tmp_path, conta
         assert decode(unfinished(tmp_path, container), Scratch(scratch)).problem
 
 
+PICTURE, OLD_TAG = np.random.default_rng(0).bytes(300_000), b"TAG" + b"Board".ljust(125, b"\0")
+CHUNK = b"id3 " + struct.pack("<I", len(PICTURE)) + PICTURE
+ENDINGS = {
+    "a chunk and an old tag": CHUNK + OLD_TAG,
+    "a chunk and padding": CHUNK + bytes(1000),
+    "a bare tag": b"ID3\3\0\0\0\0\0\0" + PICTURE,
+    "an APE tag": b"APETAGEX" + PICTURE + OLD_TAG,
+    "an old tag": OLD_TAG,
+}
+
+
+@pytest.mark.parametrize("container", ["WAV", "RF64"])
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_what_a_tagging_program_adds_to_a_wav_is_not_taken_for_sound(tmp_path, container, ending):
+    file = wav(tmp_path / "a.wav", SOUND, container=container)
+    (clean,) = channels(file)
+    file.write_bytes(file.read_bytes() + ENDINGS[ending])
+    np.testing.assert_array_equal(*channels(file), clean)
+
+
 @pytest.mark.parametrize("subtype", ["PCM_16", "FLOAT"])
 def test_the_tags_that_close_a_wav_are_not_taken_for_sound(tmp_path, subtype):
     file, picture = wav(tmp_path / "a.wav", SOUND, subtype=subtype), np.random.default_rng(0).bytes(300_001)

@@ -15,9 +15,10 @@ from micmesh.dsp.primitives.units import RATE_HZ
 from micmesh.offline.alignment import Advance
 from micmesh.offline.assembly import Clip, assemble, programme_of
 from micmesh.offline.files import Stream, decode, files_in
+from micmesh.offline.one_clock import Matched
 from micmesh.offline.programme import Programme
 from micmesh.offline.rates import true_rates
-from micmesh.offline.recording import MOST_RECORDINGS, Recording
+from micmesh.offline.recording import MOST_RECORDINGS, SHORTEST_S, Recording
 from micmesh.offline.redundancy import among_channels
 from micmesh.offline.retiming import Schedule, retimed
 from micmesh.offline.series import COUNTERS, Part, Place, confirmed, suggested
@@ -61,21 +62,39 @@ class Folder:
         return tracks_in(decoded, name)
 
     def _make_takes(self) -> None:
-        by_stream = defaultdict[Stream | None, dict[int, Track]](dict)
+        by_clock = defaultdict[tuple[Stream | None, int], dict[int, Track]](dict)
         for track in self._usable():
-            by_stream[track.stream][track.channel] = track
+            by_clock[track.stream, track.clock][track.channel] = track
 
-        def take_of(stream: Stream | None) -> Take:
-            recordings = {channel: it.recording for channel, it in by_stream[stream].items() if it.recording}
+        def take_of(clock: tuple[Stream | None, int]) -> Take:
+            recordings = {channel: track.recording for channel, track in by_clock[clock].items() if track.recording}
             return Take.of(recordings, self._scratch.tape)
 
-        self._tracks_of = {take: by_stream[stream] for stream, take in for_each(by_stream, take_of).items()}
+        self._tracks_of = {take: by_clock[clock] for clock, take in for_each(by_clock, take_of).items()}
+
+    def _check_the_channels(self, take: Take) -> None:
+        """If they share no clock, each gets its own, as if it were a file.
+
+        Lags that the travel of sound could explain stay, since to take them out costs more than they do.
+        """
+        if len(take.tracks) < 2 or len(take) < SHORTEST_S * RATE_HZ:
+            return
+        tracks, matched = [*self._tracks_of[take].values()], Matched.of([*take.tracks.values()], self._scratch.tape)
+        if matched.lags_on_one_clock() is not None:
+            return
+        for index in sorted({piece.device for piece in matched.pieces})[1:]:  # strays stay with the first
+            tracks[index].clock = tracks[index].channel
 
     def edit(self, advance: Advance) -> Programme:
         self._require(len(self._usable()) >= 2)
         found = timelines([*self._tracks_of])
         for counter in COUNTERS:
             found = self._with_series_joined(found, counter)
+        for take in self._tracks_of:
+            self._check_the_channels(take)
+        if any(track.clock for track in self.tracks):
+            self._make_takes()
+            found = timelines([*self._tracks_of])
         streams = {take: self._first_track(take).stream for take in self._tracks_of}
         stated_hz = {take: stream.form.rate_hz for take, stream in streams.items() if stream}
         if schedules := true_rates(found, stated_hz, self._scratch.tape):
@@ -234,6 +253,8 @@ class Folder:
             one, other = self._first_track(earlier), self._first_track(later)
             has_ended = ends[earlier] - begins[later] < min(_MOST_OVERLAP, len(earlier) / 4, len(later) / 4)
             if not (has_ended and one.stream and other.stream and one.stream.form == other.stream.form):
+                return 0
+            if one.clock != other.clock:
                 return 0
             return SequenceMatcher(None, one.file, other.file).ratio()
 

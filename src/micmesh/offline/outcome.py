@@ -1,21 +1,18 @@
 """All that is done to a programme, for the command and for the library alike, and what its user must be told."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
-import numpy as np
-
-from micmesh.dsp.primitives.units import BLOCK, RATE_HZ
+from micmesh.dsp.primitives.units import RATE_HZ
 from micmesh.dsp.tracking.health import FAULT_MEANINGS
 from micmesh.offline.alignment import Advance
+from micmesh.offline.doubts import Doubts, doubts_about
 from micmesh.offline.programme import Programme, Voice, play
 from micmesh.offline.set_aside import SetAside
 from micmesh.offline.small_rooms.remix import remixed
-from micmesh.offline.small_rooms.voiceprints import has_two_people
 from micmesh.offline.tape import Allocate, in_memory
 
 _SMALL_ROOM = 4  # microphones, at most
-_LOUD_SHARE = 0.1  # of a voice's mean energy in a frame that has any
 _MOST_SHOWN = 6
 
 
@@ -24,7 +21,7 @@ class Outcome:
     programme: Programme
     voices: Sequence[Voice]  # in the order in which they first sound
     set_aside: SetAside
-    doubtful: Sequence[Voice]  # those that sound like more than one person
+    doubts: Doubts
 
     @property
     def blind_stretches(self) -> list[range]:
@@ -44,22 +41,23 @@ class Outcome:
                 "where they are, so one talker's sound may have another's words."
             )
 
+    def doubts_in_words(self, names: Mapping[Voice, str]) -> Iterator[str]:
+        """Yields a sentence for each sign that the voices are not one person each."""
+        for voice in self.doubts.mixed:
+            yield f"{names[voice]} sounds like more than one person, whom the microphones could not tell apart"
+        if self.doubts.is_one_spot:
+            yield "the microphones sound as if they lay in one spot, which splits and mixes talkers; spread them out"
+
 
 def separated(programme: Programme, caution: float, advance: Advance, allocate: Allocate = in_memory) -> Outcome:
     """Returns the voices of a programme, and what went wrong."""
     set_aside = SetAside()
     voices = play(programme, caution, advance, set_aside, allocate)
     useless = set_aside.useless(len(programme.span))
-    if (useful := len(programme.microphones) - len(useless)) > _SMALL_ROOM:
-        return Outcome(programme, voices, set_aside, [])
-    voices = remixed(programme, voices, useless if useful >= 2 else (), allocate)
-    return Outcome(programme, voices, set_aside, [voice for voice in voices if voice.is_speech and _is_mixed(voice)])
-
-
-def _is_mixed(voice: Voice) -> bool:
-    energies = voice.frame_energies()[: len(voice.samples) // BLOCK]
-    is_loud = energies > _LOUD_SHARE * energies.sum() / max(np.count_nonzero(energies), 1)
-    return has_two_people(lambda start, count: voice.samples[start : start + count], np.flatnonzero(is_loud))
+    useful = [microphone for microphone in range(len(programme.microphones)) if microphone not in useless]
+    if len(useful) <= _SMALL_ROOM:
+        voices = remixed(programme, voices, useless if len(useful) >= 2 else (), allocate)
+    return Outcome(programme, voices, set_aside, doubts_about(voices, programme, useful))
 
 
 def _when(stretches: Sequence[range]) -> str:

@@ -2,7 +2,6 @@
 
 import warnings
 from collections.abc import Collection, Iterator, Sequence
-from dataclasses import replace
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -11,23 +10,18 @@ from threadpoolctl import threadpool_limits
 from micmesh.dsp.native.polyphase import resampled
 from micmesh.dsp.primitives.resample import read_at
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples
-from micmesh.offline.alignment import Alignment, align
+from micmesh.offline.alignment import Alignment
 from micmesh.offline.arrays import as_samples, require_microphones, whole_rate
 from micmesh.offline.assembly import assemble, programme_of
+from micmesh.offline.one_clock import Matched
 from micmesh.offline.outcome import Outcome, separated
 from micmesh.offline.programme import Programme
 from micmesh.offline.recording import SHORTEST_S, Recording
 from micmesh.offline.redundancy import among_channels
 from micmesh.offline.set_aside import MicrophoneWarning
-from micmesh.offline.takes import Piece, Take
 from micmesh.offline.threads import for_each
-from micmesh.offline.timeline import timelines
 
 _LEAST_S = 1
-# Recordings of one length whose clocks seem to differ by less than both of these came from one sound card.
-_IN_STEP_START = 0.025 * RATE_HZ
-_IN_STEP_DRIFT = 3.5  # samples in all. Restless talkers can look like more, but aligning needlessly costs little.
-_HARMLESS_LAG = 0.005 * RATE_HZ  # any more is taken out, though the travel of sound can look like it
 _PIECE = 2**16
 
 
@@ -48,7 +42,7 @@ def separate(
 
     `in_step` says whether the microphones shared a clock; without it, that is found from the sound. `caution` is the
     guard's: 0 gains most, and at 1 a frame is seldom worse than the best microphone. Bad input is a ValueError.
-    Each microphone that is not used, and each row that may hold two people, is named in a `MicrophoneWarning`.
+    Each microphone that is not used, and each row that may not be one whole person, is named in a `MicrophoneWarning`.
 
     >>> separate(np.zeros((4, 48_000)), rate_hz=48_000).shape  # nobody speaks
     (0, 48000)
@@ -77,9 +71,7 @@ def _troubles(outcome: Outcome, microphones: int, sounding: Collection[int]) -> 
         if (name := _name(number)) not in used:
             yield f"{name}: not used, since it is {'a mix or a copy of others' if number in sounding else 'silent'}"
     yield from outcome.troubles()
-    for row, voice in enumerate(outcome.voices):
-        if voice in outcome.doubtful:
-            yield f"row {row} of the result sounds like more than one person, whom the microphones could not tell apart"
+    yield from outcome.doubts_in_words({voice: f"row {row} of the result" for row, voice in enumerate(outcome.voices)})
 
 
 def _name(microphone: int) -> str:
@@ -113,14 +105,12 @@ def _programme(sounds: dict[int, Samples], in_step: bool | None) -> Programme:
         return _on_one_clock(recordings, np.zeros(len(recordings)))
     if min(lengths) < SHORTEST_S * RATE_HZ:
         raise ValueError(f"it takes {SHORTEST_S} s from each microphone to put them in step")
-    takes = [*for_each(recordings, lambda recording: Take.of({0: recording})).values()]
-    pieces = max(timelines(takes), key=lambda its: len({piece.take for piece in its}))
-    pieces = sorted((replace(it, device=takes.index(it.take)) for it in pieces), key=lambda piece: piece.device)
-    if may_share_a_clock and (lags := _lags_on_one_clock(pieces, len(takes))) is not None:
+    matched = Matched.of(recordings)
+    if may_share_a_clock and (lags := matched.lags_on_one_clock()) is not None:
         return _on_one_clock(recordings, lags)
-    if strays := sorted({*range(len(takes))} - {piece.device for piece in pieces}):
+    if strays := matched.strays:
         raise ValueError(f"{recordings[strays[0]].name} does not match the others; they must be of one room and time")
-    clips, alignment = assemble(pieces, lambda _: None)
+    clips, alignment = assemble(matched.pieces, lambda _: None)
     for clip in clips:
         if clip.original:
             names = f"{clip.original.recording.name} and {clip.recording.name}"
@@ -138,19 +128,6 @@ def _on_one_clock(channels: list[Recording], lags: Floats) -> Programme:
     """`lags` are the samples by which each is late."""
     knots, microphones = np.array([0.0, len(channels[0])]), [[index] for index in range(len(channels))]
     return Programme(channels, Alignment(knots, knots + lags[:, None]), microphones, dict(enumerate(map(int, lags))))
-
-
-def _lags_on_one_clock(pieces: list[Piece], microphones: int) -> Floats | None:
-    """The samples by which each is late, or None if they do not share a clock. A broken one goes with the rest."""
-    lags, devices = np.zeros(microphones), [piece.device for piece in pieces]
-    if len(devices) == 1:
-        return lags  # the sound says nothing of their clocks, and their lengths are the same
-    starts, ends = align(pieces, lambda _: None).positions[:, [0, -1]].T
-    if np.ptp(starts) >= _IN_STEP_START or np.ptp(ends - starts) >= _IN_STEP_DRIFT:
-        return None
-    if np.ptp(starts) >= _HARMLESS_LAG:
-        lags[devices] = np.round(starts - starts[0])
-    return lags
 
 
 def _on_first_clock(samples: Samples, programme: Programme) -> Samples:

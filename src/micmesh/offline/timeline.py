@@ -3,7 +3,7 @@
 The longest take starts the timeline, and each of the others is matched against all that is on it so far. As in the
 alignment of gene sequences, a seed is looked for everywhere, by its loudness, and then extended each way for as long
 as the waves are coherent. GCC-PHAT (Knapp and Carter 1976) follows their lag. Between two such runs time is missing,
-and it is missing from whichever side has less of it: no recorder makes time up.
+and it is missing from whichever side has less of it, unless the other side made time up.
 """
 
 from collections.abc import Iterator, Sequence
@@ -17,6 +17,7 @@ from scipy import fft, signal
 from micmesh.dsp.primitives.units import RATE_HZ, Floats, Samples
 from micmesh.dsp.sync.pairs import phases
 from micmesh.offline.coherence import coherence_score
+from micmesh.offline.made_up_time import without_made_up_time
 from micmesh.offline.takes import BANDS, HOP, Piece, Take
 from micmesh.offline.tape import padded
 
@@ -78,8 +79,9 @@ def timelines(takes: Sequence[Take]) -> list[list[Piece]]:
             tried[take] = timeline.growth
             if timeline.add(take):
                 waiting.remove(take)
-        begins = min(piece.begins for piece in timeline.pieces)
-        found.append([piece.later(-begins) for piece in timeline.pieces])
+        pieces = without_made_up_time(timeline.pieces)
+        begins = min(piece.begins for piece in pieces)
+        found.append([piece.later(-begins) for piece in pieces])
     return found
 
 

@@ -19,6 +19,7 @@ class Track:
     channel: int = 0
     stream: Stream | None = None
     recording: Recording | None = None
+    clock: int = 0  # tracks of one stream that differ in this are not in step
     left_out: str = ""  # why
     remarks: list[str] = field(default_factory=list)
     rows: list[int] = field(default_factory=list)  # its clips, which are also the programme's recordings
