@@ -15,16 +15,23 @@ import pytest
 
 import micmesh.commands  # noqa: F401  # before any test imports numpy, which would spin a BLAS thread on every core
 from tests.archive.servers import Servers
-from tests.isolation import isolated
+from tests.isolation import isolated, keep_to_own_cores
 
 _WAIT_FOR_EACH_SECOND = 5
 _LONGEST = tuple(filter(None, (Path(__file__).parents[1] / ".ci/longest.txt").read_text().splitlines()))
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--own-cores", action="store_true", help="give each parallel worker cores that no other uses")
 
 
 def pytest_configure(config: pytest.Config) -> None:
     if hasattr(config, "workerinput"):
         config.add_cleanup((stack := ExitStack()).close)
         stack.enter_context(isolated())
+        if config.getoption("--own-cores"):
+            workers = config.workerinput["workercount"]
+            keep_to_own_cores(int(config.workerinput["workerid"].removeprefix("gw")) % workers, workers)
 
 
 @pytest.hookimpl(optionalhook=True)

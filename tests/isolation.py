@@ -28,6 +28,12 @@ def isolated() -> Iterator[None]:
         yield
 
 
+def keep_to_own_cores(worker: int, workers: int) -> None:
+    """Confines this process, and all that it starts, to one worker's share of the cores."""
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[worker * len(cores) // workers : (worker + 1) * len(cores) // workers] or cores)
+
+
 @contextmanager
 def online() -> Iterator[None]:
     """For a test that must reach another machine."""
