@@ -123,7 +123,8 @@ def _sums(values: Floats, count: int) -> Floats:
 def _closed(gap: _Gap, made_up: dict[Piece, range], pieces: Sequence[Piece]) -> list[Piece]:
     """Returns the pieces without what was made up, and with all that follows moved up."""
     joined = {one: other for one, other in _pauses(pieces) if gap.is_like(_Gap(one.ends, other.begins))}
-    closed, joined_tails = [], {(tail.take, tail.stop) for tail in joined.values()}
+    closed: list[Piece] = []
+    joined_tails = {(tail.take, tail.stop) for tail in joined.values()}
     for piece in pieces:
         if stretch := made_up.get(piece):
             closed += replace(piece, stop=stretch.start), replace(piece, first=stretch.stop).later(-gap.length)

@@ -27,7 +27,7 @@ class Matched(NamedTuple):
     """Some recordings on the timeline that has the most of them."""
 
     pieces: list[Piece]  # in the recordings' order. A piece's device is its recording's index.
-    count: int  # of the recordings
+    recordings: int  # how many were given
 
     @classmethod
     def of(cls, recordings: Sequence[Recording], allocate: Allocate = in_memory) -> "Matched":
@@ -39,11 +39,11 @@ class Matched(NamedTuple):
     @property
     def strays(self) -> list[int]:
         """The recordings whose sound matches none of those."""
-        return sorted({*range(self.count)} - {piece.device for piece in self.pieces})
+        return sorted({*range(self.recordings)} - {piece.device for piece in self.pieces})
 
     def lags_on_one_clock(self) -> Floats | None:
         """Returns the samples by which each is late, or None if they do not share a clock. A stray is not late."""
-        lags, devices = np.zeros(self.count), [piece.device for piece in self.pieces]
+        lags, devices = np.zeros(self.recordings), [piece.device for piece in self.pieces]
         if len(devices) == 1:
             return lags  # the sound says nothing of their clocks
         if len(devices) > len({*devices}):  # one of them paused
