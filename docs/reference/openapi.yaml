@@ -362,13 +362,14 @@ paths:
     delete:
       summary: Erase the moments in which a talker has spoken, from every stream.
       parameters:
-        - { name: streams, in: query, description: "With commas between. Of a talker who `is_guessed`, the others are only withheld.", schema: { type: string } }
+        - { name: streams, in: query, description: "With commas between. The talker's others are only withheld.", schema: { type: string } }
       responses: *erased
   /v1/rooms/{room}/meetings/{meeting}/talkers/{talker}/erasure:
     parameters: *of_a_talker
     get:
-      summary: What erasing the talker would take. It changes nothing.
-      responses: { "200": { description: '`{"own_s", "others_s", "moments": [[START, STOP]], "withheld_s", "withheld_talkers"}`', content: { application/json: {} } }, default: *refused }
+      summary: What `DELETE` of the talker would take, with the same `streams`. It changes nothing.
+      parameters: [{ name: streams, in: query, schema: { type: string } }]
+      responses: { "200": { description: '`{"streams", "own_s", "others_s", "moments": [[START, STOP]], "room_track_s", "withheld_s", "withheld_streams", "withheld_talkers"}`', content: { application/json: {} } }, default: *refused }
   /v1/rooms/{room}/meetings/{meeting}/talkers/{talker}/audio:
     parameters: *of_a_talker
     get:

@@ -265,7 +265,7 @@ def test_retention_drops_old_audio_and_a_gateway_can_append_afterwards(server: s
     time.sleep(2)  # its last summary is dated when it was stored
     assert archive("retain", server, "birch", "--days", 1.5 / 86_400, "--yes") == 0
     assert asyncio.run(held()) <= 1, "only the last summary, which is in a page with no sound"
-    assert archive("verify", server, "birch") == 2
+    assert archive("verify", server, "birch") == 0
     assert archive("retain", server, "birch", "--days", "inf") == 0
     store(server, "birch", meeting("birch", time.time()).requests)
     assert archive("verify", server, "birch") == 0

@@ -12,8 +12,10 @@ from micmesh.archive.replica import QUORUM_LOG, OtherFormatError
 from micmesh.archive.room_track import as_frames
 from micmesh.common import MALFORMED
 from micmesh.events import Event, Frame
+from micmesh.orders.ledger import Document, Ledger
 
 SUFFIX = ".pages"
+_ORDERS_SUFFIX = ".orders"
 OLD_SUFFIX = ".batches"
 _LENGTH = struct.Struct(">I")
 
@@ -29,6 +31,24 @@ async def download_copy(folder: Path, room: str, pages: AsyncIterable[Page]) -> 
     with (folder / f"{room}{SUFFIX}").open("wb") as file:
         async for page in pages:
             file.write(_framed(page))
+
+
+def write_orders(folder: Path, room: str, ledger: Ledger) -> None:
+    """Copies the room's facts, which say when it listened."""
+    documents = [ledger.export(id) for id in ledger.changed]
+    (folder / f"{room}{_ORDERS_SUFFIX}").write_bytes(zlib.compress(msgspec.msgpack.encode(documents), 1))
+
+
+def read_orders(folder: Path, room: str) -> Ledger:
+    """Returns the copy's facts. An older copy has none. Raises ValueError if they are damaged."""
+    ledger, path = Ledger(lambda: 0.0), folder / f"{room}{_ORDERS_SUFFIX}"
+    if path.exists():
+        try:
+            for document in msgspec.msgpack.decode(zlib.decompress(path.read_bytes()), type=list[Document]):
+                ledger.merge(document)
+        except (zlib.error, *MALFORMED) as error:
+            raise ValueError(f"damaged orders: {error}") from error
+    return ledger
 
 
 def read_copy(folder: Path, room: str) -> Iterator[Event]:

@@ -7,6 +7,9 @@ from typing import NamedTuple
 from micmesh.archive.deliverable.subtitles import Line
 from micmesh.archive.tracks import Track
 from micmesh.events import RATE_HZ, plan_id_of
+from micmesh.orders.spans import Moments
+
+LEAST_SPEECH = round(0.3 * RATE_HZ)  # samples. Less is only the edge of a line that has been given away.
 
 
 class _Move(NamedTuple):
@@ -25,6 +28,13 @@ class Moves:
                 span = range(*(round((at - origin_at) * RATE_HZ) for at in (line.start, line.end)))
                 for stream in (it for own in people for it in own if plan_id_of(it) == plan_id):
                     self.spans[_Move(stream, to)].append(span)
+
+    def leaves_speech(self, own: Sequence[str], tracks: Mapping[str, Track]) -> bool:
+        """Returns whether the talker with those streams gets a line, or keeps speech that a head has judged theirs."""
+        spoken = Moments((span.start, span.stop) for stream in own for span in tracks[stream].spoken)
+        lost = ((span.start, span.stop) for move, spans in self.spans.items() if move.stream in own for span in spans)
+        gets_a_line = any(move.to == own[0] for move in self.spans)
+        return gets_a_line or sum(stop - start for start, stop in spoken - lost) >= LEAST_SPEECH
 
     def sound_of(self, own: Sequence[str], tracks: Mapping[str, Track]) -> list[Track]:
         """Of the talker with those streams. Sound that may be anybody's gives way to a line that they get."""

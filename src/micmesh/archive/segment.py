@@ -195,7 +195,7 @@ class Segment:
             return Contents(())
 
     def checked(self) -> Contents | None:
-        """With no sound and no `saved`, if each frame is as its `saved` says. That is far less for a reader to hold."""
+        """With no stream's sound or `saved`, if each frame is as its `saved` says. That is far less to hold."""
         with suppress(zlib.error, *MALFORMED):
             contents = self._unpacked()
             coded = {it[:2]: it.audio for it in contents.coded}
@@ -205,7 +205,7 @@ class Segment:
                 pcm = pcm_of(coded.get(key := (it.stream, it.seq), b"")) or it.pcm
                 if not saves.get(key) == it.digest == digest(*key, it.epoch, it.nodes, it.reference, it.degraded, pcm):
                     return None
-            return Contents(tuple(records), contents.summary)
+            return Contents(tuple(records), contents.summary, track=contents.track)
         return None
 
     def _unpacked(self) -> Contents:

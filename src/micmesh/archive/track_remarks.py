@@ -14,6 +14,7 @@ import numpy as np
 from micmesh.archive.likeness import Likeness, has_a_voice, one_may_have_said, voiced
 from micmesh.archive.room_track import as_frames
 from micmesh.archive.segment import TrackFrame
+from micmesh.archive.spans import times_of
 from micmesh.archive.summary import FRAME_S
 from micmesh.events import Frame, is_nameless
 from micmesh.orders.spans import Moment, Moments
@@ -47,7 +48,7 @@ class RemarkFinder:
     @property
     def covered(self) -> Moments:
         """The times of which it has the room track."""
-        return Moments(((frame.captured_at, frame.captured_at + FRAME_S) for frame in self._track), FRAME_S / 2)
+        return times_of(self._track)
 
     def remarks(self, voices: Sequence[Likeness]) -> TrackRemarks:
         """Returns the speech that only the room track has, by whether it may be in one of those voices."""

@@ -7,11 +7,14 @@ from functools import partial
 from pathlib import Path
 from typing import TypeAlias
 
+import numpy as np
+
 from micmesh.archive.deliverable.bwf import upsampled, write_bwf
 from micmesh.archive.deliverable.loudness import Levelling
 from micmesh.archive.deliverable.subtitles import Utterance, one_line
 from micmesh.archive.deliverable.texts import write_texts
 from micmesh.archive.deliverable.wishes import Deliverable, distinct, file_name
+from micmesh.archive.moves import LEAST_SPEECH
 from micmesh.archive.tracks import Track, in_parallel, summed
 from micmesh.events import SOMEONE
 
@@ -34,8 +37,9 @@ def write_folder(
     folder.mkdir()
     if utterances and not missing:
         people = _without_wordless(people, utterances)
-    mix, *stems = distinct([_MIX, *(file_name(name) for name, _ in people)])
     everyone = [track for _, tracks in people for track in tracks]
+    people = [(name, tracks) for name, tracks in people if name != SOMEONE or _has_sound(tracks, length)]
+    mix, *stems = distinct([_MIX, *(file_name(name) for name, _ in people)])
     jobs: list[Callable[[], float | None]] = [
         partial(_write_mix, folder / f"{mix}.wav", everyone, length, start, wanted)
     ]
@@ -62,6 +66,11 @@ def _without_wordless(people: Sequence[Person], utterances: Sequence[Utterance])
         else:
             kept.append((name, tracks))
     return [*kept, (SOMEONE, anybodys)] if anybodys else kept
+
+
+def _has_sound(tracks: Sequence[Track], length: int) -> bool:
+    own = [track.without_others() for track in tracks]
+    return sum(int(np.count_nonzero(chunk)) for chunk in summed(own, length)) >= LEAST_SPEECH
 
 
 def _speakers(people: Sequence[Person], utterances: Sequence[Utterance]) -> list[str]:

@@ -76,6 +76,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     # It lets erasures end without a store that no server uses any more. It is off since that may still have sound.
     # Turn it on once that is destroyed. See journal/bugs/OP2-no-deletion-without-the-store.md.
     parsers[scrub].add_argument("--give-up-stores", action="store_true", help="those that no server uses any more")
+    # It lets `verify` pass again after a loss for good. It is off since a backup may have that sound. Turn it on once
+    # none can be had. See journal/bugs/OT5-a-lost-meeting-was-called-whole.md.
+    parsers[scrub].add_argument("--give-up-sound", action="store_true", help="saved sound that no server has")
     parsers[delete].add_argument(
         "--stream", action="append", metavar="ID", help="this, and the room track of its time; may repeat"
     )

@@ -11,7 +11,7 @@ from micmesh.archive.deliverable.wishes import Deliverable, loudness_from
 from micmesh.archive.export import export
 from micmesh.archive.meeting_file import MeetingFile
 from micmesh.archive.spans import Missing, Span, Store, stamp
-from micmesh.archive.stores import Servers
+from micmesh.archive.stores import RunCopy, Servers
 from micmesh.client.lines import Vocabulary
 from micmesh.commands.archive.times import (
     asked_span,
@@ -21,9 +21,12 @@ from micmesh.commands.archive.times import (
     may_yet_be_saved,
 )
 from micmesh.common import InputError
+from micmesh.orders.facts import Forget
+from micmesh.orders.meeting import Meeting
 from micmesh.orders.shortfall import unheard_in
 from micmesh.orders.spans import Moments
-from micmesh.orders.tracked import tracked_moments, unsettled_in
+from micmesh.orders.tracked import tracked_moments, unordered_moments, unsettled_in
+from micmesh.orders.verdict import Verdicts
 from micmesh.proxy.files import read_file
 from micmesh.proxy.transcripts.whole import whole_transcript
 
@@ -58,8 +61,16 @@ async def export_span(store: Store, arguments: argparse.Namespace) -> int:
             unheard |= unheard_in(it for it in map(ledger.meeting, ledger.changed) if not it.is_deleted)
             missing.is_saving = asked.stop < math.inf and may_yet_be_saved(ledger, asked, span.stop, asked_at)
     missing.gone = (unheard & [(asked.start, asked.stop)]).spans
+    erased = set[int]()
     if isinstance(store, Servers):
-        await _note_what_is_due(store, room, asked, span.stop, asked_at, missing)
+        verdicts = await store.orders(room)
+        meetings = [*map(verdicts.ledger.meeting, [store.meeting] if store.meeting else verdicts.ledger.changed)]
+        _note_what_is_due(verdicts, meetings, asked, span.stop, asked_at, missing)
+        if store.meeting:
+            missing.is_open |= meetings[0].state == "muted"
+            erased = {plan for forget in meetings[0].all(Forget) for plan in forget.plans}
+    elif isinstance(store, RunCopy):
+        missing.tracked = (await _due_of_a_run(store, room) & [(asked.start, asked.stop)]).spans
     talkers = await spans.talkers_of(store, room, span)
     title = title or f"{room} {datetime.fromtimestamp(span.start):%Y-%m-%d %H.%M}"
     lines = partial(
@@ -85,6 +96,7 @@ async def export_span(store: Store, arguments: argparse.Namespace) -> int:
         clear=arguments.clear,
         missing=missing,
         numbers=numbers,
+        erased=erased,
         deliverable=None if arguments.streams_only else Deliverable(title, lufs),
     )
     if not arguments.out.exists():
@@ -96,17 +108,25 @@ async def export_span(store: Store, arguments: argparse.Namespace) -> int:
     return int(missing.is_fault)
 
 
-async def _note_what_is_due(
-    servers: Servers, room: str, asked: Span, held_until: float, now: float, missing: Missing
-) -> None:
-    """Notes which times the room track must have, and whether speech may yet be found in any of those.
+async def _due_of_a_run(copy: RunCopy, room: str) -> Moments:
+    """Returns the times that a run's room track must have. Only its first and last frames show how long it ran."""
+    tracked = Moments([span async for page in copy.pages(room) for span in spans.times_of(page.track)]).spans
+    if not tracked:
+        return Moments()
+    verdicts, within = await copy.orders(room), (tracked[0][0], tracked[-1][1])
+    due = unordered_moments(verdicts, within, -math.inf)
+    for meeting in map(verdicts.ledger.meeting, verdicts.ledger.changed):
+        due |= tracked_moments(verdicts, meeting, within, -math.inf)
+    return due
 
-    That is for the meeting that is read, or else for every meeting in the span.
-    """
-    verdicts, tracked = await servers.orders(room), Moments()
-    ledger = verdicts.ledger
+
+def _note_what_is_due(
+    verdicts: Verdicts, meetings: list[Meeting], asked: Span, held_until: float, now: float, missing: Missing
+) -> None:
+    """Notes which times of those meetings the room track must have, and whether speech may yet be found in any."""
+    ledger, tracked = verdicts.ledger, Moments()
     present = now if asked.stop < math.inf else min(now, held_until)  # with no stop, it ends where the archive does
-    for meeting in map(ledger.meeting, [servers.meeting] if servers.meeting else ledger.changed):
+    for meeting in meetings:
         listened = tracked_moments(verdicts, meeting, (asked.start, asked.stop), now)
         unsettled = unsettled_in(ledger, meeting, listened)
         if meeting.state == "open":

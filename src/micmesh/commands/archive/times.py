@@ -38,7 +38,8 @@ async def held_of(store: Store, room: str, asked: Span) -> Span:
     if (
         held := await held_since(store, room, min(asked.start, asked.stop - 1)) or await spans.held(store, room)
     ) is None:
-        raise InputError(f"the archive holds no audio of {room}")
+        is_of_a_meeting = isinstance(store, Servers) and store.meeting
+        raise InputError(f"the archive holds no audio of {'that meeting' if is_of_a_meeting else room}")
     start, stop = asked.start, asked.stop
     if stop <= held.start and isinstance(store, Servers):
         findings = await store.scrub(room, repair=False, pages=(page_of(start), page_of(stop)))

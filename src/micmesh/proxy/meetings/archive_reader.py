@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Struct
 
 from micmesh.archive import spans
+from micmesh.archive.lacks import has_lost_sound
 from micmesh.archive.moments import Speech, SpeechFinder
 from micmesh.archive.stores import Servers
 from micmesh.archive.tiers.texts import Text
@@ -222,6 +223,7 @@ async def _transcribe(job: _Job, it: _Owed, missing: spans.Missing) -> None:
     found = recognised(_servers(job), job.room, job.span, it.spans, run, job.recogniser, it.vocabulary, missing)
     async for lines in found:
         print(f"\n{(_TEXTS + msgspec.json.encode([line.packed() for line in lines])).decode()}", flush=True)
+    missing.is_short |= await has_lost_sound(_servers(job), job.room, job.meeting, job.span)
 
 
 def _main(job: _Job) -> None:
