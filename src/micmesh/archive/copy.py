@@ -34,8 +34,8 @@ async def download_copy(folder: Path, room: str, pages: AsyncIterable[Page]) -> 
 
 
 def write_orders(folder: Path, room: str, ledger: Ledger) -> None:
-    """Copies the room's facts, which say when it listened."""
-    documents = [ledger.export(id) for id in ledger.changed]
+    """Copies the room's facts, which say when it listened. Their ages would differ between two runs of one seed."""
+    documents = [Document(id, tuple(ledger.meeting(id).facts)) for id in ledger.changed]
     (folder / f"{room}{_ORDERS_SUFFIX}").write_bytes(zlib.compress(msgspec.msgpack.encode(documents), 1))
 
 
