@@ -90,6 +90,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [trust.md](trust.md) | A MAC for each listener on frequent messages and a signature on rare ones, for 6% of airtime and of CPU; and the gateway's signed roster as the only register of nodes. |
 | [room-track.md](room-track.md) | Every moment of listening is saved, as one bare microphone. |
 | [one-reconciler.md](one-reconciler.md) | The settled spans are stored, and one pure function says what the record lacks. |
+| [absent-microphones.md](absent-microphones.md) | Nothing is final without half of a meeting's microphones. |
 | [remarks-under-a-voice.md](remarks-under-a-voice.md) | A remark is linked only if its microphone has mostly its own voice. |
 | [stops.md](stops.md) | A stop stays on each node's disk until a start has lifted it. |
 | [only-a-seal-destroys.md](only-a-seal-destroys.md) | A gateway only adds, reads and withholds. |

@@ -43,7 +43,7 @@ def no_waiting(monkeypatch: pytest.MonkeyPatch) -> None:
 @dataclass
 class Core:
     all_offered_since: float = math.inf
-    owed_from, stranded, term = 0.0, None, 2
+    unsaved, owed_from, stranded, term = None, 0.0, None, 2
     keepers: tuple[int, ...] | None = None
     saving: set[int] = field(default_factory=set)
 

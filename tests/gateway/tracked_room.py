@@ -18,8 +18,8 @@ from tests.gateway.staff import SimulatedStaff, call_it_saved
 class TrackedRoom(StubbedRoom):
     """Its nodes record from their boot, so the first meeting opens at 3 s on sound that must not be in it."""
 
-    def __init__(self, talkers: int = 0, **keys) -> None:
-        super().__init__(nodes=4, talkers=talkers, **keys)
+    def __init__(self, talkers: int = 0, nodes: int = 4, **keys) -> None:
+        super().__init__(nodes=nodes, talkers=talkers, **keys)
         self.memory = self._room.archive.memory
         self.run(3)
         self.staff = SimulatedStaff(self.world)

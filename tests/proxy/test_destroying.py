@@ -4,13 +4,13 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from unittest.mock import AsyncMock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
 from micmesh.events import Frame
 from micmesh.lab.emulation.memory_archive import MemoryServers
-from micmesh.orders.facts import Erase
+from micmesh.orders.facts import LAST, Erase
 from micmesh.orders.takes import UNORDERED
 from micmesh.protocol.plan import GATEWAY_ID, next_serial
 from micmesh.proxy.meetings.archive_reader import Found
@@ -1021,6 +1021,7 @@ def test_erasing_a_talker_waits_for_what_an_outage_has_left_unsaved(venue: Virtu
         await venue.speak("701")
         await asyncio.sleep(10)
         venue.room.archive_is_up, venue.room.now = False, venue.clock("gateway")
+        venue.room.recent.saving = Mock(unsaved=((venue.room.now, LAST),), owed_from=venue.room.now, stranded=None)
         venue.room.begin(venue.id_of("702"))
         venue.room.advance(160)
         await asyncio.sleep(12)
@@ -1028,6 +1029,7 @@ def test_erasing_a_talker_waits_for_what_an_outage_has_left_unsaved(venue: Virtu
         assert await venue.erase(meeting, "701") == 503
         venue.room.end("702")
         venue.room.store()
+        venue.room.recent.saving = None
         await asyncio.sleep(5)
         assert venue.on_disk == {"702"} and venue.frames_of("702") > 150
 

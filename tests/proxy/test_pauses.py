@@ -131,7 +131,9 @@ def test_no_span_drops_out_of_the_announcement_before_it_is_saved_though_there_a
 ) -> None:
     async def story() -> None:
         await venue.start_the_proxy()
-        venue.room.recent.saving = None if is_saved else Mock(stranded=None, owed_from=venue.clock("gateway"))
+        venue.room.recent.saving = (
+            None if is_saved else Mock(unsaved=None, stranded=None, owed_from=venue.clock("gateway"))
+        )
         opened_at = venue.view(await venue.open()).opened_at
         for order in ("mute", "unmute") * 200:
             await asyncio.sleep(0.5)

@@ -177,7 +177,7 @@ def test_a_talkers_erasure_waits_for_the_sound_that_the_gateway_has_yet_to_fetch
         meeting = await venue.open()
         await venue.speak("701")
         await asyncio.sleep(10)
-        venue.room.recent.saving = Mock(stranded=None, owed_from=(cut_at := venue.clock("gateway")))
+        venue.room.recent.saving = Mock(unsaved=None, stranded=None, owed_from=(cut_at := venue.clock("gateway")))
         await asyncio.sleep(15)
         assert await venue.erase(meeting, "701") == 503
         venue.room.now = cut_at + 1
@@ -199,7 +199,7 @@ def test_a_talker_of_a_meeting_that_was_saved_is_erased_though_the_nodes_are_off
         await venue.start_the_proxy()
         meeting = await venue.hold("701")
         venue.room.recent.saving = Mock(
-            stranded=None, owed_from=venue.clock("gateway") - 3
+            unsaved=None, stranded=None, owed_from=venue.clock("gateway") - 3
         )  # when it last heard a plan
         await asyncio.sleep(30)
         assert await venue.erase(meeting, "701") == 200 and not venue.on_disk
@@ -213,7 +213,7 @@ def test_an_erasure_that_waits_outlasts_a_change_of_the_proxys_rooms(tmp_path: P
     async def story() -> None:
         await venue.start_the_proxy()
         meeting = await venue.open()
-        venue.room.recent.saving = Mock(stranded=None, owed_from=venue.clock("gateway"))
+        venue.room.recent.saving = Mock(unsaved=None, stranded=None, owed_from=venue.clock("gateway"))
         await venue.speak("701")
         await venue.speak("702")
         await venue.switch("close")

@@ -318,7 +318,7 @@ class Unheard(_Fact, frozen=True, tag=20):
 
     @property
     def slot(self) -> Hashable:
-        return "unheard", self.term, self.first // 60  # so that a meeting's facts stay few
+        return "unheard", self.term, self.first // 2  # a gap that grows stays one fact
 
     def joined(self, other: Self) -> Self:
         return replace(self, first=min(self.first, other.first), last=max(self.last, other.last))

@@ -1,5 +1,6 @@
 """Works out how far a leader has come: each stream's frontier, and the sound that nodes must still keep for it."""
 
+import math
 from collections.abc import Collection, Iterable
 from itertools import accumulate
 
@@ -14,15 +15,18 @@ from micmesh.gateway.failover.rival import NODES_COUNT_S
 from micmesh.gateway.playout.stream import StreamPlayout
 from micmesh.gateway.playout.streams import Streams
 from micmesh.gateway.publisher import Publisher
+from micmesh.gateway.record.reckoning import first_of
 from micmesh.gateway.record.reconciler import Reconciler
 from micmesh.gateway.replication.room_track.track import RoomTrack
 from micmesh.gateway.terms import Names
+from micmesh.orders.facts import FIRST, LAST, Spans
 from micmesh.orders.spans import Moment, Moments
 from micmesh.protocol.messages import Frontier, Progress
 from micmesh.protocol.parts import PART_BYTES
 from micmesh.protocol.plan import EARLIEST_SLOT
 from micmesh.web.status import Stranded
 
+_JOINED_SLOTS = 16  # unsaved spans that are no further apart are reported as one
 _FRONTIERS_BYTES = 1055  # what an announcement's first datagram has room for
 
 
@@ -47,8 +51,17 @@ class ProgressTracker:
         self._record = record
         self._track = track
         self._last = Progress()  # that was announced
+        self._needed = Moments()  # as of then, the slots that streams and the room track had yet to save
         self._stranded: dict[StreamPlayout, Moment] = {}  # as of then, with their slots
         self._rest_needed_from_slot = 0  # as in that `Progress`, without those
+
+    @property
+    def unsaved(self) -> Spans:
+        """See `recent.Saving`."""
+        if not self.owed_from:
+            return ((FIRST, LAST),)
+        slots = Moments([*self._needed, *self._record.unsaved(self._streams.playouts)], _JOINED_SLOTS)
+        return tuple((self._date(first), self._date(stop) if stop < math.inf else LAST) for first, stop in slots)
 
     @property
     def owed_from(self) -> float:
@@ -87,14 +100,14 @@ class ProgressTracker:
         playouts = self._streams.playouts
         self._stranded = {it: (it.published.slot, it.hole.stop) for it in playouts if it.is_stranded}
         if self._stranded:
-            self._rest_needed_from_slot = self._needed_from_slot(
-                frontiers, [it for it in playouts if not it.is_stranded]
-            )
+            rest = [playout for playout in playouts if not playout.is_stranded]
+            self._rest_needed_from_slot = _first_needed(self._needed_slots(frontiers, rest))
+        self._needed = self._needed_slots(frontiers, playouts)
         self._last = Progress(
             at=float(now_s),
             time_base=context.time.time_base,
             frontiers=(*vital, *_filling(told, [*vital, *owed])),
-            needed_from_slot=self._needed_from_slot(frontiers, playouts),
+            needed_from_slot=_first_needed(self._needed),
             nodes=sum(context.received.reaches(node, now_s, NODES_COUNT_S) for node in context.received.heard_at_s),
             epoch=self._names.last_epoch,
             plan_epoch=plan.epoch if (plan := context.plans.newest) else 0,
@@ -106,12 +119,25 @@ class ProgressTracker:
         )
         return self._last
 
-    def _needed_from_slot(self, frontiers: list[Frontier], playouts: Collection[StreamPlayout]) -> int:
-        owed = filter(None, (it.owed for it in playouts))
-        needed = [it.slot - (it.seq - it.archived) for it in (*frontiers, *owed) if it.archived < it.seq or it.is_open]
-        needed.append(self._context.listening.first_slot_from(self._streams.kept_for(playouts)))
-        needed.append(int(min(self._track.pending_from_slot, self._streams.now_slot)))
-        return 0 if self._inheritance.may_find_more else max(min([self._streams.now_slot, *needed]), 0)
+    def _needed_slots(self, frontiers: list[Frontier], playouts: Collection[StreamPlayout]) -> Moments:
+        """Returns the slots that the room track, those streams, or any that is yet to open, has still to save.
+
+        A frontier's `archived` is the writer's own count, so an erased frame is never waited for.
+        """
+        if self._inheritance.may_find_more:
+            return Moments([(0, math.inf)])
+        first_slot_from = self._context.listening.first_slot_from
+        needed: list[Moment] = [(self._streams.now_slot, math.inf)]
+        needed.append((first_slot_from(self._streams.kept_for(())), math.inf))
+        for frontier in frontiers:
+            if frontier.archived < frontier.seq or frontier.is_open:
+                needed.append((frontier.slot - (frontier.seq - frontier.archived), math.inf))
+        for playout in playouts:
+            stop_slot = math.inf if playout.stop_slot is None else playout.stop_slot
+            if playout.is_unknown or playout.owed:
+                first_slot = playout.published.slot if playout.owed else first_slot_from(playout.published.slot)
+                needed.append((first_slot, max(stop_slot, first_slot + 1)))
+        return self._track.unsaved | needed
 
     def _open_frontiers(self, now_s: float) -> list[Frontier]:
         """A stream is announced once it has a frame to publish. Until then, the one that it takes over stays open."""
@@ -124,6 +150,11 @@ class ProgressTracker:
             elif isinstance(playout.earlier, Frontier):
                 frontiers.append(replace(playout.earlier, stop_slot=playout.stop_slot))
         return frontiers
+
+
+def _first_needed(slots: Moments) -> int:
+    """Returns `Progress.needed_from_slot`, which is 0 if any sound may be needed."""
+    return int(max(first_of(slots), 0))
 
 
 def _filling(told: list[Frontier], vital: list[Frontier]) -> list[Frontier]:

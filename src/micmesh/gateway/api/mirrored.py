@@ -87,7 +87,7 @@ class MirroredRecent(Recent):
         self._mirrored = {other: seq for other, seq in self._mirrored.items() if other in self.own_streams}
         self._mirrored[stream] = first.seq
         self.own_streams[stream] = began_at if first.seq else now
-        self._frames_trimmed[stream] = self._saves_trimmed[stream] = self._saved[stream] = first.seq
+        self._frames_trimmed[stream] = self._saves_trimmed[stream] = first.seq
 
     def _has_the_frame_of(self, event: Event, run: Sequence[Event]) -> bool:
         """True unless it is the `saved` of a frame from before the mirror began, which no verdict could be had for."""

@@ -12,6 +12,7 @@ from micmesh.gateway.context import GatewayContext
 from micmesh.gateway.record.reckoning import Reckoning, first_of, widened
 from micmesh.orders.spans import Moments
 from micmesh.protocol.messages import Hearing, Hearings, HearingsRequest, inbox_topic
+from micmesh.protocol.quorum import bitmap_of
 
 _ASK_EVERY_S = 1.0
 _MOST_WAITING = 1024  # detections. Each step goes through them all, and must not delay a live frame.
@@ -47,11 +48,20 @@ class DetectionReader:
         if now_s < self._ask_at_s and not is_urgent:
             return
         self._ask_at_s, self._has_answer = now_s + _ASK_EVERY_S, False
-        first, stop = next(iter(to_look_at & [(0, math.inf)]), (0, 0))
+        possible = to_look_at - context.attendance.awaited(now_s)
+        first, stop = next(iter(possible & [(0, math.inf)]), (0, 0))
         if context.budget.is_short and not is_stopped:
             first = stop = 0  # a catch-up needs the air, and must end before anything can be judged
         spare_kbps = round(context.budget.spare_kbps)
-        request = HearingsRequest(from_slot, (int(first), int(stop)), settled_before, spare_kbps, is_awaited)
+        request = HearingsRequest(
+            from_slot,
+            (int(first), int(stop)),
+            settled_before,
+            spare_kbps,
+            is_awaited,
+            microphones=bitmap_of(context.attendance.microphones_at(from_slot)),
+            blind_microphones=bitmap_of(context.attendance.microphones_at(first)) if first < stop else b"",
+        )
         context.link.send(inbox_topic(plan.coordinator), request)
 
     def receive(self, page: Hearings, now_slot: int) -> Moments:

@@ -36,7 +36,8 @@ _NEAR_SLOTS = 3 * WINDOW_SLOTS  # of an unsettled slot: what is known of those i
 _LAST_WORDS_S = 3.0  # for which a gateway that is to exit waits for news. Its successor does the rest.
 _RECOVERS_S = 30.0  # after a shortage of processor time, in which a second look comes before any new work
 _OVERDUE_SLOTS = round(100 / SLOT_S)
-_LOST_SHOWN_S = 600.0
+_AWAITED_SLOTS = round(10 / SLOT_S)
+_LOST_SHOWN_S, _AWAITED_SHOWN_S = 600.0, 1.0
 
 
 class Reconciler:
@@ -83,6 +84,14 @@ class Reconciler:
         slots = widened(self._unfetched(self._playouts), after=WINDOW_SLOTS)
         return Moments((self._date(first), self._date(stop)) for first, stop in slots)
 
+    def unsaved(self, playouts: Iterable[StreamPlayout]) -> Moments:
+        """Returns the slots that may yet need a nameless stream, or that one of those streams is fetching."""
+        if not self._is_in_step:
+            return Moments([ALWAYS])
+        listened = self._listened_before(min(self._context.listening.stop_slot, self._reckoned_slot))
+        unreckoned = without_slivers(listened - self._listened - self._settled)  # it may just have learnt of a meeting
+        return self._unfetched(playouts) | unreckoned
+
     def unsearchable_from(self, playouts: Iterable[StreamPlayout]) -> float:
         """Returns the first slot for which an erasure or an export must wait, if it had only those streams.
 
@@ -90,9 +99,7 @@ class Reconciler:
         """
         if not self._is_in_step:
             return -math.inf
-        listening, known = self._context.listening, self._listened | self._settled
-        unreckoned = without_slivers(self._listened_before(min(listening.stop_slot, self._reckoned_slot)) - known)
-        slot = first_of(self._unfetched(playouts) | unreckoned)  # it may just have learnt of a whole meeting
+        listening, slot = self._context.listening, first_of(self.unsaved(playouts))
         if listening.state.stop is not None or slot < listening.first_slot:
             return slot
         for playout in self._playouts:
@@ -128,6 +135,7 @@ class Reconciler:
         stop_slot = int(time.room_s(sound_ends_s) / SLOT_S) - 1 if is_stopped else math.inf
         self._inherit()
         self._reckoned_slot = self._playouts.now_slot
+        self._context.attendance.follow(self._ledger, self._reckoned_slot, now_s)
         self._listened = self._listened_before(min(stop_slot, self._reckoned_slot))
         self._reckon(now_s)
         if plan := self._context.plans.newest:
@@ -234,6 +242,11 @@ class Reconciler:
             seconds = math.ceil(SLOT_S * sum(stop - first for first, stop in work.to_look_at))
             text = f"{seconds} s of earlier audio are still to be searched for talkers"
             context.alarms.report(Alarm.SAVING_BEHIND, text, now_s)
+        awaited_from = first_of(work.unsettled & context.attendance.awaited(now_s))
+        if awaited_from < self._playouts.now_slot - _AWAITED_SLOTS:
+            count = len(context.attendance.silent_at(awaited_from, now_s))
+            text = f"saving waits for {count} microphones that are not heard: bring them back, or mark them as off"
+            context.alarms.report(Alarm.SAVING_BEHIND, text, now_s, _AWAITED_SHOWN_S)
 
     def _recall(self, slots: Moments, now_s: float) -> None:
         """Asks the archive for the first of those, if that has all that was published before this time base began."""

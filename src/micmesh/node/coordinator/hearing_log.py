@@ -14,11 +14,13 @@ from micmesh.dsp.primitives.units import SLOT_S
 from micmesh.dsp.tracking.places import PlaceFinder, Speech, TrackNews, are_too_few
 from micmesh.dsp.tracking.track import REFRESH_SLOTS, WINDOW_SLOTS
 from micmesh.node.coordinator.second_look import SecondLook
+from micmesh.node.coordinator.turnout import Turnout
 from micmesh.node.coordinator.undetected import Undetected
 from micmesh.orders.spans import Moments
 from micmesh.protocol.link import Heard, Link
 from micmesh.protocol.messages import Hearing, Hearings, HearingsRequest, PastSketches, Topic
 from micmesh.protocol.messages.groups import KEPT_SKETCHES, MOST_BLIND_SPANS, MOST_HEARINGS
+from micmesh.protocol.quorum import nodes_in
 from micmesh.protocol.timing import SPOOL_S
 
 _KEPT_SLOTS = round(SPOOL_S / SLOT_S)
@@ -38,6 +40,8 @@ class HearingLog:
         """Room time has stepped."""
         self._hearings: list[Hearing] = []  # in order
         self._seen, self._soundless = Moments(), Moments()
+        self._looked_again = Moments()  # the part of those that a second look has seen
+        self.turnout = Turnout()
         self._undetected = Undetected()
         self._blind_slot = 0.0  # where the live tracker was last blind
         self._sketches = Counter[int]()  # by slot
@@ -69,20 +73,32 @@ class HearingLog:
     def note_refresh(self, slot: int, finder: PlaceFinder, streams: Mapping[int, int | None]) -> None:
         """`streams` are by track."""
         window = range(slot - WINDOW_SLOTS, slot)
-        seen = (
-            it for it in window if it in self._sketches and not are_too_few(self._sketches[it], finder.awaited_nodes)
-        )
-        self._seen |= ((it, it + 1) for it in seen)
+        self._seen |= ((each, each + 1) for each in window if self._has_enough_sketches(each, finder))
+        self.turnout.note_refresh(slot)
         if window.start not in self._seen:
             self._blind_slot = max(self._blind_slot, window.start + REFRESH_SLOTS)
         self._sketches = Counter({it: n for it, n in self._sketches.items() if 0 < it - window.start < KEPT_SKETCHES})
         first = self._undetected.undecided_from(slot - REFRESH_SLOTS)
-        self._note(finder.news, finder.places, streams, self._undetected)
+        news = _with_lone_sound(finder.news) if slot - 1 in self._seen else finder.news
+        self._note(news, finder.places, streams, self._undetected)
         stop = min(self._undetected.undecided_from(slot), slot)
-        if first < min(stop, self._blind_slot + WINDOW_SLOTS) and not finder.news.speech:
+        if first < min(stop, self._blind_slot + WINDOW_SLOTS) and not news.speech:
             self._seen -= [(first, stop)]  # it may go on from speech that only a second look will hear
             self._blind_slot = stop
         self._forget_before(slot - _KEPT_SLOTS)
+
+    def _has_enough_sketches(self, slot: int, finder: PlaceFinder) -> bool:
+        count = self._sketches[slot]
+        return count > 0 and not are_too_few(count, finder.awaited_nodes)
+
+    def _unsee_without_a_quorum(self, request: HearingsRequest) -> None:
+        """Only the gateway knows the meeting's microphones. A node that was alone took itself for the whole room."""
+        seen_live, with_a_quorum = self._seen - self._looked_again, self.turnout.with_a_quorum
+        unseen = (seen_live & [(request.from_slot, math.inf)]) - with_a_quorum(nodes_in(request.microphones))
+        unseen |= (seen_live & [request.blind]) - with_a_quorum(nodes_in(request.blind_microphones))
+        if unseen:
+            self._seen -= unseen
+            self._hearings = [each for each in self._hearings if each.track or each.slot - 1 not in unseen]
 
     def receive(self, heard: Heard) -> None:
         match heard.message:
@@ -90,6 +106,7 @@ class HearingLog:
                 self._second_look.add(heard.sender, page)
             case HearingsRequest() as request:
                 self._request, self._wanted = request, range(*request.blind)
+                self._unsee_without_a_quorum(request)
                 self._tell(request.from_slot, self.tracked_slot)
                 self._tell_the_wanted()
                 self._forget_before(request.settled_before_slot - KEPT_SKETCHES)
@@ -108,10 +125,9 @@ class HearingLog:
         news = look.step(nodes - 1, self._request, now_s)
         if news and news.slot > slot:
             self._seen |= [(slot, news.slot)]
+            self._looked_again |= [(slot, news.slot)]
             self._soundless |= Moments([(slot, news.slot)]) - look.sounded
-            if news.loud and news.loud.is_lone:  # nothing can show that it is no speech
-                news = news._replace(speech=[Speech(news.loud.voiced, 1.0, (news.loud.node,), None)], loud=None)
-            self._note(news, look.adopted, streams, look.undetected)
+            self._note(_with_lone_sound(news), look.adopted, streams, look.undetected)
 
     def _end_the_look(self) -> None:
         look, self._second_look = self._second_look, None
@@ -156,5 +172,14 @@ class HearingLog:
 
     def _forget_before(self, slot: int) -> None:
         del self._hearings[: bisect_right(self._hearings, slot, key=_slot_of)]
+        self.turnout.forget_before(slot)
         self._seen -= [(-math.inf, slot)]
         self._soundless -= [(-math.inf, slot)]
+        self._looked_again -= [(-math.inf, slot)]
+
+
+def _with_lone_sound(news: TrackNews) -> TrackNews:
+    """Returns the news, with loud sound as speech if only one microphone had any. Nothing can show that it is none."""
+    if not (news.loud and news.loud.is_lone):
+        return news
+    return news._replace(speech=[Speech(news.loud.voiced, 1.0, (news.loud.node,), None)], loud=None)

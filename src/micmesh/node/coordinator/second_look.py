@@ -18,6 +18,7 @@ from micmesh.protocol.link import Link
 from micmesh.protocol.messages import HearingsRequest, PastSketches, PastSketchesRequest, Topic
 from micmesh.protocol.messages.groups import MOST_SPREAD_BATCHES, NO_SOUND, PAGE_SLOTS
 from micmesh.protocol.past_sketches import soundless_until
+from micmesh.protocol.quorum import is_a_quorum, nodes_in
 from micmesh.protocol.send_schedule import BATCH_SLOTS
 
 _BATCH_S = BATCH_SLOTS * SLOT_S  # a node answers with one of its batches of sketches
@@ -58,7 +59,8 @@ class SecondLook:
             self.tracked_slot += REFRESH_SLOTS
             self._finder.refresh(self.tracked_slot)
             return self._finder.news._replace(slot=self.tracked_slot)
-        if self._has_the_page(other_nodes, now_s):
+        has_a_quorum = is_a_quorum({self._link.me, *self._answered}, nodes_in(wanted.blind_microphones))
+        if has_a_quorum and self._has_the_page(other_nodes, now_s):
             return self._take_the_page(wanted.blind[1] if len(self._answered) >= other_nodes else 0)
         air_s = self._answered_within_s if self._tries else self._batches * _BATCH_S
         if now_s >= self._asked_at_s + air_s:

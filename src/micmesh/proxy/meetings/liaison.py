@@ -38,6 +38,7 @@ FRESH_S = 1.0  # a proxy is silent for at least so long before a client repeats 
 _ROUNDS = 8  # of one telling
 _CHECK_WITHIN_S = 30.0  # after that, an open meeting goes on without the archive's word
 _SAVED_WITHIN_S = 5.0
+_LONG_UNSAVED_S = 60.0  # after a stop
 _CREDIT, _CREDIT_PER_S = 500_000, 20.0  # new facts from a room's gateways: a stolen one must not fill the memory
 _HOURS_SLACK_S = 60.0
 _UNCOUNTED_S = 3.0  # before it last stopped. It waits so long, or a close's floor would lie within the meeting.
@@ -177,6 +178,15 @@ class Liaison:
         """Whether a microphone may still be on, though the meeting was stopped more than a moment ago."""
         ages_s = map(self.room.ledger.age_s, meeting.facts.enders(meeting.facts.listens[-1]))
         return max(ages_s, default=0) > CONFIRM_WITHIN_S and not self.is_in_effect(meeting)
+
+    def long_unsaved(self) -> list[str]:
+        """Returns the ids of the meetings that stopped long ago, and are still saving."""
+        ledger, overdue = self.room.ledger, []
+        for meeting in filter(None, map(self.room.view, sorted(self.room.unsaved))):
+            ages_s = map(ledger.age_s, meeting.facts.enders(meeting.facts.listens[-1]))
+            if meeting.is_saving and max(ages_s, default=0) > _LONG_UNSAVED_S:
+                overdue.append(meeting.id)
+        return overdue
 
     @contextmanager
     def about_to_stop(self) -> Iterator[None]:

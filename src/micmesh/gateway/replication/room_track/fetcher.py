@@ -6,7 +6,8 @@ A piece goes through these states:
     asked     the best of them has been asked for its sound
     done      that has come, or no node that answers has it
 
-A node that denies the sound or does not answer is passed over for the next best.
+A node that denies the sound or does not answer is passed over for the next best. No piece is scored or given up
+without a quorum of its microphones.
 """
 
 import math
@@ -35,6 +36,7 @@ from micmesh.protocol.messages.room_track import (
     PAGE_PIECES,
     PIECE_SLOTS,
 )
+from micmesh.protocol.quorum import is_a_quorum
 from micmesh.protocol.send_schedule import USUAL_CODED_BYTES
 
 _SKETCHED_SLOTS = 7  # after a piece's end, by when every node has sent its sketches
@@ -121,6 +123,7 @@ class Fetcher:
         """Asks for some of the pending slots, the oldest first. Returns those that no node in reach can give."""
         context = self._context
         self._scorer.review()
+        pending -= context.attendance.awaited(now_s)
         numbers = takewhile(lambda number: _span_of(number)[1] + _SKETCHED_SLOTS <= now_slot, _pieces_of(pending))
         in_hand = list(islice(numbers, _PIECES_AT_ONCE))
         self._forget_the_needless(pending, in_hand, now_slot)
@@ -137,9 +140,10 @@ class Fetcher:
         for number in in_hand:
             piece = self._pieces[number]
             _follow_its_node(piece, in_reach, now_s)
-            if _is_unobtainable(piece, in_reach, now_s):
+            has_a_quorum = self._has_a_quorum(number, in_reach)
+            if has_a_quorum and _is_unobtainable(piece, in_reach, now_s):
                 unobtainable.append(_span_of(number))
-            elif piece.node is not None or _is_scored(piece, in_reach, sketchers, now_s):
+            elif piece.node is not None or (has_a_quorum and _is_scored(piece, in_reach, sketchers, now_s)):
                 scored.append(number)
             elif now_s >= piece.due_at_s:
                 unscored.append(number)
@@ -148,6 +152,12 @@ class Fetcher:
                 self._survey(unscored, now_s)
             self._ask(scored, pending, in_reach, now_s)
         return pending & unobtainable
+
+    def _has_a_quorum(self, number: int, in_reach: set[int]) -> bool:
+        """Returns whether enough of that piece's microphones have told how loud it was, and can be asked for it."""
+        piece = self._pieces[number]
+        told = piece.told if piece.surveys else piece.sketched.keys()
+        return is_a_quorum(told & in_reach, self._context.attendance.microphones_at(_span_of(number)[0]))
 
     def _lacked_by_all(self, pending: Moments, in_reach: set[int]) -> Moments:
         for node in in_reach:

@@ -4,7 +4,7 @@
 
 That is worked out anew at each step, and in the same way after a takeover, an outage or a restart. A frame is known by
 its time alone, so one that two gateways both fetch does no harm. Until the archive has a frame, its only copies are
-the nodes' own recordings, which they keep from `pending_from_slot` on.
+the nodes' own recordings, which they keep from the first `unsaved` slot on.
 """
 
 import math
@@ -78,12 +78,12 @@ class RoomTrack:
         self._unordered_from_slot = math.inf  # where the sound begins, of nodes that listen from their boot
 
     @property
-    def pending_from_slot(self) -> float:
-        """The first slot of listening that the archive may lack, or infinity. It is 0 while that cannot be told."""
+    def unsaved(self) -> Moments:
+        """The slots of listening that the archive may lack. That is all from 0 on, while it cannot be told."""
         if self._pending is None:
-            return 0
+            return Moments([(0, math.inf)])
         unstored = (self._slot_at(frame.captured_at) if frame.slot is None else frame.slot for frame in self._unstored)
-        return min([*(first for first, _ in self._pending.spans[:1]), *unstored], default=math.inf)
+        return self._pending | ((slot, slot + 1) for slot in unstored)
 
     @property
     def idle(self) -> bool:
@@ -196,9 +196,18 @@ class RoomTrack:
 
     def _pending_slots(self, erased: Moments) -> Moments:
         touched = ((first - 1, stop + 1) for first, stop in self._slots_of(erased & [self._spooled_span()]))
-        pending = self._listened - self._fetched - self._unobtainable - touched
-        drifted_before = self._now_slot - _DRIFTED_SLOTS
-        return Moments(span for span in pending if span[1] - span[0] >= _LEAST_GAP_SLOTS or span[1] > drifted_before)
+        wanted = self._listened - touched
+        pending = wanted - self._fetched - self._unobtainable
+        return Moments(span for span in pending if not self._is_drift(span, wanted))
+
+    def _is_drift(self, span: Moment, wanted: Moments) -> bool:
+        """Returns whether that span only seems pending since the date of an old order or erasure has moved.
+
+        A lost answer leaves as short a span, but amid the wanted slots.
+        """
+        first, stop = span
+        is_an_old_sliver = stop - first < _LEAST_GAP_SLOTS and stop <= self._now_slot - _DRIFTED_SLOTS
+        return is_an_old_sliver and not (first - 1 in wanted and stop in wanted)
 
     def _spooled_span(self) -> Moment:
         return self._stepped_at_s - SPOOL_S, self._stepped_at_s
@@ -227,7 +236,8 @@ class RoomTrack:
         received = self._context.received
         self._unobtainable |= slots
         silent = {node for node in received.heard_at_s if not received.reaches(node, now_s)}
-        inner = slots & ((first + _EDGE_SLOTS, stop - _EDGE_SLOTS) for first, stop in self._listened)
+        edges = [edge for span in self._listened for edge in span if edge <= self._now_slot]  # the present is no order
+        inner = slots - ((edge - _EDGE_SLOTS, edge + _EDGE_SLOTS) for edge in edges)
         if silent and inner:
             self._stranded |= inner
             self._silent_nodes |= silent

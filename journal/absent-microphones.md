@@ -1,0 +1,36 @@
+*Current.*
+
+# Nothing is final without a quorum of microphones
+
+**The problem.** Three parts of the record took the nodes that answered just then for the room: the room track's fetcher, the live tracker's log, and the second look.
+With wired nodes, some always answer. One Wi-Fi outage of 40 s put up to 38 s of speech in no file, and the export was `whole` ([ND6](bugs/ND6-a-wired-desk-stood-for-the-room.md), [ND7](bugs/ND7-a-lone-node-had-seen-everything.md)).
+
+## Options
+
+| | What is stored | Verdict |
+|---|---|---|
+| Make the span from whoever is there, store "made without these nodes", and make it again when they return | A new kind of fact, and two frames of the track for one moment | Not built. A proxy of 0.5.0 cannot read a new kind of fact, and each reader would need a rule for which frame wins. |
+| Wait for every member of the roster | Nothing | Not built. One flat battery, or a box of spares, would hold up every meeting. |
+| **Do not make it without a quorum.** It then stays pending, as any other span does | Which microphones a meeting has had, as notes | Chosen. A successor needs to know nothing of the outage. |
+
+The set of microphones could have been a new field of `Settled`. But a fact's id is a hash of its fields, and a holder of 0.5.0 would hand it on without that field. Notes need no new format.
+
+## How many are a quorum
+
+Two thirds was tried first, since half a hall may hang on one access point. It failed the test in which half the nodes die for good, and the meeting must still be saved. So it is a half, which leaves [KU7](bugs/KU7-a-split-rooms-track-lacks-the-far-side.md) partly open.
+
+The gateway cannot judge the coordinator's looks by whom it heard itself. While only the gateway is cut off, the tracker sees everything, and to look again at 40 minutes would cost as much air as they did.
+So the coordinator keeps who was present at each look, and the gateway's request names who should have been.
+
+## Wrong guesses
+
+- The first count of who was present blurred each look by 2 s back and 1 s on. A coordinator's first look, with only its own sketches, then cost a second look at a second that all six nodes had sketched. Each node's run of sketches now has its exact start.
+- A slot with one sketch was first marked as unseen. [CN1](bugs/CN1-first-words-at-one-phone.md) says why that lost.
+- Short holes in the track were first kept pending only while the fetcher had them in hand. A wait for microphones emptied that hand, and a successor never had them in it.
+
+## What it costs
+
+- While a span waits, the gateway is behind, so the nodes in reach write their sound to their disks. That lasts until the microphones are back or marked as off, and for at most 42 minutes after the moment.
+- If most microphones die for good, the meeting stays `saving` for that long, with the alarm `saving_behind`. It was saved at once before.
+- When the wait ends by itself, the span is made from what is there, and the export does not say so.
+- With no fault it costs 8 bytes a second of air in a room of 60, and one or two notes in a meeting.
