@@ -127,6 +127,7 @@ knows those names. Their code is that of 17097e7d, or an earlier form of it.
 | [front-door.md](front-door.md) | The front door copies bytes unread, and clients share one list of events in place of a queue each. |
 | [front-door-attack.md](front-door-attack.md) | Roles, codes, floods and mute held under two independent attacks. What they found is mended, but for two small things. |
 | [slips.md](slips.md) | Dropped blocks in a recording are found by matching each second against the room's recent pattern of paths. |
+| [what-an-erasure-names.md](what-an-erasure-names.md) | One function gives an erasure and its preview, and the room track goes with the order. |
 | [erasing-remarks.md](erasing-remarks.md) | An erasure doubts only the nameless remarks that its voice and place do not clear. |
 | [speech-once.md](speech-once.md) | Speech that no head gave to a talker is exported once. |
 | [one-leader.md](one-leader.md) | Only the side of a split with most of the nodes goes on. |

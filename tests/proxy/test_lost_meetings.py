@@ -6,14 +6,15 @@ from pathlib import Path
 
 import pytest
 
+from micmesh.archive.stores import Servers
 from micmesh.client import Client
 from micmesh.orders.takes import take_of
 from micmesh.orders.tracked import tracked_note
 from tests.gateway.scripted_room import ScriptedRoom, free_access, proxy
-from tests.proxy.talking_venue import eventually
+from tests.proxy.talking_venue import SECRET, eventually, hall, servers
 from tests.proxy.test_unsaved_meetings import LATEST, url
 
-__all__ = ["url"]
+__all__ = ["hall", "servers", "url"]
 
 
 @pytest.mark.slow
@@ -42,5 +43,46 @@ def test_its_transcript_is_lacking_and_a_search_is_not_whole(url: str, tmp_path:
             answer = await eventually(judged)
             assert answer["lacking"] and not answer["whole"]
             assert not (await client.request("GET", "transcripts", q="word"))["whole"]
+
+    asyncio.run(story())
+
+
+def lose_the_lines(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Until a proxy stores some again."""
+    read, add, added = Servers.texts, Servers.add_texts, []
+
+    async def texts(*arguments):
+        return await read(*arguments) if added else []
+
+    async def add_texts(archive, room, new):
+        added.extend(new)
+        return await add(archive, room, new)
+
+    monkeypatch.setattr(Servers, "texts", texts)
+    monkeypatch.setattr(Servers, "add_texts", add_texts)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("keeps_its_index", [True, False])
+def test_a_search_does_not_trust_the_note_that_lost_lines_were_whole(hall, tmp_path, monkeypatch, keeps_its_index):
+    async def story() -> None:
+        async def search() -> dict | None:
+            answer = await client.request("GET", "transcripts", q=word)
+            return answer if answer["whole"] else None
+
+        async with hall.running():
+            async with hall.proxy(state=tmp_path) as url:
+                await hall.open(client := Client(url, SECRET))
+                await hall.say("701")
+                await hall.close(client)
+                word = (await hall.transcript(client))[0]["text"].split()[0]
+                assert (await eventually(search))["meetings"]
+                await client.request("PATCH", *hall.meeting, body={"title": "So all its notes are on the disk"})
+            lose_the_lines(monkeypatch)
+            if not keeps_its_index:
+                (tmp_path / "words.sqlite").unlink()
+            async with hall.proxy(state=tmp_path) as url:
+                client = Client(url, SECRET)
+                assert (await eventually(search))["meetings"]
 
     asyncio.run(story())

@@ -119,6 +119,9 @@ class TranscriptApi:
                 before = meeting.opened_at
                 try:
                     lines = _attributed((await self._library.read(meeting)).script, meeting)
+                    if not _best(lines, terms):  # the index has had those words, so the archive may have lost them
+                        transcript = await self._library.complete(meeting)
+                        is_whole &= not transcript.is_growing and transcript.lacking_since_s == math.inf
                 except InputError:
                     lines, is_whole = [], False
                 is_withheld = id in custodian.doubts or custodian.is_overdue(meeting) or meeting.facts.is_deleted

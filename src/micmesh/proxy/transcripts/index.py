@@ -20,10 +20,12 @@ from typing import Any
 from micmesh.archive.spans import Span
 from micmesh.archive.stores import Servers
 from micmesh.common import InputError
+from micmesh.orders.facts import Voice
 from micmesh.proxy.meetings.room import Room
 from micmesh.proxy.meetings.venue import Meetings
 from micmesh.proxy.meetings.view import MeetingView, folded
-from micmesh.proxy.transcripts.library import is_owed, stamp_of
+from micmesh.proxy.transcripts.library import is_owed, note_whole_at, stamp_of
+from micmesh.proxy.transcripts.lines import read_of
 from micmesh.proxy.transcripts.whole import stored_script
 
 _SCHEMA = """PRAGMA secure_delete = ON;
@@ -127,6 +129,9 @@ class Index:
     async def _enter(self, room: Room, id: str) -> None:
         if (meeting := room.view(id)) and (stamp := self._stamp(room, meeting)):
             script = await stored_script(self._archive, room.name, Span(*meeting.span), room.verdicts, id)
+            unread = (voice for voice in meeting.facts.all(Voice) if not read_of(voice.stream, script.read))
+            if any(room.verdicts.of(voice.stream, voice.began_at) is None for voice in unread):
+                note_whole_at(room, meeting, "")  # some lines are lost, whatever the ledger says of them
             hashes = await asyncio.to_thread(lambda: self._hashes(terms_of(" ".join(it.text for it in script.lines))))
             if stamp == self._stamp(room, room.fresh(meeting)):
                 row = room.name, id, stamp, meeting.opened_at, b"".join(hashes)
