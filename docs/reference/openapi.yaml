@@ -331,6 +331,7 @@ paths:
         - { name: gate, in: query, description: "`off` gives the exact audio, not muted between turns.", schema: { enum: ["on", "off"] } }
         - { name: loudness, in: query, description: "Of the mix, in LUFS.", schema: { type: number, minimum: -36, maximum: -14, default: -18 } }
         - { name: files, in: query, description: "`streams` leaves out the client's folder.", schema: { enum: [all, streams] } }
+        - { name: room_track, in: query, description: "Whether it has room.flac. By default not with `files=streams`, and for a guest only if the link allows it.", schema: { enum: ["on", "off"] } }
       responses:
         "200": { description: "A ZIP file. If it lacks saved sound, it has a MISSING.txt.", content: { application/zip: {} } }
         default: *refused
@@ -403,6 +404,8 @@ paths:
     get: { summary: The read-only links to a meeting., responses: *any_json }
     post:
       summary: Make one.
+      parameters:
+        - { name: room_track, in: query, description: "`on` lets the guest's export have room.flac.", schema: { enum: ["on", "off"], default: "off" } }
       requestBody: { required: true, content: { application/json: { schema: { type: object, properties: { who: { type: string, maxLength: 80 }, days: { type: number, default: 30, maximum: 366 } } } } } }
       responses: { "201": { description: The link., content: { application/json: {} } }, default: *refused }
   /v1/rooms/{room}/meetings/{meeting}/guests/{guest}:

@@ -24,7 +24,7 @@ AT_THE_CLOSE = {f"Silent in the export, as deleted: {count} frames" for count in
 
 
 def file_of_the_export(token, meeting, ending):
-    url = f"{URL}/v1/{'/'.join(MEETINGS)}/{meeting}/export?files=streams"
+    url = f"{URL}/v1/{'/'.join(MEETINGS)}/{meeting}/export?files=streams&room_track=on"
     request = Request(url, headers={"Authorization": f"Bearer {token}"})
     packed = zipfile.ZipFile(io.BytesIO(fetch(request)))
     return packed.read(next(name for name in packed.namelist() if name.endswith(ending)))

@@ -77,10 +77,19 @@ def test_it_is_no_stream_and_no_talker_and_is_in_no_mix(tmp_path: Path) -> None:
         named = {stream for event in events if (stream := stream_of(event))}
         named |= {voice.stream for voice in room.staff.meeting.all(Voice)}
         assert named and ROOM_TRACK not in map(plan_id_of, named)
-        summary = room.export(tmp_path / "out", "--ungated", "--streams-only")
+        summary = room.export(tmp_path / "out", "--ungated", "--streams-only", "--room-track")
     sounds = {path.stem: soundfile.read(path, dtype="int16")[0] for path in (tmp_path / "out").glob("*.flac")}
     assert {*summary["speakers"]} <= named and sounds["room"].any() and len(sounds["room"]) == summary["samples"]
     assert np.array_equal(sounds["mixdown"], sum(sounds[stream] for stream in summary["speakers"]))
+
+
+def test_an_export_of_the_streams_alone_has_nothing_of_it(tmp_path: Path) -> None:
+    with TrackedRoom(talkers=1) as room:
+        room.run(6)
+        room.close_and_save()
+        summary = room.export(tmp_path / "out", "--streams-only")
+    assert summary["whole"] and summary["speakers"] and summary["room_track"] is None
+    assert not [*(tmp_path / "out").glob("room*")]
 
 
 @pytest.mark.parametrize("without_a_microphone", [0, 2])

@@ -47,6 +47,8 @@ def add_deliverable(parser: argparse.ArgumentParser) -> None:
     # It makes an export several times as quick and as small. It is off since people want the client's folder. Turn it
     # on for a program that reads only the FLAC files. See journal/deliverable.md.
     parser.add_argument("--streams-only", action="store_true", help="leave out the client's folder of 48 kHz files")
+    meaning = "write room.flac, which has every aside (default: unless --streams-only)"
+    parser.add_argument("--room-track", action=argparse.BooleanOptionalAction, help=meaning)
 
 
 def add_clear(parser: argparse.ArgumentParser, *, default: bool) -> None:

@@ -116,6 +116,8 @@ async def _act(client: Client, arguments: argparse.Namespace) -> bool:
         return True
     if arguments.action == "export":
         wishes = {"loudness": arguments.loudness, "files": "streams" if arguments.streams_only else "all"}
+        if arguments.room_track is not None:
+            wishes["room_track"] = "on" if arguments.room_track else "off"
         return await _export(client, path, arguments.out, gated=not arguments.ungated, **wishes)
     if getattr(arguments, "yes", False) or getattr(arguments, "erase", False):
         await _require_an_id(client, path, arguments.action)

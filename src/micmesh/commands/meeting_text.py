@@ -38,6 +38,7 @@ def add_arguments(parsers: dict[str, argparse.ArgumentParser]) -> None:
     add = parsers["share"].add_argument
     add("--who", metavar="NAME", help="make a link for them")
     add("--days", type=float, default=30, help="until it expires (default: %(default)g)")
+    add("--room-track", action="store_true", help="let their export have room.flac, which has every aside")
     add("--revoke", metavar="LINK", help="its id")
     add = parsers["link"].add_argument
     add("kind", choices=["screen", "overlay", "poster"])
@@ -124,7 +125,8 @@ async def _share(client: Client, path: tuple[str, ...], meeting: dict[str, Any],
         await client.request("DELETE", *path, "guests", given.revoke)
     if given.who is not None:
         wish = {"who": given.who, "days": given.days}  # for a change, the proxy is stricter about what `latest` means
-        guests = [await client.request("POST", *path[:-1], given.id, "guests", body=wish)]
+        room_track = "on" if given.room_track else "off"
+        guests = [await client.request("POST", *path[:-1], given.id, "guests", body=wish, room_track=room_track)]
         if guests[0]["meeting"] != meeting["id"]:
             meeting = await client.request("GET", *path[:-1], guests[0]["meeting"])
     else:

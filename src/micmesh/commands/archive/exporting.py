@@ -98,6 +98,7 @@ async def export_span(store: Store, arguments: argparse.Namespace) -> int:
         numbers=numbers,
         erased=erased,
         deliverable=None if arguments.streams_only else Deliverable(title, lufs),
+        with_the_room_track=not arguments.streams_only if arguments.room_track is None else arguments.room_track,
     )
     if not arguments.out.exists():
         why = "it is DAMAGED, or on a silent server" if missing.is_fault else "nothing was recorded, or it was deleted"

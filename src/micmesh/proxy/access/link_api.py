@@ -11,7 +11,7 @@ from yarl import URL
 
 from micmesh.common import printable
 from micmesh.orders.facts import ROOM
-from micmesh.proxy.access import tokens
+from micmesh.proxy.access import room_track, tokens
 from micmesh.proxy.access.admission import ATTEMPT
 from micmesh.proxy.access.token_api import NO_SECRET, guests_in
 from micmesh.proxy.access.token_book import TokenBook
@@ -103,6 +103,7 @@ class LinkApi:
             raise RefusalError(409, NO_SECRET)
         if not printable((wish := await read_json(request, _Guest)).who):
             raise RefusalError(400, "the name has nothing that can be shown")
+        has_the_room_track = room_track.is_asked_for(request, by_default=False)
         (meeting, is_done), maker = await self._meeting_api.bind(request, Need.ARCHIVE, wish), request[ATTEMPT].grant
         room = self._meetings.of(meeting.room).room
         grant = tokens.new_grant(wish.who, "guest", meeting.room, wish.days * DAY_S, maker)
@@ -113,9 +114,11 @@ class LinkApi:
             raise RefusalError(409, f"the meeting is deleted, or has {_MOST_GUESTS} links already")
         else:
             room.notes.write(meeting.id, LINK + grant.id, msgspec.json.encode(grant).decode())
+            if has_the_room_track:
+                room.notes.keep(meeting.id, room_track.ROOM_TRACK_FOR + grant.id)
             room.note_request(meeting.id, request_key(request, wish))
         await self._meeting_api.pass_on(meeting, Need.ARCHIVE)
-        return json_response(self._described(request, grant) | {"meeting": meeting.id}, 201)
+        return json_response(self._described(request, room.fresh(meeting), grant) | {"meeting": meeting.id}, 201)
 
     async def _revoke_guest(self, request: web.Request) -> web.StreamResponse:
         meeting, _ = await self._meeting_api.bind(request, None)
@@ -128,13 +131,15 @@ class LinkApi:
         return self._listed(request, meeting)
 
     def _listed(self, request: web.Request, meeting: MeetingView) -> web.StreamResponse:
-        return json_response({"guests": [self._described(request, it) for it in guests_in(meeting.notes, self._book)]})
+        guests = guests_in(meeting.notes, self._book)
+        return json_response({"guests": [self._described(request, meeting, guest) for guest in guests]})
 
-    def _described(self, request: web.Request, grant: Grant) -> dict[str, object]:
+    def _described(self, request: web.Request, meeting: MeetingView, grant: Grant) -> dict[str, object]:
         """Whoever is shown another's link gets a copy that ends with their own token too."""
         if (viewer := request[ATTEMPT].grant) and viewer.id not in grant.via:
             via = *grant.via, viewer.id, *viewer.via
             grant = replace(grant, via=tuple(dict.fromkeys(via)), expires_at=min(grant.expires_at, viewer.expires_at))
         token = tokens.signed(self._secret or "", grant)
         url = link_to(origin_of(request) / "guest", room=grant.room, id=grant.meeting, key=token)
-        return {"id": grant.id, "who": grant.who, "expires_at": grant.expires_at, "token": token, "url": url}
+        link = {"id": grant.id, "who": grant.who, "expires_at": grant.expires_at, "token": token, "url": url}
+        return link | {"room_track": room_track.ROOM_TRACK_FOR + grant.id in meeting.notes}

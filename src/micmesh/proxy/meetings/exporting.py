@@ -23,6 +23,7 @@ from micmesh.archive.deliverable.wishes import USUAL_LUFS, file_name, loudness_f
 from micmesh.archive.meeting_file import MeetingFile
 from micmesh.common import InputError
 from micmesh.orders.shortfall import unheard_in
+from micmesh.proxy.access import room_track
 from micmesh.proxy.access.admission import ATTEMPT
 from micmesh.proxy.files import to_its_end
 from micmesh.proxy.meetings.view import MeetingView
@@ -58,7 +59,7 @@ class Exporter:
             await request[ATTEMPT].await_clearance(_STUCK_S)
             watch.require_allowed()
 
-        wishes, title = _wishes(request), quote(file_name(meeting.title))
+        wishes, title = _wishes(request, meeting), quote(file_name(meeting.title))
         disposition = f"attachment; filename=\"meeting-{meeting.id}.zip\"; filename*=UTF-8''{title}.zip"
         async with self._turn, watch.watching():
             scratch = self._scratch / secrets.token_hex(8)
@@ -130,7 +131,7 @@ class Exporter:
             raise RefusalError(409, f"cannot export {meeting.title!r}: {error}") from None
 
 
-def _wishes(request: web.Request) -> list[str]:
+def _wishes(request: web.Request, meeting: MeetingView) -> list[str]:
     """As options of the command."""
     # `gate=off` keeps the 0.14% of a talker's own energy that the gate mutes. It is not the default since word errors
     # are then 27.8%, and not 26.9%. Ask for it to get the exact frames. See journal/gate.md.
@@ -138,8 +139,9 @@ def _wishes(request: web.Request) -> list[str]:
         raise RefusalError(400, "gate must be on or off")
     if (files := _FILES.get(request.query.get("files", "all"))) is None:
         raise RefusalError(400, "files must be all or streams")
+    track = "--room-track" if room_track.is_in_the_export(request, meeting) else "--no-room-track"
     try:
-        return [*gate, *files, f"--loudness={loudness_from(request.query.get('loudness', str(USUAL_LUFS)))}"]
+        return [*gate, *files, track, f"--loudness={loudness_from(request.query.get('loudness', str(USUAL_LUFS)))}"]
     except InputError as error:
         raise RefusalError(400, str(error)) from None
 

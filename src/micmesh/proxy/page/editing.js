@@ -79,7 +79,10 @@ export function correctLine(path, meeting, line, number) {
 
 export function addGuest(path) {
   const fields = [field("For whom", "input", { name: "who", maxLength: 80, required: true, dir: "auto" }),
-    field("Days until it expires", "input", { name: "days", type: "number", min: 1, max: 366, value: 30, required: true })];
+    field("Days until it expires", "input", { name: "days", type: "number", min: 1, max: 366, value: 30, required: true }),
+    field("With the room track, which has every aside, also those that are not in the transcript", "input", { name: "roomTrack", type: "checkbox" })];
   const question = "Whoever has the link can read, hear and download this meeting, and do nothing else.";
-  return askAndSave(question, "Make a link", fields, ({ who, days }) => order(`${path}/guests`, "POST", { who: who.value, days: Number(days.value) }));
+  return askAndSave(question, "Make a link", fields, ({ who, days, roomTrack }) =>
+    order(`${path}/guests${roomTrack.checked ? "?room_track=on" : ""}`, "POST", { who: who.value, days: Number(days.value) }),
+  );
 }
