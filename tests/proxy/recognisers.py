@@ -1,11 +1,14 @@
 """Stand-ins for the recogniser: a process that prints given captions, and a plug-in."""
 
+import os
 import sys
+import time
 from collections.abc import Sequence
+from pathlib import Path
 
 import pytest
 
-from micmesh.client.asr.engine import NoAnswerError, Reading
+from micmesh.client.asr.engine import NoAnswerError, Reading, evenly_timed, split_words
 from micmesh.client.asr.passes import Passes
 from micmesh.common import RATE_HZ, Samples
 from micmesh.proxy import programs
@@ -43,6 +46,21 @@ class Away:
 
     def _fail(self, _):
         raise NoAnswerError
+
+
+class Held:
+    """Its final pass waits for the file that the variable GO names."""
+
+    def __init__(self) -> None:
+        self.transcribe = Passes(lambda request: self._reading("a draft of some words", request), self._final)
+
+    def _final(self, request):
+        while not Path(os.environ["GO"]).exists():
+            time.sleep(0.05)
+        return self._reading("the final words", request)
+
+    def _reading(self, text, request):
+        return Reading(evenly_timed(split_words(text), 0, request.seconds), "en")
 
 
 class Stopwatch:

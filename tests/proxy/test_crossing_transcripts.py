@@ -156,10 +156,12 @@ def test_a_meeting_that_nobody_has_transcribed_is_neither_read_as_english_nor_pa
 @with_an_archive
 def test_a_phone_keeps_the_sentence_that_the_close_cuts(monkeypatch):
     script_captions(monkeypatch, [("1", "we meet on Thursday", False)] * 600, 0.2)
+    monkeypatch.setattr("micmesh.proxy.captions.captioning._LAST_WORDS_S", 2)  # its final line never comes
 
     async def story():
         async with site() as it, it.on_a_phone():
             await expect(it.page.locator("#drafts")).to_contain_text("Thursday")
+            await asyncio.sleep(1.5)  # a scripted draft claims the next second, and words from after a close are hidden
             await it.owner.request("POST", *CURRENT, "close")
             await expect(it.page.locator("#state")).to_contain_text("has ended")
             assert "Thursday" in await it.page.inner_text("#lines") and await it.page.is_visible("#save")

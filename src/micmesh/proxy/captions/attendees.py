@@ -32,6 +32,7 @@ _MOST_READERS = 6000
 _LONGEST_LINE_BYTES = 2**26
 _MOST_WAIT_S = 6.0  # for the proxy's word on a code that is not known
 _HUNG_S = 2.0  # the proxy has missed four ticks
+_NO_SUCH_CODE = "no open meeting has this code"
 _AS_MEANT = str.maketrans("OIL", "011", "- ")
 
 
@@ -47,6 +48,7 @@ class Bulletin(Struct, array_like=True):
     posters_snapshot: str | None = None
     reaches_the_gateway: bool = True
     is_private: bool = False  # the open meeting
+    is_ending: bool = False  # that meeting has closed, and its readers await its last words
     made_at_s: float = field(default_factory=time.monotonic)
 
 
@@ -54,9 +56,9 @@ class _Feed:
     def __init__(self) -> None:
         self.readers, self._snapshot = Readers(), b""
 
-    async def send(self, change: str | None, snapshot: str | None) -> None:
+    async def send(self, change: str | None, snapshot: str | None, is_ending: bool) -> None:
         self._snapshot = snapshot.encode() if snapshot else self._snapshot
-        await self.readers.send(change.encode() if change else None, self._snapshot)
+        await self.readers.send(change.encode() if change else None, self._snapshot, is_ending=is_ending)
 
 
 class _Hall:
@@ -78,8 +80,8 @@ class _Hall:
         bulletins = msgspec.json.decode(line, type=dict[str, Bulletin])
         self._rooms |= bulletins
         for room, it in bulletins.items():
-            await self._feeds[room].send(it.change, it.snapshot)
-            await self._posters[room].send(it.posters_change, it.posters_snapshot)
+            await self._feeds[room].send(it.change, it.snapshot, it.is_ending)
+            await self._posters[room].send(it.posters_change, it.posters_snapshot, it.is_ending)
         async with self._news:
             self._news.notify_all()
         counts = {room: len(it.readers) + len(self._posters[room].readers) for room, it in self._feeds.items()}
@@ -107,13 +109,19 @@ class _Hall:
             return all(self._rooms[it].made_at_s > asked_at_s for it in rooms if it in self._rooms)
 
         with suppress(RefusalError):
-            return self._require(code, *rooms)
+            return self._require_of_a_newcomer(code, *rooms)
         try:
             async with asyncio.timeout(_MOST_WAIT_S), self._news:
                 await self._news.wait_for(is_told)
         except TimeoutError:
             raise RefusalError(503, "this code cannot be checked just now; try again") from None
-        return self._require(code, *rooms)
+        return self._require_of_a_newcomer(code, *rooms)
+
+    def _require_of_a_newcomer(self, code: bytes, *rooms: str) -> str:
+        bulletin = self._rooms[room := self._require(code, *rooms)]
+        if bulletin.is_ending and code.decode() not in bulletin.links:
+            raise RefusalError(401, _NO_SUCH_CODE)
+        return room
 
     def _require(self, code: bytes, *rooms: str) -> str:
         """Returns the one of these rooms that has that code, for its meeting or as a link."""
@@ -126,7 +134,7 @@ class _Hall:
                     why = "private" if it.is_private else "not on the poster"
                     raise RefusalError(409, f"this meeting is {why}, so it needs its own code")
                 return room
-        raise RefusalError(401, "no open meeting has this code")
+        raise RefusalError(401, _NO_SUCH_CODE)
 
 
 def _code_in(request: web.Request) -> bytes:

@@ -88,6 +88,11 @@ class CaptionBoard:
         return bool(self._finished or self._revised or (self._unsent and self._credit_bytes > 0))
 
     @property
+    def awaits_words(self) -> bool:
+        """Whether a phrase has begun whose final line has not been sent."""
+        return bool(self._finished or self._unsent or self._drafts)
+
+    @property
     def oldest_at(self) -> float:
         return min((it.start for it in self._lines), default=math.inf)
 
@@ -269,6 +274,8 @@ class CaptionBoard:
             about["confirmed"] = False
         if about and languages != ("en",):
             about["languages"] = languages
+        if meeting and meeting.state == "closed":  # readers learn of that after its last words
+            about = before["meeting"]
         self._header = {"meeting": about, "names": names}
         changes: dict[str, Any] = {}
         if self._header["meeting"] != before["meeting"]:

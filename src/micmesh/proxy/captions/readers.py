@@ -59,8 +59,11 @@ class Readers:
             await socket.close(code=LAPSED, message=str(reader.refusal).encode()[:120], drain=False)
         return socket
 
-    async def send(self, change: bytes | None, snapshot: bytes) -> None:
-        """A new reader gets the snapshot. One with a backlog is dropped, and starts afresh when it reconnects."""
+    async def send(self, change: bytes | None, snapshot: bytes, *, is_ending: bool = False) -> None:
+        """A new reader gets the snapshot. One with a backlog is dropped, and starts afresh when it reconnects.
+
+        While a meeting `is_ending`, its last words go only to those who were reading it.
+        """
         for count, reader in enumerate(list(self._readers), 1):
             if count % _READERS_AT_ONCE == 0:
                 await asyncio.sleep(0)
@@ -72,6 +75,8 @@ class Readers:
             except RefusalError as refusal:
                 reader.refusal = refusal
                 reader.must_leave.set()
+                continue
+            if reader.is_new and is_ending:
                 continue
             message, reader.is_new = snapshot if reader.is_new else change, False
             if reader.transport.is_closing() or reader.transport.get_write_buffer_size() > _BACKLOG_BYTES:
